@@ -128,6 +128,11 @@ class Cluster:
         status = Path(f"/proc/{self.running[n].pid}/status").read_text()
         return int(status.split("VmHWM:" if peak else "VmRSS:")[1].split()[0]) // 1000
 
+    def forget_peak(self, n):
+        """Returns the memory that it has now."""
+        Path(f"/proc/{self.running[n].pid}/clear_refs").write_text("5")
+        return self.memory_mb(n)
+
     # The client
 
     def send(self, n, path, body=None, token=None, timeout=15):

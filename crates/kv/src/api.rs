@@ -365,6 +365,11 @@ pub enum Error {
     /// Each old revision is a copy of part of the store, held until the command ends.
     #[error("the request was refused and had no effect: it reads too many old revisions; split it")]
     TooManyRevisions,
+    /// The versions that have been replaced since an old revision must all be in memory while it is read.
+    #[error(
+        "the request was refused and had no effect: too much of its range has changed since that revision; read narrower ranges"
+    )]
+    TooMuchChanged,
 }
 
 /// What a command can use too much of. [`Cost`](crate::Cost) says what each counts.

@@ -10,6 +10,8 @@
 //!
 //! The caller may mix the two as it likes. Only if the list of deletions does not reach back far enough must it go
 //! forwards, as far as where the list begins.
+//!
+//! The old versions can be as large as all the log, however small the store is now. So a search has an allowance of memory.
 
 use crate::api::Revision;
 use crate::codec::Malformed;
@@ -19,6 +21,9 @@ use crate::record::{LogOffset, Record};
 use crate::view::{HistoricalView, Rewind};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+/// What a search spends on each key that it seeks or has settled, apart from the key itself.
+const BYTES_PER_KEY: u64 = 128;
 
 /// Makes a [`HistoricalView`] from entries of the log. Every error means that the log does not hold what it should.
 pub struct Search {
@@ -32,15 +37,20 @@ pub struct Search {
     /// The way forwards has seen every change up to here, and must go on at least to `floor`.
     reached: Revision,
     floor: Revision,
+    /// The memory of the old versions that it has found, and of its own lists.
+    version_bytes: u64,
+    list_bytes: u64,
+    allowance: u64,
 }
 
 impl Search {
     /// `deletions` must end where the store stood that `rewind` was made from. This looks at each key of the range.
-    pub fn new(rewind: Rewind, deletions: &Deletions) -> Search {
-        let HistoricalView { revision, keys, tree } = rewind.view.clone();
-        let (sought, trails, located) = Default::default();
+    pub fn new(rewind: Rewind, deletions: &Deletions, allowance: u64) -> Search {
+        let HistoricalView { revision, keys, tree, .. } = rewind.view.clone();
+        let (sought, trails, located, version_bytes, list_bytes) = Default::default();
+        let (reached, floor) = (revision, deletions.floor);
         let mut search =
-            Search { rewind, sought, trails, located, reached: revision, floor: deletions.floor };
+            Search { rewind, sought, trails, located, reached, floor, version_bytes, list_bytes, allowance };
         for record in keys.select(&tree).filter(|record| record.revision() > revision) {
             if record.header().created > revision {
                 // An earlier key of this name may have existed then. If so, it is found as a deleted one.
@@ -58,6 +68,11 @@ impl Search {
         search
     }
 
+    /// Whether it has exceeded its allowance. It then keeps nothing more, and is of no further use.
+    pub fn is_too_large(&self) -> bool {
+        self.version_bytes + self.list_bytes > self.allowance
+    }
+
     /// The revision that the way forwards needs next, unless nothing is left for it to find.
     pub fn next_forwards(&self) -> Option<Revision> {
         let may_lack_deletions = self.reached < self.floor && !self.rewind.is_done();
@@ -69,7 +84,7 @@ impl Search {
         assert_eq!(effects.revision.0, self.reached.0 + 1, "no revision may be skipped");
         self.reached = effects.revision;
         for (record, prev) in &effects.changes {
-            if !self.rewind.wants(record.key()) {
+            if !self.rewind.wants(record.key()) || self.is_too_large() {
                 continue;
             }
             match prev {
@@ -78,6 +93,7 @@ impl Search {
                 PrevVersion::At(offset) => {
                     self.settle(record.key(), None);
                     let key = Arc::<[u8]>::from(record.key());
+                    self.list_bytes += bytes_to_list(&key);
                     self.located.insert((*offset, key.clone()));
                     self.sought.insert(key, *offset);
                 }
@@ -139,26 +155,40 @@ impl Search {
 
     /// The view, if everything has been found.
     pub fn finish(self) -> Result<HistoricalView, Malformed> {
-        let is_whole = self.sought.is_empty() && self.next_forwards().is_none();
-        if is_whole { Ok(self.rewind.finish()) } else { Err(Malformed) }
+        if !self.sought.is_empty() || self.next_forwards().is_some() || self.is_too_large() {
+            return Err(Malformed);
+        }
+        Ok(HistoricalView { own_bytes: self.version_bytes.into(), ..self.rewind.finish() })
     }
 
     fn follow(&mut self, key: Arc<[u8]>, offset: LogOffset) {
-        self.stop_seeking(&key);
-        self.trails.insert((offset, key.clone()));
-        self.sought.insert(key, offset);
+        if !self.is_too_large() {
+            self.stop_seeking(&key);
+            self.list_bytes += bytes_to_list(&key);
+            self.trails.insert((offset, key.clone()));
+            self.sought.insert(key, offset);
+        }
     }
 
     fn settle(&mut self, key: &[u8], old: Option<Record>) {
-        self.stop_seeking(key);
-        self.rewind.undo(key, old);
+        if !self.is_too_large() {
+            self.stop_seeking(key);
+            self.list_bytes += if self.rewind.wants(key) { bytes_to_list(key) } else { 0 };
+            self.version_bytes += old.as_ref().map_or(0, Record::memory_bytes);
+            self.rewind.undo(key, old);
+        }
     }
 
     fn stop_seeking(&mut self, key: &[u8]) {
         if let Some((key, offset)) = self.sought.remove_entry(key) {
+            self.list_bytes -= bytes_to_list(&key);
             let item = (offset, key);
             self.trails.remove(&item);
             self.located.remove(&item);
         }
     }
+}
+
+fn bytes_to_list(key: &[u8]) -> u64 {
+    BYTES_PER_KEY + key.len() as u64
 }

@@ -13,12 +13,24 @@ pub struct HistoricalView {
     pub(crate) keys: Keys,
     /// Right only within `keys`, and holds little else.
     pub(crate) tree: Tree<Record>,
+    /// Shared by the clones, so that they can be counted.
+    pub(crate) own_bytes: Arc<u64>,
 }
 
 impl HistoricalView {
     /// Whether a read of `keys` at `revision` can be answered from this view.
     pub fn covers(&self, keys: &Keys, revision: Revision) -> bool {
         self.revision == revision && self.keys.covers(keys)
+    }
+
+    /// The memory of the old versions that were read from the log for it.
+    pub fn own_bytes(&self) -> u64 {
+        *self.own_bytes
+    }
+
+    /// Whether a clone of it exists.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.own_bytes) > 1
     }
 
     /// The most that it can keep alive. It shares with the store whatever has not changed. This looks at each key.
@@ -38,7 +50,10 @@ impl Rewind {
     /// Starts from `store`, to find `keys` as they were at `revision`.
     pub fn new(store: &Store, keys: &Keys, revision: Revision) -> Rewind {
         let tree = store.keys.excerpt(keys.ranks(&store.keys));
-        Rewind { view: HistoricalView { revision, keys: keys.detached(), tree }, undone: Tree::default() }
+        Rewind {
+            view: HistoricalView { revision, keys: keys.detached(), tree, own_bytes: Arc::default() },
+            undone: Tree::default(),
+        }
     }
 
     /// Whether a change to `key` matters: the key is in the range, and no earlier change to it has been undone.

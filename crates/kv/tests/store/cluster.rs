@@ -161,7 +161,7 @@ impl Cluster {
         let later = self.log.values().filter(|payload| Effects::revision_of(payload).unwrap() > revision);
         let mut forwards = later.map(read).filter(|effects| !effects.changes().is_empty());
         let (mut search, mut reads) =
-            (Search::new(Rewind::new(&self.follower, keys, revision), &self.deletions), 0);
+            (Search::new(Rewind::new(&self.follower, keys, revision), &self.deletions, u64::MAX), 0);
         while search.next_forwards().is_some() {
             reads += 1;
             match search.next_backwards().filter(|_| goes_backwards()) {

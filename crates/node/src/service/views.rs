@@ -1,21 +1,29 @@
 //! Finds keys as they were at an old revision, and caches the latest of these views. The pages of one list
 //! all ask for the same revision, and only the first should pay for it.
+//!
+//! A view holds the versions that have been replaced since its revision, which may be all the log. So the large ones share
+//! one pool of memory. Nothing tells a view's size beforehand: a job is allowed what is free, and one that outgrows that
+//! is run again once there is more. A read that outgrows the whole pool is refused.
 
 use super::history::History;
 use super::outbox::Outbox;
 use super::{Context, Finished};
+use crate::api::Error;
 use crate::config::Config;
 use crate::job::Priority;
 use crate::log::Replica;
 use caulk_consensus::Time;
-use caulk_kv::{HistoricalView, Keys, Revision, Rewind, Search};
+use caulk_kv::{self as kv, HistoricalView, Keys, Revision, Rewind, Search};
 use caulk_storage::ReadError;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A view keeps alive the versions in its range that have been replaced since it was made, at worst all of them. So
 /// beyond the newest few, views are kept only while they add up to no more than that many whole states.
 const WHOLE_STATES_KEPT: usize = 4;
 const MAX_KEPT: usize = 128;
+/// Each has a copy of its range, which may be as long as a request.
+const MAX_OUTGROWN: usize = 16;
 const KEPT_UNUSED: Duration = Duration::from_secs(3);
 /// A range with more keys than this is wide. Only one job at a time works on a wide one, which may take long and hold
 /// much memory. The second job keeps it from delaying narrow ones.
@@ -26,11 +34,18 @@ const VISITS_PER_STEP: usize = 32_768;
 /// What any view counts for.
 const VISITS_PER_VIEW: usize = 32;
 
+/// The pool has this, and as much again for each four times this of the state.
+const POOL_BYTES: u64 = 192 << 20;
+/// A view that is no larger takes nothing from the pool.
+const SMALL_BYTES: u64 = 4 << 20;
+
 #[derive(Default)]
 pub(super) struct ViewCache {
-    /// In the order of their last use.
+    /// In the order of their last use. A large one stays here for as long as any call has it.
     kept: Vec<Kept>,
     running: Vec<Wanted>,
+    /// The latest jobs that exceeded their allowances, and when.
+    outgrown: VecDeque<(Wanted, Time)>,
     /// After a failure, the log is left to be repaired until this.
     retry_at: Time,
     visits_in_this_step: usize,
@@ -41,6 +56,8 @@ struct Kept {
     /// The most that it can keep alive.
     bytes: u64,
     used: Time,
+    /// It was made for a call that has yet to come for it.
+    is_awaited: bool,
 }
 
 /// The view that a job makes.
@@ -49,12 +66,13 @@ struct Wanted {
     keys: Keys,
     revision: Revision,
     is_wide: bool,
+    allowance: u64,
 }
 
 pub(super) struct Rewound {
     wanted: Wanted,
-    /// With the view's bytes.
-    result: Result<(HistoricalView, u64), ReadError>,
+    /// With the view's bytes. `None` if it has outgrown its allowance.
+    result: Result<Option<(HistoricalView, u64)>, ReadError>,
 }
 
 pub(super) enum Found {
@@ -63,9 +81,17 @@ pub(super) enum Found {
     Later,
     /// This node cannot read that part of the log just now.
     Unavailable,
+    Refused(Error),
 }
 
-pub(super) fn find(keys: &Keys, revision: Revision, cx: &mut Context) -> Found {
+/// `held` are the views that the request has already. Without them it is never refused, which is for one that has taken
+/// effect.
+pub(super) fn find(
+    keys: &Keys,
+    revision: Revision,
+    held: Option<&[HistoricalView]>,
+    cx: &mut Context,
+) -> Found {
     let Some(state) = cx.applier.state().filter(|state| state.store.revision() >= revision) else {
         return Found::Later;
     };
@@ -82,7 +108,7 @@ pub(super) fn find(keys: &Keys, revision: Revision, cx: &mut Context) -> Found {
         Some((view, bytes))
     };
     if let Some((view, bytes)) = known.or_else(from_memory) {
-        cache.kept.push(Kept { view: view.clone(), bytes, used: cx.now });
+        cache.kept.push(Kept { view: view.clone(), bytes, used: cx.now, is_awaited: false });
         return Found::Ready(view);
     }
     let is_in_the_way =
@@ -93,23 +119,83 @@ pub(super) fn find(keys: &Keys, revision: Revision, cx: &mut Context) -> Found {
     let Some(history) = History::of(cx).filter(|_| cx.now >= cx.views.retry_at) else {
         return Found::Unavailable;
     };
+    let pool = POOL_BYTES * (1 + store.memory_bytes() / (4 * POOL_BYTES));
+    let allowance = match held.map(|held| cx.views.allowance(keys, revision, held, pool, cx.out)) {
+        None => u64::MAX,
+        Some(Ok(Some(allowance))) => allowance,
+        Some(Ok(None)) => return Found::Later,
+        Some(Err(error)) => return Found::Refused(error),
+    };
     let (rewind, deletions) = (Rewind::new(store, keys, revision), state.deletions.clone());
-    let wanted = Wanted { keys: keys.detached(), revision, is_wide };
+    let wanted = Wanted { keys: keys.detached(), revision, is_wide, allowance };
     cx.views.running.push(wanted.clone());
     cx.out.spawn("rewind", Priority::Client, move |_| {
-        let result = history.rewind(Search::new(rewind, &deletions)).map(|view| (view.clone(), view.bytes()));
+        let result = history.rewind(Search::new(rewind, &deletions, allowance));
+        let result = result.map(|view| view.map(|view| (view.clone(), view.bytes())));
         Finished::HistoricalView(Rewound { wanted, result })
     });
     Found::Later
 }
 
+fn pooled_bytes(view: &HistoricalView) -> u64 {
+    if view.own_bytes() > SMALL_BYTES { view.own_bytes() } else { 0 }
+}
+
 impl ViewCache {
+    /// What a job may spend on this view, or `None` if it must wait for room.
+    fn allowance(
+        &mut self,
+        keys: &Keys,
+        revision: Revision,
+        held: &[HistoricalView],
+        pool: u64,
+        out: &mut Outbox,
+    ) -> Result<Option<u64>, Error> {
+        let free = |cache: &ViewCache| {
+            let kept = cache.kept.iter().map(|kept| pooled_bytes(&kept.view));
+            let running = cache.running.iter().map(|job| job.allowance).filter(|&bytes| bytes > SMALL_BYTES);
+            kept.chain(running).fold(pool, u64::saturating_sub)
+        };
+        let tried = self
+            .outgrown
+            .iter()
+            .map(|(job, _)| job)
+            .filter(|job| job.revision == revision && job.keys == *keys);
+        let Some(too_little) = tried.map(|job| job.allowance).max() else {
+            return Ok(Some(free(self).max(SMALL_BYTES)));
+        };
+        let held: u64 = held.iter().map(pooled_bytes).sum();
+        if too_little.saturating_add(held) >= pool {
+            return Err(kv::Error::TooMuchChanged.into());
+        }
+        if self.running.iter().any(|job| job.allowance > SMALL_BYTES) {
+            return Ok(None);
+        }
+        if free(self) <= too_little {
+            let is_idle =
+                |kept: &mut Kept| pooled_bytes(&kept.view) > 0 && !kept.is_awaited && !kept.view.is_shared();
+            Vec::from_iter(self.kept.extract_if(.., is_idle)).into_iter().for_each(|kept| out.discard(kept));
+        }
+        match free(self) {
+            free if free > too_little => Ok(Some(free)),
+            // Two that each held a part of the pool could wait for each other.
+            _ if held > 0 => Err(Error::Overloaded),
+            _ => Ok(None),
+        }
+    }
+
     pub fn finish(&mut self, Rewound { wanted, result }: Rewound, config: &Config, replica: &mut Replica) {
         if let Some(at) = self.running.iter().position(|job| *job == wanted) {
             self.running.remove(at);
         }
         match result {
-            Ok((view, bytes)) => self.kept.push(Kept { view, bytes, used: replica.now() }),
+            Ok(Some((view, bytes))) => {
+                self.kept.push(Kept { view, bytes, used: replica.now(), is_awaited: true })
+            }
+            Ok(None) => {
+                self.outgrown.truncate(MAX_OUTGROWN - 1);
+                self.outgrown.push_front((wanted, replica.now()));
+            }
             Err(error) => {
                 self.retry_at = replica.now() + config.heartbeat_interval;
                 if let ReadError::Suspect(suspect) = error {
@@ -121,6 +207,7 @@ impl ViewCache {
 
     pub fn forget_unused(&mut self, state_bytes: u64, out: &mut Outbox, now: Time) {
         self.visits_in_this_step = 0;
+        self.outgrown.retain(|&(_, at)| now < at + KEPT_UNUSED);
         let mut bytes = 0;
         let worth_keeping = self.kept.iter().rev().take(MAX_KEPT).enumerate().take_while(|(newer, kept)| {
             bytes += kept.bytes;
@@ -129,11 +216,16 @@ impl ViewCache {
         });
         let gone = self.kept.len() - worth_keeping.count();
         if gone > 0 {
-            out.discard(self.kept.drain(..gone).collect::<Vec<_>>());
+            let is_in_use = |kept: &Kept| pooled_bytes(&kept.view) > 0 && kept.view.is_shared();
+            let (in_use, unused): (Vec<_>, Vec<_>) = self.kept.drain(..gone).partition(is_in_use);
+            self.kept.splice(..0, in_use.into_iter().map(|kept| Kept { used: now, ..kept }));
+            if !unused.is_empty() {
+                out.discard(unused);
+            }
         }
     }
 
     pub fn deadline(&self) -> Time {
-        self.kept.first().map_or(Time::MAX, |kept| kept.used + KEPT_UNUSED)
+        self.kept.iter().map(|kept| kept.used + KEPT_UNUSED).fold(Time::MAX, Time::min)
     }
 }

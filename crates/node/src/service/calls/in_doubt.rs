@@ -124,8 +124,9 @@ impl Calls {
                 Err(NotRebuilt::Mismatch) => break Err(Error::OutcomeUnknown),
                 Err(NotRebuilt::Needs(keys, revision)) => (keys, revision),
             };
-            match views::find(&keys, revision, cx) {
+            match views::find(&keys, revision, None, cx) {
                 Found::Ready(view) => call.views.push(view),
+                Found::Refused(_) => break Err(Error::OutcomeUnknown),
                 // Each try may fail other reads of old revisions too, so history that is gone is not tried for long.
                 Found::Unavailable if cx.now >= call.stage_since + cx.config.election_timeout => {
                     break Err(Error::OutcomeUnknown);

@@ -330,15 +330,18 @@ impl Calls {
                 self.block(number, cx);
                 self.unblock();
             }
-            ReadResult::Needs(keys, revision) => match views::find(&keys, revision, cx) {
-                Found::Ready(view) => {
-                    self.calls.get_mut(&number).expect("it is being served").views.push(view);
-                    self.block(number, cx);
-                    self.unblock();
+            ReadResult::Needs(keys, revision) => {
+                match views::find(&keys, revision, Some(&self.calls[&number].views), cx) {
+                    Found::Ready(view) => {
+                        self.calls.get_mut(&number).expect("it is being served").views.push(view);
+                        self.block(number, cx);
+                        self.unblock();
+                    }
+                    Found::Refused(error) => self.finish(number, Err(error), cx),
+                    Found::Later => self.block(number, cx),
+                    Found::Unavailable => self.fail_here(number, cx),
                 }
-                Found::Later => self.block(number, cx),
-                Found::Unavailable => self.fail_here(number, cx),
-            },
+            }
         }
     }
 

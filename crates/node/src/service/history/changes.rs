@@ -110,17 +110,18 @@ impl History {
                     Err(_) => visit(record),
                 }
             }
+            true
         })?;
         missing.iter().all(|&(_, at)| changes[at].previous.is_some()).then_some(()).ok_or(ReadError::Absent)
     }
 
-    /// Shows `visit` the entries at `offsets`. If they lie less than `gap` apart on average, it reads and shows all
-    /// the log between them.
+    /// Shows `visit` the entries at `offsets`, until it returns false. If they lie less than `gap` apart on average, it
+    /// reads and shows all the log between them.
     pub(super) fn visit_entries(
         &self,
         offsets: &BTreeSet<LogOffset>,
         gap: u64,
-        mut visit: impl FnMut(&Effects),
+        mut visit: impl FnMut(&Effects) -> bool,
     ) -> Result<(), ReadError> {
         let (Some(&first), Some(&last)) = (offsets.first(), offsets.last()) else { return Ok(()) };
         let entries: Box<dyn Iterator<Item = _>> = if last - first < gap * (offsets.len() as u64 - 1) {
@@ -131,8 +132,7 @@ impl History {
         for entry in entries {
             let Entry { id, content, .. } = entry?;
             let Some(effects) = effects(&content)? else { continue };
-            visit(&effects);
-            if id.end > last {
+            if !visit(&effects) || id.end > last {
                 break;
             }
         }

@@ -12,19 +12,23 @@ use caulk_storage::ReadError;
 const STEPS_OF_HEAD_START: u64 = 32;
 
 impl History {
-    pub fn rewind(&self, mut search: Search) -> Result<HistoricalView, ReadError> {
+    /// `None` if the search has exceeded its allowance.
+    pub fn rewind(&self, mut search: Search) -> Result<Option<HistoricalView>, ReadError> {
         let absent = |Malformed| ReadError::Absent;
         // Time is counted in bytes of log read in order. A read at a random place is worth a short read of those.
         let step_bytes = self.short_read();
         let (mut credit, mut forwards, mut reached) = (STEPS_OF_HEAD_START * step_bytes, None, None);
-        while let Some(revision) = search.next_forwards() {
+        while let Some(revision) = search.next_forwards().filter(|_| !search.is_too_large()) {
             // Each key takes at least one step backwards. If even that is more than the rest of the log, none is taken.
             let rest = self.end.end - reached.unwrap_or(self.trim.end);
             let is_promising = credit >= step_bytes && search.trail_count() as u64 * step_bytes <= rest;
             if let Some(offset) = search.next_backwards().filter(|_| is_promising) {
                 let entry = self.entry_written_at(offset)?;
                 credit = credit.saturating_sub(step_bytes + entry.id.end - entry.parent.end);
-                search.step_backwards(&effects(&entry.content)?.ok_or(ReadError::Absent)?).map_err(absent)?;
+                let stepped = search.step_backwards(&effects(&entry.content)?.ok_or(ReadError::Absent)?);
+                if !search.is_too_large() {
+                    stepped.map_err(absent)?;
+                }
                 continue;
             }
             let entries = match &mut forwards {
@@ -35,7 +39,12 @@ impl History {
             credit += end - reached.replace(end).unwrap_or(end);
             search.step_forwards(&effects).map_err(absent)?;
         }
-        self.visit_entries(&search.located(), self.io_unit / 8, |effects| search.take_versions(effects))?;
-        search.finish().map_err(absent)
+        if !search.is_too_large() {
+            self.visit_entries(&search.located(), self.io_unit / 8, |effects| {
+                search.take_versions(effects);
+                !search.is_too_large()
+            })?;
+        }
+        (!search.is_too_large()).then(|| search.finish().map_err(absent)).transpose()
     }
 }

@@ -5,7 +5,7 @@
 //! thread wake-ups. A batch with a costly write is built there too, so that heartbeats go on meanwhile.
 
 use super::super::forwarder::{ForwardResponse, WireReply};
-use super::super::views::{self, Found};
+use super::super::views;
 use super::super::{Context, Finished};
 use super::lanes::Kind;
 use super::timer::{SMALL_BYTES, log_bytes};
@@ -13,7 +13,6 @@ use super::{BatchBuilder, PendingReply, Proposer, QueuedWrite};
 use crate::api::Error;
 use crate::job::Priority;
 use caulk_consensus::Index;
-use caulk_kv::{HistoricalView, Keys, Revision};
 use caulk_storage::entries;
 use std::mem::take;
 
@@ -45,7 +44,7 @@ impl Proposer {
             rest -= next;
             self.timer.can_leave(now, work.arrived) && self.timer.ends_before(drafted, next, rest + next)
         };
-        builder.fill(ends_before, |keys, revision| find_view(keys, revision, cx));
+        builder.fill(ends_before, |keys, revision, held| views::find(keys, revision, Some(held), cx));
         self.propose(builder, cx);
         true
     }
@@ -61,7 +60,7 @@ impl Proposer {
         }
         // A job cannot look for old revisions, so the commands that need one run here.
         let mut unreached = std::mem::replace(&mut builder.ready, take(&mut builder.parked).into());
-        builder.fill(|_, _| false, |keys, revision| find_view(keys, revision, cx));
+        builder.fill(|_, _| false, |keys, revision, held| views::find(keys, revision, Some(held), cx));
         builder.ready.append(&mut unreached);
         self.propose(builder, cx);
         self.step(cx);
@@ -152,12 +151,5 @@ impl Proposer {
             let index = wrote.unwrap_or(barrier);
             self.pending.push_back(PendingReply { id, result, index, wrote: wrote.is_some(), confirmation });
         }
-    }
-}
-
-fn find_view(keys: &Keys, revision: Revision, cx: &mut Context) -> Option<HistoricalView> {
-    match views::find(keys, revision, cx) {
-        Found::Ready(view) => Some(view),
-        Found::Later | Found::Unavailable => None,
     }
 }

@@ -7,6 +7,7 @@
 use super::super::Context;
 use super::super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::super::lease_clock::LeaseClock;
+use super::super::views::Found;
 use super::lanes::Kind;
 use super::promises::Promise;
 use super::{IO_UNITS_PER_BATCH, QueuedWrite};
@@ -117,7 +118,7 @@ impl BatchBuilder {
     pub(super) fn fill(
         &mut self,
         mut ends_before: impl FnMut(usize, &QueuedWrite) -> bool,
-        mut find_view: impl FnMut(&Keys, Revision) -> Option<HistoricalView>,
+        mut find_view: impl FnMut(&Keys, Revision, &[HistoricalView]) -> Found,
     ) {
         while let Some(mut work) = self.ready.pop_front_if(|work| !ends_before(self.draft.bytes(), work)) {
             if self.results.len().is_multiple_of(Store::LOOK_AHEAD) {
@@ -135,7 +136,7 @@ impl BatchBuilder {
     /// For a job, which may take its time over costly writes and large leases.
     pub(super) fn fill_in_background(&mut self) {
         self.costly_work_left = MAX_WORK;
-        self.fill(|_, _| false, |_, _| None);
+        self.fill(|_, _| false, |_, _, _| Found::Later);
         self.costly_work_left = 0;
         self.expire_leases(Cost::UNLIMITED).expect("there is no limit to pass");
     }
@@ -238,12 +239,15 @@ impl BatchBuilder {
     fn execute(
         &mut self,
         mut work: QueuedWrite,
-        mut find_view: impl FnMut(&Keys, Revision) -> Option<HistoricalView>,
+        mut find_view: impl FnMut(&Keys, Revision, &[HistoricalView]) -> Found,
     ) {
         let (result, wrote) = loop {
             if let Some((keys, revision)) = &work.needs {
-                let Some(view) = find_view(keys, *revision) else { return self.parked.push(work) };
-                work.views.push(view);
+                match find_view(keys, *revision, &work.views) {
+                    Found::Ready(view) => work.views.push(view),
+                    Found::Later | Found::Unavailable => return self.parked.push(work),
+                    Found::Refused(error) => break (Err(error), None),
+                }
                 work.needs = None;
             }
             if work.kind == Kind::Costly && self.costly_work_left == 0 {

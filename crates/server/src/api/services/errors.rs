@@ -5,14 +5,14 @@ use caulk_node::{ChangeError, Error, kv};
 use tonic::{Code, Status};
 
 pub fn status(error: Error) -> Status {
-    use kv::Error::{LeaseFull, TooCostly, TooManyLeases, TooManyRevisions};
+    use kv::Error::{LeaseFull, TooCostly, TooManyLeases, TooManyRevisions, TooMuchChanged};
     let code = match error {
         // The one error of authentication that etcd has no code or prefix for.
         Error::Kv(kv::Error::Auth(AuthError::NoPasswordUser)) => {
             return Status::unknown(format!("auth: {error}"));
         }
         // etcd has no such limits. Unlike "too many requests", they do not pass with time.
-        Error::Kv(TooCostly(_) | LeaseFull | TooManyLeases | TooManyRevisions) => {
+        Error::Kv(TooCostly(_) | LeaseFull | TooManyLeases | TooManyRevisions | TooMuchChanged) => {
             return Status::resource_exhausted(format!("caulk: {error}"));
         }
         Error::Members(error) => return members(error),
@@ -79,7 +79,9 @@ fn kv_code(error: kv::Error) -> Code {
     match error {
         Compacted | FutureRevision | LeaseTtlTooLarge => Code::OutOfRange,
         Auth(error) => auth_code(error),
-        NoSpace | TooCostly(_) | LeaseFull | TooManyLeases | TooManyRevisions => Code::ResourceExhausted,
+        NoSpace | TooCostly(_) | LeaseFull | TooManyLeases | TooManyRevisions | TooMuchChanged => {
+            Code::ResourceExhausted
+        }
         LeaseNotFound => Code::NotFound,
         LeaseExists => Code::FailedPrecondition,
         EmptyKey | KeyNotFound | ValueProvided | LeaseProvided | TooManyOps | DuplicateKey => {
