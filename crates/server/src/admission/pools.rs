@@ -255,6 +255,12 @@ impl Claim {
         true
     }
 
+    /// The same, but it never shrinks.
+    #[must_use]
+    pub fn grow_to(&mut self, amount: usize) -> bool {
+        self.resize(amount.max(self.amount))
+    }
+
     fn set(&mut self, amount: usize) {
         let (account, index) = (&self.account, self.resource as usize);
         let (pool, own) = (&account.pools.pools[index], &account.held[index]);

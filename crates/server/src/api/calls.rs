@@ -12,7 +12,7 @@ pub fn all() -> Vec<Call> {
         Call::unary("etcdserverpb.KV/Range", &["kv/range"], kv::range),
         Call::unary("etcdserverpb.KV/Put", &["kv/put"], kv::put),
         Call::unary("etcdserverpb.KV/DeleteRange", &["kv/deleterange"], kv::delete),
-        Call::unary("etcdserverpb.KV/Txn", &["kv/txn"], kv::txn).screened(outline::screen),
+        Call::unary("etcdserverpb.KV/Txn", &["kv/txn"], kv::txn).outlined(outline::Outline::Txn),
         Call::unary("etcdserverpb.KV/Compact", &["kv/compaction"], kv::compact),
         Call::stream("etcdserverpb.KV/RangeStream", &[], range_stream::range_stream),
 

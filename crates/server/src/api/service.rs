@@ -19,9 +19,8 @@ impl Service {
         caller: Caller,
     ) -> Service {
         let (account, max_message_bytes) = (client.account.clone(), settings.max_request_bytes);
-        let max_txn_ops = settings.max_txn_ops;
         let room = Room::Each(settings.request_timeout);
-        let backend = Arc::new(Backend { handle, account, max_message_bytes, max_txn_ops, caller, room });
+        let backend = Arc::new(Backend { handle, account, max_message_bytes, caller, room });
         let backend_with_room = Arc::new(backend.with_room(Room::Held));
         Service(Transports { backend, backend_with_room, calls, settings, client })
     }

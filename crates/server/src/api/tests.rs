@@ -516,3 +516,22 @@ async fn a_source_may_leave_only_two_backups_unread() {
     drop(first);
     assert!(begin().await.is_some());
 }
+
+#[tokio::test]
+async fn a_request_counts_for_what_it_takes_once_decoded() {
+    let step = pb::RequestOp { request: Some(pb::request_op::Request::RequestTxn(Default::default())) };
+    let txn = |steps| pb::TxnRequest { success: vec![step.clone(); steps], ..Default::default() };
+    let add = |urls| framed(pb::MemberAddRequest { peer_ur_ls: vec![String::new(); urls], is_learner: true });
+    for (path, body, most) in
+        [("/etcdserverpb.KV/Txn", framed(txn(4000)), 24), ("/etcdserverpb.Cluster/MemberAdd", add(4000), 263)]
+    {
+        let settings = Settings { request_timeout: Duration::from_secs(3600), ..Settings::default() };
+        assert_eq!(requests_in_the_node(&port(settings).into(), path, &body, 300).await, most, "{path}");
+    }
+    let service = port(Settings::default());
+    let too_long = refusal(&service, grpc("Cluster/MemberAdd", add(750_000))).await;
+    assert_eq!(too_long.1, "etcdserver: request is too large");
+    let mut cut_short = framed(txn(300_000));
+    *cut_short.last_mut().unwrap() = 9;
+    assert!(refusal(&service, grpc("KV/Txn", cut_short)).await.1.ends_with("it is malformed"));
+}

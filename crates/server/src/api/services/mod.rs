@@ -65,7 +65,6 @@ pub struct Backend {
     pub account: Arc<Account>,
     /// Watch responses larger than this are split, for those who ask.
     pub max_message_bytes: usize,
-    pub max_txn_ops: usize,
     pub caller: Caller,
     pub room: Room,
 }

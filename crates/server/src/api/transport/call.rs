@@ -3,6 +3,7 @@
 use super::client::{Client, too_many_requests};
 use super::record::CallMetrics;
 use crate::admission::Resource;
+use crate::api::services::outline::Outline;
 use crate::api::services::{Answer, Backend, Piece};
 use bytes::{BufMut, Bytes};
 use futures_util::future::{self, BoxFuture, FutureExt, TryFutureExt};
@@ -35,6 +36,7 @@ pub struct Call {
     pub(super) waits_for_others: bool,
     /// The pool that a stream's unread messages are charged to.
     pub(super) streams_from: Resource,
+    pub(super) outline: Outline,
     pub metrics: Arc<CallMetrics>,
 }
 
@@ -48,7 +50,15 @@ pub(super) enum Function {
 impl Call {
     fn new(name: &'static str, paths: &'static [&'static str], function: Function) -> Call {
         let (waits_for_others, metrics) = (!matches!(function, Function::Unary(_)), CallMetrics::new(name));
-        Call { name, paths, function, waits_for_others, streams_from: Resource::StreamedBytes, metrics }
+        Call {
+            name,
+            paths,
+            function,
+            waits_for_others,
+            streams_from: Resource::StreamedBytes,
+            outline: Outline::Flat,
+            metrics,
+        }
     }
 
     pub fn unary<Q, A, F>(
@@ -113,15 +123,9 @@ impl Call {
         Call::new(name, paths, function)
     }
 
-    /// For a unary call whose request could take far more memory once decoded. `screen` may refuse it before.
-    pub fn screened(self, screen: fn(&Backend, &[u8]) -> Answer<()>) -> Call {
-        let Function::Unary(function) = self.function else { unreachable!("only unary calls are screened") };
-        let function =
-            Function::Unary(Box::new(move |backend, client, request| match screen(&backend, &request) {
-                Ok(()) => function(backend, client, request),
-                Err(error) => future::err(error).boxed(),
-            }));
-        Call { function, ..self }
+    /// For a unary call whose request has lists within lists.
+    pub fn outlined(self, outline: Outline) -> Call {
+        Call { outline, ..self }
     }
 
     /// For a unary call that is answered only when others have done their part, as a lock or a change of members is.

@@ -123,16 +123,20 @@ impl Transports {
         let record = self.record(call);
         let result = async {
             let _open = self.client.open(Resource::Calls)?;
-            let (request, _claim) = request.await?;
+            let (request, mut claim) = request.await?;
             self.await_leader(needs_leader).await?;
             if request.len() > self.settings.max_request_bytes {
                 return Err(errors::etcd(Code::InvalidArgument, "request is too large"));
             }
             record.received(&request);
+            let weight = call.outline.weigh(&request, self.settings.max_txn_ops)?;
+            if !claim.grow_to(weight) {
+                return Err(too_many_requests());
+            }
             if call.waits_for_others {
                 return function(backend, self.client.clone(), request).await;
             }
-            let room = self.backend.account.enter_node(request.len(), self.settings.request_timeout).await;
+            let room = self.backend.account.enter_node(weight, self.settings.request_timeout).await;
             let room = room.ok_or_else(too_many_requests)?;
             InNode(Some((function(backend, self.client.clone(), request), room))).answer().await
         }
