@@ -6,17 +6,22 @@
 use super::transport::Client;
 use crate::admission::Resource;
 use crate::net::Stream;
+use futures_util::future::{BoxFuture, FutureExt};
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::yield_now;
 use tokio::time::sleep;
 
 /// A client that is behind with its answers must read this much in each period. Pings alone do not add up to it.
 const LEAST_READ_BYTES: u64 = 64 << 10;
+
+/// How much is read from a connection before its calls get a turn.
+const READ_AT_A_TIME: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Deadlines {
@@ -74,14 +79,28 @@ impl Deadlines {
 ///
 /// Every request gets an answer, if only a refusal. So the last resort against a source that reads none is to end those
 /// of its connections whose sockets are full.
-pub(super) struct Counted(pub Box<dyn Stream>, pub Arc<Activity>, pub Arc<Client>);
+///
+/// What is read waits in HTTP/2's buffers, where nothing counts it, until its call takes it. A node that has been kept from
+/// running finds megabytes in every socket. So it reads a little of each at a time, and leaves the rest with the kernel.
+pub(super) struct Counted {
+    stream: Box<dyn Stream>,
+    activity: Arc<Activity>,
+    client: Arc<Client>,
+    /// Since reading last had to wait.
+    read_bytes: usize,
+    pause: Option<BoxFuture<'static, ()>>,
+}
 
 impl Counted {
+    pub fn new(stream: Box<dyn Stream>, activity: Arc<Activity>, client: Arc<Client>) -> Counted {
+        Counted { stream, activity, client, read_bytes: 0, pause: None }
+    }
+
     fn count(&self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if let Poll::Ready(Ok(bytes)) = poll {
-            self.1.sent_bytes.fetch_add(bytes as u64, Relaxed);
-        } else if poll.is_pending() && self.2.is_past_refusing() {
-            self.2.account.report_shortage(Resource::AnswerBytes);
+            self.activity.sent_bytes.fetch_add(bytes as u64, Relaxed);
+        } else if poll.is_pending() && self.client.is_past_refusing() {
+            self.client.account.report_shortage(Resource::AnswerBytes);
             return Poll::Ready(Err(io::Error::other("it does not read its answers")));
         }
         poll
@@ -94,13 +113,20 @@ impl AsyncRead for Counted {
         context: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, into)
+        if self.read_bytes >= READ_AT_A_TIME {
+            ready!(self.pause.get_or_insert_with(|| yield_now().boxed()).poll_unpin(context));
+            (self.read_bytes, self.pause) = (0, None);
+        }
+        let before = into.filled().len();
+        let poll = Pin::new(&mut self.stream).poll_read(context, into);
+        self.read_bytes = if poll.is_ready() { self.read_bytes + into.filled().len() - before } else { 0 };
+        poll
     }
 }
 
 impl AsyncWrite for Counted {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let poll = Pin::new(&mut self.0).poll_write(context, bytes);
+        let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
         self.count(poll)
     }
 
@@ -109,19 +135,19 @@ impl AsyncWrite for Counted {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let poll = Pin::new(&mut self.0).poll_write_vectored(context, parts);
+        let poll = Pin::new(&mut self.stream).poll_write_vectored(context, parts);
         self.count(poll)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.0.is_write_vectored()
+        self.stream.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

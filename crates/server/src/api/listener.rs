@@ -267,7 +267,7 @@ impl Listener {
                 Ok::<_, Infallible>(response)
             }
         });
-        let stream = TokioIo::new(Counted(stream, activity.clone(), connection.client.clone()));
+        let stream = TokioIo::new(Counted::new(stream, activity.clone(), connection.client.clone()));
         let builder = self.ports[connection.routes as usize].http(connection.client.account.slicer.clone());
         let mut http = pin!(builder.serve_connection(stream, service));
         let mut missed = pin!(self.deadlines.missed(&activity, &connection.client));

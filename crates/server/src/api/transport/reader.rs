@@ -105,7 +105,8 @@ pub(super) fn read_ahead(
         };
         tokio::select! {
             () = queue.closed() => {}
-            result = read => drop(result.map_err(|error| queue.send(Err(error)))),
+            // Tokio would stop it after some dozens of messages, and the connection would get ahead of the charge.
+            result = tokio::task::unconstrained(read) => drop(result.map_err(|error| queue.send(Err(error)))),
         }
     });
     stream::poll_fn(move |context| queued.poll_recv(context))
