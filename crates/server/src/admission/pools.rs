@@ -33,7 +33,7 @@ pub(crate) enum Resource {
     RequestBytes,
     /// Unary calls that are open, and small answers that have not been read.
     Calls,
-    /// Streaming calls that are open.
+    /// Streaming calls that are open, and those that wait for others, as a lock does. Each takes up to 20 kB.
     Streams,
     /// What watches take up in the node.
     WatchBytes,
@@ -62,7 +62,8 @@ impl Resource {
     fn limit(self) -> usize {
         match self {
             Resource::RequestBytes | Resource::WatchBytes => 256 << 20,
-            Resource::Calls | Resource::Streams => 65_536,
+            Resource::Calls => 65_536,
+            Resource::Streams => 32_768,
             Resource::AnswerBytes => 256 << 20,
             Resource::LargeAnswerBytes => 384 << 20,
             Resource::StreamedBytes => 128 << 20,

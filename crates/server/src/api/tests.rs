@@ -72,7 +72,7 @@ async fn requests_and_streams_past_their_bounds_are_shed_until_there_is_room_aga
     let account = &service.0.client.account;
     let _nearly_all = (
         account.charge(Resource::RequestBytes, (128 << 20) - 500),
-        account.charge(Resource::Streams, 32_767),
+        account.charge(Resource::Streams, 16_383),
     );
     let shed = (Code::ResourceExhausted, "etcdserver: too many requests".to_owned());
 
@@ -534,4 +534,12 @@ async fn a_request_counts_for_what_it_takes_once_decoded() {
     let mut cut_short = framed(txn(300_000));
     *cut_short.last_mut().unwrap() = 9;
     assert!(refusal(&service, grpc("KV/Txn", cut_short)).await.1.ends_with("it is malformed"));
+}
+
+#[tokio::test]
+async fn a_lock_that_waits_counts_as_a_stream_and_leaves_room_to_unlock() {
+    let service = std::sync::Arc::new(port(Settings::default()));
+    let _all_but_10 = service.0.client.account.charge(Resource::Streams, 16_384 - 10);
+    assert_eq!(requests_in_the_node(&service, "/v3lockpb.Lock/Lock", &framed(()), 20).await, 10);
+    assert_eq!(requests_in_the_node(&service, "/v3lockpb.Lock/Unlock", &framed(()), 20).await, 20);
 }

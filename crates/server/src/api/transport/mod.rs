@@ -122,7 +122,8 @@ impl Transports {
     ) -> Answer<Bytes> {
         let record = self.record(call);
         let result = async {
-            let _open = self.client.open(Resource::Calls)?;
+            let _open =
+                self.client.open(if call.waits_for_others { Resource::Streams } else { Resource::Calls })?;
             let (request, mut claim) = request.await?;
             self.await_leader(needs_leader).await?;
             if request.len() > self.settings.max_request_bytes {
