@@ -5,10 +5,6 @@ and a file of its own.
 
 **Security**
 
-- A read at an old revision can hold `--retain-bytes` of memory.
-- The check of a lease's keys is not metered. [That and other gaps](../findings/ways-round-a-permission.md#what-is-left) are left from
-  a search for ways round a permission.
-- 32,400 Lock calls may depose a leader.
 - A removed member may keep serving a user who has since been deleted.
 
 **Hangs**

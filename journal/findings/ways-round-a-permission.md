@@ -37,13 +37,15 @@ elections, RangeStream, the gateway, the log service, snapshots, hashes, compact
 port, forwarded and resent writes, and tokens after a new password, `auth disable` or a restore. A rebuilt response is
 not checked again, but it is only what the old leader had allowed.
 
-## What is left
+## What came of the rest
 
-- A user who may write a key can attach it to another's lease while that has no keys, if they know its id. The owner can
-  then neither use nor renew the lease. Leases have no owner, in etcd either.
-- A write-only user learns whether a key exists, from a deletion's count or `ignore_value`.
-- Checking a put with a lease takes a step for each of the user's permissions that the lease's keys lie in, and no meter
-  counts it. It matters only for a role with thousands of permissions.
-- A receipt of the log service is an XXH3 of its entry, which names the entry before. It is seeded with a secret, but XXH3
-  is no MAC. Nobody has tried to work out the seed, or a neighbouring entry, from receipts.
-- A revoked certificate keeps the connections that it has open. Deleting its user ends its access at once.
+- Whoever knows the id of a lease that has no keys can attach a key to it, and its holder can then neither use nor renew it. That gives
+  nothing that revoking it does not, which any user may do, in etcd too. But the ids could be guessed, which was
+  [S37](../bugs/s37-lease-ids-could-be-guessed.md).
+- A write-only user learns whether a key exists, from a deletion's count or `ignore_value`. etcd's API demands both answers, and the
+  store's revision would tell it anyway. It shows no value.
+- No meter counted the check of a lease's keys. That was [S38](../bugs/s38-permissions-were-checked-without-a-meter.md).
+- A receipt was an XXH3 of its entry. Since [S3](../bugs/s03-forged-entries.md) it is a SHA-256 of that.
+- A revoked certificate kept its open connections. Since [S2](../bugs/s02-a-revocation-fails-open.md) it does not. That was tried on
+  three real processes: within 2 s its watch and its idle HTTP/2 connection were closed, and another certificate's were not. A revoked
+  member lost all its links within 3 s, and could commit nothing.
