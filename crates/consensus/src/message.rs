@@ -327,6 +327,24 @@ impl Message {
         }
     }
 
+    /// Whether it is a survey or a fetch. To reply to those promises nothing.
+    pub fn asks_what_is_held(&self) -> bool {
+        matches!(
+            self.body,
+            Body::Request { request: Request::Survey { .. }, .. } | Body::Note(Note::Fetch { .. })
+        )
+    }
+
+    /// Whether it is such a reply.
+    pub fn tells_what_is_held(&self) -> bool {
+        matches!(
+            self.body,
+            Body::Reply { reply: Reply::Answer(_), .. }
+                | Body::Stale(_)
+                | Body::Note(Note::Fetched(_) | Note::Refused { .. })
+        )
+    }
+
     /// Whether it is a repair's data, which may be large, and should not hold up other messages.
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Note(Note::Fetched(_)))

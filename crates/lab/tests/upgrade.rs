@@ -231,6 +231,7 @@ fn has_entries_that_version_1_cannot_read(node: &Node) -> Result<bool> {
         is_unpacking: false,
         effort: Effort::Full,
         gives_up_unreadable: false,
+        only_reads: false,
     };
     let (disk, nothing) =
         (caulk_server::open_data_dir(&node.data_dir)?, Fallback { cluster: None, directory: None });

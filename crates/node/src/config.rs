@@ -141,6 +141,7 @@ impl Config {
             is_unpacking: false,
             effort: if self.verify_on_start == VerifyOnStart::Full { Effort::Full } else { Effort::Quick },
             gives_up_unreadable: false,
+            only_reads: false,
         }
     }
 

@@ -176,7 +176,12 @@ impl Disk for Directory {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_file(name, self.access)
+        match self.open_file(name, self.access) {
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                self.open_file(name, OFlags::RDONLY)
+            }
+            opened => opened,
+        }
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

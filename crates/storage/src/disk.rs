@@ -13,7 +13,7 @@ pub trait Disk: Send + Sync {
     }
     /// Every file's name and length, sorted by name. It fails rather than leave one out.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
-    /// Opens a file that exists, for reading and writing.
+    /// Opens a file that exists, for reading and, unless the file system is read-only, for writing.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Opens a file, and creates it if there is none. An existing file keeps its bytes.
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;

@@ -29,6 +29,11 @@ impl Failure {
         matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
     }
 
+    /// Whether the file system is read-only.
+    pub fn is_read_only(&self) -> bool {
+        matches!(self, Failure::Write(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem)
+    }
+
     /// Whether the disk works, but somebody has removed or replaced a file that was in use.
     pub fn is_displacement(&self) -> bool {
         matches!(self, Failure::Write(error) if is_displacement(error) || error.kind() == io::ErrorKind::NotFound)

@@ -45,6 +45,18 @@ pub enum Advice {
     ReplaceDisk {
         members: Vec<String>,
     },
+    /// The cluster takes no writes, and may need what these disks hold.
+    MendDisk {
+        members: Vec<String>,
+    },
+    /// Nothing shows what keeps the cluster from taking writes. These members do not answer.
+    Wait {
+        absent: Vec<String>,
+    },
+    /// These have halted, and the cluster takes writes without them.
+    StartAfresh {
+        members: Vec<String>,
+    },
     MakeRoom {
         members: Vec<String>,
     },
@@ -119,6 +131,28 @@ impl fmt::Display for Advice {
             Advice::ReplaceDisk { members } => {
                 write!(f, "If this lasts, replace the disk of {}.", list(members))
             }
+            Advice::MendDisk { members } => write!(
+                f,
+                "Mend the disk of {}, and delete nothing: mount it read-write, or make room. If it is beyond that, copy what \
+                 can be read to a new disk, or else start on an empty one, and keep the old.",
+                list(members)
+            ),
+            Advice::Wait { absent } => {
+                write!(f, "Wait. If 30 s pass with no progress, ")?;
+                if !absent.is_empty() {
+                    write!(f, "bring back {}, or else ", list(absent))?;
+                }
+                write!(
+                    f,
+                    "read the nodes' logs, and check the network between the peer ports, in both directions."
+                )
+            }
+            Advice::StartAfresh { members } => write!(
+                f,
+                "If this lasts, stop {}, keep its data directory, which may have writes that the others lack, and start it on \
+                 an empty one.",
+                list(members)
+            ),
             Advice::MakeRoom { members } => {
                 write!(f, "Make room on {}, but not by deleting caulk's files.", list(members))
             }

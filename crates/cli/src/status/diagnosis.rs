@@ -107,8 +107,12 @@ pub(super) fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report 
     // What a removed node believes of the cluster is out of date.
     let (removed, members): (Vec<&Status>, _) = everyone.0.iter().partition(|node| everyone.is_removed(node));
     let heard = Heard(members);
-    let Finding { condition, sentences, advice } =
+    let Finding { condition, sentences, mut advice } =
         heard.with_overloads(heard.with_misplaced(heard.finding()));
+    // One look cannot tell a cluster that is slow from one that is stuck.
+    if condition < Condition::Degraded && advice.is_empty() {
+        advice.push(Advice::Wait { absent: heard.absent() });
+    }
     let (waiting_for, warnings) = (heard.waiting_for(), warnings(&heard.0, heard.members(), &removed));
     let words: Vec<_> = advice.iter().map(Advice::to_string).collect();
     let node = |Answer { endpoint, status }| NodeReport {
@@ -238,6 +242,10 @@ impl Heard<'_> {
             finding.note_trouble(format!("The leader is not heard by {}.", list(&cut_off)));
             finding.advice.push(Advice::CheckLinks { members: cut_off });
         }
+        let halted = self.names(|node| node.loss.is_some());
+        if !halted.is_empty() {
+            finding.advice.push(Advice::StartAfresh { members: halted });
+        }
         let full = self.names(|node| node.disk_full);
         if !full.is_empty() {
             finding.note_trouble(format!("The disk is full on {}.", list(&full)));
@@ -304,16 +312,28 @@ impl Heard<'_> {
             self.0.iter().find_map(|node| node.leader.clone().filter(|name| absent.contains(name)));
         let votes = |member: &&MemberStatus| member.kind != MemberKind::Learner;
         let absent_voters = Vec::from_iter(self.absent_members().filter(votes).map(label));
+        let failing = self.names(has_failing_disk);
+        let failing_voters = self.names(|node| has_failing_disk(node) && self.is_voter(node));
+        let is_half = |count: usize| 2 * count >= self.members().iter().filter(votes).count();
         let no_writes =
             |condition, why: String| Finding::new(condition, format!("It takes no writes: {why}."));
-        if !needed.is_empty() {
+        let mut finding = if !needed.is_empty() {
             self.waiting_for_absent("it waits for", needed)
         } else if let Some(leader) = absent_leader {
             let summary =
                 format!("{leader} is said to lead, but does not answer here, so writes cannot be confirmed.");
             Finding::new(Condition::Unreachable, summary).advise(Advice::AskLeader { leader })
-        } else if 2 * absent_voters.len() >= self.members().iter().filter(votes).count() {
+        } else if is_half(absent_voters.len()) {
             self.waiting_for_absent("no answer from", absent_voters)
+        } else if failing.iter().any(|name| awaited.contains(name))
+            || is_half(absent_voters.len() + failing_voters.len())
+        {
+            let finding =
+                no_writes(Condition::Waiting, format!("it waits for the disk of {}", list(&failing)));
+            match absent_voters.is_empty() {
+                true => finding,
+                false => finding.advise(Advice::BringBack { members: absent_voters }),
+            }
         } else if !awaited.is_empty() && self.repairs().is_empty() {
             let why = format!("members wait for {}, which can be reached from here", list(&awaited));
             no_writes(Condition::Waiting, why).advise(Advice::CheckNetwork)
@@ -322,7 +342,11 @@ impl Heard<'_> {
                 .advise(Advice::MakeRoom { members: full })
         } else {
             Finding::new(Condition::Recovering, "It takes no writes yet, and is on its way back by itself.")
+        };
+        if !failing.is_empty() {
+            finding.advice.insert(0, Advice::MendDisk { members: failing });
         }
+        finding
     }
 
     /// A sentence for each member that is being repaired, with how far it has come.
@@ -509,6 +533,54 @@ mod tests {
         });
         assert_eq!((report.condition, report.takes_writes), (Condition::Waiting, false));
         assert!(report.action.unwrap().starts_with("Bring back n4 and n5,"));
+    }
+
+    #[test]
+    fn a_wait_for_a_failing_disk_says_whose_it_is() {
+        let fail = |node: &mut Status| {
+            (node.state, node.damage) = (State::Repairing, vec![Damage::Disk { error: "read-only".into() }])
+        };
+        let awaited = report(5, |nodes| {
+            (nodes[0].takes_writes, nodes[0].waiting_for) = (false, vec!["n5".into()]);
+            fail(&mut nodes[4]);
+        });
+        assert!(awaited.summary.starts_with("It takes no writes: it waits for the disk of n5."));
+        assert_eq!(awaited.advice, [Advice::MendDisk { members: vec!["n5".into()] }]);
+
+        let too_few = report(3, |nodes| {
+            nodes[0].takes_writes = false;
+            fail(&mut nodes[2]);
+        });
+        assert_eq!(too_few.condition, Condition::Waiting);
+        assert!(matches!(too_few.advice[..], [Advice::MendDisk { .. }, Advice::BringBack { .. }]));
+    }
+
+    #[test]
+    fn a_cluster_that_takes_no_writes_always_has_something_to_do() {
+        let states =
+            [State::Blank, State::Recovering, State::Repairing, State::Waiting, State::Serving, State::Lost];
+        for (answering, first, rest) in
+            (0..=5).flat_map(|n| states.map(|a| states.map(|b| (n, a, b)))).flatten()
+        {
+            let report = report(answering, |nodes| {
+                nodes.iter_mut().for_each(|node| (node.state, node.takes_writes) = (rest, false));
+                nodes[0].state = first;
+            });
+            assert!(report.action.is_some(), "{}", report.summary);
+        }
+    }
+
+    #[test]
+    fn a_member_that_has_halted_beside_a_cluster_that_serves_needs_a_person() {
+        let loss = Loss {
+            certain: true,
+            first: 9,
+            last: None,
+            cause: LossCause::TwoHistories,
+            reason: String::new(),
+        };
+        let report = report(5, |nodes| (nodes[4].state, nodes[4].loss) = (State::Lost, Some(loss)));
+        assert_eq!(report.advice, [Advice::StartAfresh { members: vec!["n5".into()] }]);
     }
 
     #[test]

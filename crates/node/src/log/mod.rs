@@ -17,6 +17,7 @@ mod interface;
 mod open;
 mod overheard;
 mod passed_on;
+mod read_only;
 mod recover;
 mod report;
 mod restore;
@@ -45,6 +46,7 @@ use caulk_storage::{self as storage, ClusterId, Effort, Failure, Fallback, Guard
 use door::Door;
 use founding::{Blank, Reservation};
 use overheard::Overheard;
+use read_only::ReadOnly;
 use roster::Roster;
 use scrub::Scrubber;
 use std::collections::VecDeque;
@@ -82,6 +84,8 @@ pub struct Replica {
     /// The highest commit that this process may have told a client of, whatever state its disk was in (R6).
     passed_on: TermIndex,
     overheard: Option<Overheard>,
+    /// Only while `life` is failed.
+    read_only: ReadOnly,
     /// When each peer last sent a message of the protocol.
     heard_at: PerMember<Time>,
 }
@@ -206,6 +210,7 @@ impl Replica {
             owes_second_look: false,
             passed_on: TermIndex::default(),
             overheard: None,
+            read_only: ReadOnly::No,
             heard_at: PerMember::default(),
         };
         match replica.open_disk(Occasion::Start) {
@@ -236,6 +241,7 @@ impl Replica {
                 self.heard_at[from] = self.now();
                 if self.opened().is_none() {
                     self.overhear(from, &message);
+                    self.answer_from_read_only_disk(from, &message);
                 }
                 self.with_open(|open, context| {
                     open.consensus.handle_versions(from, stamp.supported);
@@ -417,6 +423,7 @@ impl Replica {
         }
         self.owes_second_look =
             is_unreadable && opened.is_err() && matches!(occasion, Occasion::SecondLook(_));
+        self.follow_read_only(opened.as_ref().err());
         match opened {
             Ok(Some(mut boot)) => {
                 if let Occasion::Founding(cluster, configuration) = occasion

@@ -88,6 +88,7 @@ impl Story {
             "read-only" => {
                 world.steer(member, |faults| Faults { write_errors: 1.0, sync_errors: 1.0, ..faults })
             }
+            "mount-read-only" => world.steer(member, |faults| Faults { read_only: true, ..faults }),
             "reads-fail" => world.steer(member, |faults| Faults { read_errors: 1.0, ..faults }),
             "read-fails-once" => {
                 let spot = self.aim(member, args)?.pop().ok_or("where?")?;

@@ -16,12 +16,13 @@ use crate::memo::StoredMemo;
 use crate::metadata::{self, COPIES, Copy, MetadataFile, Owner};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
-use crate::writer::Writer;
+use crate::writer::{REPAIR_JOURNAL, Writer};
 use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, version};
 use caulk_consensus::{
     AckBound, Chain, Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng,
     Stage, Version,
 };
+use std::io;
 use std::sync::Arc;
 
 /// Why a directory was not opened. Damage is not among the reasons: it is reported in the [`Boot`].
@@ -70,8 +71,9 @@ impl Storage {
         seed: u64,
         fallback: Fallback,
     ) -> Result<Option<Boot>, OpenError> {
+        let only_reads = settings.only_reads;
         let opened = Storage::identify_and_boot(disk.clone(), memory, settings, seed, fallback);
-        if let Err(OpenError::Disk(Failure::Unreadable(_))) = opened {
+        if let (Err(OpenError::Disk(Failure::Unreadable(_))), false) = (&opened, only_reads) {
             match try_a_new_block(&*disk) {
                 Err(failure) if failure.is_disk_full() && can_read_an_old_block(&*disk)? => {}
                 tried => tried?,
@@ -137,6 +139,12 @@ impl Storage {
         }
         let (newest, moved) = (newest(&copies), has_moved(&files, &copies, memory));
         let metadata = newest.map(|copy| &copy.stored.metadata);
+        let is_in_repair = scan::file_length(&files, REPAIR_JOURNAL) > Some(0);
+        if settings.only_reads
+            && (moved || is_in_repair || newest.is_none() || segments.directory == NO_DIRECTORY)
+        {
+            return Err(Failure::Write(io::ErrorKind::ReadOnlyFilesystem.into()));
+        }
         let is_guarded = memo.as_ref().is_some_and(|memo| memo.is_guarded);
         let memo = memo.map(|memo| memo.compared_with(segments.directory, &copies, newest));
         let mut storage = Storage::new(segments.clone(), memory, settings, seed, &files, &copies, moved);
@@ -155,7 +163,7 @@ impl Storage {
         // Only these two take blank space as proof that nothing follows it.
         let known = metadata.and_then(|metadata| metadata.configurations.newest());
         let is_lone = known.into_iter().chain(&scan.configurations).any(|it| it.configuration.is_lone());
-        if !storage.settings.may_lie || is_lone {
+        if (!storage.settings.may_lie || is_lone) && !storage.settings.only_reads {
             storage.empty_old_spares(&files)?;
         }
         let listed = metadata.map_or(&[][..], |metadata| &metadata.checkpoints);
@@ -257,7 +265,9 @@ impl Storage {
         term_may_be_old: bool,
     ) -> Result<Scan, Failure> {
         let is_patient = !self.settings.gives_up_unreadable;
-        self.log.open_for_repairs(files, is_patient)?;
+        if !self.settings.only_reads {
+            self.log.open_for_repairs(files, is_patient)?;
+        }
         self.restore_lengths(files)?;
         let io_unit = self.settings.io_unit_bytes;
         let quick = Depth { newest_bytes: 8 * io_unit, blank_bytes: io_unit };
@@ -283,8 +293,11 @@ impl Storage {
             scan.tail.acked_at_most == AckBound::OPEN_ENDED
                 && metadata.acked_at_most != Some(AckBound::OPEN_ENDED)
         });
-        if is_patient && sets_bound && segments.has_failed_a_read() {
+        if (is_patient && sets_bound || self.settings.only_reads) && segments.has_failed_a_read() {
             return Err(Failure::Unreadable("the log"));
+        }
+        if self.settings.only_reads {
+            return Ok(scan);
         }
         self.log.found_written_to(scan.written_to);
         // What a crashed process wrote may be readable, and yet not durable.
@@ -378,7 +391,7 @@ fn read_metadata(disk: &dyn Disk, settings: &Settings) -> Result<Vec<Copy>, Fail
     let reads: Vec<_> = (0..COPIES).map(|copy| metadata::try_read(disk, copy)).collect();
     let has_failed = reads.iter().any(Result::is_err);
     let copies: Vec<Copy> = reads.into_iter().flatten().flatten().collect();
-    if has_failed && copies.len() < 2 && !settings.gives_up_unreadable {
+    if has_failed && (copies.len() < 2 && !settings.gives_up_unreadable || settings.only_reads) {
         return Err(Failure::Unreadable("the metadata"));
     }
     Ok(copies)

@@ -47,6 +47,9 @@ pub struct Settings {
     pub effort: Effort,
     /// Whether a boot takes for damage even what would otherwise be [`Failure::Unreadable`].
     pub gives_up_unreadable: bool,
+    /// The caller will write nothing, and only tell others what it has found. A boot then fails if its findings would have to be
+    /// saved first: if a read fails, or the disk has moved, or has no id or no metadata, or a repair was interrupted.
+    pub only_reads: bool,
 }
 
 /// How much a boot reads.

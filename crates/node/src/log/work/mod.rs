@@ -9,6 +9,7 @@ pub use checkpointer::Checkpointer;
 pub use room::Room;
 pub(super) use tasks::first_few;
 
+use super::read_only::ReadOnly;
 use super::scrub::Scrubbed;
 use super::{Context, Open, Replica};
 use crate::api::Output;
@@ -43,6 +44,18 @@ impl Replica {
             Ok(finished) => finished,
             Err(done) => return Some(done),
         };
+        if let ReadOnly::Answers(open) = &mut self.read_only
+            && open.opening == opening
+        {
+            // Damage would have to be examined, and perhaps repaired. An answer that named such entries would mislead.
+            let is_damage = matches!(outcome, Outcome::Served(_, Err(ReadError::Suspect(_)), _));
+            if is_damage || open.finish(&mut self.context, outcome).is_err() {
+                self.read_only = ReadOnly::Silent;
+            } else {
+                open.send_answers(&mut self.context);
+            }
+            return None;
+        }
         self.with_open(
             |open, context| if open.opening == opening { open.finish(context, outcome) } else { Ok(()) },
         );

@@ -1,0 +1,83 @@
+//! Lets a node whose file system is read-only tell its peers what it holds (R5).
+//!
+//! After a blackout a survey needs every voter, and one that cannot write would keep the others waiting for ever. But an answer
+//! promises nothing, and needs no write: a disk may forget all that a start has saved, just after it has answered.
+//!
+//! So such a node boots consensus from what it can read, and throws its writes away. That consensus is given only questions
+//! about what it holds, and never the time, and only its answers are sent. So it stays as it booted, and the next start that can
+//! write finds the same.
+
+use super::{Context, Open, Replica};
+use crate::api::Level;
+use crate::packet::Packet;
+use caulk_consensus::{Member, Message, Task};
+use caulk_storage::{Effort, Fallback, OpenError, Settings, Storage};
+
+/// What has become of a disk that is read-only.
+#[derive(Default)]
+pub enum ReadOnly {
+    /// It is not, or has not been looked at yet.
+    #[default]
+    No,
+    Answers(Box<Open>),
+    /// What it holds is in doubt, and to settle that would take a write.
+    Silent,
+}
+
+impl Replica {
+    /// The disk was to be opened for writing, with this outcome.
+    pub(super) fn follow_read_only(&mut self, error: Option<&OpenError>) {
+        match (error, &self.read_only) {
+            (Some(OpenError::Disk(failure)), ReadOnly::No) if failure.is_read_only() => {
+                self.read_only = self.open_to_read().map_or(ReadOnly::Silent, ReadOnly::Answers)
+            }
+            (Some(OpenError::Disk(failure)), _) if failure.is_read_only() => {}
+            _ => self.read_only = ReadOnly::No,
+        }
+    }
+
+    fn open_to_read(&mut self) -> Option<Box<Open>> {
+        let Context { config, machine, rng, .. } = &mut self.context;
+        let settings = Settings { effort: Effort::SecondLook, only_reads: true, ..config.storage() };
+        let fallback = Fallback { cluster: None, directory: None };
+        let boot = Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), fallback);
+        let mut open = Box::new(Open::new(&mut self.context, boot.ok()??, &self.links));
+        open.consensus.handle_second_look(None);
+        self.follow_disk(&open.storage);
+        open.send_answers(&mut self.context);
+        self.context
+            .notice(Level::Warning, "its disk is read-only, so it only tells its peers what it holds".into());
+        Some(open)
+    }
+
+    pub(super) fn answer_from_read_only_disk(&mut self, from: Member, message: &Message) {
+        if let ReadOnly::Answers(open) = &mut self.read_only
+            && message.asks_what_is_held()
+        {
+            open.consensus.remember(self.passed_on);
+            open.consensus.handle_message(self.context.now(), from, message.clone());
+            open.send_answers(&mut self.context);
+        }
+    }
+}
+
+impl Open {
+    /// In place of `flush`.
+    pub(super) fn send_answers(&mut self, context: &mut Context) {
+        while self.consensus.has_writes() {
+            while self.consensus.poll_write().is_some() {}
+            self.consensus.handle_synced(context.now());
+        }
+        while self.consensus.poll_event().is_some() {}
+        while let Some((to, message)) = self.consensus.poll_message() {
+            if message.tells_what_is_held() {
+                context.send(to, Packet::Consensus(Box::new(message)));
+            }
+        }
+        while let Some(task) = self.consensus.poll_task() {
+            if matches!(task, Task::Serve { .. } | Task::Verify(_)) {
+                self.start_task(context, task);
+            }
+        }
+    }
+}
