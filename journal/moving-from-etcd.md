@@ -27,8 +27,15 @@ lab compares every key and lease, with none of the import's code.
 | The same with 1,000,000 keys | 1.0 | 2.1 | 2.4 | 5.4 | 9 |
 | 500,000 keys at bbff0a6, one run | 0.7 | 1.3 | 1.5 | 3.5 | 65 |
 | **Now that the members [listen and agree](bugs/w02-restore-forgets-its-members.md) at their first start, one run** | 0.9 | 2.4 | 6.0 | **9.2** | 84 |
+| And the first write waits for [a new epoch](bugs/l07-forgotten-terms-are-used-again.md) to age, one run | 0.9 | 2.8 | 7.0 | **10.7** | 46 to 66 |
+| The same with 3,400 keys, by the runbook's commands, one run | 0.1 | | 5.4 | | 46 |
 
 Everything was equal after each. The copy before the stop took 9 to 10 s in the five runs, half of it to verify.
+
+**The target is missed, at any size.** Two waits of the start add up to 5 s, and neither is needless. The members listen for 3 s, so that no cluster
+[begins beside one that runs](bugs/w32-a-restore-beside-a-running-cluster.md). Their first write then waits W for its epoch. Founders are spared that, but a
+restored directory may be [an image that is unpacked a second time](bugs/w07-a-member-restored-again.md), so it starts as after a power loss. The two cannot overlap, since the
+cluster has no id, and so no terms, until the listening has ended.
 
 **Streaming into a running caulk** would make the stop independent of the size. We did not build it. It needs entries that set
 revisions, and a state in which a cluster takes those and refuses clients: a new way to write history, for something done once.

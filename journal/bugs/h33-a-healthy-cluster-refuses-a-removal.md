@@ -11,6 +11,7 @@ has not answered yet either.
 
 **Fix.** The leader asks again for half an election timeout before it gives that refusal.
 
-**Cost.** A true refusal comes that much later.
+**Cost.** A true refusal comes that much later. A voter that has just been promoted must first prove itself, which takes several round trips. With
+`--fsync-window=0` and 70 ms to that voter, a removal that is asked for during the promotion is still refused, and must be asked for again.
 
 **Test.** The script `members/a_new_leader_hears_everyone_before_it_refuses_a_change`.
