@@ -8,7 +8,7 @@ out in caulk, and its watchers see those revisions. One that resumed on etcd fro
 **Cause.** `export` compared etcd's revision with that of its copy, and the runbook had the operator raise etcd by caulk's revision alone.
 
 **Fix.** The end of a lease takes one revision at most. `export` adds its count of leases, and two more, so that a watch which has seen the last is told that it was compacted.
-The runbook adds twice the most leases that a cluster can have.
+It advises only what etcd lacks of that, since a bump is added to etcd's revision, and could put it far ahead of the clock. The runbook adds twice the most leases that a cluster can have.
 
 **Cost.** None.
 

@@ -111,8 +111,8 @@ impl Export {
 
 /// A watch that has seen `caulk` resumes just above it, and is told to read afresh only if etcd began above that.
 fn revision_advice(Revision(etcd): Revision, Revision(caulk): Revision) -> String {
-    let bump = caulk + 2;
-    if etcd >= bump {
+    let bump = caulk + 2 - etcd;
+    if bump <= 0 {
         return format!(
             "etcd was at revision {etcd} before the export, so no client will see the revision fall. The keys have \
              new revisions: restart the clients, so that they read afresh."

@@ -260,7 +260,7 @@ fn an_export_keeps_keys_leases_and_the_order_of_a_locks_queue() {
     let printed = succeed(&mut export(&source, &target), "");
     assert!(printed.contains("Exported and verified 505 keys and 5 leases at revision 14."), "{printed}");
     // The five leases have yet to run out in the source.
-    assert!(printed.contains("--bump-revision 21 --mark-compacted"), "{printed}");
+    assert!(printed.contains("--bump-revision 20 --mark-compacted"), "{printed}");
     for field in ["key", "value", "lease"] {
         assert_eq!(column(&target, EVERYTHING, field), column(&source, EVERYTHING, field));
     }
