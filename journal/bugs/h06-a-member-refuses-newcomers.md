@@ -1,6 +1,6 @@
 # H6: a member that was down refuses those who joined meanwhile
 
-**Status: open.** It is fixed in plain text, and where the members share a certificate. It remains where each has its own.
+**Status: fixed.**
 
 **How it showed.** n5 was down while n1 and n2 were replaced by n6 and n7. Then n3 and n4 failed, and n5 started. Three healthy
 voters took no write, until n5's flags were edited.
@@ -11,13 +11,14 @@ voters took no write, until n5's flags were edited.
 had no leader for 5 s takes it as hearsay, if it is later than its own, of the same era, lists both, and is not a removed member's.
 The same card shows a lone voter that its disk is from before the cluster grew, and it then stops serving.
 
-**What remains.** A removed member knows the secret too, and got back in with a card of its own making
-([S30](s30-a-removed-member-forges-a-card.md)). That is worse than this outage, so the fix was undone where a card would be the only
-proof. There the status names the caller, and says to start the node with the present `--initial-cluster`, which ends the outage.
+A removed member knows that id too. So where each member has its own certificate, a card must also have a secret that changes at each removal
+([S30](s30-a-removed-member-forges-a-card.md)). A member that was removed and added again shows its card as well.
 
-**Cost.** Such an outage lasts 5 s longer than it must. The lone voter serves until the first call reaches it, after each start.
+**Cost.** Such an outage lasts 5 s longer than it must. The lone voter serves until the first call reaches it, after each start. With
+certificates of their own, a node that has missed 16 removals still needs its operator, as S30 says.
 
 **Test.** `a_member_that_was_down_while_others_joined_goes_on_with_them_alone` and
 `a_lone_voter_from_before_its_cluster_grew_stops_serving_when_it_is_called`, in `crates/lab/tests/operator/unknown_callers.rs`.
 The tests of cards in `crates/consensus/src/tests/configuration.rs` have those that are not believed.
-`bug-tests/open/h06_a_member_with_its_own_certificate_refuses_newcomers.py` shows what remains.
+[`h06_a_member_with_its_own_certificate_refuses_newcomers`](../../bug-tests/fixed/h06_a_member_with_its_own_certificate_refuses_newcomers.py) and
+[`h06_a_member_that_was_added_again_is_refused`](../../bug-tests/fixed/h06_a_member_that_was_added_again_is_refused.py).

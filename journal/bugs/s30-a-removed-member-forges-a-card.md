@@ -1,25 +1,33 @@
 # S30: a removed member forges a card
 
-**Status: open.** It can no longer get into a node, but for one corner. It can still stop a lone voter.
+**Status: fixed.**
 
-**How it showed.** In an attack on the fix of [H6](h06-a-member-refuses-newcomers.md), which brought it. A removed member's machine, with
+**How it showed.** In an attack on the first fix of [H6](h06-a-member-refuses-newcomers.md), which brought it. A removed member's machine, with
 its certificate not yet revoked, called from another port and showed a card that listed itself. A healthy lone voter stopped. A node
-with no leader would have admitted it as a peer, which can read and write everything.
+with no leader admitted it as a peer, which can read and write everything. Once that was refused, a founder that was still in
+`--initial-cluster` could do it after 16 later removals.
 
-**Cause.** A card is sealed with the cluster's id, which a member still knows after its removal.
+**Cause.** A card was sealed only with the cluster's id, which a member still knows after its removal.
 
-**Fix.** A card admits a caller only if that could pose as a member anyway, or if `--initial-cluster` names it.
+**Fix.** Where peers use TLS, the leader logs a new secret as soon as a removal is committed, and after a forced recovery. A card must have
+the newest secret that its reader has. The secret cannot be in the entry of the removal, which the removed member may have to read. And a node
+that holds the secret tells that member nothing, even if it has not yet heard that the removal is committed, as after a restart. A card is shown
+only to the members on it, and answers to forwarded calls have no secrets.
 
-**What remains.** A lone voter still stops for such a card, until it is restarted. It cannot tell the card from a true one, which means
-that its disk is old and that it is forking the history. That is the worse bug, so the rule stays. And a founder that is still in
-`--initial-cluster` can forge its way into a node with no leader, once 16 later removals have made the node forget it. Without the flag's
-word, such a node could not be told of new members at all. Revoking the certificate ends both.
+**What no fix can close.** A node that has missed the removal of R cannot refuse R. Take the history in which R was never removed, and is rightly
+calling. The node has the same disk in both, and R can say the same words. That holds whether the node knew R, or R joined while it was away, and in the
+first history it must admit R, or three healthy voters take no write. In the same way, a lone voter on an old image must stop for a member that
+has since been removed. And a recovery that has to wait for R, because the disks have lost the removal, hides nothing from it. Only revoking the certificate tells the histories apart.
 
-**What was considered.** Tying a card to the caller's certificate proves only its host, and a configuration keeps only hashes of the
-addresses that it has removed. Asking for cards from two callers fails where one newcomer makes the majority. A full fix needs a secret
-that changes at each removal, and that the removed member is never sent, though today any peer may read any entry. That was not built.
+**What was considered.** Each member could have a key, and sign for those whom it adds. That keeps out the same callers, and needs a private key that
+outlives damage to the metadata, and a chain of signatures that must be cut off somewhere too. Tying a card to the caller's certificate
+proves only its host. Refusing R altogether, as soon as a node held the next secret, hung 3 of 500 harsh seeds whose recoveries needed R. Asking for cards from two callers fails where one newcomer makes the majority.
 
-**Cost.** H6 is open again where members have certificates of their own.
+**Cost.** One more entry for each removal, and up to 258 bytes in a configuration. A member that joined and was removed while a node was away can now
+get into that node while it has no leader, as above. A node believes no card if it has missed 16 removals since the last that it knows of, or if its disk
+has a removal and not the secret, which the leader appends as it learns of that commit. Such a node needs the present `--initial-cluster`, or, if it knows of 16 removals, one
+member that it knows or `caulk recover`. A lone voter on such an image no longer stops when it is called ([K5](k05-an-image-looks-like-a-power-loss.md)).
 
-**Test.** `a_card_that_a_removed_member_could_have_made_admits_nobody_until_the_operator_does`, in `crates/lab/tests/operator/tls.rs`.
-`bug-tests/open/s30_a_removed_member_stops_a_lone_voter.py` shows what remains.
+**Test.** [`s30_a_removed_member_stops_a_lone_voter`](../../bug-tests/fixed/s30_a_removed_member_stops_a_lone_voter.py).
+`a_card_that_a_removed_member_could_have_made_admits_nobody_until_the_operator_does`, in `crates/lab/tests/operator/tls.rs`. The tests of
+secrets in `crates/consensus/src/tests/configuration.rs`. Planted bugs `any-card-is-genuine` and `a-removed-member-reads-the-next-secret`.

@@ -1,6 +1,6 @@
 //! The settings that the protocol depends on. Who the members are is not among them: that is in the log.
 
-use crate::{Introduction, Member, Outage};
+use crate::{Introduction, Member, Outage, Secret};
 use std::time::Duration;
 
 /// One node's settings.
@@ -20,6 +20,8 @@ pub struct Config {
     pub strict_recovery: bool,
     /// While this node leads, the voters may change from one to two, or from two to one (R11).
     pub allows_lone_voter_changes: bool,
+    /// How a leader gets the secret that follows a removal (R11). `None` if peers prove nothing, so that it would be of no use.
+    pub draw_secret: Option<fn() -> Secret>,
     /// Raft's. A busy leader is suspected after one and a half of these.
     pub heartbeat_interval: Duration,
     /// Raft's.

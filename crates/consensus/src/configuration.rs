@@ -4,7 +4,8 @@
 //! voter in one entry is not safe here, because a node that has forgotten the entry could recover by asking the old
 //! voters while the new ones commit. So a change takes three entries, which are the three [`Step`]s.
 
-use crate::{Member, Members, Version, Versions};
+use crate::secrets::Secrets;
+use crate::{Member, Members, Secret, Version, Versions};
 use serde::{Deserialize, Serialize};
 
 /// The most voters that a cluster can have.
@@ -159,6 +160,7 @@ pub struct Configuration {
     step: Step,
     /// The most recently removed members, oldest first. One that is added again stays here, so that a full list stays full.
     removed: Vec<Member>,
+    secrets: Secrets,
 }
 
 impl Configuration {
@@ -242,6 +244,26 @@ impl Configuration {
         self.was_removed(member) || self.removed.len() == MAX_REMOVED && self.get(member).is_none()
     }
 
+    /// Whether `member` has lately been removed, and then added again.
+    pub(crate) fn has_taken_back(&self, member: Member) -> bool {
+        self.removed.contains(&member) && self.get(member).is_some()
+    }
+
+    pub(crate) fn secrets(&self) -> &Secrets {
+        &self.secrets
+    }
+
+    pub(crate) fn with_secret(&self, secret: Secret) -> Configuration {
+        let mut next = self.clone();
+        next.secrets.renew(secret);
+        next
+    }
+
+    /// For answers to clients. Those may pass through a member that has just been removed.
+    pub fn without_secrets(&self) -> Configuration {
+        Configuration { secrets: Secrets::default(), ..self.clone() }
+    }
+
     /// Whether `own` is a member's named directory, and gives another name or rack than the one on record.
     pub(crate) fn is_mislabelled(&self, own: &Introduction) -> bool {
         let mut named = self
@@ -253,7 +275,9 @@ impl Configuration {
 
     /// The same, after `old`: whoever was a member of that and is none of this counts as removed. The version stays.
     pub(crate) fn replacing(self, old: &Configuration) -> Configuration {
-        let next = Configuration { removed: old.removed.clone(), ..self.at_least_at(old.version) };
+        let mut next = Configuration { removed: old.removed.clone(), ..self.at_least_at(old.version) };
+        // The entries that are given up may have removed somebody too.
+        next.secrets.is_stale = true;
         old.everyone().except(self.everyone()).iter().fold(next, |next, member| next.without_member(member))
     }
 
@@ -278,6 +302,7 @@ impl Configuration {
         next.members.retain(|info| info.member() != member);
         next.removed.retain(|&earlier| earlier != member);
         next.removed.push(member);
+        next.secrets.is_stale = true;
         next.removed.drain(..next.removed.len().saturating_sub(MAX_REMOVED));
         next.checked().expect("only a learner is taken out in one step")
     }
@@ -329,7 +354,10 @@ impl Configuration {
     }
 
     fn checked(self) -> Result<Configuration, ChangeError> {
-        if self.members.len() > MAX_MEMBERS || self.removed.len() > MAX_REMOVED {
+        if self.members.len() > MAX_MEMBERS
+            || self.removed.len() > MAX_REMOVED
+            || !self.secrets.is_well_formed()
+        {
             return Err(ChangeError::TooManyMembers);
         }
         let ([voters, others], everyone) = (self.voter_sets(), self.everyone());

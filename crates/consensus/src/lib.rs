@@ -58,6 +58,7 @@ mod repair;
 mod retention;
 mod revision;
 mod rng;
+mod secrets;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -87,6 +88,7 @@ pub use raft::RoleName;
 pub use records::Records;
 pub use revision::{PLAUSIBLE_CLOCK, revision_after};
 pub use rng::Rng;
+pub use secrets::Secret;
 pub use version::{Version, Versions};
 
 /// A reading of the node's monotonic clock. Only differences mean anything.

@@ -350,6 +350,11 @@ impl Message {
         matches!(self.body, Body::Note(Note::Fetched(_)))
     }
 
+    /// Whether it is among the few that a node needs in order to ask a peer for help. None of them has a secret.
+    pub(crate) fn only_asks(&self) -> bool {
+        self.asks_what_is_held() || matches!(self.body, Body::Stale(_) | Body::Note(Note::ForcedRecovery(_)))
+    }
+
     /// Where this append's entries would go.
     pub fn appends(&self) -> Option<Range<Offset>> {
         self.batch().filter(|_| !self.is_bulk()).map(|batch| batch.range.span())

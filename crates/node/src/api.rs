@@ -228,6 +228,7 @@ pub enum Error {
 
 /// The two phases of `caulk init`. Each goes to every member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a node gets two in its life")]
 pub enum Founding {
     /// Succeeds on a node that has never promised anything.
     Reserve(ClusterId),

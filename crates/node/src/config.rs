@@ -1,6 +1,6 @@
 //! What a node is told at start: its settings, and the machine that it runs on.
 
-use caulk_consensus::{DirectoryId, Introduction, Member, Outage, Time, Versions};
+use caulk_consensus::{DirectoryId, Introduction, Member, Outage, Secret, Time, Versions};
 use caulk_storage::{Disk, Effort, Memory, Owner};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub struct Config {
     pub strict_recovery: bool,
     /// `--allow-lone-voter-changes`: while this node leads, the voters may change from one to two, or from two to one.
     pub allows_lone_voter_changes: bool,
+    /// How a leader gets the secret that follows a removal (R11). `None` if peers prove nothing, so that it would be of no use.
+    pub draw_secret: Option<fn() -> Secret>,
     /// Raft's.
     pub heartbeat_interval: Duration,
     /// Raft's.
@@ -111,6 +113,7 @@ impl Config {
             survives: Outage::Three,
             strict_recovery: false,
             allows_lone_voter_changes: false,
+            draw_secret: None,
             heartbeat_interval: Duration::from_millis(100),
             election_timeout: Duration::from_secs(1),
             request_timeout: Duration::from_secs(7),

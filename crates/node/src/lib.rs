@@ -21,15 +21,16 @@ mod veil;
 pub use api::*;
 pub use caulk_consensus::{
     Change, ChangeError, Configuration, DirectoryId, EntryId, Exposure, Hash, Index, Introduction, Link,
-    MAX_MEMBERS, MAX_PEERS, MAX_VOTERS, Member, MemberInfo, Members, Outage, PerMember, Step, Time, Version,
-    Versions, revision_after,
+    MAX_MEMBERS, MAX_PEERS, MAX_VOTERS, Member, MemberInfo, Members, Outage, PerMember, Secret, Step, Time,
+    Version, Versions, revision_after,
 };
 pub use caulk_kv as kv;
 pub use caulk_storage::{self as storage, ClusterId};
 pub use config::{Clock, Config, Machine, VerifyOnStart};
 pub use job::{Done, Job, Pace, Priority, Read};
 pub use log::{
-    Beginning, Caller, Plan, Preview, RecoverError, RecoverReply, RecoverStep, RestoreError, restore,
+    Beginning, Caller, Plan, Preview, RecoverError, RecoverReply, RecoverStep, RestoreError, SealedCard,
+    restore,
 };
 pub use node::Node;
 pub use packet::{Outgoing, describe_message, message_checksum};

@@ -3,7 +3,7 @@
 use crate::api::{Founding, FoundingError, Output, Request, RequestId, StreamId};
 use crate::config::{Config, Machine};
 use crate::job::{Done, Pace};
-use crate::log::{Caller, RecoverError, RecoverReply, RecoverStep, Replica};
+use crate::log::{Caller, RecoverError, RecoverReply, RecoverStep, Replica, SealedCard};
 use crate::service::Service;
 use crate::status::{Headline, Status};
 use bytes::Bytes;
@@ -46,7 +46,7 @@ impl Node {
     }
 
     /// What to show a peer that refuses this node as no member. It goes to that peer's [`Node::handle_card`].
-    pub fn card(&self) -> Option<Vec<u8>> {
+    pub fn card(&self) -> Option<SealedCard> {
         self.replica.card()
     }
 

@@ -35,6 +35,16 @@ impl AddressBook {
         is_removed && !self.members.contains(member)
     }
 
+    /// Whether this node's `own` configurations have a secret that `member` must not learn. They may have that before the
+    /// member's removal is known to be committed, as after a restart, and until then it is still in the book.
+    pub fn keeps_secret_from(&self, member: Member, own: &Configurations) -> bool {
+        own.newest_with_good_secrets().is_some_and(|secret| {
+            let known = own.iter().chain(self.hearsay.iter());
+            let mut later = known.filter(|logged| logged.at.term_index() > secret.at.term_index());
+            secret.configuration.was_removed(member) && later.all(|it| it.configuration.get(member).is_none())
+        })
+    }
+
     pub fn hear(&mut self, theirs: &Configurations) {
         self.hearsay.merge(theirs);
         let kept: Vec<_> = self.hearsay.iter().take(PENDING_HEARD).map(|logged| logged.at).collect();

@@ -104,7 +104,12 @@ impl Consensus {
 
     /// The next message, and whom it is for. It may be lost, late or repeated.
     pub fn poll_message(&mut self) -> Option<(Member, Message)> {
-        self.cx.poll_message()
+        loop {
+            let (to, message) = self.cx.poll_message()?;
+            if self.may_send(to, &message) {
+                return Some((to, message));
+            }
+        }
     }
 
     /// The next piece of slow work.

@@ -46,6 +46,12 @@ impl Configurations {
         self.pending.iter().rev().chain(&self.committed)
     }
 
+    /// The highest whose secret no removed member knows. A new secret is logged only once the removals before it are
+    /// committed, so they hold even if this one is pending.
+    pub(crate) fn newest_with_good_secrets(&self) -> Option<&LoggedConfiguration> {
+        self.iter().find(|logged| !logged.configuration.secrets().is_stale)
+    }
+
     /// The one in force at the end of `chain`. If the chain falls short of a committed one, it is that one.
     pub(crate) fn at_end_of(&self, chain: &Chain) -> Option<&LoggedConfiguration> {
         self.pending.iter().rfind(|logged| chain.contains(logged.at)).or(self.committed.as_ref())

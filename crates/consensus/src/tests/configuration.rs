@@ -2,7 +2,7 @@
 
 use super::{chain, config, e, founded, founders, logged, members, n};
 use crate::context::AddressBook;
-use crate::{Card, Standing};
+use crate::{Card, Secret, Standing};
 use crate::{
     ChangeError, Config, Configuration, Configurations, EntryId, LeaderId, LoggedConfiguration, Members, Term,
 };
@@ -63,6 +63,51 @@ fn a_lone_voter_is_outgrown_by_a_member_that_it_never_had_and_by_none_that_it_re
         lone = lone.with_learner(format!("n{number}"), false).unwrap().without_member(n(number));
         assert_eq!(card(5, &two).weigh("n2", "n1", Some(&card(9, &lone))), None);
     }
+}
+
+/// Adds and removes a learner.
+fn after_removing(number: usize, known: &Configuration) -> Configuration {
+    known.with_learner(format!("n{number}"), false).unwrap().without_member(n(number))
+}
+
+#[test]
+fn a_card_is_genuine_only_with_the_secret_that_followed_the_last_removal() {
+    let is_genuine = |theirs: &Configuration, own: &Configuration| {
+        card(9, theirs).is_genuine(&Configurations::starting_with(logged(5, own.clone())))
+    };
+    let own = after_removing(10, &founders(3)).with_secret(Secret([10; 16]));
+    let mut known = own.clone();
+    for number in 11..40 {
+        // All that the removed member may have read, and a secret of its own choice.
+        let removal = after_removing(number, &known);
+        let forged = removal.with_secret(Secret([0; 16]));
+        known = removal.with_secret(Secret([number as u8; 16]));
+        assert!(!is_genuine(&forged, &known) && !is_genuine(&forged, &removal));
+        assert!(is_genuine(&known, &founders(3)), "nobody had been removed");
+        assert_eq!(is_genuine(&known, &own), number < 26);
+        assert!(!is_genuine(&known, &founders(3).replacing(&founders(3))), "a recovery may forget a removal");
+    }
+}
+
+#[test]
+fn a_member_that_was_added_again_is_believed_by_one_that_knows_only_of_its_removal() {
+    let own = after_removing(4, &founders(3));
+    let again = own.with_learner("n4".into(), false).unwrap();
+    assert_eq!(card(6, &again).weigh("n4", "n1", Some(&card(5, &own))), Some(Standing::Behind));
+}
+
+#[test]
+fn the_next_secret_is_kept_from_a_removed_member_until_it_is_added_again() {
+    let (mut own, mut book) = (founded(3), AddressBook::default());
+    let removal = founders(3).announce(members(&[1, 2])).unwrap().switch().finish();
+    own.insert(logged(4, removal.clone()));
+    assert!(!book.keeps_secret_from(n(3), &own), "the removal may not be committed");
+    let renewed = removal.with_secret(Secret([1; 16]));
+    own.insert(logged(5, renewed.clone()));
+    assert!(book.keeps_secret_from(n(3), &own) && !book.keeps_secret_from(n(2), &own));
+    assert!(!card(9, &removal).is_genuine(&own) && card(9, &renewed).is_genuine(&own));
+    book.hear(&Configurations::starting_with(logged(6, renewed.with_learner("n3".into(), false).unwrap())));
+    assert!(!book.keeps_secret_from(n(3), &own));
 }
 
 #[test]

@@ -29,6 +29,7 @@ pub fn config() -> Config {
         survives: Default::default(),
         strict_recovery: false,
         allows_lone_voter_changes: false,
+        draw_secret: None,
         heartbeat_interval: Duration::from_millis(100),
         election_timeout: Duration::from_secs(1),
         commit_delay: Duration::from_millis(1),

@@ -306,8 +306,8 @@ fn a_blank_node_joins_callers_whose_names_it_was_told_to_allow() -> Result<()> {
     wait_for_words(&secured.cluster[0].log, "joining it").map(drop)
 }
 
-/// While n3 is down, n4 is added. Then only those two run, and n3 has nothing but n4's card to go by. That is just what a
-/// removed member can forge.
+/// While n3 is down, n4 is added. Then only those two run, and n3 has nothing but n4's card to go by. So many were removed
+/// meanwhile that the card no longer has n3's secret, and is just what a removed member can forge.
 fn a_newcomer_shows_its_card() -> Result<Secured> {
     let mut secured = Secured::start_all(HONEST_DISKS)?;
     let root = secured.client("root")?;
@@ -326,8 +326,11 @@ fn a_newcomer_shows_its_card() -> Result<Secured> {
         format!("--endpoints https://{} --cacert{credentials}", secured.cluster[node].client_address)
     };
     let first = only(&secured, 0);
-    let added = etcdctl(&first, "member add gone --learner --peer-urls https://127.0.0.1:1")?;
-    etcdctl(&first, &format!("member remove {}", added.split_whitespace().nth(1).context("no id")?))?;
+    let add_and_remove = || {
+        let added = etcdctl(&first, "member add gone --learner --peer-urls https://127.0.0.1:1")?;
+        etcdctl(&first, &format!("member remove {}", added.split_whitespace().nth(1).context("no id")?))
+    };
+    add_and_remove()?;
     // Without n2, a write shows that n3 has all that on its disk.
     secured.running.remove(1);
     etcdctl(&first, "put a b")?;
@@ -336,6 +339,7 @@ fn a_newcomer_shows_its_card() -> Result<Secured> {
     poll(PROMISED_RECOVERY, is_healthy).context("n2 did not come back")?;
     secured.running.remove(1);
     etcdctl(&first, "put a c")?;
+    (0..16).try_for_each(|_| add_and_remove().map(drop))?;
     let new = secured.cluster.add_machine()?;
     let address = secured.cluster[new].peer_address;
     etcdctl(&first, &format!("member add n4 --learner --peer-urls https://{address}"))?;

@@ -23,6 +23,15 @@ pub struct Caller {
     pub is_credible: bool,
 }
 
+/// What to show a member that says that this node is none.
+#[derive(Clone)]
+pub struct SealedCard {
+    /// The addresses to which it may be shown.
+    pub readers: Vec<String>,
+    /// For the reader's `Node::handle_card`.
+    pub bytes: Vec<u8>,
+}
+
 pub struct Door {
     /// The last such caller. It is never forgotten, since that cluster is still there when it falls silent.
     pub last_caller: Option<Caller>,
@@ -57,10 +66,11 @@ impl Replica {
         }
     }
 
-    /// What to show a member that says that it has never heard of this node.
-    pub fn card(&self) -> Option<Vec<u8>> {
+    pub fn card(&self) -> Option<SealedCard> {
         let open = self.opened()?;
-        Some(seal(open.storage.cluster(), postcard::to_stdvec(&open.consensus.card()?).ok()?))
+        let card = open.consensus.card()?;
+        let bytes = seal(open.storage.cluster(), postcard::to_stdvec(&card).ok()?);
+        Some(SealedCard { readers: card.members().map(String::from).collect(), bytes })
     }
 
     pub fn handle_card(&mut self, caller: &str, could_pose: bool, sealed: &[u8]) {
@@ -74,11 +84,11 @@ impl Replica {
         let Some(Ok(card)) = card else { return };
         let (config, own) = (&self.context.config, open.consensus.card());
         // A removed member knows the id too, and can seal whatever it likes, for any other port of its machine.
-        let is_credible = could_pose || config.seeds().any(|seed| seed == caller);
+        let is_credible = could_pose || open.consensus.is_genuine(&card);
         match card.weigh(caller, &config.address, own.as_ref()) {
             Some(Standing::Behind) if is_cut_off && is_credible => open.consensus.believe(card),
             Some(Standing::Behind) if is_cut_off => self.door.doubted = Some(caller.into()),
-            Some(Standing::Outgrown) => {
+            Some(Standing::Outgrown) if is_credible => {
                 let error = format!("it is from before the cluster had the member {caller}");
                 let text = format!("this node serves no more, since its disk is out of date: {error}");
                 self.context.notice(Level::Error, text);
@@ -86,7 +96,7 @@ impl Replica {
                 self.life = Life::Failed { error, retry_at: Time::MAX };
             }
             // A node that has a leader hears of every member from that.
-            Some(Standing::Behind) | None => {}
+            Some(Standing::Behind | Standing::Outgrown) | None => {}
         }
     }
 

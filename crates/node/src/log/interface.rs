@@ -48,7 +48,7 @@ impl Replica {
 
     /// The one that is in force at `commit`, or a later one that is committed too.
     pub fn committed_configuration(&self) -> Option<Arc<Configuration>> {
-        self.consensus()?.committed_configuration().cloned()
+        Some(self.consensus()?.committed_configuration()?.without_secrets().into())
     }
 
     /// On the leader: begins a change of members. It may yet be given up, so watch the committed configuration.

@@ -27,7 +27,7 @@ mod version;
 mod words;
 mod work;
 
-pub use door::Caller;
+pub use door::{Caller, SealedCard};
 pub use given_up::Preview;
 pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};
 pub use restore::{Beginning, RestoreError, restore};
@@ -510,6 +510,7 @@ impl Context {
             survives: config.survives,
             strict_recovery: config.strict_recovery,
             allows_lone_voter_changes: config.allows_lone_voter_changes,
+            draw_secret: config.draw_secret,
             heartbeat_interval: config.heartbeat_interval,
             election_timeout: config.election_timeout,
             commit_delay: (config.batch_interval * 3 / 2).max(Duration::from_micros(500)),

@@ -9,7 +9,7 @@ use crate::handle::Handle;
 use crate::net::Stream;
 use crate::settings::{Roster, Url};
 use crate::tls::{Credentials, Tls};
-use caulk_node::{Outage, Versions};
+use caulk_node::{Outage, SealedCard, Versions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
@@ -115,7 +115,7 @@ pub(crate) struct Handshaker {
     /// Tells this process from earlier ones of the same member.
     process: u64,
     /// The node's, for peers that have not heard of it.
-    pub(super) card: RefCell<Option<Vec<u8>>>,
+    pub(super) card: RefCell<Option<SealedCard>>,
 }
 
 impl Handshaker {
@@ -146,9 +146,9 @@ impl Handshaker {
         };
         send(&mut stream, &self.hello(url.to_string(), lane)).await?;
         let answer: Result<Welcome, Refusal> = receive(&mut stream).await?;
-        if let Err(Refusal::NotAMember { .. }) = answer {
-            let card = self.card.borrow().clone();
-            _ = send(&mut stream, &card).await;
+        if let Err(Refusal::NotAMember { .. } | Refusal::Removed) = answer {
+            let card = self.card.borrow().clone().filter(|card| card.readers.contains(&url.to_string()));
+            _ = send(&mut stream, &card.map(|card| card.bytes)).await;
         }
         Ok(answer.map(|welcome| (stream, welcome)))
     }
@@ -183,7 +183,7 @@ impl Handshaker {
                     format_args!("refused a peer at {from}, which claims to be {address:?}: {refusal}");
                 self.handle.refusals().connection(refusal.kind(), line);
                 send(&mut stream, &Err::<Welcome, _>(&refusal)).await?;
-                if let Refusal::NotAMember { .. } = refusal
+                if let Refusal::NotAMember { .. } | Refusal::Removed = refusal
                     && let Ok(Some(card)) = receive(&mut stream).await
                 {
                     hear(Claim::Card {

@@ -30,7 +30,7 @@ use crate::net::Port;
 use crate::restoring::Restoring;
 use crate::settings::Url;
 use bytes::Bytes;
-use caulk_node::{Caller, Configuration, Link, Member, Outgoing, State, Status};
+use caulk_node::{Caller, Configuration, Link, Member, Outgoing, SealedCard, State, Status};
 use handshake::{Lane, Refusal};
 use state::Peer;
 use std::cell::{OnceCell, RefCell};
@@ -137,7 +137,7 @@ impl Links {
         }
     }
 
-    pub fn set_card(&self, card: Option<Vec<u8>>) {
+    pub fn set_card(&self, card: Option<SealedCard>) {
         self.handshaker.card.replace(card);
     }
 

@@ -92,6 +92,7 @@ impl ServeArgs {
             survives: storage.survive_power_loss_of,
             strict_recovery: storage.strict_recovery,
             allows_lone_voter_changes: storage.allow_lone_voter_changes,
+            draw_secret: roster.address.tls.then_some(|| caulk_node::Secret(rand::random())),
             heartbeat_interval: tuning.heartbeat_interval,
             election_timeout: tuning.election_timeout,
             request_timeout: tuning.request_timeout,

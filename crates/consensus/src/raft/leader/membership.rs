@@ -104,6 +104,18 @@ impl Leader {
         }
     }
 
+    /// R11: a new secret follows a removal at once. A node that has the removal and not the secret can believe no card.
+    pub(super) fn plan_secret(&mut self, cx: &Context) {
+        let current = cx.log.configuration();
+        if let Some(draw) = cx.config.draw_secret
+            && current.secrets().is_stale
+            && self.may_reconfigure(cx)
+            && self.takes_writes(cx)
+        {
+            self.next_configuration = Some(Arc::new(current.with_secret(draw())));
+        }
+    }
+
     /// Takes the next step of whatever is under way, if it is due.
     pub(super) fn plan_members(&mut self, cx: &Context) {
         if self.may_reconfigure(cx) && self.takes_writes(cx) {

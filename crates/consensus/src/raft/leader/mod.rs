@@ -190,6 +190,7 @@ impl Leader {
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Result<(), MajorityLost> {
+        self.plan_secret(cx);
         if self.heartbeat_at <= cx.now {
             self.heartbeat(cx)?;
         }

@@ -1,8 +1,7 @@
 """n1 founds a cluster, hands it to n2, and is removed. Whoever has n1's machine writes an old image over its files, starts it at
 another port, and adds n2 to that as a learner. So it shows n2 a card, as an altered program could without the image.
 
-What happens: n2 takes its own disk for one from before the cluster grew, and serves no more until it is restarted.
-What should: a removed member can do nothing.
+n2 serves on. It used to take its own disk for one from before the cluster grew, and served no more until it was restarted.
 """
 
 import shutil
@@ -29,5 +28,6 @@ for file in c.dir(1).iterdir():
 shutil.copytree(SCRATCH / "image", c.dir(1), dirs_exist_ok=True)
 c.start(1, port=2381)
 assert until(lambda: c.add(1, 2, learner=True))
+assert until(lambda: c.peer_url(1, 2381) in c.log(2).read_text())
 time.sleep(8)
 judge(c.seconds_to_write(2, most=10) > 10, f"n2 is {c.state(2)}: {c.status(2).get('detail')}")

@@ -1,8 +1,7 @@
 """Each member has a certificate for its own host, and the cluster has removed a member before. n3 is down while n4 and n5
 join. Then n1 and n2 fail, and n3 starts with the flags that it always had.
 
-What happens: n3 cannot tell n4 and n5 from the removed member, so three healthy voters take no write until its flags name them.
-What should: promise 5.
+The three take writes. n3 used to be unable to tell n4 and n5 from the removed member, and refused them until its flags named them.
 """
 
 from plumbing import Certified, judge, until
@@ -19,4 +18,4 @@ assert until(lambda: c.put(5, "key"))
 c.kill(1, 2)
 c.start(3)
 seconds = c.seconds_to_write(4)
-judge(seconds > 30, f"no write for {seconds:.0f} s: {c.states()}. {c.status(3).get('misplaced')}")
+judge(seconds > 30, f"the first write took {seconds:.0f} s: {c.states()}. {c.status(3).get('misplaced')}")
