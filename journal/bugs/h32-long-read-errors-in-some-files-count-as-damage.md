@@ -10,7 +10,14 @@ also hide the end of the log on three nodes, they can end in a report of a loss,
 still be repaired within 30 s. On a file system without direct I/O the new block is read back from the cache, so there any errors that
 last 10 s count, unless they fail the write too.
 
-**Fix.** None has been tried. A longer wait only moves the limit. The unreadable files could be kept under other names, but a node that has run
-without its records has no rule for taking them back.
+**What is fixed.** The start no longer writes over those files. New ones take their names, and the process keeps the old ones open. While it
+waits, or reports a loss, it tries them every second. If two can be read before it has had a target, it has promised nothing
+meanwhile, so it takes them back and starts again. That ends both the wait and the report.
 
-**Test.** Script `h32_long_read_errors_in_some_files_destroy_intact_metadata` in `crates/sim/open-bugs`.
+**What is left.** The old copies are gone if the process is restarted first, or its disk fails, is full, or cannot even open them. To keep them
+under other names is not enough. A disk may forget a target, and their removal, while it keeps a promise, and the old records would then
+deny that promise. So the node would have to remove them and wait W before it is proven. That rule has not been tried in the model.
+
+**Test.** Scripts `regressions/metadata_that_can_be_read_again_is_taken_back`, `long_read_errors_on_a_majority_end_in_no_lasting_loss` and
+`metadata_from_before_a_target_is_not_taken_back`, with planted bug `outdated-metadata-is-taken-back`. Expected to fail:
+`h32_a_restart_during_long_read_errors_loses_intact_metadata` in `crates/sim/open-bugs`.

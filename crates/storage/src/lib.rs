@@ -34,6 +34,7 @@ mod storage;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod unread;
 mod version;
 mod writer;
 
@@ -52,4 +53,5 @@ pub use metadata::Owner;
 pub use reader::{ReadError, Reader, Suspect};
 pub use spare::Spare;
 pub use storage::{Boot, Effort, Fallback, OpenError, Settings, Storage};
+pub use unread::UnreadMetadata;
 pub use version::Unsupported;

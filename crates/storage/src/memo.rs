@@ -136,7 +136,7 @@ impl StoredMemo {
         is_same_disk && has_run_since && has_had_a_target
     }
 
-    fn is_of(&self, run_id: u64) -> bool {
+    pub fn is_of(&self, run_id: u64) -> bool {
         run_id == self.run_id || Some(run_id) == self.previous_run_id
     }
 }

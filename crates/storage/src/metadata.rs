@@ -12,7 +12,7 @@
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
-use crate::{ClusterId, Disk, Origin};
+use crate::{ClusterId, Disk, File, Origin};
 use caulk_consensus::{AckBound, DirectoryId, Metadata, Offset, Records, Version};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -102,17 +102,23 @@ fn read_once(disk: &dyn Disk, copy: usize) -> io::Result<Option<Copy>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
     };
-    let bytes = envelope::read(&*file, 0, disk.block_bytes())?.unwrap_or_default();
+    let Some(found) = read_file(&*file, copy, disk.block_bytes())? else { return Ok(None) };
+    let overlong = match file.read(found.length, &mut [0]) {
+        Ok(read) => read > 0,
+        Err(_) => disk.list().is_ok_and(|files| file_length(&files, &name(copy)) > Some(found.length)),
+    };
+    Ok(Some(Copy { overlong, ..found }))
+}
+
+/// This does not look beyond the envelope.
+pub fn read_file(file: &dyn File, copy: usize, block_bytes: u64) -> io::Result<Option<Copy>> {
+    let bytes = envelope::read(file, 0, block_bytes)?.unwrap_or_default();
     let Some((version, stored)) = envelope::open_any::<MetadataFile>(Purpose::MetadataFile { copy }, &bytes)
     else {
         return Ok(None);
     };
     let copied = !file.origin()?.may_be(stored.origin);
-    let overlong = match file.read(bytes.len() as u64, &mut [0]) {
-        Ok(read) => read > 0,
-        Err(_) => disk.list().is_ok_and(|files| file_length(&files, &name(copy)) > Some(bytes.len() as u64)),
-    };
-    Ok(Some(Copy { number: copy, version, stored, copied, overlong, length: bytes.len() as u64 }))
+    Ok(Some(Copy { number: copy, version, stored, copied, overlong: false, length: bytes.len() as u64 }))
 }
 
 /// Writes the copies, and knows what each holds.

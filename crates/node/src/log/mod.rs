@@ -23,6 +23,7 @@ mod report;
 mod restore;
 mod roster;
 mod scrub;
+mod unread;
 mod version;
 mod words;
 mod work;
@@ -81,6 +82,8 @@ pub struct Replica {
     unreadable_since: Option<Time>,
     /// It was a second look that met it. A quick start may not read those blocks, and its success would end the wait.
     owes_second_look: bool,
+    /// The metadata that was given up for it, and when that is next tried.
+    unread: Option<(storage::UnreadMetadata, Time)>,
     /// The highest commit that this process may have told a client of, whatever state its disk was in (R6).
     passed_on: TermIndex,
     overheard: Option<Overheard>,
@@ -208,6 +211,7 @@ impl Replica {
             displaced: None,
             unreadable_since: None,
             owes_second_look: false,
+            unread: None,
             passed_on: TermIndex::default(),
             overheard: None,
             read_only: ReadOnly::No,
@@ -285,6 +289,7 @@ impl Replica {
         self.follow_committed_version();
         self.step_door();
         self.save_guard();
+        self.take_metadata_back();
         self.look_again();
         if self.context.roster.let_go(self.now()) {
             self.links.retain(self.context.roster.peers());
@@ -369,6 +374,7 @@ impl Replica {
     }
 
     fn close(&mut self, storage: Storage, mut failure: Failure) {
+        self.unread = None;
         if failure.is_displacement() {
             self.displaced = Some(storage);
         } else {
@@ -398,6 +404,7 @@ impl Replica {
 
     /// On an error the replica is left failed, and tries again by itself.
     fn open_disk(&mut self, occasion: Occasion) -> Result<(), storage::OpenError> {
+        self.drop_outdated_metadata();
         let cluster = match occasion {
             Occasion::Start | Occasion::SecondLook(_) => None,
             Occasion::Wiped(cluster, version) => Some((cluster, version)),
@@ -412,7 +419,11 @@ impl Replica {
         if let Occasion::SecondLook(_) = occasion {
             settings.effort = Effort::SecondLook;
         }
-        let mut open = |settings| {
+        let mut open = |settings: storage::Settings| {
+            if settings.gives_up_unreadable && self.unread.is_none() {
+                let kept = storage::UnreadMetadata::keep(&*machine.disk, &mut *machine.memory, &settings);
+                self.unread = kept.map(|kept| (kept, Time::ZERO));
+            }
             Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), fallback)
         };
         let (mut opened, now) = (open(settings.clone()), machine.clock.now());
