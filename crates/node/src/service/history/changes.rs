@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Enough for the whole of the usual state.
 const IO_UNITS_OF_VERSIONS: u64 = 64;
+/// The most that one read fetches of the versions that were replaced, unless a single revision needs more.
+const IO_UNITS_FETCHED: u64 = 16;
 
 /// The version of each key that catching up came across last: most likely what the key's next change points at.
 #[derive(Default)]
@@ -77,7 +79,7 @@ impl History {
         }
         // A sweep also serves the reads that follow this one, so it pays off much sooner than in a rewind.
         let gap = if seen.bytes < room && next <= self.revision { self.io_unit } else { self.io_unit / 8 };
-        self.fetch(&mut changes, missing, gap, |record| {
+        let mut keep = |record: &Record| {
             let replaced = |seen: &Record| (record.offset()..end).contains(&seen.offset());
             if seen.bytes < room
                 && catch_up.wants_previous(record.key())
@@ -85,34 +87,49 @@ impl History {
             {
                 seen.insert(record);
             }
-        })?;
-        Ok((changes, next))
+        };
+        // A change says nothing of the size of what it replaced. So if that is too much, half of them are left for later.
+        loop {
+            let cut = middle_revision(&changes);
+            let most_bytes = cut.map_or(u64::MAX, |_| IO_UNITS_FETCHED * self.io_unit);
+            let fits = self.fetch(&mut changes, &mut missing, gap, most_bytes, &mut keep)?;
+            let Some(cut) = cut.filter(|_| !fits) else { return Ok((changes, next)) };
+            next = changes[cut].record.revision();
+            changes.truncate(cut);
+            missing.retain(|&(_, at)| at < cut);
+        }
     }
 
-    /// Gives `changes` their missing versions, and shows `visit` the other puts that it reads on the way.
+    /// Gives `changes` their missing versions, and shows `visit` the other puts that it reads on the way. It stops, and
+    /// returns false, once those versions come to more than `most_bytes`.
     fn fetch(
         &self,
         changes: &mut [Change],
-        mut missing: Missing,
+        missing: &mut Missing,
         gap: u64,
+        most_bytes: u64,
         mut visit: impl FnMut(&Record),
-    ) -> Result<(), ReadError> {
+    ) -> Result<bool, ReadError> {
         missing.sort_unstable_by_key(|&(offset, at)| (offset, changes[at].record.key()));
-        let offsets = missing.iter().map(|&(offset, _)| offset).collect();
-        self.visit_entries(&offsets, gap, |effects| {
+        let mut bytes: u64 =
+            missing.iter().flat_map(|&(_, at)| &changes[at].previous).map(Record::bytes).sum();
+        let unread = missing.iter().filter(|&&(_, at)| changes[at].previous.is_none());
+        self.visit_entries(&unread.map(|&(offset, _)| offset).collect(), gap, |effects| {
             for (record, _) in effects.changes().iter().filter(|(record, _)| !record.is_deletion()) {
                 let found = missing
                     .binary_search_by_key(&(record.offset(), record.key()), |&(offset, at)| {
                         (offset, changes[at].record.key())
                     });
-                match found {
-                    Ok(found) => _ = changes[missing[found].1].previous.get_or_insert_with(|| record.clone()),
+                match found.map(|found| &mut changes[missing[found].1].previous) {
+                    Ok(Some(_)) => {}
+                    Ok(previous) => bytes += previous.insert(record.clone()).bytes(),
                     Err(_) => visit(record),
                 }
             }
-            true
+            bytes <= most_bytes
         })?;
-        missing.iter().all(|&(_, at)| changes[at].previous.is_some()).then_some(()).ok_or(ReadError::Absent)
+        let is_whole = missing.iter().all(|&(_, at)| changes[at].previous.is_some());
+        if is_whole || bytes > most_bytes { Ok(is_whole) } else { Err(ReadError::Absent) }
     }
 
     /// Shows `visit` the entries at `offsets`, until it returns false. If they lie less than `gap` apart on average, it
@@ -164,6 +181,12 @@ impl History {
             }
         }))
     }
+}
+
+/// Where a revision near the middle begins, unless there is only one.
+fn middle_revision(changes: &[Change]) -> Option<usize> {
+    let begins = |&at: &usize| changes[at - 1].record.revision() != changes[at].record.revision();
+    (1..=changes.len() / 2).rfind(begins).or_else(|| (1..changes.len()).find(begins))
 }
 
 fn inline(prev: &PrevVersion) -> Result<Option<Record>, ReadError> {
