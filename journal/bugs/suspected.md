@@ -9,5 +9,10 @@ and a file of its own.
 
 **Hangs**
 
-- Harsh seed 3076, with changes of members forced on, ended in a needless refusal at bbff0a6.
-- [The longest gaps in the test of failover](../../docs/results/failover.md) were never traced.
+- Harsh seed 3076, with changes of members forced on, ends in a needless refusal at bbff0a6. It still replays there. One voter is wiped and one is
+  an older copy. A third disk forgets the cut of a torn tail, and keeps later metadata, so that its node cannot tell where its log ended either.
+  On that evidence the report is K3's, and names no commit. The oracle did not count the third node. Whether that node could have known
+  better was not settled. With changes forced on, 1,500 harsh seeds of the present code show no such case.
+- With `--fsync-window 5s` and no labels, writes once stopped for 54 s at bbff0a6 while two members misbehaved. That run was not kept. In 600 seeds of
+  `--climate unruly` with those settings, the longest wait was 24 s before [H10](h10-a-slow-node-outside-a-rack.md) was fixed, and 23 s after.
+- The gaps of up to 3 s [on a busy machine](../../docs/results/failover.md#a-busy-machine) were never traced. They are far within promise 5.

@@ -43,6 +43,11 @@ impl Config {
         self.fsync_window.is_zero() && !self.strict_recovery
     }
 
+    /// How long a peer may take to see an entry age, by this node's clock. Clocks differ, and ageing is counted in steps.
+    pub(crate) fn longest_window(&self) -> Duration {
+        self.fsync_window * 4 / 3
+    }
+
     pub(crate) fn chunk_bytes(&self) -> u64 {
         self.io_unit_bytes / u64::from(self.io_unit_chunks)
     }

@@ -69,6 +69,12 @@ impl Network {
         }
     }
 
+    /// Mends every link to and from `member`.
+    pub fn reconnect(&mut self, member: NodeId) {
+        self.cut.0.iter_mut().for_each(|unreached| *unreached = unreached.without(member));
+        self.cut[member] = NodeSet::default();
+    }
+
     pub fn heal(&mut self) {
         (self.cut, self.weather) = Default::default();
     }

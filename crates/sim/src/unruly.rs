@@ -176,7 +176,11 @@ impl World {
                 _ => {}
             }
         }
-        self.calm();
+        for member in unruly.iter() {
+            self.network.reconnect(member);
+            self[member].host.state().end_faults();
+            self[member].process.iter_mut().for_each(|process| process.paused = false);
+        }
         self.network.distant = Default::default();
         let mut awake = unruly;
         for &Habit { member, vice, .. } in habits.iter().filter(|habit| habit.is_on) {

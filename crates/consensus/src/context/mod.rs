@@ -168,7 +168,7 @@ impl Context {
     /// Whether this node has waited for a commit for an election timeout, beyond any time that every commit takes.
     pub fn is_commit_overdue(&self) -> bool {
         let usual =
-            if self.config.survives == Outage::All { self.config.fsync_window } else { Duration::ZERO };
+            if self.config.survives == Outage::All { self.config.longest_window() } else { Duration::ZERO };
         self.wait.since(self.now) + usual + self.config.election_timeout <= self.now
     }
 

@@ -8,6 +8,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 const MAX_SETBACKS: u32 = 4;
+/// R14: however late a candidate has been itself, it asks for permits once it has waited this long for a commit.
+const MOST_TIMEOUTS_BEFORE_PERMITS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ballot {
@@ -204,6 +206,15 @@ impl Campaign {
         self.granted.with(cx.config.me)
     }
 
+    /// Those who are willing and can count together. An away record is withdrawn in W, unless its holder keeps restarting. After
+    /// that time the holder is left out.
+    fn usable(&self, cx: &Context) -> Members {
+        let willing = self.willing(cx);
+        let has_waited = cx.wait.since(cx.now) + cx.patience() + cx.config.fsync_window <= cx.now;
+        let is_free = |voter| self.conditions[voter].without.is_none_or(|away| !willing.contains(away));
+        Some(willing.filter(is_free)).filter(|free| has_waited && free.len() == 3).unwrap_or(willing)
+    }
+
     fn attendance(&self, cx: &Context) -> Attendance {
         Attendance { trio: self.trio, silent: cx.fellow_voters().except(self.heard), away: None }
     }
@@ -211,7 +222,7 @@ impl Campaign {
     /// R3: asks for permits if just three are willing. A permit can hold up its holder's next recovery, so a fourth node
     /// first gets time to reply, and one that has a better log gets time to win.
     fn consider_trio(&mut self, cx: &Context) {
-        let willing = self.willing(cx);
+        let willing = self.usable(cx);
         // A fourth node may grant every pre-vote, which needs no disk, and fail every real one.
         let expects_a_fourth = self.ballot == Ballot::Vote && self.setbacks == 0;
         if expects_a_fourth || !cx.voters().has_trios() || willing.len() != 3 {
@@ -225,6 +236,9 @@ impl Campaign {
             () if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
             () => soonest.max(three_since + cx.lag.allowance(cx.now) / 2),
         };
+        // This node's own lateness has stretched all those times. But it is awake now, and so are the two that answer.
+        let latest = cx.wait.since(cx.now) + cx.config.election_timeout * MOST_TIMEOUTS_BEFORE_PERMITS;
+        let ask_at = ask_at.min(latest.max(self.began_at + cx.config.election_timeout));
         if ask_at <= cx.now && cx.may_ask_for(willing) {
             self.trio = Some(willing);
         }

@@ -176,6 +176,16 @@ impl Follower {
         self.campaign_within(delay, cx);
     }
 
+    /// A peer with a worse log is campaigning. It has missed the leader too, so this node's own lateness does not explain the
+    /// silence, and it waits no longer than the usual timeout.
+    pub fn campaign_for_lagging_peer(&mut self, cx: &Context) {
+        if let Some(leader) = &mut self.leader {
+            let silent_at = leader.heard_at + cx.config.election_timeout * 3 / 2;
+            leader.campaign_at = leader.campaign_at.min(silent_at.max(cx.now + cx.config.heartbeat_interval));
+        }
+        self.campaign_within(Duration::ZERO, cx);
+    }
+
     pub fn campaign_within(&mut self, delay: Duration, cx: &Context) {
         // Voting does not wait for the state to load, but those who have it get a head start.
         let is_fit = cx.fitness.loaded && cx.fitness.has_room || cx.log.configuration().is_lone();

@@ -143,7 +143,7 @@ impl Role {
         }
         if last < cx.log.end().term_index() {
             // The candidate may be unable to win without this vote, so somebody with a better log had better campaign.
-            follower.campaign_within(Duration::ZERO, cx);
+            follower.campaign_for_lagging_peer(cx);
             return Reply::Denied { pre_vote };
         }
         if pre_vote {

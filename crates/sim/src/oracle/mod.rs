@@ -515,10 +515,9 @@ impl Oracle {
         self.nodes.0.iter().any(|known| known.misread)
     }
 
-    /// Even a report of loss that is soon taken back wakes a person. But a failed read is damage while it lasts.
+    /// Even a report of loss that is soon taken back wakes a person.
     pub fn check_report(&self, member: NodeId, loss: &Loss, context: &str) -> Check {
-        let is_founded = self.has_misread()
-            || self.reasons_to_refuse().next().is_some()
+        let is_founded = self.reasons_to_refuse().next().is_some()
             || self.is_lost_to_some_voters(member, Index(loss.first));
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }

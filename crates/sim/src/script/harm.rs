@@ -63,6 +63,9 @@ impl Story {
                 world.kill(member, Kill::PowerLoss { forget, remains: Remains::All })?
             }
             "power-loss" => world.kill(member, Kill::PowerLoss { forget, remains: Remains::Nothing })?,
+            "freeze" | "thaw" => {
+                world[member].process.iter_mut().for_each(|process| process.paused = args.0.name == "freeze")
+            }
             "tear" => self.tear(member, args)?,
             "back-up" => {
                 world.back_up(member);

@@ -35,6 +35,7 @@ impl Story {
         let mut setup = Setup::plain(args.words().next().ok_or("of how many?")?.parse()?);
         setup.racks = args.get("racks").unwrap_or_default().into();
         setup.timing.message = args.time("latency")?.unwrap_or(setup.timing.message);
+        setup.timing.drift_percent = args.number("drift")?.unwrap_or(0) as u32;
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
         if args.has("verify-tail") {

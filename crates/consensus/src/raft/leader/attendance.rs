@@ -39,7 +39,7 @@ impl Leader {
     /// R14: a follower can seem to keep up and still never complete a quorum, if it restarts before its log has aged, say. So
     /// when a commit is overdue and a majority have done their part, the rest count as unsteady.
     fn blame_for_overdue_commit(&mut self, cx: &Context) {
-        let ageing = self.exposure(cx).map_or(Duration::ZERO, |_| cx.config.fsync_window);
+        let ageing = self.exposure(cx).map_or(Duration::ZERO, |_| cx.config.longest_window());
         let Some(awaited) = cx.wait.index().filter(|_| self.waited(cx) >= cx.patience() + ageing) else {
             return;
         };
