@@ -16,7 +16,6 @@ use crate::hard_state::Vote;
 use crate::message::{Note, Reply, VoteRequest};
 use crate::{Event, Index, Member, Members, Term, Time};
 use election::{Ballot, Campaign, Outcome};
-use std::time::Duration;
 
 pub(crate) enum Role {
     Follower,
