@@ -1,28 +1,27 @@
 # H15: permits cause needless waits and reports
 
-**Status: open.** The third story is fixed where only one node has a record of the entry.
+**Status: fixed.**
 
-**How it shows.** There are three stories. The permit of an earlier trio is never dropped, so a power cut makes the cluster wait
-for that trio. Disks forget that their permits were dropped, with the same result. And a rack reports a loss that its own aged
-logs disprove.
+**How it showed.** There were three stories. The permit of an earlier trio was never dropped, so a power cut made the cluster wait
+for that trio. Disks forgot that their permits had been dropped, with the same result. And three that had run alone reported a loss that their own aged
+logs disproved, on real processes in 11 of 460 rounds of `caulk-lab chaos`.
 
-**Cause.** Only a commit on four drops a permit, and a node with a permit is taken to have acknowledged anything.
+**Cause.** Only a commit on four dropped a permit. A node with a permit was taken to have committed anything that it may have acknowledged, though three
+commit only what has aged. And `synced_to` counted as evidence even where the log showed that the disk had dropped that very write.
 
-**Fix of the third story.** It also struck real processes, in 11 of 460 rounds of `caulk-lab chaos` in which three ran alone and then forgot. Three
-commit only what has aged, which none of them can drop. So if two witnesses lack an entry, and two of the three deny it, the third's word that it
-finished writing it no longer makes a loss. The rule rests on that argument and on the simulator, and is not in the model.
-Script `racks/a_rack_that_ran_alone_disproves_a_loss` shows it, and `racks/one_denial_of_three_disproves_nothing` its bound.
+**Fix.** Each permit is dropped by itself, also once another trio holds all that was promised under it. And a survey has a new row, 2a: two
+witnesses and two of the other three are enough, if the best chain has all that can have aged on those two. Blank space below `synced_to` shows where that ends.
+The row replaces an earlier exception, which was not in the model, and which let a disk with no records deny.
 
-**Its cost.** If three ran alone, two of them are put back to old images (K5), and the third's copy is ruined, that loss is no longer reported.
+The model showed what else the row needs. The absent third may lead by votes that the other two have forgotten. So a permit is used only in an epoch that has
+aged, and the node goes on to the next.
 
-**What is left of it.** If two of the three have such a record, the loss is still reported, in 0.5% of those rounds: one old image would leave the same
-evidence of a real loss. With all three, nothing could tell. `chaos` used to fail on these reports. It now counts them, runs `caulk recover`, and still
-demands every acknowledged write.
+**Cost.** The first write after row 2a waits W for the new epoch. One election in 1,024 by three waits W too. An answer to a survey has one more field.
 
-**Lead for the others.** A member of a trio whose log is whole holds all that the trio committed. That may cure both, but mind its
-forgotten terms, and check it in the model. It has not been tried.
+**What still waits, or reports.** One log alone denies nothing. It looks the same as an old image, or as a disk that has misplaced its last write, and the other two
+may then have the only copies (K2, K5). So one of three that ran alone waits for a second. And if the last entry is ruined on two of the three, and not visibly dropped,
+it is reported as perhaps lost (K3). With `--survive-power-loss-of rack` three commit at once, so their logs deny nothing.
 
-**Tests,** expected to fail:
-
-- [`h15_a_forgotten_drop_of_permits_stops_the_cluster`](../../crates/sim/open-bugs/h15_a_forgotten_drop_of_permits_stops_the_cluster)
-- [`h15_an_earlier_trios_permit_is_never_dropped`](../../crates/sim/open-bugs/h15_an_earlier_trios_permit_is_never_dropped)
+**Tests.** Scripts `away/an_earlier_trios_permit_is_dropped`, `racks/three_that_dropped_what_they_recorded_lost_nothing`, `racks/one_denial_of_three_disproves_nothing`, and
+those in `recovery/` that begin with `row2a`. Planted bugs `any-log-denies`, `one-denial`, `damage-passes-for-a-drop` and `permit-in-a-young-epoch`. `chaos` no longer excuses the
+report, and the simulator demands that two of the three resume. The model has the rules, with [their variants](../../crates/model/RULES.md).

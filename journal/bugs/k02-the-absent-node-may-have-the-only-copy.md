@@ -3,7 +3,7 @@
 **Status: open.**
 
 **How it shows.** All five suddenly lose power, and four return with whole disks. They wait for the fifth, until it returns or a
-person runs `caulk recover`. So does a cluster in which three lose power within seconds of a fourth's death.
+person runs `caulk recover`. So does a cluster in which three lose power within seconds of a fourth's death, or only one returns of three that ran alone.
 
 **Cause.** The disks that returned may have dropped their last syncs, and the absent node may have the only copy of a write.
 

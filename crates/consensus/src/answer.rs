@@ -19,6 +19,8 @@ pub struct Answer {
     pub remembered: TermIndex,
     /// The highest that it may have acknowledged.
     pub acked_at_most: AckBound,
+    /// The highest of those that may have aged on its disk.
+    pub aged_at_most: AckBound,
     /// See [`crate::Metadata::term_may_be_old`].
     pub term_may_be_old: bool,
     /// The directory that it runs on. Unless that is the named one, it only offers copies (R12).
@@ -54,6 +56,8 @@ impl Answer {
 pub enum Grounds {
     /// These serving nodes hold every commit between them.
     Witnesses(Members),
+    /// These four of five show that nothing beyond the best chain was committed.
+    Denials(Members),
     /// Everyone answered, and nothing points beyond the best chain.
     Everyone,
 }

@@ -124,6 +124,8 @@ pub struct Found {
     pub ruined_next: Option<EntryRange>,
     /// How far the log goes on past `synced_to` before the first sign of an unfinished write.
     pub tail: AckBound,
+    /// An entry before `synced_to` that blank space follows. The disk has dropped the next, so nothing past this had aged.
+    pub dropped_after: Option<EntryId>,
     /// The highest entry anywhere that is corrupt rather than unfinished.
     pub corrupt: AckBound,
     /// Up to here no intact entry can have been overlooked.

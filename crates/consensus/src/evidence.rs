@@ -12,7 +12,9 @@ pub struct Evidence {
     pub written_at_least: EntryId,
     /// The node acknowledged nothing past this.
     pub acked_at_most: AckBound,
-    /// As much of that as the log itself will not show at the next boot. The rest may have come from a read error
+    /// Nothing past this had been on its disk for W. It is lower than `acked_at_most` if the disk has visibly dropped a write.
+    pub aged_at_most: AckBound,
+    /// As much of `acked_at_most` as the log itself will not show at the next boot. The rest may have come from a read error
     /// that passes, and must not be saved.
     pub bound_to_save: AckBound,
     /// See [`crate::Metadata::refilling`].
@@ -28,6 +30,7 @@ impl Evidence {
         Evidence {
             written_at_least: end,
             acked_at_most: bound,
+            aged_at_most: bound,
             bound_to_save: bound,
             refilling: AckBound::default(),
             term_may_be_old: false,

@@ -203,9 +203,9 @@ impl HardStateWriter {
         self.records.is_aged(trio, now)
     }
 
-    /// A promise that reaches `upto` in this term is about to be made under a permit.
-    pub fn owe(&mut self, upto: Index) {
-        self.records.owe(TermIndex { term: self.term, index: upto });
+    /// A promise that reaches `upto` in this term is about to be made under the permit for `trio`.
+    pub fn owe(&mut self, trio: Members, upto: Index) {
+        self.records.owe(trio, TermIndex { term: self.term, index: upto });
     }
 
     /// After a boot or a recovery, a node does not know what it promised under its permits. It can have been anything up
@@ -214,10 +214,9 @@ impl HardStateWriter {
         self.records.owe_exactly(self.promised_at_most(end));
     }
 
-    /// A quorum that needs no permits holds the entry `wide` of this term. If that covers all that is owed, the permits are
-    /// dropped.
-    pub fn release_permits(&mut self, wide: Index, now: Time) {
-        self.is_unsaved |= self.records.release(TermIndex { term: self.term, index: wide }, now);
+    /// See [`RecordKeeper::release`].
+    pub fn release_permits(&mut self, keep: Option<Members>, covered: TermIndex, now: Time) {
+        self.is_unsaved |= self.records.release(keep, covered, now);
     }
 
     /// See [`RecordKeeper::follow_attendance`]. The log ends at `end`.

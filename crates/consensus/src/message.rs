@@ -92,7 +92,7 @@ pub struct Append {
     pub attendance: Attendance,
     /// How often the leader has changed `attendance`, so that a late append cannot bring an old one back.
     pub attendance_changes: u32,
-    /// The newest entry of this leader that a quorum without permits holds.
+    /// The newest entry of this leader that a quorum without permits holds, or the trio that it asks for.
     pub wide: Option<Index>,
     /// R14: if the next append does not come within this time, the leader has probably failed.
     pub silence: Duration,

@@ -90,6 +90,8 @@ impl Ageing {
 struct Permit {
     trio: Members,
     recorded: Ageing,
+    /// The highest promise made under it. A vote counts as index 0 of its term.
+    owed: TermIndex,
 }
 
 /// The records in memory, with how far each has aged. A method that returns true has changed what must be saved.
@@ -99,7 +101,7 @@ pub struct RecordKeeper {
     permits: Vec<Permit>,
     absence: (Absence, Ageing),
     promised_at_most: TermIndex,
-    /// The highest promise made under a permit. A vote counts as index 0 of its term.
+    /// The highest promise that may have been made under a permit that is not listed.
     owed: TermIndex,
     /// The records before the last drop of permits, which a disk can bring back until the drop has aged.
     before_drop: (Records, Ageing),
@@ -108,7 +110,7 @@ pub struct RecordKeeper {
 impl RecordKeeper {
     /// What a boot finds may be only in the disk's cache, so it ages afresh.
     pub fn new(Records { has_every_permit, permits, absence, promised_at_most }: Records) -> RecordKeeper {
-        let found = |trio| Permit { trio, recorded: Ageing::default() };
+        let found = |trio| Permit { trio, recorded: Ageing::default(), owed: TermIndex::default() };
         RecordKeeper {
             every_permit: has_every_permit.then(Ageing::default),
             permits: permits.into_iter().map(found).collect(),
@@ -173,24 +175,30 @@ impl RecordKeeper {
         let is_new = self.find(trio).is_none();
         if is_new {
             let recorded = self.every_permit.unwrap_or_default();
-            self.permits.push(Permit { trio, recorded });
+            self.permits.push(Permit { trio, recorded, owed: TermIndex::default() });
         }
         is_new && self.every_permit.is_none()
     }
 
-    pub fn owe(&mut self, promise: TermIndex) {
-        self.owed = self.owed.max(promise);
+    pub fn owe(&mut self, trio: Members, promise: TermIndex) {
+        let permit = self.permits.iter_mut().find(|permit| permit.trio == trio).expect("it was recorded");
+        permit.owed = permit.owed.max(promise);
     }
 
     pub fn owe_exactly(&mut self, bound: TermIndex) {
         self.owed = bound;
+        self.permits.iter_mut().for_each(|permit| permit.owed = bound);
     }
 
-    /// A quorum that needs no permits holds `wide`. If that covers all that was promised under a permit, then no trio hides
-    /// anything, and every permit is dropped.
+    /// `covered` is committed. Every permit under which nothing higher was promised is dropped, but for the one to `keep`. Its trio
+    /// hides nothing from a recovery whose target reaches `covered`.
     #[must_use]
-    pub fn release(&mut self, wide: TermIndex, now: Time) -> bool {
-        let is_released = wide >= self.owed && (self.every_permit.is_some() || !self.permits.is_empty());
+    pub fn release(&mut self, keep: Option<Members>, covered: TermIndex, now: Time) -> bool {
+        let is_paid = |owed: TermIndex| covered >= owed;
+        let is_spent = |permit: &Permit| Some(permit.trio) != keep && is_paid(permit.owed);
+        // While every permit may have been given, dropping one that is listed would change nothing.
+        let is_released =
+            if self.every_permit.is_some() { is_paid(self.owed) } else { self.permits.iter().any(is_spent) };
         if is_released {
             let (mut before, (earlier, drop)) = (self.to_saved(), &self.before_drop);
             if !drop.is_done(now) {
@@ -198,8 +206,8 @@ impl RecordKeeper {
                 before.permits.extend(earlier.permits.iter().filter(|&&trio| self.find(trio).is_none()));
             }
             self.before_drop = (before, Ageing::default());
-            self.permits.clear();
-            (self.every_permit, self.promised_at_most) = (None, self.promised_at_most.max(wide));
+            self.permits.retain(|permit| !is_spent(permit));
+            (self.every_permit, self.promised_at_most) = (None, self.promised_at_most.max(covered));
         }
         is_released
     }

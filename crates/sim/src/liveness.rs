@@ -8,6 +8,7 @@ use super::trace::{note, standing};
 use super::world::World;
 use crate::disk::Remains;
 use crate::nodes::{NodeId, NodeSet};
+use caulk_consensus::Outage;
 use caulk_node::{Loss, Role, State};
 use std::time::Duration;
 
@@ -117,6 +118,19 @@ impl World {
         self.two_survivors_and_one_more_resume(rack)
     }
 
+    /// Two of three that ran alone are enough if their disks are whole (R5, row 2a).
+    fn more_of_a_lone_trio_return(&mut self, rack: NodeSet) -> Check {
+        let second = self.rng.subset(rack.except(self.running()), 1);
+        self.start_all(second)?;
+        let config = &self.setup.config;
+        let may_deny = config.survives != Outage::Rack && !config.fsync_window.is_zero();
+        if !may_deny || !self.running().iter().all(|member| self.oracle.can_deny(member)) {
+            return self.run_for(self.patience());
+        }
+        self.tally.add("checks that two of three that ran alone resume", 1);
+        self.must_resume(self.running(), "two survivors and two of three that had run alone")
+    }
+
     pub fn two_survivors_and_one_more_resume(&mut self, rack: NodeSet) -> Check {
         let everyone = self.setup.everyone();
         let mut promises = self.rng.u32(1..10);
@@ -134,10 +148,11 @@ impl World {
         }
         let returning = self.rng.subset(rack, 1);
         self.start_all(returning)?;
-        // A permit that is held, or was dropped less than W ago, may be on the disk. The node must then wait for all five.
+        // A permit that is held, or was dropped less than W ago, may be on the disk. One log cannot show what the three did (K2).
         if returning.except(may_hold_permit).is_empty() {
             self.tally.add("rack outages just after the rack had run alone", 1);
-            return self.run_for(self.patience());
+            self.run_for(self.patience())?;
+            return if is_catching_up { Ok(()) } else { self.more_of_a_lone_trio_return(rack) };
         }
         match self.must_resume(self.running(), "two survivors and one that returned") {
             // A survivor that has jumped (R9) is not healthy yet, and the only copies of what it lacks may be away.

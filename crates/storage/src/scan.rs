@@ -105,6 +105,8 @@ pub struct Scan {
     pub findings: Findings,
     /// What lies after `synced_to`.
     pub tail: Tail,
+    /// See [`caulk_consensus::Found::dropped_after`].
+    pub dropped_after: Option<EntryId>,
     /// The highest corrupt entry that the search met. There may be blank space before it, in which case `tail` does not
     /// count it.
     pub corrupt: AckBound,
@@ -137,6 +139,7 @@ pub fn scan(
         unchained: Unchained::default(),
         findings: Findings::default(),
         tail: Tail { acked_at_most: AckBound::default(), cases: Vec::new() },
+        dropped_after: None,
         corrupt: AckBound::default(),
         written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
         searched_to: Offset::MAX,
@@ -169,10 +172,23 @@ pub fn scan(
     }
     scan.unlisted.iter().for_each(|&range| scan.holdings.insert(range));
     scan.tail = scan.read_tail(segments, metadata, term.unwrap_or(AckBound::OPEN_ENDED.term));
+    scan.dropped_after = metadata.and_then(|metadata| scan.find_drop(segments, metadata));
     scan
 }
 
 impl Scan {
+    /// `entry`, and the ends of the holdings that follow it without a gap.
+    fn run_from(&self, entry: EntryId) -> impl Iterator<Item = EntryId> {
+        std::iter::successors(Some(entry), |&entry| Some(self.holdings.after(entry)?.last))
+    }
+
+    /// Blank space at or below a commit shows nothing, for it may be a hole that a jump left.
+    fn find_drop(&self, segments: &Segments, metadata: &Metadata) -> Option<EntryId> {
+        let last = self.run_from(std::cmp::max_by_key(metadata.commit, metadata.trim, |it| it.end)).last()?;
+        let is_hole = metadata.synced_to.contains(last) && last != metadata.synced_to.end();
+        (is_hole && tail::is_unfinished(&mut Cursor::new(segments), last.end)).then_some(last)
+    }
+
     fn read_tail(&self, segments: &Segments, metadata: Option<&Metadata>, term: Term) -> Tail {
         let mut lasts = Vec::from_iter(
             self.holdings.ranges().iter().chain(self.unchained.ranges()).map(|range| range.last),
@@ -186,10 +202,7 @@ impl Scan {
             }
             // The search has already verified the entries that follow `synced_to` without a gap, so the tail begins
             // after them.
-            Some(metadata) => {
-                let next = |&entry: &EntryId| Some(self.holdings.after(entry)?.last);
-                std::iter::successors(Some(metadata.synced_to.end()), next).collect()
-            }
+            Some(metadata) => self.run_from(metadata.synced_to.end()).collect(),
             // With no metadata, any entry may have been acknowledged.
             None => lasts,
         };

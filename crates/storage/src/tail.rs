@@ -93,6 +93,15 @@ pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: AckBo
     }
 }
 
+/// Whether what begins at `start` is case C or D.
+pub fn is_unfinished(cursor: &mut Cursor, start: Offset) -> bool {
+    let case = match cursor.header(start) {
+        Some(header) => classify_entry(cursor, &header),
+        None => classify_gap(cursor, start).0,
+    };
+    matches!(case.verdict(), Verdict::Stop)
+}
+
 /// Whether the entry with this header is case B.
 pub fn is_corrupt(cursor: &mut Cursor, header: &Header) -> bool {
     classify_entry(cursor, header) == Case::Corrupt

@@ -189,10 +189,11 @@ impl Context {
             || since + RACK_PATIENCE <= self.now
     }
 
-    /// R3: records a permit for `trio`, if this node is in it. Returns it once it has aged.
+    /// R3: records a permit for `trio`, if this node is in it. Returns it once it has aged, and the epoch too: a vote that three
+    /// could forget must be of a term that a recovery without one of them skips (R5, row 2a).
     pub fn aged_permit(&mut self, trio: Option<Members>) -> Option<Members> {
         let trio = trio.filter(|trio| trio.len() == 3 && trio.contains(self.config.me))?;
-        self.hard.record_permit(trio, self.now).then_some(trio)
+        (self.hard.record_permit(trio, self.now) && self.hard.is_epoch_aged(self.now)).then_some(trio)
     }
 
     /// R3: brings the records into line with what a leader or a candidate says. Returns the conditions that go with a
@@ -215,17 +216,18 @@ impl Context {
             (Some(member), None) => self.out.tell(Event::Back(member)),
             _ => {}
         }
-        if let (Some(_), Some(upto)) = (permit, upto) {
-            self.hard.owe(upto);
+        if let (Some(trio), Some(upto)) = (permit, upto) {
+            self.hard.owe(trio, upto);
         }
         Conditions { permit, without }
     }
 
-    /// R3: the leader asks for `trio`, and a quorum that needs no permits holds its entry `wide`. Once it asks for none,
-    /// the permits can be dropped.
+    /// R3: the leader asks for `trio`, and that or a quorum that needs no permits holds its entry `wide`. Other permits can go.
     pub fn review_permits(&mut self, trio: Option<Members>, wide: Option<Index>) {
-        if let (None, Some(wide)) = (trio, wide) {
-            self.hard.release_permits(wide, self.now);
+        // One who may have given every permit has this one already, and need not age it again.
+        self.aged_permit(trio);
+        if let Some(index) = wide {
+            self.hard.release_permits(trio, TermIndex { term: self.term(), index }, self.now);
         }
     }
 

@@ -194,6 +194,7 @@ impl Consensus {
             written_at_least: evidence.written_at_least.term_index(),
             remembered: Some(self.cx.remembered).filter(|it| it.term >= hard.era().term).unwrap_or_default(),
             acked_at_most: evidence.acked_at_most,
+            aged_at_most: evidence.aged_at_most.min(evidence.acked_at_most),
             term_may_be_old: evidence.term_may_be_old,
             directory: config.own.directory,
             records: hard.records().to_saved(),
@@ -364,7 +365,9 @@ impl Consensus {
         }
         if self.adopt(committed.clone(), *trim, configurations) {
             self.cx.out.tell(Event::Jumped { from, to });
+            // A boot must know that the holes are no dropped writes, whichever copies of the metadata are left.
             self.cx.learn_commit(to);
+            self.cx.out.save();
             self.repair.hurry();
         }
     }

@@ -200,7 +200,10 @@ fn evidence(
     let Metadata { refilling, .. } = *metadata;
     let (written_at_least, term_may_be_old) =
         (metadata.synced_to.end(), found.term_may_be_old || found.metadata.is_none());
-    Evidence { written_at_least, acked_at_most, bound_to_save, refilling, term_may_be_old }
+    // A lone copy may be from before a jump.
+    let dropped_after = found.dropped_after.filter(|_| !term_may_be_old);
+    let aged_at_most = dropped_after.map_or(acked_at_most, |last| AckBound::of(last).max(beyond_the_log));
+    Evidence { written_at_least, acked_at_most, aged_at_most, bound_to_save, refilling, term_may_be_old }
 }
 
 /// A commit beyond the memo's chain shows that the files are not all as this node left them. That calls for a recovery,

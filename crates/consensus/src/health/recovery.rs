@@ -50,7 +50,9 @@ impl Survey {
     /// and a dead one cannot be removed with no leader. So only strict recovery waits for it without end.
     fn await_learners(&mut self, verdict: Verdict, is_settled: bool, cx: &Context) -> Verdict {
         let is_endless = match verdict {
-            Verdict::Target { grounds: Grounds::Everyone, .. } => cx.config.strict_recovery,
+            Verdict::Target { grounds: Grounds::Everyone | Grounds::Denials(_), .. } => {
+                cx.config.strict_recovery
+            }
             Verdict::Lost(_) => false,
             _ => {
                 self.lacks_learner_since.take_if(|_| is_settled && matches!(verdict, Verdict::Waiting(_)));
@@ -84,7 +86,7 @@ pub struct Target {
     /// The members whose answers gave it, this node among them.
     pub answered: Members,
     pub highest_term: Term,
-    /// Terms above that may have entries, on directories that are not mounted. So the rest of its epoch is skipped (R12).
+    /// Terms above that may have entries, on directories that did not answer. So the rest of its epoch is skipped (R12).
     pub ends_epoch: bool,
     pub trim: EntryId,
     /// What each member knew to be committed.
@@ -225,7 +227,9 @@ impl Recovery {
                 }
             }
             // The voters have answered, but some other node may have a copy that they all lack, or know of newer voters.
-            Verdict::Lost(_) | Verdict::Target { grounds: Grounds::Everyone, .. } if may_hear_more => {
+            Verdict::Lost(_) | Verdict::Target { grounds: Grounds::Everyone | Grounds::Denials(_), .. }
+                if may_hear_more =>
+            {
                 Decision::Wait
             }
             Verdict::Target { chain, grounds } => {
@@ -281,7 +285,7 @@ impl Recovery {
         let held = answers.values().flatten().flat_map(|answer| &answer.checkpoints);
         let usable = held.filter(|copy| copy.is_whole() && chain.contains(copy.at)).map(|copy| copy.at);
         let checkpoint = usable.max_by_key(|at| at.end).filter(|_| self.has_target);
-        let ends_epoch = grounds == Grounds::Everyone && !self.has_target;
+        let ends_epoch = !matches!(grounds, Grounds::Witnesses(_)) && !self.has_target;
         (self.has_target, self.loss, self.waiting_for, self.since) = (true, None, None, now);
         let (trim, configurations) = (survey::highest_trim(&answers), survey::configurations(&answers));
         let commits = answers.values().flatten().map(|answer| answer.commit).collect();

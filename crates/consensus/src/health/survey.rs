@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | 1 | All the voters, and fewer than a majority from their named directories | `Lost` |
 //! | 2 | *Witnesses*, which are serving voters, who meet every quorum that may have formed | The highest of their logs |
+//! | 2a | Four of five, who *deny* that anything beyond the best chain was committed | The best chain |
 //! | 3 | Not all the voters | `Waiting` |
 //! | 4 | All, and something shows that an entry outside the *best chain* may have been committed | `Lost` |
 //! | 5 | All | The best chain: the highest that can be pieced together from everyone's intact entries |
@@ -54,7 +55,8 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
     let voters = configuration.map_or(known, |it| it.voters().union(it.other_voters()));
     let voters = voters.union(later.unwrap_or_default());
     let silent = voters.filter(|voter| answers[voter].is_none());
-    if !silent.is_empty() {
+    let denying = configuration.and_then(|it| four_that_deny(config, it, best.end(), answers));
+    if !silent.is_empty() && denying.is_none() {
         return Verdict::Waiting(silent);
     }
     let among_voters =
@@ -76,19 +78,22 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
             check_directories(configuration, &best, answers).and_then(|()| match vouched {
                 Some(_) => Ok(None),
                 None if later.is_some() => Err(loss_after(&best, answers, LossCause::MayBeAcked(voters))),
-                None => by_everyone(config, configuration, trim, &best, answers).map(Some),
+                None if denying.is_some() => from_a_base(trim, &best, answers).map(Some),
+                None => by_everyone(configuration, trim, &best, answers).map(Some),
             })
         }
         None => Err(loss_after(&best, answers, LossCause::MayBeAcked(voters))),
     };
     match outcome {
+        Err(_) if !silent.is_empty() => Verdict::Waiting(silent),
         // A report of loss ends clients' watches and wakes a person, so it waits for those who may yet become witnesses.
         Err(_) if !repairing.is_empty() => Verdict::Doubtful(repairing),
         Err(loss) => Verdict::Lost(loss),
         Ok(Some(_)) if !unheard.is_empty() => Verdict::Waiting(unheard),
         Ok(Some(_)) if !unsearched.is_empty() => Verdict::Doubtful(unsearched),
         Ok(Some(chain)) if configuration.is_some_and(is_admitted) => {
-            Verdict::Target { chain, grounds: Grounds::Everyone }
+            let grounds = denying.filter(|_| !silent.is_empty()).map_or(Grounds::Everyone, Grounds::Denials);
+            Verdict::Target { chain, grounds }
         }
         Ok(_) => Verdict::NotAdmitted,
     }
@@ -153,7 +158,6 @@ fn check_directories(configuration: &Configuration, best: &Chain, answers: &Answ
 
 /// Rows 4 and 5.
 fn by_everyone(
-    config: &Config,
     configuration: &Configuration,
     trim: EntryId,
     best: &Chain,
@@ -161,10 +165,8 @@ fn by_everyone(
 ) -> Result<Chain, Loss> {
     let end = best.end();
     // An entry that a node finished writing may have been dropped without a trace by the rest of its quorum.
-    let told = who(answers, |it| it.commit.term_index().max(it.remembered) > end.term_index());
-    let written = written_beyond(best, answers).union(told);
-    let yields = told.is_empty() && is_disproved(config, configuration, end, answers);
-    if !written.is_empty() && !yields {
+    let written = written_beyond(best, answers).union(told_beyond(end, answers));
+    if !written.is_empty() {
         return Err(loss_after(best, answers, LossCause::Written(written)));
     }
     // Another directory knows nothing of what the named one acknowledged.
@@ -188,28 +190,40 @@ fn by_everyone(
     if configuration.step() == Step::Announce && next.len() == 1 && !next.iter().all(is_serving) {
         return Err(loss_after(best, answers, LossCause::MayBeAcked(next)));
     }
-    let loss = Loss { first: Index(1), last: Some(trim.index), certain: true, cause: LossCause::Checkpoints };
-    from_a_base(trim, best, answers).ok_or(loss)
+    from_a_base(trim, best, answers)
 }
 
-/// R13: whether all of five voters but one deny what lies beyond `end`, and two of them are witnesses. The other three can have
-/// committed it only once it had aged, so none of them could have dropped it. One denial would do, but that disk may be an image.
-fn is_disproved(config: &Config, configuration: &Configuration, end: EntryId, answers: &Answers) -> bool {
-    let (voters, named) = (configuration.voters(), on_named_directories(configuration, answers));
-    let denies =
-        |it: &Answer| it.acked_at_most <= AckBound::of(end) && it.written_at_least <= end.term_index();
-    let among_voters =
-        |members: Members| members.filter(|it| voters.contains(it) && named.contains(it)).len();
+/// Row 2a. Two witnesses hold all that four voters ever held. The other three can have committed only what had aged on each of them
+/// (R13), and no disk drops that. One log's denial would do, but that disk may be an image, or have misplaced its last write.
+fn four_that_deny(
+    config: &Config,
+    configuration: &Configuration,
+    end: EntryId,
+    answers: &Answers,
+) -> Option<Members> {
+    let (voters, bound) = (configuration.voters(), AckBound::of(end));
+    let named = on_named_directories(configuration, answers).filter(|member| voters.contains(member));
+    let those = |test: &dyn Fn(&Answer) -> bool| who(answers, test).filter(|member| named.contains(member));
+    let witnesses = those(&|it| it.serving.is_some() && it.acked_at_most <= bound);
+    let ages = config.survives != Outage::Rack && witnesses.len() >= 2;
+    // A silent voter may lead by votes that these have forgotten. Only their epochs bound its term.
+    let knows_epoch = |it: &Answer| !it.term_may_be_old || named == voters;
+    let by_log =
+        those(&|it| ages && it.aged_at_most <= bound && knows_epoch(it) && !it.records.has_every_permit());
     let is_of_five = voters.len() == 5 && configuration.voter_sets().iter().all(|&set| set == voters);
-    let ages = config.survives != Outage::Rack && !config.fsync_window.is_zero() && !config.strict_recovery;
-    ages && is_of_five
-        && among_voters(who(answers, denies)) >= 4
-        && among_voters(who(answers, |it| denies(it) && it.serving.is_some())) >= 2
+    let applies = is_of_five && !config.fsync_window.is_zero() && !config.strict_recovery;
+    Some(witnesses.union(by_log))
+        .filter(|four| applies && four.len() >= 4 && told_beyond(end, answers).is_empty())
+}
+
+/// Those whose disk or machine knows of a commit beyond `end`.
+fn told_beyond(end: EntryId, answers: &Answers) -> Members {
+    who(answers, |it| it.commit.term_index().max(it.remembered) > end.term_index())
 }
 
 /// The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it. Returns `best`,
 /// starting early enough for that.
-fn from_a_base(trim: EntryId, best: &Chain, answers: &Answers) -> Option<Chain> {
+fn from_a_base(trim: EntryId, best: &Chain, answers: &Answers) -> Result<Chain, Loss> {
     let checkpoints = || all(answers).flat_map(|answer| &answer.checkpoints);
     let mut bases: Vec<EntryId> = checkpoints().map(|held| held.at).collect();
     bases.retain(|&at| may_be_completed(checkpoints(), at));
@@ -224,7 +238,8 @@ fn from_a_base(trim: EntryId, best: &Chain, answers: &Answers) -> Option<Chain> 
     };
     // A serving node's state comes from a base that is among those, and it may be far behind.
     let is_in_memory = all(answers).any(|answer| answer.loaded && answer.serving.is_none());
-    bases.iter().find_map(from_base).or_else(|| is_in_memory.then(|| best.clone()))
+    let loss = Loss { first: Index(1), last: Some(trim.index), certain: true, cause: LossCause::Checkpoints };
+    bases.iter().find_map(from_base).or_else(|| is_in_memory.then(|| best.clone())).ok_or(loss)
 }
 
 fn written_beyond(best: &Chain, answers: &Answers) -> Members {
@@ -272,14 +287,14 @@ fn on_named_directories(configuration: &Configuration, answers: &Answers) -> Mem
     configuration.everyone().filter(is_named)
 }
 
-/// The members of the best chain that have a directory on record, and have not answered. Once the voters have, those are
-/// learners. One that has never started holds nothing.
+/// The learners of the best chain that have a directory on record, and have not answered. One that has never started holds nothing.
 pub fn silent_learners(answers: &Answers) -> Members {
     let configurations = configurations(answers);
     let best = Chain::piece_together(highest_trim(answers), all(answers).flat_map(Answer::intact).copied());
-    let members =
-        configurations.at_end_of(&best).into_iter().flat_map(|logged| logged.configuration.members());
+    let Some(logged) = configurations.at_end_of(&best) else { return Members::default() };
+    let members = logged.configuration.members().iter();
     let started = members.filter(|info| info.directory.is_some()).map(|info| info.member());
+    let started = started.filter(|&member| !logged.configuration.voters().contains(member));
     started.filter(|&member| answers[member].is_none()).collect()
 }
 

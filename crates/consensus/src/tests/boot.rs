@@ -23,6 +23,7 @@ fn disk_of(size: usize) -> Found {
         moved: false,
         term_may_be_old: false,
         tail: AckBound::default(),
+        dropped_after: None,
         corrupt: AckBound::default(),
         searched_to: u64::MAX,
         trim: e(0),

@@ -11,7 +11,11 @@ use crate::{
 
 /// Hands n1 a message from `peer`, syncs its disk, and returns all that it then says to that peer.
 fn tell(n1: &mut Consensus, now: Time, peer: usize, body: Body) -> Vec<Body> {
-    n1.handle_message(now, n(peer), Message { era: LeaderId::default(), term: Term(1), body });
+    tell_in(Term(1), n1, now, peer, body)
+}
+
+fn tell_in(term: Term, n1: &mut Consensus, now: Time, peer: usize, body: Body) -> Vec<Body> {
+    n1.handle_message(now, n(peer), Message { era: LeaderId::default(), term, body });
     n1.advance(now);
     while n1.poll_write().is_some() {}
     n1.handle_synced(now);
@@ -21,11 +25,15 @@ fn tell(n1: &mut Consensus, now: Time, peer: usize, body: Body) -> Vec<Body> {
 
 /// As `tell`, for a request from n2. The first try learns n1's nonce.
 fn ask(n1: &mut Consensus, now: Time, request: Request) -> Option<Reply> {
+    ask_in(Term(1), n1, now, request)
+}
+
+fn ask_in(term: Term, n1: &mut Consensus, now: Time, request: Request) -> Option<Reply> {
     let with = |receiver| Body::Request { round: Default::default(), receiver, request: request.clone() };
     let nonce = |body| if let Body::Stale(nonce) = body { Some(nonce) } else { None };
     let nonce = tell(n1, now, 2, with(Default::default())).into_iter().find_map(nonce)?;
     let reply = |body| if let Body::Reply { reply, .. } = body { Some(reply) } else { None };
-    tell(n1, now, 2, with(nonce)).into_iter().find_map(reply)
+    tell_in(term, n1, now, 2, with(nonce)).into_iter().find_map(reply)
 }
 
 /// It had a target with a commit at entry 9, and restarted before it had fetched that. Then it was removed, and is taught
@@ -113,6 +121,23 @@ fn only_the_named_directory_votes() {
         };
         assert_eq!([replies(DirectoryId(99)), replies(node(1).directory)], [false, true]);
     }
+}
+
+/// R5, row 2a. The permit has aged, but a power loss could take back the vote together with its whole epoch.
+#[test]
+fn a_permit_is_not_used_in_an_epoch_that_has_not_aged() {
+    let (mut n1, trio) = (boot(disk(), Some(memo(3))), Some(super::members(&[1, 2, 3])));
+    let permit = |n1: &mut Consensus, now| {
+        let attendance = crate::message::Attendance { trio, ..Default::default() };
+        let (directory, last, fitness) = (node(1).directory, e(9).term_index(), Default::default());
+        let request = Request::Vote(VoteRequest { pre_vote: false, directory, last, fitness, attendance });
+        let (now, term) = (Time::from_secs(now), if now < 5 { Term(2) } else { Term(2).next_epoch() });
+        match ask_in(term, n1, now, request) {
+            Some(Reply::Granted { conditions, .. }) => conditions.permit,
+            other => panic!("{other:?} is no vote"),
+        }
+    };
+    assert_eq!([0, 2, 5, 7].map(|now| permit(&mut n1, now)), [None, trio, None, trio]);
 }
 
 fn heartbeat(after: EntryId) -> Request {

@@ -33,7 +33,7 @@ fn a_permit_ages_from_its_sync_and_afresh_after_it_was_dropped() {
     keeper.on_synced(at(5));
     assert!(!keeper.is_aged(trio, at(1)) && keeper.is_aged(trio, at(2)));
 
-    assert!(keeper.release(e(1).term_index(), at(5)));
+    assert!(keeper.release(None, e(1).term_index(), at(5)));
     assert!(keeper.record_permit(trio));
     assert!(!keeper.is_aged(trio, Time::MAX));
 }
@@ -41,16 +41,31 @@ fn a_permit_ages_from_its_sync_and_afresh_after_it_was_dropped() {
 #[test]
 fn permits_are_kept_until_four_nodes_hold_all_that_is_owed_and_then_rule_out_only_what_comes_later() {
     let (mut keeper, trio) = (RecordKeeper::new(Records::unreadable()), members(&[1, 2, 3]));
-    keeper.owe(e(5).term_index());
-    assert!(!keeper.release(e(4).term_index(), at(0)));
-    assert!(keeper.release(e(5).term_index(), at(0)));
+    keeper.owe_exactly(e(5).term_index());
+    assert!(!keeper.release(None, e(4).term_index(), at(0)));
+    assert!(keeper.release(None, e(5).term_index(), at(0)));
     assert_eq!([4, 5].map(|target| keeper.to_saved().rule_out(trio, e(target).term_index())), [false, true]);
+}
+
+#[test]
+fn each_permit_is_dropped_once_what_was_promised_under_it_is_committed() {
+    let (mut keeper, old, new) =
+        (RecordKeeper::new(Records::default()), members(&[1, 2, 3]), members(&[1, 2, 4]));
+    for (trio, promise) in [(old, e(3)), (new, e(9))] {
+        assert!(keeper.record_permit(trio));
+        keeper.owe(trio, promise.term_index());
+    }
+    assert!(!keeper.release(Some(new), e(2).term_index(), at(0)));
+    assert!(keeper.release(Some(new), e(3).term_index(), at(0)));
+    assert!(!keeper.release(Some(new), e(9).term_index(), at(0)));
+    let rules_out = |(trio, target)| keeper.to_saved().rule_out(trio, e(target).term_index());
+    assert_eq!([(old, 2), (old, 3), (new, 9)].map(rules_out), [false, true, false]);
 }
 
 #[test]
 fn a_dropped_permit_may_come_back_until_the_drop_has_aged() {
     let (mut keeper, trio) = (RecordKeeper::new(Records::unreadable()), members(&[1, 2, 3]));
-    assert!(keeper.release(e(1).term_index(), at(0)));
+    assert!(keeper.release(None, e(1).term_index(), at(0)));
     assert!(keeper.may_show_permit(trio, Time::MAX));
     keeper.on_synced(at(2));
     assert_eq!([1, 2].map(|now| keeper.may_show_permit(trio, at(now))), [true, false]);

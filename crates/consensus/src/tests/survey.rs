@@ -20,6 +20,8 @@ fn holding(intact: &[u64]) -> Answer {
         is_repairing: false,
         written_at_least: e(0).term_index(),
         acked_at_most: AckBound::of(e(unbroken)),
+        // The core never says more than `acked_at_most`, and `answers` sees to that.
+        aged_at_most: AckBound::OPEN_ENDED,
         remembered: e(0).term_index(),
         term_may_be_old: false,
         directory: NAMED,
@@ -71,7 +73,8 @@ fn answers<const N: usize>(answered: [Answer; N]) -> Answers {
     let mut answers = Answers::default();
     for (number, answer) in (1..).zip(answered) {
         let directory = if answer.directory == NAMED { node(number).directory } else { answer.directory };
-        answers[n(number)] = Some(Answer { directory, ..answer });
+        let aged_at_most = answer.aged_at_most.min(answer.acked_at_most);
+        answers[n(number)] = Some(Answer { directory, aged_at_most, ..answer });
     }
     answers
 }
@@ -322,6 +325,34 @@ fn an_entry_that_was_written_and_is_gone_is_no_loss_if_witnesses_show_that_it_wa
         "only one of the three denies"
     );
     assert!(is_lost([denies(), serving(2), serving(2), denies(), Answer { commit: e(3), ..wrote() }]));
+
+    let dropped = || Answer { aged_at_most: AckBound::of(e(2)), ..wrote() };
+    assert_eq!(verdict([dropped(), serving(2), serving(2), dropped(), wrote()]), by_everyone(chain(2)));
+}
+
+#[test]
+fn row_2a_two_of_three_that_ran_alone_deny_what_the_third_may_hold() {
+    let bound = |answer| with(permit_for(&[1, 4, 5]), answer);
+    let beside = |second| [bound(whole(3)), serving(2), serving(2), second];
+    let target = Verdict::Target { chain: chain(3), grounds: Grounds::Denials(members(&[1, 2, 3, 4])) };
+    assert_eq!(verdict(beside(bound(whole(2)))), target);
+
+    let waits = Verdict::Waiting(members(&[5]));
+    assert_eq!(verdict(beside(bound(corrupt_after(3)))), waits);
+    assert_eq!(verdict(beside(stranger(whole(3)))), waits);
+    assert_eq!(verdict(beside(with(Records::unreadable(), whole(3)))), waits);
+    assert_eq!(verdict(beside(Answer { term_may_be_old: true, ..bound(whole(3)) })), waits);
+    assert_eq!(verdict(beside(Answer { remembered: e(4).term_index(), ..bound(whole(3)) })), waits);
+    assert_eq!(
+        verdict([bound(whole(3)), serving(2), whole(2), bound(whole(3))]),
+        waits,
+        "four may have had more"
+    );
+    for config in
+        [Config { survives: crate::Outage::Rack, ..config() }, Config { strict_recovery: true, ..config() }]
+    {
+        assert_eq!(verdict_by(config, beside(bound(whole(3)))), waits);
+    }
 }
 
 #[test]

@@ -49,8 +49,6 @@ pub struct Round {
     pub change: Option<Change>,
     /// The first entries of losses that were rightly reported.
     pub excused: Vec<u64>,
-    /// Three that went on alone have all lost power, and may have forgotten.
-    pub lone_trio_forgot: bool,
     /// Whether one of them was ended with `caulk recover`.
     pub was_recovered: bool,
     pub losses_reported_before: u64,
@@ -81,11 +79,6 @@ impl Trial<'_> {
         };
         let took = match poll(PROMISED_RECOVERY, answer) {
             Some(Ok(took)) => Ok(took),
-            Some(Err(loss)) if self.is_known_false_loss(&loss) => {
-                self.tally("known bug: three report a loss that cannot be");
-                self.round.excused.push(loss.first);
-                self.force_recovery()
-            }
             Some(Err(loss)) => {
                 self.excuse(&loss)?;
                 self.wipe_the_harmed()?;

@@ -47,6 +47,7 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
                 Grounds::Witnesses(witnesses) => {
                     format!("{} are serving and hold every commit", list(witnesses))
                 }
+                Grounds::Denials(four) => format!("{} show that nothing beyond it was committed", list(four)),
                 Grounds::Everyone => "every member answered, and nothing points beyond it".into(),
             };
             (

@@ -213,6 +213,14 @@ impl Oracle {
         !self.nodes[member].damaged
     }
 
+    /// Whether its disk has at most dropped writes, or torn them visibly, since it last served.
+    pub fn can_deny(&self, member: NodeId) -> bool {
+        let known = &self.nodes[member];
+        let is_blurred =
+            known.end_hidden || known.end_blurred.is_some() || known.torn_unseen != TermIndex::default();
+        !(known.damaged_while_running || known.fell_back || known.lost_metadata || is_blurred)
+    }
+
     pub fn was_damaged_while_running(&self, member: NodeId) -> bool {
         self.nodes[member].damaged_while_running
     }

@@ -180,6 +180,7 @@ impl Storage {
             unchained: scan.unchained,
             configurations: scan.configurations,
             tail: scan.tail.acked_at_most,
+            dropped_after: scan.dropped_after,
             corrupt: scan.corrupt,
             searched_to: scan.searched_to,
             trim: scan.findings.trim,

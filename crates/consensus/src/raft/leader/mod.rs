@@ -43,6 +43,8 @@ pub struct Leader {
     shunned: Members,
     /// The newest entry of this leader that a quorum without permits holds. It only rises.
     wide: Option<Index>,
+    /// The newest that a trio was last seen to hold.
+    narrow: Option<(Members, Index)>,
     /// Raft's read index: the newest number handed out for reads, and whether any append has carried it yet.
     read_seq: u64,
     is_read_seq_sent: bool,
@@ -99,6 +101,7 @@ impl Leader {
             absentee: None,
             shunned: Members::default(),
             wide: None,
+            narrow: None,
             is_idle: false,
             busy_until: now,
             read_seq: 0,

@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::context::Context;
 use crate::message::Ack;
-use crate::{EntryId, Exposure, MAX_VOTERS, Member, Members};
+use crate::{EntryId, Exposure, Index, MAX_VOTERS, Member, Members};
 use std::time::Duration;
 
 impl Leader {
@@ -116,7 +116,11 @@ impl Leader {
             };
             if let Some(quorum) = voters.quorums(holders, |voter| promise(voter).2).find(is_safe) {
                 commit = std::cmp::max_by_key(commit, entry, |entry| entry.end);
-                wide = wide.max(Some(entry.index).filter(|_| quorum.len() == voters.wide_quorum()));
+                if quorum.len() == voters.wide_quorum() {
+                    wide = Some(entry.index);
+                } else if self.narrow.is_none_or(|(trio, index)| trio != quorum || index < entry.index) {
+                    self.narrow = Some((quorum, entry.index));
+                }
             }
         }
         self.wide = wide;
@@ -124,7 +128,13 @@ impl Leader {
             self.announce_at = cx.now + cx.config.commit_delay;
         }
         cx.advance_commit(commit);
-        cx.review_permits(self.attendance.trio, wide);
+        cx.review_permits(self.attendance.trio, self.releasing());
+    }
+
+    /// The newest entry that has left the hands of every trio but the one that is asked for. Four may never hold it.
+    pub(super) fn releasing(&self) -> Option<Index> {
+        let asked = self.narrow.filter(|&(trio, _)| Some(trio) == self.attendance.trio);
+        self.wide.max(asked.map(|(_, index)| index))
     }
 
     /// The highest value that a majority of `voters` has reached, counting `own` and each acknowledgement's.

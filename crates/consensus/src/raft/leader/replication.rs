@@ -97,6 +97,7 @@ impl Leader {
     pub(super) fn send_append(&mut self, peer: Member, payload: AppendPayload, cx: &mut Context) {
         let Some(directory) = cx.voters().directory(peer) else { return };
         let (counts, commit, waited) = (self.counts(peer, cx), cx.log.commit(), self.waited(cx));
+        let wide = self.releasing();
         let follower = &mut self.followers[peer];
         let after = follower.sent();
         let last = if let AppendPayload::Entries(batch) = &payload { batch.range.last } else { after };
@@ -111,7 +112,7 @@ impl Leader {
             directory,
             attendance: self.attendance,
             attendance_changes: self.attendance_changes,
-            wide: self.wide,
+            wide,
             silence: if self.is_idle { cx.config.election_timeout } else { cx.suspicion_time() },
             waited,
             counts,
