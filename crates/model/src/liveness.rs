@@ -140,13 +140,16 @@ fn heal(w: &mut World) -> Check {
         ..w.faults
     };
     w.faults.one_outage = false;
-    match (voters.count_ones(), if w.env.switch.is_next() { w.rng.below(9) } else { 0 }) {
+    match (voters.count_ones(), if w.env.switch.is_next() { w.rng.below(12) } else { 0 }) {
         (_, 5) | (1..=4, 1 | 2) if w.changes() => change_with_a_minority_away(w),
         (1, _) => Ok(()),
         (5, 1 | 2) => labelled_rack_outage(w, leader),
         (5, 3) => outage_with_a_member_away(w),
         (5, 6) => rack_outage_with_a_member_away(w),
         (5, 7) => failure_after_a_return(w),
+        (5, 9) if w.env.any_three && drops_fsyncs => outage_of_a_lone_trio(w),
+        (5, 10) => outage_of_a_second_trio(w),
+        (5, 11) if drops_fsyncs => clean_shutdown(w),
         (3..=5, 8) => empty_directory_and_back(w),
         (5, 4) if w.env.switch.believes_memos() => three_wipes(w),
         _ if w.rng.percent(30) => one_follower_recovers(w, leader),
@@ -164,7 +167,9 @@ fn settle(w: &mut World) -> Check {
             let records = absent != 0 && w.env.switch != Switch::NoAway;
             let absence = if records { Absence::Away(absent) } else { Absence::None };
             let absence_stands = n.synced.iter().all(|s| s.1.absence == absence);
-            n.disk.term == term && n.end(&w.env) == w.top() && has_no_permit && absence_stands
+            let has_no_mark =
+                n.synced.iter().all(|s| s.1.mark == Mark::None && !s.1.open_ended && !s.1.has_void);
+            n.disk.term == term && n.end(&w.env) == w.top() && has_no_permit && absence_stands && has_no_mark
         };
         if leaders(w) != 0 && members(w.up).all(|n| is_settled(&w.nodes[n])) {
             return Ok(());
@@ -271,6 +276,48 @@ fn failure_after_a_return(w: &mut World) -> Check {
     let size = if w.serving() == w.up { w.rng.pick(&[1, 2]) } else { 1 };
     w.up &= !w.rng.subset(four, size);
     resumes(w, w.up)?.then_some(()).ok_or("L10: a failure after a member's return stopped the cluster")
+}
+
+/// Three go on alone, and lose power. Two return with no damage but what their disks dropped.
+fn outage_of_a_lone_trio(w: &mut World) -> Check {
+    let voters = w.up;
+    let trio = w.rng.subset(voters, 3);
+    w.up = trio;
+    must_resume(w, trio, "L12 checks", "L12: three did not go on")?;
+    members(leaders(w)).try_for_each(|leader| leave_writes_in_flight(w, leader))?;
+    w.faults = Faults { rot: 0, wipes: 0, ambiguous: false, ..w.faults };
+    members(trio).try_for_each(|n| w.power_loss(n, false))?;
+    w.up = voters & !w.rng.subset(trio, 1);
+    resumes(w, w.up)?
+        .then_some(())
+        .ok_or("L12: two of three that ran alone did not resume with the other two")
+}
+
+/// Three go on alone, and then two of them with the other absentee than the one on record. Those two lose power.
+fn outage_of_a_second_trio(w: &mut World) -> Check {
+    let four = go_on_as_four(w, "L13 checks")?;
+    let first = w.rng.subset(four, 3);
+    let pair = w.rng.subset(first, 2);
+    for trio in [first, four & !first | pair] {
+        w.up = trio;
+        must_resume(w, trio, "L13 trios", "L13: three did not go on")?;
+        (0..2 * W).try_for_each(|_| fair_tick(w))?;
+    }
+    let trio = w.up;
+    w.faults = Faults { rot: 0, wipes: 0, ambiguous: false, ..w.faults };
+    members(pair).try_for_each(|n| w.power_loss(n, false))?;
+    w.up = trio;
+    resumes(w, trio)?.then_some(()).ok_or("L13: an earlier trio's permit held up a recovery")
+}
+
+/// All are stopped and rebooted, and one does not return.
+fn clean_shutdown(w: &mut World) -> Check {
+    let voters = w.up;
+    members(leaders(w)).try_for_each(|leader| leave_writes_in_flight(w, leader))?;
+    w.faults = Faults { rot: 0, wipes: 0, ..w.faults };
+    w.stop(voters, true)?;
+    w.up = w.rng.subset(voters, 4);
+    must_resume(w, w.up, "L14 checks", "L14: four did not resume after a clean shutdown")
 }
 
 /// A member boots with an empty directory, and later with its old one. Of five, another may be away.

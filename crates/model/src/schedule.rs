@@ -127,8 +127,20 @@ fn hostile(w: &mut World) -> Check {
         if w.env.switch.is_next() && w.config().voters.count_ones() == 5 && w.rng.percent(8) {
             absence(w)?;
         }
+        if w.env.switch.is_next() && w.config().voters.count_ones() == 5 && w.rng.percent(6) {
+            lone_trio(w)?;
+        }
+        if w.env.switch.is_next() && w.config().voters.count_ones() == 5 && w.rng.percent(4) {
+            shutdown(w)?;
+        }
         if w.faults.swaps && w.rng.percent(15) {
             remount(w)?;
+        }
+        if w.faults.swaps && w.rng.percent(2) {
+            if w.rng.percent(50) { lost_epoch(w)? } else { remount_most(w)? }
+        }
+        if w.env.switch.is_next() && w.faults.wipes > 0 && w.rng.percent(3) {
+            relapse(w)?;
         }
         if w.rng.percent(clock_rate) {
             let ticks = w.rng.pick(&[1, W]);
@@ -291,6 +303,61 @@ fn absence(w: &mut World) -> Check {
     work(w, witness | back)
 }
 
+/// Three work alone. Two of them lose power, perhaps twice, and find the other two. Then the third turns up.
+fn lone_trio(w: &mut World) -> Check {
+    let voters = w.config().voters;
+    let trio = w.rng.subset(voters, 3);
+    let third = w.rng.subset(trio, 1);
+    w.note(format_args!("== lone trio {trio:07b}"));
+    if w.rng.percent(50) {
+        work(w, voters)?;
+    }
+    work(w, trio)?;
+    w.tick(W);
+    w.frozen = w.rng.percent(50);
+    if let Some(n) = one_of(w, third).filter(|_| w.rng.percent(50)) {
+        // As if it had called many elections in vain.
+        w.step(n, |node, env| (0..EPOCH).for_each(|_| node.campaign(env)))?;
+    }
+    work(w, trio)?;
+    if w.rng.percent(30) {
+        members(trio & !third).try_for_each(|n| w.power_loss(n, false))?;
+        w.frozen = true;
+        work(w, voters)?;
+    }
+    let down =
+        trio & !third | w.rng.pick(&[0, 0, third]) | w.rng.pick(&[0, 0, 0, voters]) & w.rng.subset(voters, 2);
+    members(down).try_for_each(|n| w.power_loss(n, false))?;
+    w.frozen = false;
+    (0..2).try_for_each(|_| work(w, voters & !third))?;
+    work(w, voters)
+}
+
+/// Most members are stopped. They work for less than W, lose power, and return without one or two.
+fn shutdown(w: &mut World) -> Check {
+    let voters = w.config().voters;
+    let size = w.rng.pick(&[2, 3, 4, 4, 5]);
+    let stopped = w.rng.subset(voters, size);
+    w.note(format_args!("== shutdown {stopped:07b}"));
+    work(w, voters)?;
+    w.stop(stopped, false)?;
+    w.frozen = true;
+    for _ in 0..w.rng.below(3) {
+        let size = w.rng.pick(&[4, 5]);
+        let group = w.rng.subset(voters, size);
+        work(w, group)?;
+        if w.rng.percent(30) {
+            members(stopped).try_for_each(|n| w.crash(n))?;
+        }
+    }
+    let down = w.rng.pick(&[stopped, stopped, voters]);
+    members(down).try_for_each(|n| w.power_loss(n, false))?;
+    w.frozen = false;
+    let size = w.rng.pick(&[3, 4, 4]);
+    let back = w.rng.subset(voters, size);
+    work(w, back)
+}
+
 /// A member works for a while on another directory, and then boots with an earlier one.
 fn remount(w: &mut World) -> Check {
     let voters = w.config().voters;
@@ -313,6 +380,58 @@ fn remount(w: &mut World) -> Check {
     work(w, group)
 }
 
+/// A leader writes the first entry of an epoch, and boots with an empty directory. Its voters lose their metadata.
+fn lost_epoch(w: &mut World) -> Check {
+    let voters = w.config().voters;
+    work(w, voters)?;
+    let group = w.rng.subset(voters, wide_quorum(voters) as usize);
+    let n = one_of(w, group).unwrap();
+    w.step(n, |node, env| (0..EPOCH + 4).for_each(|_| node.campaign(env)))?;
+    let (held, end) = (std::mem::take(&mut w.net), w.nodes[n].end(&w.env));
+    for _ in 0..2 * W {
+        if w.nodes[n].end(&w.env) == end && has_room(w, n) {
+            broadcast(w, n, SLOTS)?;
+            while let Some(m) = w.net.pop() {
+                if group >> m.to & 1 == 1 {
+                    w.deliver(m)?;
+                }
+            }
+            w.tick(1);
+        }
+    }
+    w.net = held;
+    w.swap(n, false)?;
+    members(group & !(1 << n)).try_for_each(|m| w.lose_metadata(m))?;
+    (0..3).try_for_each(|_| work(w, voters))
+}
+
+/// One after another, a quorum's machines get empty directories, and no leader hears of it. Then all boot with earlier ones.
+fn remount_most(w: &mut World) -> Check {
+    let (voters, faults) = (w.config().voters, w.faults);
+    let most = w.rng.subset(voters, wide_quorum(voters) as usize);
+    work(w, voters)?;
+    (w.faults.swaps, w.faults.memos) = (false, false);
+    for n in members(most) {
+        w.swap(n, false)?;
+        work(w, most)?;
+    }
+    w.faults = faults;
+    members(most).try_for_each(|n| w.swap(n, true))?;
+    work(w, voters)
+}
+
+/// A founder loses its log, recovers, loses power within W, and is then alone with the other founders.
+fn relapse(w: &mut World) -> Check {
+    let (founders, voters) = (w.env.tree.config(0).voters, w.config().voters);
+    let n = one_of(w, founders).unwrap();
+    w.lose_log(n)?;
+    w.frozen = true;
+    work(w, voters | 1 << n)?;
+    w.frozen = false;
+    w.power_loss(n, false)?;
+    work(w, founders)
+}
+
 fn timers(w: &mut World, group: NodeSet, batch: usize, idle: usize) -> Check {
     let serving = w.serving() & group;
     let active = serving & set_of(|n| w.nodes[n].role != Role::Follower);
@@ -326,7 +445,8 @@ fn timers(w: &mut World, group: NodeSet, batch: usize, idle: usize) -> Check {
     let waits = |c: Config| c.step == Step::Announce || c.voters & !named(c.names) != 0;
     let announced = members(leaders(w) & group).any(|n| waits(w.nodes[n].config(&w.env)));
     let is_few = w.env.any_three && serving.count_ones() < 4;
-    let ages = members(leaders(w) & group).any(|n| is_few || !w.nodes[n].may_write(&w.env));
+    let ages = members(leaders(w) & group).any(|n| is_few || !w.nodes[n].may_write(&w.env))
+        || members(serving).filter(|&n| w.nodes[n].disk.mark != Mark::None).count() > 2;
     if (serving.count_ones() == 3 || announced || ages) && idle > 1 && w.rng.percent(35) {
         w.tick(W);
     }
@@ -416,6 +536,7 @@ fn strike(w: &mut World, group: NodeSet) -> Check {
             0 => w.crash(n)?,
             1..=3 if w.faults.rot > 0 => w.damage(n)?,
             4..=6 if w.faults.memos => w.wipe(n)?,
+            8 if w.env.switch.is_next() && w.rng.percent(30) => w.stop(1 << n, false)?,
             7 if w.faults.swaps => {
                 let back = w.rng.percent(70);
                 w.swap(n, back)?

@@ -49,6 +49,17 @@ pub enum Absence {
     Back(NodeSet),
 }
 
+/// What a disk says of a clean stop.
+#[derive(Clone, Copy, PartialEq, Default, Debug)]
+pub enum Mark {
+    #[default]
+    None,
+    /// The node stopped with a log that ended here, and has promised nothing since.
+    Stopped(EntryId),
+    /// A power loss can bring `Stopped` back until this has aged.
+    Withdrawn,
+}
+
 /// What a leader or candidate tells a voter about the others.
 #[derive(Clone, Copy, Debug)]
 pub struct Attendance {
@@ -170,6 +181,8 @@ pub struct Disk {
     pub vote: Option<u8>,
     /// `term` may be lower than one that had aged here. One record with it.
     pub lost_term: bool,
+    /// One record with `term`.
+    pub mark: Mark,
     pub permits: Trios,
     /// What it promised under wider records is at or below this. One record with `permits`.
     pub released: TermIndex,
@@ -182,6 +195,8 @@ pub struct Disk {
     pub synced_to: EntryId,
     /// The entry ids are visibly incomplete: the node cannot tell where its log ended.
     pub open_ended: bool,
+    /// The log has a gap that is not blank, so it is no sign of a dropped write: a file was made anew, and its refill dropped.
+    pub has_void: bool,
     /// Used only by `Switch::IdsFromDisk`.
     pub boots: u32,
 }
@@ -203,6 +218,9 @@ pub struct Answer {
     pub released: TermIndex,
     /// The highest entry the node may have acknowledged.
     pub acked_at_most: TermIndex,
+    /// The highest entry that may have aged on it.
+    pub aged_at_most: TermIndex,
+    pub has_stopped: bool,
     /// Where its log ended before a wipe, by its machine's memory.
     pub memo: Option<TermIndex>,
     /// The highest entry it surely finished writing.
@@ -221,15 +239,31 @@ pub struct Promise {
     pub aged: u8,
     /// This disk has been in the present epoch for W.
     pub epoch_aged: bool,
+    /// A power loss could make this disk say that it has promised nothing since a clean stop.
+    pub fresh: bool,
     pub trio: NodeSet,
     pub read: u16,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub enum Body {
-    Vote { last: EntryId, trio: NodeSet, attendance: Attendance },
-    Append { prev: EntryId, last: EntryId, trio: NodeSet, wide: u8, read: u16, attendance: Attendance },
-    Survey { recovery: u32 },
+    Vote {
+        last: EntryId,
+        trio: NodeSet,
+        attendance: Attendance,
+    },
+    Append {
+        prev: EntryId,
+        last: EntryId,
+        trio: NodeSet,
+        wide: u8,
+        commit: TermIndex,
+        read: u16,
+        attendance: Attendance,
+    },
+    Survey {
+        recovery: u32,
+    },
     Fetch,
     Promise(Promise),
     Refusal,

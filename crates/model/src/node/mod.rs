@@ -38,6 +38,8 @@ pub struct Node {
     trio_since: u32,
     /// When `Absence::Back` is aged.
     back_at: u32,
+    /// When `Mark::Withdrawn` is aged.
+    withdrawn_at: u32,
     /// Used only by `Switch::UnnamedCounts`: four nodes hold an entry that names this directory.
     announced: bool,
     pub memo: Option<TermIndex>,
@@ -61,7 +63,8 @@ pub struct Node {
     held_since: [u32; SLOTS],
     /// The newest entry of this term that has aged on a quorum.
     pub aged_commit: EntryId,
-    owed: TermIndex,
+    /// The highest promise under each permit, by trio.
+    owed: Vec<TermIndex>,
     commit: EntryId,
     wide: u8,
     read: u16,
@@ -86,7 +89,12 @@ impl Node {
         };
         let aged = if env.on(Switch::AgedAtBoot) { disk.permits } else { 0 };
         n.aged_at = (0..1 << N).map(|t| env.now + if aged >> t & 1 == 1 { 0 } else { W }).collect();
+        if env.on(Switch::AgedAtBoot) || env.on(Switch::InstantReturner) {
+            // Or the wait for the epoch would stand in for the permit's.
+            n.epoch_since = env.now.saturating_sub(W);
+        }
         n.back_at = env.now + if env.on(Switch::ClearedAtBoot) { 0 } else { W };
+        n.withdrawn_at = env.now + if env.on(Switch::MarkGoneAtBoot) { 0 } else { W };
         n.announced = env.tree.config(0).names[me] == disk.name && env.now == 0;
         let newest = disk.log.id.iter().fold(disk.synced_to, |a, &b| env.tree.max(a, b));
         n.raise_term(env.tree.term_index(newest).0.max(disk.released.0));
@@ -98,8 +106,25 @@ impl Node {
             n.proven = true;
             n.cut_at_damage(env);
         }
+        if n.proven {
+            n.withdraw_mark(env);
+        }
         n.sync(env);
         n
+    }
+
+    /// The last thing that a node does when it is told to stop.
+    pub fn leave_mark(&mut self, env: &Environment) {
+        let marks = env.switch.is_next() && !env.switch.trusts_disks() && !env.on(Switch::NoMarks);
+        if marks && (self.proven || env.on(Switch::UnprovenMarks)) {
+            self.disk.mark = Mark::Stopped(self.end(env));
+        }
+    }
+
+    fn withdraw_mark(&mut self, env: &Environment) {
+        if let Mark::Stopped(_) = self.disk.mark {
+            (self.disk.mark, self.withdrawn_at) = (Mark::Withdrawn, env.now + W);
+        }
     }
 
     pub fn serving(&self) -> bool {
@@ -252,11 +277,11 @@ impl Node {
                 self.raise_term(m.term);
                 self.on_vote(m, last, trio, attendance, env)
             }
-            Body::Append { prev, last, trio, wide, read, attendance } => {
+            Body::Append { prev, last, trio, wide, commit, read, attendance } => {
                 self.raise_term(m.term);
                 if self.on_append(prev, last, env) {
                     let upto = env.tree.index(last) as u8;
-                    self.drop_permits(trio, wide, env);
+                    self.drop_permits(trio, wide, commit, env);
                     let promise = self.promise(upto, trio, attendance, read, env);
                     self.sync(env);
                     Body::Promise(Promise {

@@ -23,7 +23,13 @@ impl Node {
         if !self.record_permit(trio, env) || env.switch.counts_unnamed() && !self.announced {
             return 0;
         }
-        self.owed = self.owed.max((self.disk.term, upto));
+        // The term may have changed in this very step, before any sync.
+        let is_saved = self.synced.last().is_some_and(|s| s.1.term / EPOCH == self.disk.term / EPOCH);
+        let must_wait = env.has_epochs(trio) && !env.on(Switch::UnagedEpochVotes);
+        if must_wait && !(is_saved && self.is_epoch_aged(env)) {
+            return 0;
+        }
+        self.owed[trio as usize] = self.owed[trio as usize].max((self.disk.term, upto));
         trio
     }
 
@@ -89,7 +95,11 @@ impl Node {
         env: &Environment,
     ) -> Promise {
         let (without, trio) = (self.note_attendance(attendance, env), self.use_permit(trio, upto, env));
-        Promise { name: self.disk.name, without, upto, aged: 0, epoch_aged: false, trio, read }
+        if self.disk.mark == Mark::Withdrawn && self.withdrawn_at <= env.now {
+            self.disk.mark = Mark::None;
+        }
+        let fresh = self.disk.mark != Mark::None && !env.on(Switch::FreshQuorums);
+        Promise { name: self.disk.name, without, upto, aged: 0, epoch_aged: false, fresh, trio, read }
     }
 
     /// A bound on every promise so far.
@@ -98,17 +108,27 @@ impl Node {
     }
 
     pub(super) fn owe_everything(&mut self, env: &Environment) {
-        self.owed = self.promised(env);
+        self.owed = vec![self.promised(env); 1 << N];
     }
 
-    /// `wide` is the newest entry of this term that was committed without permits, or 0.
-    pub(super) fn drop_permits(&mut self, trio: NodeSet, wide: u8, env: &Environment) {
-        let covered = wide > 0 && (self.disk.term, wide) >= self.owed && !env.on(Switch::KeepPermits);
-        if trio == 0 && (covered || env.on(Switch::EarlyDrop)) && self.disk.permits != 0 {
-            self.disk.permits = 0;
-            if env.switch.is_next() && !env.on(Switch::NoReleased) {
-                self.disk.released = self.disk.released.max((self.disk.term, wide));
+    /// `wide` is the newest entry of this term that was committed without permits, or 0. While the leader asks for a trio,
+    /// any `commit` will do for the permits of the others.
+    pub(super) fn drop_permits(&mut self, trio: NodeSet, wide: u8, commit: TermIndex, env: &Environment) {
+        let (bound, is_early) = match trio {
+            0 if wide > 0 => ((self.disk.term, wide), env.on(Switch::EarlyDrop)),
+            0 => ((0, 0), env.on(Switch::EarlyDrop)),
+            _ if !env.switch.is_next() || env.on(Switch::KeepOtherPermits) => ((0, 0), false),
+            _ => (commit, env.on(Switch::EarlyOtherDrop)),
+        };
+        if self.disk.permits != 0 && (bound > (0, 0) || is_early) && !env.on(Switch::KeepPermits) {
+            let is_kept = |t: usize| trio != 0 && t == trio as usize || self.owed[t] > bound && !is_early;
+            let kept = (0..1 << N).filter(|&t| is_kept(t)).fold(0, |all: Trios, t| all | 1 << t);
+            // The base rules have no bound, so they drop all or nothing.
+            let kept = if kept != 0 && !env.switch.is_next() { Trios::MAX } else { kept };
+            if self.disk.permits & !kept != 0 && env.switch.is_next() && !env.on(Switch::NoReleased) {
+                self.disk.released = self.disk.released.max(bound);
             }
+            self.disk.permits &= kept;
         }
         let names = env.tree.config(self.disk.log.id[wide as usize]).names;
         self.announced |=
@@ -135,8 +155,9 @@ impl Node {
                 q.count_ones() == 3 && voters.count_ones() == 5 && members(q).all(|n| promise(n).trio == q);
             (q.count_ones() >= wide_quorum(voters) || permitted)
                 && members(q).all(|n| promise(n).without & q == 0)
+                && (voters.count_ones() != 5 || members(q).filter(|&n| !promise(n).fresh).count() >= 2)
         };
-        if members(set).all(|n| promise(n).without & set == 0) {
+        if members(set).all(|n| promise(n).without & set == 0 && !promise(n).fresh) {
             return Some(set).filter(is_quorum);
         }
         (1..=set).filter(|q| q & set == *q).filter(is_quorum).max_by_key(|q| q.count_ones())

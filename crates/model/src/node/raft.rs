@@ -128,8 +128,8 @@ impl Node {
             let (id, from) = (self.disk.log.id, self.next[to] as usize);
             let last = id[env.tree.index(end).min(from + batch)];
             let Node { wide, read, .. } = *self;
-            let attendance = self.attendance(to, env);
-            self.send(to, Body::Append { prev: id[from], last, trio, wide, read, attendance }, env);
+            let (attendance, commit) = (self.attendance(to, env), env.tree.term_index(self.commit));
+            self.send(to, Body::Append { prev: id[from], last, trio, wide, commit, read, attendance }, env);
         }
     }
 
@@ -173,7 +173,7 @@ impl Node {
             |&e: &EntryId| self.quorum(config, true, env, |y| y.aged as usize >= env.tree.index(e)).is_some();
         self.aged_commit =
             own_commits.take_while(|&e| e != self.aged_commit).find(has_aged).unwrap_or(self.aged_commit);
-        self.drop_permits(self.trio, self.wide, env);
+        self.drop_permits(self.trio, self.wide, env.tree.term_index(self.commit), env);
         let confirms = |y: Promise| y.read == self.read;
         let pair = env.on(Switch::PairReads)
             && self.promises.iter().flatten().filter(|&&y| confirms(y)).count() >= 2;

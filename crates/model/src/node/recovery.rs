@@ -46,7 +46,10 @@ impl Node {
     pub fn answer(&self, env: &Environment) -> Answer {
         let (d, end) = (&self.disk, env.tree.term_index(self.end(env)));
         let written_at_least = if self.proven { end } else { env.tree.term_index(d.synced_to) };
+        let marked = if let Mark::Stopped(end) = d.mark { Some(env.tree.term_index(end)) } else { None };
+        let written_at_least = written_at_least.max(marked.unwrap_or_default());
         let acked_at_most = if d.open_ended { (u16::MAX, 0) } else { end.max(written_at_least) };
+        let shows_drops = !d.open_ended && (!d.has_void || env.on(Switch::VoidsDeny));
         let Disk { name, term, lost_term, permits, absence, released, log, .. } = *d;
         Answer {
             name,
@@ -57,6 +60,8 @@ impl Node {
             absence,
             released,
             acked_at_most,
+            aged_at_most: if shows_drops { end } else { acked_at_most },
+            has_stopped: marked.is_some(),
             memo: self.memo,
             written_at_least,
             log,
@@ -85,7 +90,9 @@ impl Node {
             self.raise_term(self.answers.iter().flatten().map(|a| a.term).max().unwrap());
         }
         // Another directory may have entries of terms that nobody here remembers. None is of a later epoch.
-        if target.1 && env.has_epochs(env.tree.config(target.0).voters) {
+        let is_anyone_silent = members(env.tree.config(target.0).voters).any(|n| self.answers[n].is_none());
+        let stays = env.on(Switch::DenialsKeepEpoch) && is_anyone_silent;
+        if target.1 && env.has_epochs(env.tree.config(target.0).voters) && !stays {
             self.raise_term((self.disk.term / EPOCH + 1) * EPOCH);
         }
         if !env.on(Switch::VoteAgain) {
@@ -93,6 +100,11 @@ impl Node {
         }
         if self.proven || !env.tree.extends(target.0, self.disk.synced_to) {
             self.lower_synced_to(self.shared_with(target.0, env), env);
+        }
+        if let Mark::Stopped(end) = &mut self.disk.mark
+            && !env.tree.extends(target.0, *end)
+        {
+            *end = env.tree.chain(*end).find(|&e| env.tree.extends(target.0, e)).unwrap_or(0);
         }
         (self.proven, self.lost, self.target, self.quiet) = (false, false, Some(target), 0);
         self.on_data(&Log::default(), env);
@@ -145,7 +157,29 @@ impl Node {
         self.voter_sets(target, env).into_iter().all(enough).then_some(target)
     }
 
-    /// Everyone answered: take the best log that can be assembled, unless more may be owed.
+    /// Four of five voters show that no commit lies beyond `best`, each as a witness, by the mark of a clean stop, or, beside
+    /// two witnesses, by its log. The other three can have committed only what has aged.
+    fn is_denied(&self, best: EntryId, env: &Environment) -> bool {
+        let (config, end) = (env.tree.config(best), env.tree.term_index(best));
+        let count = |test: &dyn Fn(Answer) -> bool| {
+            let counts = |n: usize| self.answers[n].is_some_and(|a| a.name == config.names[n] && test(a));
+            (config.voters & set_of(counts)).count_ones()
+        };
+        let is_witness = |a: Answer| a.serving && a.acked_at_most <= end;
+        let ages = (env.any_three || env.on(Switch::DenialsUnderRack)) && !env.on(Switch::NoDenials);
+        let ages = ages && count(&is_witness) >= 2 - env.on(Switch::LoneWitnessDenials) as u32;
+        let denies = |a: Answer| {
+            let is_own_disk = !a.lost_term && a.permits != Trios::MAX;
+            is_witness(a)
+                || a.has_stopped && a.acked_at_most <= end
+                || ages && is_own_disk && a.aged_at_most <= end
+        };
+        let is_of_five = config.voters.count_ones() == 5 && config.other == config.voters;
+        let enough = 4 - (env.on(Switch::ThreeMarks) && !ages) as u32;
+        env.switch.is_next() && !env.switch.trusts_disks() && is_of_five && count(&denies) >= enough
+    }
+
+    /// Everyone answered, or enough that deny the rest: take the best log that can be assembled, unless more may be owed.
     fn by_all(&mut self, env: &Environment) -> Option<EntryId> {
         let any = |test: &dyn Fn(Answer) -> bool| set_of(|n| self.answers[n].is_some_and(test));
         let answered = any(&|_| true);
@@ -157,6 +191,9 @@ impl Node {
             logs.iter_mut().for_each(|l| l.keep_up_to(env.tree.index(l.end(&env.tree))));
         }
         let best = env.tree.best_whole(&logs);
+        if self.is_denied(best, env) {
+            return Some(best);
+        }
         let (term_index, sets) = (env.tree.term_index(best), self.voter_sets(best, env));
         let finished = any(&|a| a.written_at_least > term_index) != 0 && !env.on(Switch::NoFloor);
         let above = any(&|a| {
@@ -211,7 +248,8 @@ impl Node {
                 self.sync(env);
                 (self.disk.synced_to, self.disk.open_ended, self.proven, self.target) =
                     (target, false, true, None);
-                (self.memo, self.disk.lost_term) = (None, false);
+                (self.memo, self.disk.lost_term, self.disk.has_void) = (None, false, false);
+                self.withdraw_mark(env);
                 if env.on(Switch::LostPermitsEmpty) && self.disk.permits == Trios::MAX {
                     self.disk.permits = 0;
                 }

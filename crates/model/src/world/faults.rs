@@ -132,6 +132,25 @@ impl World<'_> {
         })
     }
 
+    /// The process is told to stop. Its machine then stays on, is rebooted, or loses power, at once or later.
+    pub fn stop(&mut self, set: NodeSet, clean_reboot: bool) -> Check {
+        self.stats.add("clean stops", set.count_ones() as u64);
+        members(set).try_for_each(|n| self.step(n, |node, env| node.leave_mark(env)))?;
+        self.up &= !set;
+        if clean_reboot || self.rng.percent(60) {
+            self.tick(W);
+        }
+        let loses_power = clean_reboot || self.rng.percent(40);
+        for n in members(set) {
+            if loses_power {
+                self.power_loss(n, !clean_reboot)?;
+            }
+            // Even if that power loss was not allowed, the process is gone.
+            self.crash(n)?;
+        }
+        Ok(())
+    }
+
     /// The disk is emptied; the machine remembers the term and the log's end. A wanderer may find an earlier memo.
     pub fn wipe(&mut self, n: usize) -> Check {
         self.stats.add("wipes under a running machine", 1);
@@ -150,6 +169,30 @@ impl World<'_> {
         })
     }
 
+    pub fn lose_metadata(&mut self, n: usize) -> Check {
+        self.reboot_with(n, |Disk { name, log, synced_to, open_ended, has_void, .. }| Disk {
+            name,
+            log,
+            synced_to,
+            open_ended,
+            has_void,
+            ..Disk::wiped()
+        })
+    }
+
+    pub fn lose_log(&mut self, n: usize) -> Check {
+        self.reboot_with(n, |disk| Disk { log: Log::default(), synced_to: 0, open_ended: true, ..disk })
+    }
+
+    fn reboot_with(&mut self, n: usize, damage: impl FnOnce(Disk) -> Disk) -> Check {
+        self.fault(n, "damage while down", |w| {
+            let mut disk = damage(w.nodes[n].disk);
+            disk.open_ended |= w.env.switch.trusts_disks();
+            w.nodes[n] = Node::boot(n, disk, vec![(w.env.now, disk)], false, &mut w.env);
+            w.up &= !(1 << n);
+        })
+    }
+
     pub fn power_loss(&mut self, n: usize, may_lose_permits: bool) -> Check {
         let outage = self.lost_power_lately() | 1 << n;
         let is_one = self.env.share_a_rack(outage) || self.env.any_three && outage.count_ones() <= 3;
@@ -164,6 +207,7 @@ impl World<'_> {
                 states = w.nodes[n].synced.iter().map(|s| s.1).collect();
             }
             w.nodes[n].disk = w.remains_of(&states);
+            w.nodes[n].disk.has_void |= states.iter().any(|state| state.open_ended || state.has_void);
             if w.rng.percent(w.faults.rot) {
                 w.rot(n);
             }
