@@ -34,7 +34,7 @@ These cases are not forced, so they were ours to choose.
 
 | Case | The other choice | Why not |
 |---|---|---|
-| A disk kept a cut of the log, and forgot that `synced_to` had been lowered first. That looks like the fourth row, so we refuse | Wait the fsync window between the two writes | It would keep a follower out of the quorum for 2 s after a change of leader, to prevent a refusal that 4 seeds in 180,000 met |
+| A disk kept a cut of the log, and forgot that `synced_to` had been lowered first. That looks like the fourth row, so we refuse | Wait the fsync window between the two writes | It would keep a follower out of the quorum for 2 s after a change of leader, to prevent a refusal that 4 seeds in 180,000 met. [It has since been built](bugs/h22-a-cut-outlives-its-metadata.md), without that cost |
 | A finished entry is gone, or there is a tear and no metadata, with `--fsync-window 0` or one member. We refuse | Go on, since no write can have been dropped | `synced_to`, or an entry past a gap, is then the only thing that shows a disk wrongly declared honest |
 | [Which branch `caulk recover` keeps](which-branch-to-keep.md) | Always the higher | No choice is always right, but a known commit is better evidence |
 | Loans were often not confirmed | Keep on disk what nodes have heard of each other | That was the first design, and a reader kept breaking it |

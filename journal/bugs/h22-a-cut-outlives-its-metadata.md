@@ -1,13 +1,16 @@
 # H22: a disk keeps a cut, and forgets that `synced_to` was lowered
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** A node lowers `synced_to`, and cuts an entry that was never committed. In a second outage its disk keeps the
-cut, and forgets the metadata. The cluster reports that entry as perhaps lost.
+**How it showed.** A node lowered `synced_to`, and cut an entry that was never committed. In a second outage its disk kept the
+cut, and forgot the metadata. The cluster reported that entry as perhaps lost.
 
-**Cause.** The cut does not wait until the lowered `synced_to` has aged.
+**Cause.** The cut did not wait until the lowered `synced_to` had aged.
 
-**Lead.** Wait `--fsync-window` between the two writes. That has not been tried.
+**Fix.** It does, both in a recovery and when a leader's entries replace a follower's. There is no wait if a commit is known that is as high as the entry,
+because every best chain is then at least as high too.
 
-**Test,** expected to fail:
-[`h22_a_cut_is_kept_and_its_synced_to_comes_back`](../../crates/sim/open-bugs/h22_a_cut_is_kept_and_its_synced_to_comes_back).
+**Cost.** A node that had recorded an entry which no witness has recovers W later, unless a new leader commits meanwhile. Its permits age during that wait.
+
+**Test.** Script `recovery/a_cut_waits_until_synced_to_is_lowered_for_good`, with planted bug `hasty-cut`, and `a_follower_cuts_only_once_that_cannot_look_like_a_loss`.
+The simulator no longer excuses that report.

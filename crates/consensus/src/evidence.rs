@@ -45,12 +45,7 @@ impl Evidence {
     /// The node is about to replace its `old` chain by `target`. What it wrote or acknowledged outside the target was
     /// never committed, so both bounds come down. Otherwise a crash during the cut would look like a loss.
     pub fn retargeted(self, old: &Chain, target: &Chain) -> Evidence {
-        let written_at_least = if target.allows(self.written_at_least) {
-            self.written_at_least
-        } else {
-            let shared = old.shared(target).filter(|shared| shared.end <= self.written_at_least.end);
-            shared.unwrap_or(EntryId::GENESIS)
-        };
+        let written_at_least = kept_of(self.written_at_least, old, target);
         let bound = match self.acked_at_most {
             AckBound::OPEN_ENDED => AckBound::OPEN_ENDED,
             bound => target.highest_within(bound),
@@ -59,4 +54,12 @@ impl Evidence {
         let refilling = AckBound::of(target.end());
         Evidence { written_at_least, refilling, term_may_be_old: false, ..self.with_bound(bound) }
     }
+}
+
+/// How much of the `old` chain, which was `written` that far, is left in `target`.
+pub fn kept_of(written: EntryId, old: &Chain, target: &Chain) -> EntryId {
+    if target.allows(written) {
+        return written;
+    }
+    old.shared(target).filter(|shared| shared.end <= written.end).unwrap_or(EntryId::GENESIS)
 }

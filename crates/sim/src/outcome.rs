@@ -36,8 +36,6 @@ pub enum Excuse {
     OldMetadata,
     /// Refused: the same, where one of them lost its metadata or is a copy, and has a gap that may be a tear or a dropped write.
     TornWithoutMetadata,
-    /// Refused: a node cut its log, and its disk brought back a `synced_to` that names an entry which was cut.
-    SyncedToCameBack,
     /// Refused: every voter lost its metadata before the first commit, so nothing says who the members are.
     MembersUnknown,
     /// Refused: a voter is on another directory, and with those who have lost their terms or their ends, that is a majority.
@@ -82,9 +80,6 @@ impl Excuse {
             }
             Excuse::TornWithoutMetadata => {
                 "refused for a write that was torn before its end, on a disk that then lost all its metadata or was put back"
-            }
-            Excuse::SyncedToCameBack => {
-                "refused because a disk kept a cut, and forgot that it had lowered synced_to first"
             }
         }
     }

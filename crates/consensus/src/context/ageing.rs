@@ -7,6 +7,14 @@ use std::time::Duration;
 /// Syncs are grouped into this many spans of W, so that the list stays short. That makes ageing slower by one span.
 const SPANS: u32 = 32;
 
+/// The metadata no longer says that anything after `kept` was synced, since that is about to be cut.
+#[derive(Clone, Copy)]
+pub struct Retraction {
+    pub kept: EntryId,
+    /// It is `None` until the metadata has been synced.
+    pub aged_at: Option<Time>,
+}
+
 #[derive(Default)]
 pub struct LogAgeing {
     aged: EntryId,

@@ -4,13 +4,13 @@
 //! The metadata and the memo say whether the node is proven, so each step that may write them takes the node's
 //! `evidence`, which is `None` if it is.
 
-use super::Context;
 use super::schedule::SaveSchedule;
+use super::{Context, Retraction};
 use crate::evidence::Evidence;
 use crate::hard_state::Halt;
 use crate::{
     AckBound, Batch, Chain, Checkpoint, Configurations, EntryId, EntryRange, Member, Memo, MemoFile, Message,
-    Metadata, Offset, Stage, Task, Time, Write,
+    Metadata, Offset, Stage, Task, TermIndex, Time, Write,
 };
 
 /// Committed batches that stay in memory, in I/O units, for a follower that is a little behind.
@@ -22,6 +22,7 @@ impl Context {
         if !self.log.unchained().ranges().is_empty() {
             self.cut(|_| false);
         }
+        self.retraction = None;
         self.log.append(batch.clone(), RECENT_UNITS * self.config.io_unit_bytes);
         self.out.write(Write::Put(batch));
         self.out.update_memo();
@@ -32,6 +33,20 @@ impl Context {
     pub fn check_keeps_commit(&self, chain: &Chain) -> Result<(), Halt> {
         let commit = self.log.commit();
         if chain.allows(commit) { Ok(()) } else { Err(Halt::Diverged(commit.index)) }
+    }
+
+    /// R5: whether the entries after `kept` may be cut yet, where `synced_to` may name them up to `written`. A disk could keep the
+    /// cut and forget that `synced_to` was lowered, which would look like a loss. So this lowers it first, and says no until that has
+    /// aged. A `commit` that is as high makes it harmless.
+    pub fn may_cut(&mut self, kept: EntryId, written: EntryId, commit: TermIndex) -> bool {
+        if written.term_index() <= commit || self.config.fsync_window.is_zero() {
+            return true;
+        }
+        if self.retraction.is_none_or(|it| it.kept.end > kept.end) {
+            self.retraction = Some(Retraction { kept, aged_at: None });
+            self.out.save();
+        }
+        self.retraction.and_then(|it| it.aged_at).is_some_and(|at| at <= self.now)
     }
 
     /// Answers for `chain` from now on. What the disk lacks of it is a hole, and what it has besides must then be `cut`.
@@ -49,6 +64,7 @@ impl Context {
         }
         let claimed = self.log.adopt(chain, trim, theirs);
         self.ageing.reset();
+        self.retraction = None;
         self.save_now(evidence);
         self.out.write(Write::Claim(claimed));
     }
@@ -141,7 +157,8 @@ impl Context {
 
     fn metadata(&self, evidence: Option<Evidence>) -> Box<Metadata> {
         let chain = self.log.chain();
-        let synced_to = match evidence.map(|evidence| evidence.written_at_least) {
+        let written = evidence.map(|evidence| evidence.written_at_least);
+        let synced_to = match self.retraction.map(|it| it.kept).or(written) {
             None => chain.clone(),
             Some(written) if chain.contains(written) => chain.up_to(written),
             Some(written) => Chain::at(written),
@@ -207,6 +224,9 @@ impl Context {
             self.ageing.on_synced(self.log.end(), now, self.config.fsync_window);
         }
         self.hard.on_synced(now + self.config.fsync_window);
+        if let Some(retraction) = &mut self.retraction {
+            retraction.aged_at.get_or_insert(now + self.config.fsync_window);
+        }
     }
 
     pub fn has_writes(&self) -> bool {

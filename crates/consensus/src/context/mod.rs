@@ -24,8 +24,8 @@ use crate::{
     Message, Outage, Rng, Term, TermIndex, Time, Versions,
 };
 pub use address_book::AddressBook;
-use ageing::LogAgeing;
 use commit_wait::CommitWait;
+use ageing::{LogAgeing, Retraction};
 use outbox::Outbox;
 use peers::Peers;
 use schedule::SaveSchedule;
@@ -47,6 +47,7 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub book: AddressBook,
     ageing: LogAgeing,
+    retraction: Option<Retraction>,
     /// The configuration that the operator was last told of.
     reported: Arc<Configuration>,
     pub lag: LocalLag,
@@ -85,6 +86,7 @@ impl Context {
             fitness,
             book,
             ageing,
+            retraction: None,
             reported,
         }
     }

@@ -273,12 +273,15 @@ impl Consensus {
     }
 
     pub(super) fn decide(&mut self) {
-        let own = self.answer();
+        let (own, written) = (self.answer(), self.evidence().written_at_least);
         // A second look opens the disk afresh, and so costs the node its target.
         let may_look_again = !self.search.is_thorough && !self.repair.is_progressing(&self.cx);
         let Some(recovery) = self.recovery.as_mut().filter(|_| own.serving.is_none()) else { return };
-        match recovery.decide(own, may_look_again, &mut self.cx) {
-            Decision::Wait => {}
+        match recovery.decide(own, written, may_look_again, &mut self.cx) {
+            Decision::AwaitCut(Grounds::Witnesses(witnesses)) if self.leader().is_none() => {
+                self.foresee_trio(witnesses)
+            }
+            Decision::Wait | Decision::AwaitCut(_) => {}
             Decision::Take(target) => self.take_target(*target),
             Decision::LookAgain => self.search.wants_second_look = true,
             Decision::FetchManifests(offers) => self.repair.fetch_manifests(offers, &mut self.cx),

@@ -7,6 +7,7 @@ use super::Condition;
 use super::survey::{self, Answers, Verdict};
 use crate::answer::Answer;
 use crate::context::Context;
+use crate::evidence::kept_of;
 use crate::message::Request;
 use crate::nonces::RecoveryId;
 use crate::{Chain, Configurations, EntryId, Event, Grounds, Loss, Member, Members, Term, Time};
@@ -46,6 +47,12 @@ struct Survey {
 }
 
 impl Survey {
+    fn may_cut(&self, written: EntryId, target: &Chain, cx: &mut Context) -> bool {
+        let commits = self.answers.values().flatten().map(|answer| answer.commit.term_index());
+        let kept = kept_of(written, cx.log.chain(), target);
+        kept == written || cx.may_cut(kept, written, commits.max().unwrap_or_default())
+    }
+
     /// A learner may have the only copy of a commit, if every voter's disk has gone back in time. But it was in no quorum,
     /// and a dead one cannot be removed with no leader. So only strict recovery waits for it without end.
     fn await_learners(&mut self, verdict: Verdict, is_settled: bool, cx: &Context) -> Verdict {
@@ -73,6 +80,8 @@ impl Survey {
 pub enum Decision {
     Wait,
     Take(Box<Target>),
+    /// There is a target, on these grounds, but what lies outside it may not be cut yet.
+    AwaitCut(Grounds),
     /// Its own disk may have more than the boot found, and that could change the verdict.
     LookAgain,
     /// There is no target. These peers have manifests of checkpoints that this node cannot read without them.
@@ -204,8 +213,14 @@ impl Recovery {
         true
     }
 
-    /// Weighs the answers so far together with this node's `own`.
-    pub fn decide(&mut self, own: Answer, may_look_again: bool, cx: &mut Context) -> Decision {
+    /// Weighs the answers so far together with this node's `own`. It has `written` that entry at least.
+    pub fn decide(
+        &mut self,
+        own: Answer,
+        written: EntryId,
+        may_look_again: bool,
+        cx: &mut Context,
+    ) -> Decision {
         assert!(own.serving.is_none(), "a node cannot be its own witness");
         let Some(survey) = &mut self.survey else { return Decision::Wait };
         let known = cx.book.members().with(cx.config.me);
@@ -231,6 +246,10 @@ impl Recovery {
                 if may_hear_more =>
             {
                 Decision::Wait
+            }
+            Verdict::Target { chain, grounds } if !survey.may_cut(written, &chain, cx) => {
+                self.withdraw_report();
+                Decision::AwaitCut(grounds)
             }
             Verdict::Target { chain, grounds } => {
                 Decision::Take(Box::new(self.end_survey(chain, grounds, cx.now)))

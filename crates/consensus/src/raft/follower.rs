@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::hard_state::Halt;
 use crate::message::{Ack, Append, AppendPayload, Note, Reply};
 use crate::repair::Repair;
-use crate::{Batch, Configurations, EntryRange, Event, LeaderId, Member, Time};
+use crate::{Batch, Configurations, EntryId, EntryRange, Event, LeaderId, Member, Time};
 use std::time::Duration;
 
 /// R14: a suspicion was false if the leader is heard again within this time.
@@ -237,7 +237,7 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
     let upto = match append.payload {
         AppendPayload::Entries(batch) if batch.range.after == append.after => {
             let last = batch.range.last;
-            if !take_entries(batch, repair, cx)? {
+            if !take_entries(batch, append.commit, repair, cx)? {
                 return Ok(None);
             }
             last
@@ -265,8 +265,9 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
     }))))
 }
 
-/// Returns false if the entries cannot be written yet, because they would destroy a block that cannot be read.
-fn take_entries(batch: Batch, repair: &mut Repair, cx: &mut Context) -> Result<bool, Halt> {
+/// Returns false if the entries cannot be written yet: they would destroy a block that cannot be read, or entries that
+/// `synced_to` may still name.
+fn take_entries(batch: Batch, commit: EntryId, repair: &mut Repair, cx: &mut Context) -> Result<bool, Halt> {
     let EntryRange { after, last } = batch.range;
     repair.fill_holes(&batch, cx);
     let shared = cx.log.chain().overlap(&batch.range).map_or(after, |known| known.last);
@@ -275,6 +276,9 @@ fn take_entries(batch: Batch, repair: &mut Repair, cx: &mut Context) -> Result<b
         // As in Raft, the leader's entries replace those that conflict with them.
         let kept = cx.log.chain().up_to(shared);
         cx.check_keeps_commit(&kept)?;
+        if !cx.may_cut(shared, cx.log.end(), commit.term_index()) {
+            return Ok(false);
+        }
         cx.answer_for(kept, cx.log.trim(), &Configurations::default(), None);
         cx.cut(|_| false);
     }

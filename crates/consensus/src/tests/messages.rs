@@ -140,6 +140,23 @@ fn a_permit_is_not_used_in_an_epoch_that_has_not_aged() {
     assert_eq!([0, 2, 5, 7].map(|now| permit(&mut n1, now)), [None, trio, None, trio]);
 }
 
+/// R5. A leader of term 2 replaces entry 3, which n1 has recorded as synced.
+#[test]
+fn a_follower_cuts_only_once_that_cannot_look_like_a_loss() {
+    let last = EntryId { leader_id: LeaderId { term: Term(2), nonce: 2 }, ..e(3) };
+    let takes = |n1: &mut Consensus, now, commit| {
+        let Request::Append(append) = heartbeat(e(2)) else { unreachable!() };
+        let (range, bytes) = (EntryRange { after: e(2), last }, vec![0; 100].into());
+        let payload = AppendPayload::Entries(Batch { range, bytes, configurations: Vec::new() });
+        let append = Append { leader_id: last.leader_id, payload, commit, ..*append };
+        ask_in(Term(2), n1, Time::from_secs(now), Request::Append(Box::new(append)));
+        n1.log().end() == last
+    };
+    let mut n1 = boot(disk(), Some(memo(3)));
+    assert_eq!([5, 6, 7].map(|now| takes(&mut n1, now, e(2))), [false, false, true]);
+    assert!(takes(&mut boot(disk(), Some(memo(3))), 5, last), "a later commit hides the old record");
+}
+
 fn heartbeat(after: EntryId) -> Request {
     Request::Append(Box::new(Append {
         leader_id: after.leader_id,

@@ -14,13 +14,13 @@ fn a_report_that_was_withdrawn_needs_fresh_answers() {
     let mut recovery = Recovery::begin(&mut cx);
     for _round in 0..2 {
         (2..=5).for_each(|peer| assert!(recovery.on_answer(n(peer), Term(1), wiped())));
-        let _ = recovery.decide(wiped(), false, &mut cx);
+        let _ = recovery.decide(wiped(), super::e(0), false, &mut cx);
     }
     assert!(recovery.loss().is_some(), "two rounds agree");
 
     // A leader teaches it, and then it hears from nobody.
     recovery.on_taught(&cx);
     cx.now += cx.patience();
-    let _ = recovery.decide(wiped(), false, &mut cx);
+    let _ = recovery.decide(wiped(), super::e(0), false, &mut cx);
     assert_eq!(recovery.loss(), None);
 }

@@ -376,13 +376,6 @@ impl Oracle {
         if self.ledger.top() == EntryId::GENESIS && voters.iter().all(has_forgotten) {
             return Some(Stop::Excused(Excuse::MembersUnknown));
         }
-        let names_the_gone = |synced_to: EntryId| {
-            synced_to.term_index() > top.term_index() && self.ledger.branch(synced_to).any(is_gone)
-        };
-        let liars = voters.filter(|member| self.nodes[member].has_lied);
-        if liars.iter().filter_map(|member| raw_disk::synced_to(self.host(member))).any(names_the_gone) {
-            return Some(Stop::Excused(Excuse::SyncedToCameBack));
-        }
         let lone = || self.may_have_gone_on_alone().then_some(Excuse::LoneVoterUnproven);
         self.why_tails_are_unknown(voters).or_else(lone).map(Stop::Excused)
     }
