@@ -224,6 +224,15 @@ impl HardStateWriter {
         self.is_unsaved |= self.records.follow_attendance(silent, away, self.promised_at_most(end), now);
     }
 
+    pub fn leave_mark(&mut self) {
+        self.records.leave_mark();
+        self.is_unsaved = true;
+    }
+
+    pub fn withdraw_mark(&mut self, now: Time) {
+        self.is_unsaved |= self.records.withdraw_mark(now);
+    }
+
     /// Replaces the records, which age afresh.
     pub fn reset_records(&mut self, records: Records) {
         (self.records, self.is_unsaved) = (RecordKeeper::new(records), true);

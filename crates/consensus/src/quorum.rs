@@ -69,6 +69,8 @@ pub struct Conditions {
     pub permit: Option<Members>,
     /// The sender has this member on record as away, so the two never count in the same quorum.
     pub without: Option<Member>,
+    /// A power loss could make the sender's disk say that it has promised nothing since a clean stop (R6).
+    pub may_show_mark: bool,
 }
 
 /// What a configuration means for quorums, worked out once.
@@ -157,6 +159,11 @@ impl Voters {
         let has_no_absentee = move |quorum: &Members| {
             quorum.iter().all(|voter| conditions(voter).without.is_none_or(|away| !quorum.contains(away)))
         };
-        willing.subsets(self.wide_quorum()).chain(trios.take(self.has_trios().into())).filter(has_no_absentee)
+        // A recovery believes the marks of any four, so one of those must be unable to deny this quorum.
+        let needed = if self.has_trios() { 2 } else { 0 };
+        let outweighs_marks =
+            move |quorum: &Members| quorum.filter(|voter| !conditions(voter).may_show_mark).len() >= needed;
+        let quorums = willing.subsets(self.wide_quorum()).chain(trios.take(self.has_trios().into()));
+        quorums.filter(has_no_absentee).filter(outweighs_marks)
     }
 }

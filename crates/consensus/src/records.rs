@@ -16,6 +16,7 @@ pub struct Records {
     has_every_permit: bool,
     permits: Vec<Members>,
     absence: Absence,
+    mark: Mark,
     /// Records say nothing about the past. Whatever the node promised while they forbade less is at or below this.
     promised_at_most: TermIndex,
 }
@@ -31,10 +32,27 @@ enum Absence {
     Away(Member),
 }
 
+/// What a disk says of a clean stop.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Mark {
+    #[default]
+    None,
+    /// The node has promised nothing since it stopped. Its term and `synced_to` were saved with this, so they are complete.
+    Stopped,
+    /// It has promised more. Until this has aged, a power loss can bring `Stopped` back.
+    Withdrawn,
+}
+
 impl Records {
     /// The records of a node that cannot read its own. They forbid nothing.
     pub fn unreadable() -> Records {
         Records { has_every_permit: true, ..Records::default() }
+    }
+
+    /// The same, for a disk that is not believed, and that could yet go back to these.
+    pub(crate) fn distrusted(&self) -> Records {
+        let mark = if self.mark == Mark::None { Mark::None } else { Mark::Withdrawn };
+        Records { mark, ..Records::unreadable() }
     }
 
     /// Whether a copy of the metadata that has these may be left alone when `new` is saved. It must mislead nobody if it
@@ -47,7 +65,7 @@ impl Records {
             (Absence::Unsettled(old), Absence::Away(member)) => old == member,
             (old, new) => old == new,
         };
-        has_permits && has_absence
+        has_permits && has_absence && (!self.has_stopped() || new.has_stopped())
     }
 
     /// Whether the node may have been counted in this trio without a fourth.
@@ -58,6 +76,10 @@ impl Records {
     /// The member that is on record as away.
     pub fn away(&self) -> Option<Member> {
         if let Absence::Away(member) = self.absence { Some(member) } else { None }
+    }
+
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.mark == Mark::Stopped
     }
 
     pub(crate) fn has_every_permit(&self) -> bool {
@@ -100,6 +122,7 @@ pub struct RecordKeeper {
     every_permit: Option<Ageing>,
     permits: Vec<Permit>,
     absence: (Absence, Ageing),
+    mark: (Mark, Ageing),
     promised_at_most: TermIndex,
     /// The highest promise that may have been made under a permit that is not listed.
     owed: TermIndex,
@@ -109,12 +132,15 @@ pub struct RecordKeeper {
 
 impl RecordKeeper {
     /// What a boot finds may be only in the disk's cache, so it ages afresh.
-    pub fn new(Records { has_every_permit, permits, absence, promised_at_most }: Records) -> RecordKeeper {
+    pub fn new(
+        Records { has_every_permit, permits, absence, mark, promised_at_most }: Records,
+    ) -> RecordKeeper {
         let found = |trio| Permit { trio, recorded: Ageing::default(), owed: TermIndex::default() };
         RecordKeeper {
             every_permit: has_every_permit.then(Ageing::default),
             permits: permits.into_iter().map(found).collect(),
             absence: (absence, Ageing::default()),
+            mark: (mark, Ageing::default()),
             promised_at_most,
             owed: TermIndex::default(),
             before_drop: Default::default(),
@@ -126,6 +152,7 @@ impl RecordKeeper {
             has_every_permit: self.every_permit.is_some(),
             permits: self.permits.iter().map(|permit| permit.trio).collect(),
             absence: self.absence.0,
+            mark: self.mark.0,
             promised_at_most: self.promised_at_most,
         }
     }
@@ -133,9 +160,11 @@ impl RecordKeeper {
     /// All of it is on disk, and will be beyond the reach of a power loss at `aged_at`.
     pub fn on_synced(&mut self, aged_at: Time) {
         let permits = self.permits.iter_mut().map(|permit| &mut permit.recorded);
-        for ageing in
-            permits.chain(&mut self.every_permit).chain([&mut self.absence.1, &mut self.before_drop.1])
-        {
+        for ageing in permits.chain(&mut self.every_permit).chain([
+            &mut self.absence.1,
+            &mut self.mark.1,
+            &mut self.before_drop.1,
+        ]) {
             ageing.0.get_or_insert(aged_at);
         }
     }
@@ -167,6 +196,27 @@ impl RecordKeeper {
             Absence::None => None,
             Absence::Unsettled(member) | Absence::Away(member) => Some(member),
         }
+    }
+
+    /// Whether a power loss could leave this disk with the mark of a clean stop.
+    pub fn may_show_mark(&self) -> bool {
+        self.mark.0 != Mark::None
+    }
+
+    pub fn leave_mark(&mut self) {
+        self.mark = (Mark::Stopped, Ageing::default());
+    }
+
+    /// A promise is about to be made.
+    #[must_use]
+    pub fn withdraw_mark(&mut self, now: Time) -> bool {
+        let next = match self.mark {
+            (Mark::Stopped, _) => Mark::Withdrawn,
+            (Mark::Withdrawn, ageing) if ageing.is_done(now) => Mark::None,
+            _ => return false,
+        };
+        self.mark = (next, Ageing::default());
+        true
     }
 
     #[must_use]

@@ -110,6 +110,11 @@ impl Node {
         self.replica.transfer_leadership(None);
     }
 
+    /// The last call of a clean stop. It saves a mark, so that the node is believed after its machine has been rebooted.
+    pub fn stop(&mut self) {
+        self.replica.stop();
+    }
+
     /// Acts on all that was handed in, and on the time. This is where the node writes and syncs its log,
     /// so hand in everything that is at hand first: it shares one sync.
     pub fn step(&mut self) {

@@ -91,6 +91,7 @@ mod schedule;
 #[cfg(test)]
 mod script;
 mod setup;
+mod shutdown;
 #[cfg(test)]
 mod tests;
 mod trace;

@@ -25,7 +25,7 @@ impl World {
         self.everyone_resumes()?;
         self.release(self.setup.everyone(), 100);
         self.everything_is_repaired()?;
-        match self.rng.u32(..8) {
+        match self.rng.u32(..9) {
             0 | 1 if self.setup.size() == 5 && !self.setup.config.strict_recovery => {
                 self.rack_outage_ends()?
             }
@@ -37,6 +37,7 @@ impl World {
                 self.outage_with_one_away_ends()?
             }
             7 if self.setup.size() > 2 => self.remounted_member_rejoins()?,
+            8 if self.setup.size() == 5 && !self.setup.config.strict_recovery => self.shutdown_ends()?,
             _ => return self.audit(),
         }
         self.everyone_ends_whole()

@@ -32,6 +32,8 @@ pub enum Input {
     WatchClosed(StreamId),
     Done(Done),
     TransferLeadership,
+    /// It takes effect at the end of the step.
+    Stop,
 }
 
 /// Something that a node has just done. A fault right after it is the most likely to find a bug.
@@ -60,7 +62,7 @@ impl Process {
             std::cmp::max_by_key(seen, (node.era(), node.commit()), |(era, commit)| (*era, commit.end))
         };
         let mut seen = (node.era(), node.commit());
-        let mut messages = 0;
+        let (mut messages, mut stops) = (0, false);
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message(Packet { sender, .. }) | Input::Link(sender, _)
@@ -79,11 +81,16 @@ impl Process {
                 Input::WatchClosed(stream) => node.handle_watch_closed(stream),
                 Input::Done(done) => node.handle_done(done),
                 Input::TransferLeadership => node.transfer_leadership(),
+                Input::Stop => stops = true,
             }
             // A disk that fails later in the step takes the node's commit back with it, though not its answers.
             seen = newer(seen, node);
         }
         node.step();
+        if stops {
+            seen = newer(seen, node);
+            node.stop();
+        }
         let (era, commit) = newer(seen, node);
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
         if outputs.iter().any(|output| matches!(output, Output::PeersChanged)) {

@@ -27,6 +27,9 @@ impl World {
             if self.rng.percent(self.setup.hazards.linger) {
                 self.linger()?;
             }
+            if self.setup.size() == 5 && self.rng.percent(self.setup.hazards.kill / 16) {
+                self.restart_cleanly()?;
+            }
             let last_milestone = self.work()?;
             let hazards = self.setup.hazards;
             match last_milestone {

@@ -136,6 +136,12 @@ impl Context {
         self.out.write(Write::SaveOneCopy { metadata: self.metadata(evidence), refresh });
     }
 
+    /// R6: the mark is saved together with a `synced_to` that names the whole chain.
+    pub fn leave_mark(&mut self) {
+        self.retraction = None;
+        self.hard.leave_mark();
+    }
+
     pub fn restart_schedule(&mut self) {
         self.schedule = SaveSchedule::new(self.now);
     }

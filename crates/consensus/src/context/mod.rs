@@ -24,8 +24,8 @@ use crate::{
     Message, Outage, Rng, Term, TermIndex, Time, Versions,
 };
 pub use address_book::AddressBook;
-use commit_wait::CommitWait;
 use ageing::{LogAgeing, Retraction};
+use commit_wait::CommitWait;
 use outbox::Outbox;
 use peers::Peers;
 use schedule::SaveSchedule;
@@ -205,6 +205,7 @@ impl Context {
         Attendance { trio, silent, away }: Attendance,
         upto: Option<Index>,
     ) -> Conditions {
+        self.hard.withdraw_mark(self.now);
         let before = self.hard.records().without();
         self.hard.follow_attendance(
             silent,
@@ -221,7 +222,7 @@ impl Context {
         if let (Some(trio), Some(upto)) = (permit, upto) {
             self.hard.owe(trio, upto);
         }
-        Conditions { permit, without }
+        Conditions { permit, without, may_show_mark: self.hard.records().may_show_mark() }
     }
 
     /// R3: the leader asks for `trio`, and that or a quorum that needs no permits holds its entry `wide`. Other permits can go.

@@ -135,6 +135,21 @@ impl Consensus {
     }
 }
 
+impl Consensus {
+    /// R6: the process is about to end. If it is proven, it leaves a mark that it has promised nothing more. Any later promise
+    /// withdraws that.
+    pub fn stop(&mut self, now: Time) {
+        self.cx.now = now;
+        let config = &self.cx.config;
+        let is_believed =
+            self.cx.voters().has_trios() && !config.fsync_window.is_zero() && !config.strict_recovery;
+        if is_believed && self.is_proven() {
+            self.resign("it is stopping");
+            self.cx.leave_mark();
+        }
+    }
+}
+
 /// For the node that opens the disk again.
 impl Consensus {
     /// Whether the node should open its disk afresh, search all of it, and call `handle_second_look`.

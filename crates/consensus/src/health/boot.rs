@@ -4,8 +4,8 @@
 
 use crate::evidence::Evidence;
 use crate::{
-    AckBound, Chain, Config, Configurations, EntryId, Found, FoundMemo, HardState, Memo, Metadata, Records,
-    Term, TermIndex,
+    AckBound, Chain, Config, Configurations, EntryId, Found, FoundMemo, HardState, Memo, Metadata, Term,
+    TermIndex,
 };
 
 /// The boot table. The first row that applies decides.
@@ -100,7 +100,7 @@ pub fn weigh(config: &Config, found: &Found) -> Start {
     let hard_state = match (&memo, row) {
         (Some(memo), _) => memo.hard_state.clone(),
         (None, Row::StillRecovering | Row::LostPower) if !found.copied => metadata.hard_state,
-        (None, _) => HardState { records: Records::unreadable(), ..metadata.hard_state },
+        (None, _) => HardState { records: metadata.hard_state.records.distrusted(), ..metadata.hard_state },
     };
     memo.iter().for_each(|memo| configurations.merge(&memo.configurations));
     // A lone voter has nobody to admit it at a new address, and nobody who could be misled.

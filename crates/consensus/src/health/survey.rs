@@ -195,6 +195,7 @@ fn by_everyone(
 
 /// Row 2a. Two witnesses hold all that four voters ever held. The other three can have committed only what had aged on each of them
 /// (R13), and no disk drops that. One log's denial would do, but that disk may be an image, or have misplaced its last write.
+/// A node that stopped cleanly knows how far it got, whatever its disk has dropped.
 fn four_that_deny(
     config: &Config,
     configuration: &Configuration,
@@ -210,9 +211,11 @@ fn four_that_deny(
     let knows_epoch = |it: &Answer| !it.term_may_be_old || named == voters;
     let by_log =
         those(&|it| ages && it.aged_at_most <= bound && knows_epoch(it) && !it.records.has_every_permit());
+    // R6: every quorum had two members whose marks could not come back, and one of those is among any four.
+    let by_mark = those(&|it| it.records.has_stopped() && it.acked_at_most <= bound);
     let is_of_five = voters.len() == 5 && configuration.voter_sets().iter().all(|&set| set == voters);
     let applies = is_of_five && !config.fsync_window.is_zero() && !config.strict_recovery;
-    Some(witnesses.union(by_log))
+    Some(witnesses.union(by_log).union(by_mark))
         .filter(|four| applies && four.len() >= 4 && told_beyond(end, answers).is_empty())
 }
 

@@ -10,7 +10,7 @@ fn is_quorum(size: usize, willing: &[usize], conditions: impl Fn(Member) -> Cond
 }
 
 fn permit(trio: &[usize]) -> Conditions {
-    Conditions { permit: Some(members(trio)), without: None }
+    Conditions { permit: Some(members(trio)), ..Conditions::default() }
 }
 
 /// One letter for each voter's rack, or a space for none.

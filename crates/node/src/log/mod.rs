@@ -315,6 +315,13 @@ impl Replica {
         _ = self.open_disk(Occasion::SecondLook(loss));
     }
 
+    pub fn stop(&mut self) {
+        self.with_open(|open, context| {
+            open.consensus.stop(context.now());
+            open.flush(context)
+        });
+    }
+
     pub fn has_writes(&self) -> bool {
         self.consensus().is_some_and(Consensus::has_writes)
     }

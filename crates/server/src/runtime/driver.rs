@@ -135,6 +135,7 @@ impl Driver {
         let arrived = Monotonic.now();
         for input in inputs.drain(..) {
             if matches!(input, Input::Stop) {
+                self.node.stop();
                 return ControlFlow::Break(());
             }
             self.take_in(input, arrived);

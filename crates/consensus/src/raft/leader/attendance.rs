@@ -59,7 +59,7 @@ impl Leader {
         if voter == cx.config.me {
             let records = cx.hard.records();
             let permit = self.attendance.trio.filter(|&trio| records.is_aged(trio, cx.now));
-            return Conditions { permit, without: records.without() };
+            return Conditions { permit, without: records.without(), may_show_mark: records.may_show_mark() };
         }
         self.followers[voter].ack().map(|ack| ack.conditions).unwrap_or_default()
     }
