@@ -380,7 +380,8 @@ fn remount(w: &mut World) -> Check {
     work(w, group)
 }
 
-/// A leader writes the first entry of an epoch, and boots with an empty directory. Its voters lose their metadata.
+/// A leader writes the first entry of an epoch, and boots with an empty directory. Its voters forget that epoch:
+/// by a power loss if it is young enough for that, and otherwise with their metadata.
 fn lost_epoch(w: &mut World) -> Check {
     let voters = w.config().voters;
     work(w, voters)?;
@@ -388,6 +389,7 @@ fn lost_epoch(w: &mut World) -> Check {
     let n = one_of(w, group).unwrap();
     w.step(n, |node, env| (0..EPOCH + 4).for_each(|_| node.campaign(env)))?;
     let (held, end) = (std::mem::take(&mut w.net), w.nodes[n].end(&w.env));
+    let began = w.env.now;
     for _ in 0..2 * W {
         if w.nodes[n].end(&w.env) == end && has_room(w, n) {
             broadcast(w, n, SLOTS)?;
@@ -400,8 +402,11 @@ fn lost_epoch(w: &mut World) -> Check {
         }
     }
     w.net = held;
+    let is_young = w.nodes[n].end(&w.env) != end && w.env.now < began + W;
     w.swap(n, false)?;
-    members(group & !(1 << n)).try_for_each(|m| w.lose_metadata(m))?;
+    for m in members(group & !(1 << n)) {
+        if is_young { w.power_loss(m, false)? } else { w.lose_metadata(m)? }
+    }
     (0..3).try_for_each(|_| work(w, voters))
 }
 
