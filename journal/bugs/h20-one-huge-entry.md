@@ -1,13 +1,18 @@
-# H20: one huge entry deposes leader after leader
+# H20: one huge entry deposed leader after leader
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** A lease with 133 MB of keys ends. Each leader falls silent as it writes that entry, and the next tries again.
-On disks of 25 to 30 MB/s, writes stop for 13 to 34 s.
+**How it showed.** A lease with 133 MB of keys ended. Each leader fell silent as it wrote that entry, and the next tried again.
+On disks of 25 to 30 MB/s, writes stopped for 13 to 34 s.
 
-**Cause.** `make_room`, in `work/room.rs`, fills the new segments on the node's own thread.
+**Cause.** A node fills the new segments, and then writes the entry, on its own thread. The followers took that silence for a failure, and the
+leader took theirs for one. To fill the segments in a job would only have halved it.
 
-**Lead.** Fill them in a job. That has not been tried.
+**Fix.** A leader warns the others before it writes a batch of 8 MiB or more. They then allow it a second for each 12 MiB, up to 12 s, and it
+allows them twice that, until the batch is committed ([R14](../../docs/internals/protocol-members.md#a-huge-batch-is-announced)).
 
-**Test,** expected to fail:
-[`h20_one_huge_entry_deposes_the_leader.py`](../../bug-tests/open/h20_one_huge_entry_deposes_the_leader.py).
+**Cost.** One more message. If the leader's machine fails just then without closing its connections, it is replaced up to 18 s later. Writes still
+wait behind the entry, since the log has one order: for about 5 s on disks of 125 MB/s, and for 21 s at 25 MB/s. Neither run had an election. A disk that is
+slower than that can still cost its leader's place.
+
+**Test.** Scripts `away/a_huge_batch_deposes_nobody` and `away/a_leader_that_fails_in_a_huge_batch_is_replaced`.

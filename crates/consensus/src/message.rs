@@ -231,6 +231,11 @@ pub enum Note {
         request: FetchRequest,
         offer: Option<Offer>,
     },
+    /// R14: the leader is about to write so many bytes after this offset, and will be silent meanwhile.
+    LongWrite {
+        after: Offset,
+        bytes: u64,
+    },
 }
 
 /// What a repair asks a peer for (R2, R8).

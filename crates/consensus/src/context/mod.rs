@@ -8,12 +8,14 @@ mod ageing;
 mod commit_wait;
 mod disk;
 mod lag;
+mod long_write;
 mod outbox;
 mod peers;
 mod schedule;
 mod usual_delay;
 
 pub(crate) use lag::LocalLag;
+pub(crate) use long_write::LongWrite;
 
 use crate::hard_state::HardStateWriter;
 use crate::message::{Attendance, Body, Fitness, History, Note, Request};
@@ -52,6 +54,8 @@ pub(crate) struct Context {
     reported: Arc<Configuration>,
     pub lag: LocalLag,
     pub wait: CommitWait,
+    /// The present leader's, with the patience that it gives this node.
+    pub long_write: Option<(LongWrite, Duration)>,
     /// Until then it does not give up a leadership for being slow (R14).
     pub keeps_leading_until: Time,
     /// The last leadership that it tried to give up for that reason.
@@ -80,6 +84,7 @@ impl Context {
             peers,
             lag,
             wait: CommitWait::default(),
+            long_write: None,
             keeps_leading_until: Time::ZERO,
             made_way_in: None,
             remembered: TermIndex::default(),
@@ -111,9 +116,13 @@ impl Context {
     }
 
     /// How long a peer may be silent or behind before it is given up: the election timeout, or longer if this node has
-    /// been late itself.
+    /// been late itself, or a huge batch is under way.
     pub fn patience(&self) -> Duration {
-        self.lag.allowance(self.now).max(self.config.election_timeout)
+        self.lag.allowance(self.now).max(self.config.election_timeout).max(self.long_write_patience())
+    }
+
+    pub fn long_write_patience(&self) -> Duration {
+        self.long_write.map_or(Duration::ZERO, |(_, patience)| patience)
     }
 
     /// How often to repeat a request. There is no use in asking faster than the machine can answer.

@@ -2,6 +2,7 @@
 
 use super::Consensus;
 use crate::answer::Answer;
+use crate::context::LongWrite;
 use crate::health::Recovery;
 use crate::message::{Append, AppendPayload, Body, History, Note, Offer, Reply, Request};
 use crate::nonces::{ReceiverNonce, RequestNonce};
@@ -228,6 +229,15 @@ impl Consensus {
             Note::Labels(own) => {
                 if let Some(leader) = self.health.leader_mut() {
                     leader.on_labels(from, own, &self.cx);
+                }
+            }
+            Note::LongWrite { after, bytes } => {
+                if let Some((leader, id)) =
+                    self.follower.leader().filter(|&(it, id)| it == from && id.term == term)
+                {
+                    let write = LongWrite::of(after, bytes, self.cx.now, &self.cx.config);
+                    self.cx.long_write = write.map(|write| (write, write.patience(false)));
+                    self.follow(leader, id, Duration::ZERO, self.follower.is_counted());
                 }
             }
             Note::Halt(halt) => self.halt(halt),

@@ -13,10 +13,10 @@ mod recovery;
 
 pub use cards::{Card, Standing};
 
-use crate::context::Context;
+use crate::context::{Context, LongWrite};
 use crate::forced::Fence;
 use crate::health::{Health, Recovery};
-use crate::message::{Fitness, Pin};
+use crate::message::{Fitness, Note, Pin};
 use crate::raft::{Follower, Leader, Role};
 use crate::repair::{self, Repair};
 use crate::retention::Retention;
@@ -55,6 +55,8 @@ impl Consensus {
     pub fn advance(&mut self, now: Time) {
         self.cx.now = now;
         self.cx.lag.woke(now, &self.cx.config);
+        let (has_leader, commit) = (self.leader().is_some(), self.cx.log.commit().end);
+        self.cx.long_write.take_if(|(write, _)| !has_leader || write.is_over(commit, now));
         self.advance_repair();
         self.advance_recovery();
         self.watch_commits();
@@ -194,6 +196,16 @@ impl Consensus {
     pub fn propose(&mut self, now: Time, batch: Batch) {
         self.cx.now = now;
         self.health.leader_mut().expect("only a leader proposes").propose(batch, &mut self.cx);
+    }
+
+    /// R14: if a batch of so many `bytes` is huge, warns the followers, and returns true. Let that go out before proposing it.
+    pub fn warn_of_batch(&mut self, now: Time, bytes: u64) -> bool {
+        let after = self.cx.log.end().end;
+        let write = LongWrite::of(after, bytes, now, &self.cx.config);
+        let Some(write) = write.filter(|_| self.health.leader().is_some()) else { return false };
+        self.cx.long_write = Some((write, write.patience(true)));
+        self.cx.note_to_all(Note::LongWrite { after, bytes });
+        true
     }
 
     /// Stops taking entries, and asks `to`, or else the fittest follower, to campaign.

@@ -127,7 +127,7 @@ impl Follower {
         }
         let own_silence =
             (cx.config.shortest_silence() * (1 << self.doublings.0)).min(cx.config.election_timeout);
-        let silence = silence.max(own_silence).min(cx.patience());
+        let silence = silence.max(own_silence).max(cx.long_write_patience()).min(cx.patience());
         let own_wait = silence.max(cx.suspicion_time());
         // An idle leader, or one on an overloaded machine, is given Raft's usual randomised timeout.
         self.until = cx.election_deadline();

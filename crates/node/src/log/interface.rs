@@ -132,6 +132,13 @@ impl Replica {
         self.with_open(|open, context| open.propose(context, draft))?
     }
 
+    /// If `draft` is so large that this node will be silent for a while, tells the others so, and returns true. They must
+    /// have been sent that before it is proposed.
+    pub fn warn_of(&mut self, draft: &Draft) -> bool {
+        let now = self.now();
+        self.consensus_mut().is_some_and(|consensus| consensus.warn_of_batch(now, draft.bytes() as u64))
+    }
+
     /// How long a sync takes just now.
     pub fn sync_time(&self) -> std::time::Duration {
         self.consensus().map(Consensus::sync_time).unwrap_or_default()

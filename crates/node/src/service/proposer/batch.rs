@@ -51,6 +51,10 @@ impl Proposer {
 
     /// Takes back a batch that was built in the background, and begins the next if that is due.
     pub fn finish_batch(&mut self, mut builder: BatchBuilder, cx: &mut Context) {
+        // A job that does nothing gives the sockets their turn.
+        if !std::mem::replace(&mut builder.has_warned, true) && cx.replica.warn_of(&builder.draft) {
+            return cx.out.spawn("batch", Priority::Batch, move |_| Finished::Batch(Box::new(builder)));
+        }
         let (_, weight) =
             self.queue.in_background.take().expect("a leadership has one batch in the background at a time");
         // Meanwhile the log may have got an entry of its own, or a transfer of leadership may have begun.

@@ -51,6 +51,8 @@ pub(in crate::service) struct BatchBuilder {
     pub(super) promises: Vec<Promise>,
     /// Of the writes that have a result.
     pub(super) weight: usize,
+    /// The followers have been warned of it, if it is huge.
+    pub(super) has_warned: bool,
     /// As it read when the writes were taken from the queue. A later reading could expire a lease whose renewal
     /// has arrived since.
     clock: LeaseClock,
@@ -87,6 +89,7 @@ impl BatchBuilder {
             renewed: 0,
             promises: Vec::new(),
             weight: 0,
+            has_warned: false,
             clock,
             full_bytes: (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize,
             quota_bytes: cx.config.quota_bytes,
