@@ -5,7 +5,6 @@ and a file of its own.
 
 **Security**
 
-- A removed member may keep serving a user who has since been deleted.
 
 **Hangs**
 

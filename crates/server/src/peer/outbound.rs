@@ -125,7 +125,7 @@ async fn dial(links: &Links, peer: &Peer, outbound: &Outbound, lane: Lane) -> io
     };
     net::tune(&stream, TIMEOUT)?;
     let answer = net::within(TIMEOUT, links.handshaker.call(stream, &peer.url, lane)).await?;
-    peer.refusal.replace(answer.as_ref().err().cloned());
+    peer.note_answer(answer.as_ref().err());
     let (stream, welcome) = answer?;
     links.handle.set_client_urls(peer.member, welcome.client_urls);
     outbound.process.set(Some(welcome.process));
