@@ -1,8 +1,10 @@
-"""n3 is down while authentication is turned on. After an outage it is the first to start, with a plain-text port. A stranger
-starts a blank node under n2's name, and runs `caulk recover` on the two. Then n1 and n2 return.
+"""n3's disk is put back to an image from before authentication was turned on. After an outage it is the first to start, with a
+plain-text port. A stranger starts a blank node under n2's name, and runs `caulk recover` on the two. Then n1 and n2 return.
 
 They go on without n3. They used to follow it, and set aside the users and all later writes.
 """
+
+import shutil
 
 from plumbing import SCRATCH, Cluster, caulk, endpoints, initial_cluster, judge, until
 
@@ -10,9 +12,16 @@ c = Cluster(3, "--fsync-window=1s --bcrypt-cost=4").found()
 assert c.put(1, "key", "old")
 assert until(lambda: c.get(3, "key"))
 c.cut_power(3)
-assert until(lambda: c.put(1, "again"))
+shutil.copytree(c.dir(3), SCRATCH / "image")
+c.start(3)
+assert until(lambda: c.put(1, "again") and c.is_healthy())
 assert c.put(1, "key", "new", token=c.turn_authentication_on())
+c.cut_power(3)
 c.kill(1, 2)
+for file in c.dir(3).iterdir():
+    if not (SCRATCH / "image" / file.name).exists():
+        file.unlink()
+shutil.copytree(SCRATCH / "image", c.dir(3), dirs_exist_ok=True)
 c.start(3)
 
 stranger = Cluster(3, "--fsync-window=1s", home=SCRATCH / "stranger")

@@ -13,7 +13,7 @@ on the node's own thread, since a request can be sent before the disk is open. A
 certificate, or a secret that the operator has put in its `--run-dir`. A cluster that has never had authentication on needs nothing new.
 
 A node that was down when authentication was turned on, and has since heard from nobody who knows, cannot be told from one of a cluster
-that never had it. That is [S33](s33-recover-through-a-node-that-was-away.md).
+that never had it. That is [S33](s33-recover-through-a-node-that-was-away.md) and [S50](s50-a-stranger-takes-one-node.md).
 
 **Cost.** One byte in each message and in the memo, and an empty file. `recover` needs the certificate or the secret after `auth disable` too.
 

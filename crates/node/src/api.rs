@@ -224,6 +224,12 @@ pub enum Error {
         "a forced recovery has used indexes again, so an index alone may skip records; give a receipt in `after`, or read from 0"
     )]
     IndexAlone,
+    /// A member that missed `auth enable` would let anybody run `caulk recover`. These are their names.
+    #[error(
+        "every member must hear that authentication is turned on, and there is no answer from {}; start or remove it, and try again",
+        .0.join(", ")
+    )]
+    Unguarded(Vec<String>),
 }
 
 /// The two phases of `caulk init`. Each goes to every member.

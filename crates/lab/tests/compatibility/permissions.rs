@@ -392,6 +392,12 @@ async fn not_by_a_node_that_starts_after_a_long_absence() {
     // A node saves its commit index a little later.
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     cluster[absent].stop();
+    // Or authentication could not be turned on. The node never hears of this either.
+    let leader = cluster[cluster.wait_for_leader().unwrap()].endpoint();
+    let mut members = pb::cluster_client::ClusterClient::new(connect(leader).await);
+    let listed = members.member_list(pb::MemberListRequest::default()).await.unwrap().into_inner().members;
+    let id = listed.iter().find(|member| member.name == cluster[absent].name).unwrap().id;
+    members.member_remove(pb::MemberRemoveRequest { id }).await.unwrap();
     let mut site = Site::on(cluster).await;
     site.cluster.crash(&all[..absent]);
     site.cluster[absent].start().unwrap();

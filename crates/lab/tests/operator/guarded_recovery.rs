@@ -2,7 +2,7 @@
 
 use crate::{endpoints, fails, post, succeeds};
 use anyhow::{Result, ensure};
-use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll};
 use caulk_node::State;
 use caulk_sim::disk::damage::{Files, Harm};
 use std::fs;
@@ -11,12 +11,17 @@ use std::os::unix::fs::OpenOptionsExt;
 
 const REFUSAL: &str = "authentication is on, or has been";
 
-fn turn_authentication_on(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
+/// Returns the leader's endpoint.
+fn add_root(cluster: &Cluster) -> Result<String> {
     let url = cluster[cluster.wait_for_leader()?].endpoint();
     post(&url, "/v3/auth/user/add", r#"{"name": "root", "password": "secret"}"#)?;
     post(&url, "/v3/auth/role/add", r#"{"name": "root"}"#)?;
     post(&url, "/v3/auth/user/grant", r#"{"user": "root", "role": "root"}"#)?;
-    post(&url, "/v3/auth/enable", "{}")?;
+    Ok(url)
+}
+
+fn turn_authentication_on(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
+    post(&add_root(cluster)?, "/v3/auth/enable", "{}")?;
     cluster.wait_for(nodes, "authentication", PROMISED_RECOVERY, |status| status.auth_enabled).map(drop)
 }
 
@@ -51,6 +56,44 @@ fn a_node_without_its_state_does_not_take_authentication_for_off() -> Result<()>
     fails(&format!("{recover} --admin-secret-file {}", guess.display()), REFUSAL)?;
     succeeds(&format!("{recover} {secret}"))?;
     ensure!(cluster[kept].status()?.auth_enabled);
+    Ok(())
+}
+
+#[test]
+fn authentication_is_not_turned_on_behind_a_members_back() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let (url, leader) = (add_root(&cluster)?, cluster.wait_for_leader()?);
+    let (all, away) = (cluster.all(), (leader + 1) % 3);
+    cluster.power_loss(&[away])?;
+    let enable = || {
+        let request =
+            ureq::post(format!("{url}/v3/auth/enable")).config().http_status_as_error(false).build();
+        let answer = request.send("{}").ok().filter(|answer| !answer.status().is_server_error());
+        answer?.body_mut().read_to_string().ok()
+    };
+    let answer = poll(PROMISED_RECOVERY, enable).unwrap_or_default();
+    ensure!(answer.contains(&format!("no answer from {}", cluster[away].name)), "{answer}");
+
+    cluster.start(&[away])?;
+    ensure!(poll(PROMISED_RECOVERY, || enable().filter(|answer| !answer.contains("error"))).is_some());
+    cluster.power_loss(&all)?;
+    cluster.start(&[away])?;
+    cluster.wait_for(&[away], "waiting", PROMISED_RECOVERY, |status| status.state == State::Waiting)?;
+    fails(&format!("recover --endpoints {}", cluster[away].endpoint()), REFUSAL).map(drop)
+}
+
+/// It has no term and no entry, like one whose `caulk init` was interrupted. That is told the cluster's secret id.
+#[test]
+fn a_wiped_node_that_has_joined_a_waiting_cluster_is_not_founded_again() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let all = cluster.all();
+    turn_authentication_on(&cluster, &all)?;
+    cluster.power_loss(&all)?;
+    cluster[1].wipe()?;
+    cluster.start(&[0, 1])?;
+    cluster.wait_for(&[1], "joining", PROMISED_RECOVERY, |status| status.cluster_id != 0)?;
+    let answer = post(&cluster[1].endpoint(), "/admin/founding", r#"{"Reserve":1}"#)?;
+    ensure!(answer.contains("AlreadyFounded"), "{answer}");
     Ok(())
 }
 

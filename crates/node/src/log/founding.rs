@@ -78,6 +78,10 @@ impl Replica {
         if let Life::Failed { error, .. } = &self.life {
             return Err(FoundingError::Disk(error.clone()));
         }
+        // A wiped node that has joined its cluster may have no term yet, and would tell anybody the cluster's id.
+        if self.is_guarded() {
+            return Err(FoundingError::AlreadyFounded);
+        }
         // Whoever founds asks the members in `--initial-cluster`, but those may be only a part of a cluster that has grown.
         if let Some(caller) = &self.door.last_caller
             && self.consensus().is_none_or(|consensus| consensus.is_pristine())

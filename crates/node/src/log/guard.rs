@@ -1,12 +1,28 @@
 //! How a node comes to know that authentication has been on, and so that not everybody may run `caulk recover`.
 //!
 //! It sees that in its state, or finds it on its disk or in its memo, or reads it in the stamp of any message: it may
-//! have been down when that happened, or have lost its disk since.
+//! have lost its disk since.
+//!
+//! A member that was down all the while could not tell its cluster from one that never had users. So authentication is
+//! turned on only once every member knows of it, and has known for so long that its disk cannot forget.
 
 use super::{Life, Replica};
 use crate::packet::Stamp;
-use caulk_consensus::Index;
+use caulk_consensus::{Index, Member, Members, Time};
 use caulk_storage::Guard;
+
+/// How many election timeouts a member may be silent before `auth enable` is refused, rather than kept waiting.
+const PATIENCE: u32 = 3;
+
+/// What the stamps of one peer have shown.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum PeerGuard {
+    #[default]
+    Unknown,
+    Since(Time),
+    /// For so long that a power loss cannot undo it.
+    Aged,
+}
 
 impl Replica {
     /// Whether authentication has ever been on, as far as this node has seen or heard.
@@ -25,7 +41,48 @@ impl Replica {
         self.save_guard();
     }
 
-    pub(super) fn hear_of_guard(&mut self, stamp: &Stamp) {
+    /// Whether authentication may be turned on. Only a leader hears from every member.
+    pub fn is_every_member_guarded(&self) -> bool {
+        self.is_guarded() && self.unguarded().is_empty()
+    }
+
+    /// Has the members told that authentication is to be turned on. Fails with the names of those that do not answer this
+    /// node, which has led `since` then.
+    pub fn guard_every_member(&mut self, since: Time) -> Result<(), Vec<String>> {
+        let (now, patience) = (self.now(), self.context.config.election_timeout * PATIENCE);
+        let absent = self.unguarded().filter(|peer| self.heard_at[peer].max(since) + patience <= now);
+        if !absent.is_empty() {
+            return Err(self.context.roster.names(absent));
+        }
+        self.context.guard = self.context.guard.max(Guard::Once);
+        Ok(())
+    }
+
+    /// A member with no directory is told along with the cluster's id, before it is given any data.
+    fn unguarded(&self) -> Members {
+        let members = self.context.roster.configuration().into_iter().flat_map(|it| it.members());
+        let with_data = members.filter(|info| info.directory.is_some()).map(|info| info.member());
+        with_data
+            .filter(|&member| member != self.me() && self.peer_guards[member] != PeerGuard::Aged)
+            .collect()
+    }
+
+    /// `peer` may have lost power, and with it what had not aged.
+    pub(super) fn doubt_guard_of(&mut self, peer: Member) {
+        if let PeerGuard::Since(_) = self.peer_guards[peer] {
+            self.peer_guards[peer] = PeerGuard::Unknown;
+        }
+    }
+
+    pub(super) fn hear_of_guard(&mut self, from: Member, stamp: &Stamp) {
+        // A node says that it knows a moment before it saves that.
+        let ageing = self.context.config.fsync_window + self.context.config.heartbeat_interval;
+        self.peer_guards[from] = match self.peer_guards[from] {
+            _ if !stamp.is_guarded => PeerGuard::Unknown,
+            PeerGuard::Unknown => PeerGuard::Since(self.now()),
+            PeerGuard::Since(since) if self.now() < since + ageing => PeerGuard::Since(since),
+            PeerGuard::Since(_) | PeerGuard::Aged => PeerGuard::Aged,
+        };
         let is_blank = matches!(self.life, Life::Blank(_));
         if stamp.is_guarded && stamp.cluster.is_some_and(|cluster| is_blank || self.is_of(cluster)) {
             self.context.guard = self.context.guard.max(Guard::Once);

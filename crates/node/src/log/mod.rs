@@ -46,6 +46,7 @@ use caulk_consensus::{
 use caulk_storage::{self as storage, ClusterId, Effort, Failure, Fallback, Guard, Refusal, Storage};
 use door::Door;
 use founding::{Blank, Reservation};
+use guard::PeerGuard;
 use overheard::Overheard;
 use read_only::ReadOnly;
 use roster::Roster;
@@ -91,6 +92,7 @@ pub struct Replica {
     read_only: ReadOnly,
     /// When each peer last sent a message of the protocol.
     heard_at: PerMember<Time>,
+    peer_guards: PerMember<PeerGuard>,
 }
 
 /// What outlasts a failure of the disk.
@@ -216,6 +218,7 @@ impl Replica {
             overheard: None,
             read_only: ReadOnly::No,
             heard_at: PerMember::default(),
+            peer_guards: PerMember::default(),
         };
         match replica.open_disk(Occasion::Start) {
             Err(storage::OpenError::Refused(refusal)) if !refusal.may_be_damage() => return Err(refusal),
@@ -234,7 +237,7 @@ impl Replica {
         if !self.accept_stamp(from, &stamp) {
             return None;
         }
-        self.hear_of_guard(&stamp);
+        self.hear_of_guard(from, &stamp);
         let is_ours = stamp.cluster.is_some_and(|cluster| self.is_of(cluster));
         match Packet::decode(&packet)
             .filter(|packet| is_peer || matches!(packet, Packet::ForwardBatch { .. }))?
@@ -267,6 +270,7 @@ impl Replica {
         }
         let now = self.now();
         self.links[peer] = Some(link);
+        self.doubt_guard_of(peer);
         match &mut self.life {
             // Passed on even if the link was known to be down: a dead leader's last messages may have arrived after
             // the first hint.
@@ -293,6 +297,7 @@ impl Replica {
         self.look_again();
         if self.context.roster.let_go(self.now()) {
             self.links.retain(self.context.roster.peers());
+            self.peer_guards.retain(self.context.roster.peers());
             self.context.output.push_back(Output::PeersChanged);
         }
     }

@@ -152,6 +152,14 @@ impl Proposer {
             if let Ok(WireReply::Appended(receipt)) = &mut result {
                 *receipt = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed").into();
             }
+            if let Err(Error::Unguarded(absent)) = &mut result {
+                let Err(names) = cx.replica.guard_every_member(self.leads_since) else {
+                    // Its origin sends it again, until the members have known for long enough.
+                    cx.forwarder.respond(id, ForwardResponse::NotExecuted);
+                    continue;
+                };
+                *absent = names;
+            }
             let index = wrote.unwrap_or(barrier);
             self.pending.push_back(PendingReply { id, result, index, wrote: wrote.is_some(), confirmation });
         }

@@ -58,6 +58,7 @@ pub(in crate::service) struct BatchBuilder {
     clock: LeaseClock,
     full_bytes: usize,
     quota_bytes: u64,
+    may_enable_auth: bool,
     ordinary_work: usize,
     /// How much more may be done for costly writes. None on the node's own thread.
     costly_work_left: usize,
@@ -93,6 +94,7 @@ impl BatchBuilder {
             clock,
             full_bytes: (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize,
             quota_bytes: cx.config.quota_bytes,
+            may_enable_auth: cx.replica.is_every_member_guarded(),
             ordinary_work: 0,
             costly_work_left: 0,
             payload: Vec::with_capacity(1024),
@@ -277,6 +279,9 @@ impl BatchBuilder {
                 }
                 _ => break (Err(Error::NotLeader), None),
             };
+            if !self.may_enable_auth && self.would_enable_auth(command) {
+                break (Err(Error::Unguarded(Vec::new())), None);
+            }
             let mut context = self.exec_context();
             if matches!(command, Command::Grant { .. }) {
                 context.salt = lease_salt(self.leader_id().nonce, context.offset);
@@ -299,6 +304,11 @@ impl BatchBuilder {
         };
         self.weight += work.write.weight();
         self.results.push((work.id, result, wrote));
+    }
+
+    fn would_enable_auth(&self, command: &Command) -> bool {
+        matches!(command, Command::AuthUpdate(kv::AuthUpdate::Enable))
+            && matches!(self.speculative.clone().execute(command, &[], self.exec_context()), Ok((_, Some(_))))
     }
 
     fn count(&mut self, kind: Kind, cost: Cost, is_answered: bool) {

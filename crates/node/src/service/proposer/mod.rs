@@ -36,6 +36,7 @@ const IO_UNITS_PER_BATCH: u64 = 2;
 
 pub(super) struct Proposer {
     pub leader_id: LeaderId,
+    leads_since: Time,
     /// Cloned from the committed state once that has reached `proposed`. Missing until then, and while a job
     /// has it.
     speculative: Option<Store>,
@@ -113,6 +114,7 @@ impl Proposer {
     pub fn new(leader_id: LeaderId, cx: &Context) -> Proposer {
         Proposer {
             leader_id,
+            leads_since: cx.now,
             speculative: None,
             clock: None,
             promises: Promises::default(),

@@ -23,6 +23,7 @@ pub fn status(error: Error) -> Status {
         Error::Lost => Code::DataLoss,
         // etcd has no such limit. The code is that of gRPC's own for a response.
         Error::TooLargeToForward => return Status::resource_exhausted(format!("caulk: {error}")),
+        Error::Unguarded(_) => return Status::failed_precondition(format!("caulk: {error}")),
         // Only the log service gives these.
         Error::Trimmed { .. } => return Status::out_of_range(format!("caulk: {error}")),
         Error::Contradicted | Error::IndexAlone => {
