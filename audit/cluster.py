@@ -61,6 +61,7 @@ class Node:
         self.number, self.name, self.host = number, f"n{number + 1}", HOSTS[number]
         self.url, self.peer_url = f"http://{self.host}:{PORT}", f"http://{self.host}:{PORT + 1}"
         self.tls_url, self.environment = f"https://{self.host}:{TLS_PORT}", {}
+        self.identity = ""  # flags in place of the usual --name
         self.data, self.output = root / self.name, root / f"{self.name}.log"
         self.memory, self.side = root / "memory" / self.name, root / "memory" / f"{self.name}.side"
         self.process, self.rack, self.peers, self.paused, self.earlier = None, None, [], False, []
@@ -312,7 +313,7 @@ class Cluster:
             node.data.mkdir(0o700, exist_ok=True)
             program = [LAB, "node", "--side-dir", node.side] if self.lab else [CAULK, "serve"]
             urls = node.url + f",{node.tls_url}" * bool(self.certificates)
-            flags = f"""--name {node.name} --listen-client-urls {urls} --listen-peer-urls {node.peer_url}
+            flags = f"""{node.identity or f"--name {node.name}"} --listen-client-urls {urls} --listen-peer-urls {node.peer_url}
                         {f"--initial-cluster {members(node.peers)}" if node.peers else ""} --allow-plain-text
                         --bcrypt-cost 4 --watch-progress-notify-interval 500ms {f"--rack {node.rack}" if node.rack else ""}"""
             if folder := self.certificates:
@@ -381,8 +382,8 @@ class Cluster:
 
     # The network. Packets vanish, and nobody gets a reset. Clients reach every node.
 
-    def drop(self, pairs, percent=100):
-        some = f"numgen random mod 100 < {percent}" * (percent < 100)
+    def drop(self, pairs, percent=100, larger_than=0):
+        some = f"numgen random mod 100 < {percent}" * (percent < 100) + f" meta length > {larger_than}" * bool(larger_than)
         rules = "".join(f"ip saddr {a.host} ip daddr {b.host} {some} drop; " for a, b in pairs)
         shell(f"nft 'flush ruleset; table bridge t {{ chain c {{ type filter hook forward priority 0; {rules}}}; }}'")
 

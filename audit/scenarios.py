@@ -255,24 +255,26 @@ DISKS = [rack_outage, rack_outage, aftershocks, blackout, rot, other_disk, other
           unlabelled=dict(rounds=NETWORK + DISKS), racks_221=dict(rounds=NETWORK + DISKS, racks="aabbc", users=True),
           racks_311=dict(rounds=NETWORK + DISKS, racks="aaabc"), three_voters=dict(rounds=NETWORK + DISKS, size=3, users=True),
           network=dict(rounds=NETWORK, users=True), members=dict(rounds=[replace, replace, rack_outage, partition, flurry]),
-          outages=dict(rounds=[rack_outage, rack_outage, blackout, other_disk]),
+          outages=dict(rounds=[rack_outage, aftershocks, blackout, rot, other_disk], each=True),
           catastrophes=dict(rounds=[catastrophe]), tls=dict(rounds=NETWORK + DISKS, tls=True),
           honest_disks=dict(rounds=NETWORK + [rot, other_disk], flags=SHORT_LOG + " --fsync-window 0"),
           sick_disks=dict(rounds=[sick_disk, sick_disk, crash], lab=True), flooded=dict(rounds=NETWORK + DISKS, flood=10_000),
           survive_all=dict(rounds=NETWORK + DISKS + [all_forget] * 3, flags=SHORT_LOG + " --survive-power-loss-of all"),
           survive_rack=dict(rounds=NETWORK + DISKS, racks="aaabc", flags=SHORT_LOG + " --survive-power-loss-of rack"))
-def storm(c, rounds, flood=3000, **cluster):
+def storm(c, rounds, flood=3000, each=False, **cluster):
+    """With `each`, every kind of round is dealt once, however short the storm."""
     c.stage(LAB or not cluster.get("lab"), "CAULK_LAB_BIN is not set")
     c.found(**cluster)
     c.board.retry_locks = "racks" in cluster
     c.board.flood, deadline = flood, now() + float(os.environ["STORM_SECONDS"])
     while now() < deadline:
         for round in random.sample(rounds, len(rounds)):
-            if now() < deadline:
+            if each or now() < deadline:
                 c.note(f"-- {round.__name__}")
                 round(c)
                 c.stage(c.due(f"after {round.__name__}, with every member running"), "writes did not resume")
                 sleep(random.uniform(0, 1))
+        each = False
 
 
 # Outages that the documents say caulk handles.

@@ -3,7 +3,7 @@
 **Status: open.**
 
 **How it shows.** Three disks are wiped. The other two nodes have every write, and yet the cluster is `lost` until a person runs
-`caulk recover`.
+`caulk recover`. It is the same if the three return on copies of their files, even copies that are a second old (the audit's `rack-returns-on-copies`).
 
 **Cause.** The three may have run alone, and acknowledged writes that the two never saw.
 
