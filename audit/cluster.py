@@ -253,7 +253,8 @@ class Cluster:
             elif status := node.status():
                 heard, counters = now(), status["counters"]
                 self.samples.append(Sample(heard, node.number, process.pid, status["state"], status["role"],
-                                           bool(status["damage"]), counters["damage_found"], counters["votes_cast"]))
+                                           {"disk" if it["kind"] == "disk" else "files" for it in status["damage"]},
+                                           counters["damage_found"], counters["votes_cast"]))
                 if status["state"] == "lost" and not self.may_be_lost:
                     self.may_be_lost = True
                     self.expect("P6", False, f"{node} reports a loss, and there is none: {status['detail']}")

@@ -51,7 +51,7 @@ def self_test(record):
     lease = random.choice(sorted(ended.keys() - {op.lease for op in ops if op.kind == "revoke"}))
     holder = one("read", lambda op: hasattr(op, "holder") and len(op.views[0][2]) > 1 and any(kv.key == op.holder for kv in op.views[0][2]))
     bar, compact = one("bar"), one("compact")
-    damaged = record["samples"][-1]._replace(damaged=True)
+    damaged = record["samples"][-1]._replace(damaged={"files"})
     plants = [
         ("P1", "an acknowledged write is lost", shown(final, (kv for kv in final.views[0][2] if kv != once))),
         ("P1", "a value is altered", shown(final, (kv._replace(id="altered:") if kv == once else kv for kv in final.views[0][2]))),
