@@ -34,6 +34,8 @@ pub struct Config {
     pub io_unit_chunks: u32,
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
+    /// R9: a node that lacks more of the log than this is far behind.
+    pub far_bytes: u64,
 }
 
 impl Config {
@@ -50,6 +52,12 @@ impl Config {
 
     pub(crate) fn chunk_bytes(&self) -> u64 {
         self.io_unit_bytes / u64::from(self.io_unit_chunks)
+    }
+
+    /// R9: the log may always grow by this much in an election timeout, whoever asks for less. It is an I/O unit, unless that
+    /// alone would soon use up a pin.
+    pub(crate) fn least_pace_bytes(&self) -> u64 {
+        (self.pin_bytes / 16).clamp(self.io_unit_bytes.div_ceil(16), self.io_unit_bytes)
     }
 
     /// R14: the shortest silence after which a leader or a follower is suspected.

@@ -2,7 +2,7 @@
 
 use crate::{
     AckBound, Batch, Chain, Checkpoint, Configuration, Configurations, EntryId, EntryRange, HardState,
-    Holdings, Index, LoggedConfiguration, Offset, Term, TermIndex, Unchained,
+    Holdings, Index, LoggedConfiguration, Offset, Skipped, Term, TermIndex, Unchained,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -25,6 +25,8 @@ pub struct Metadata {
     pub term_may_be_old: bool,
     /// Damage that was known when this was written is left out, and so is still known after a crash.
     pub holdings: Holdings,
+    /// The places that the node has passed over, and has never held.
+    pub skipped: Skipped,
     /// Every configuration in those entries that can still matter.
     pub configurations: Configurations,
     /// The trim point. No node need keep the entries up to here.
@@ -45,6 +47,7 @@ impl Metadata {
             refilling: AckBound::default(),
             term_may_be_old: false,
             holdings: Holdings::default(),
+            skipped: Skipped::default(),
             configurations: Configurations::default(),
             trim: EntryId::GENESIS,
             commit: EntryId::GENESIS,

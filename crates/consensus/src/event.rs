@@ -90,6 +90,8 @@ pub enum Event {
         /// How long this node usually keeps a message waiting.
         delay: std::time::Duration,
     },
+    /// This leader spaces its batches out, so that this member can catch up (R9).
+    SlowsWrites(Member),
     /// This node has given its vote.
     Voted {
         /// In this term.

@@ -79,7 +79,8 @@ pub use forced::{MemberReport, RecoveryPlan, next_era, plan_recovery};
 pub use hard_state::HardState;
 pub use health::Condition;
 pub use log::{
-    Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Stage, Unchained,
+    Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Skipped, Stage,
+    Unchained,
 };
 pub use member::{MAX_PEERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};

@@ -9,7 +9,7 @@ use crate::hard_state::Halt;
 use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
 use crate::quorum::Conditions;
 use crate::{
-    Batch, Chain, Configurations, DirectoryId, EntryId, ForcedRecovery, Index, Introduction, LeaderId,
+    Batch, Chain, Configurations, DirectoryId, EntryId, ForcedRecovery, Index, Introduction, LeaderId, Log,
     Member, Members, Offset, Term, TermIndex,
 };
 use bytes::Bytes;
@@ -130,8 +130,8 @@ pub enum AppendPayload {
     Nothing,
     /// They follow `after`.
     Entries(Batch),
-    /// What the follower needs next is trimmed (R9). It is to take this committed chain, which ends at `after`, and
-    /// fetch what it lacks of it.
+    /// What the follower needs next is trimmed, or commits cannot wait for it (R9). It is to take this committed chain,
+    /// which ends at `after`, and fetch what it lacks of it.
     Jump(History),
 }
 
@@ -191,11 +191,14 @@ pub struct Fitness {
     pub has_room: bool,
     /// Its state is in memory, so it could answer clients at once.
     pub loaded: bool,
+    /// It has fetched all that it skipped (R9), so it could read old revisions for them.
+    pub has_history: bool,
 }
 
 impl Fitness {
-    pub fn serving(self, serving: bool) -> Fitness {
-        Fitness { serving, ..self }
+    /// With what depends on the log.
+    pub fn with(self, log: &Log) -> Fitness {
+        Fitness { serving: log.is_whole(), has_history: log.is_complete(), ..self }
     }
 }
 
@@ -236,6 +239,9 @@ pub enum Note {
         after: Offset,
         bytes: u64,
     },
+    /// R9: to the leader. Trimming has overtaken the sender, and will again if the log grows by more than this many bytes
+    /// in an election timeout.
+    SlowDown(u64),
 }
 
 /// What a repair asks a peer for (R2, R8).
@@ -290,6 +296,8 @@ pub struct Pin {
 pub struct Offer {
     pub history: History,
     pub checkpoints: Vec<EntryId>,
+    /// About how large the newest is.
+    pub checkpoint_bytes: u64,
 }
 
 impl Message {
@@ -358,6 +366,11 @@ impl Message {
     /// Whether it is among the few that a node needs in order to ask a peer for help. None of them has a secret.
     pub(crate) fn only_asks(&self) -> bool {
         self.asks_what_is_held() || matches!(self.body, Body::Stale(_) | Body::Note(Note::ForcedRecovery(_)))
+    }
+
+    /// Whether it asks which checkpoints the receiver has.
+    pub fn seeks_a_checkpoint(&self) -> bool {
+        matches!(self.body, Body::Note(Note::Fetch { request: FetchRequest::AnyCheckpoint, .. }))
     }
 
     /// Where this append's entries would go.

@@ -12,7 +12,11 @@ use crate::{Batch, FetchRequest, FetchResponse, Member, PerMember, Task, Time};
 const PIN_TIMEOUTS: u32 = 10;
 
 #[derive(Default)]
-pub struct Source(PerMember<Client>);
+pub struct Source {
+    clients: PerMember<Client>,
+    /// The size of this node's newest checkpoint, as of when a peer last asked for one.
+    pub checkpoint_bytes: Option<u64>,
+}
 
 /// A peer that fetches from this node.
 #[derive(Default)]
@@ -26,7 +30,7 @@ struct Client {
 
 impl Source {
     pub fn pins(&self, now: Time) -> impl Iterator<Item = Pin> {
-        let pins = self.0.values().flat_map(|client| [client.asked, client.offered]).flatten();
+        let pins = self.clients.values().flat_map(|client| [client.asked, client.offered]).flatten();
         pins.filter(move |&(_, until)| now < until).map(|(pin, _)| pin)
     }
 
@@ -38,7 +42,7 @@ impl Source {
         urgent: bool,
         cx: &mut Context,
     ) {
-        let client = &mut self.0[from];
+        let client = &mut self.clients[from];
         client.asked = Some((pin, pin_deadline(cx)));
         match held_part(&request, cx) {
             // The reply to the read that is under way answers this request too.
@@ -67,7 +71,7 @@ impl Source {
     ) {
         // These go first, since the reply makes the peer ask for whatever it then lacks.
         sequels.into_iter().for_each(|batch| cx.note(peer, Note::Fetched(FetchResponse::Sequel(batch))));
-        match (self.0[peer].reading.take(), response) {
+        match (self.clients[peer].reading.take(), response) {
             (_, Some(response)) => cx.note(peer, Note::Fetched(response)),
             (Some(request), None) => self.refuse(peer, request, cx),
             (None, None) => {}
@@ -85,10 +89,11 @@ impl Source {
                 .filter(|held| held.is_whole())
                 .map(|held| held.at)
                 .collect(),
+            checkpoint_bytes: self.checkpoint_bytes.unwrap_or(u64::MAX),
         });
         // The peer cannot pin what it is offered until a round trip later.
         if let Some(&newest) = offer.as_ref().and_then(|offer| offer.checkpoints.last()) {
-            self.0[peer].offered =
+            self.clients[peer].offered =
                 Some((Pin { log_after: newest, checkpoint: Some(newest) }, pin_deadline(cx)));
         }
         cx.note(peer, Note::Refused { request, offer });

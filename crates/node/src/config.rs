@@ -49,6 +49,8 @@ pub struct Config {
     pub replay_bytes: u64,
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
+    /// A node that lacks more than this many I/O units of the log may pass over them, and fetch them later.
+    pub far_units: u64,
     /// The unit of bulk work: one fetch (more if they crawl), one read of the scrubber. Buffers and windows are multiples of it.
     pub io_unit_bytes: u64,
     /// The usual size of a checkpoint's chunks. The same on every member.
@@ -123,6 +125,7 @@ impl Config {
             retain_bytes: 2_000_000_000,
             replay_bytes: 600_000_000,
             pin_bytes: 1 << 30,
+            far_units: 8,
             io_unit_bytes: 1 << 20,
             chunk_bytes: 64 << 10,
             verify_on_start: VerifyOnStart::Budget,

@@ -100,7 +100,7 @@ pub struct Status {
     pub log_bytes: u64,
     /// What repair or recovery has still to fetch.
     pub lacking_bytes: u64,
-    /// Every byte has been read and checked since this process started.
+    /// Every byte has been read and checked since this process started, and no log is left to fetch.
     pub verified: bool,
     /// The scrubber has not finished a pass within `--scrub-interval`.
     pub scrub_overdue: bool,

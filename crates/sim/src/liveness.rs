@@ -31,7 +31,7 @@ impl World {
             }
             2 if self.setup.size() == 5 => self.follower_recovers_quietly()?,
             3 => self.healthy_majority_resumes()?,
-            4 if self.setup.size() > 2 && self.has_room_for_pins() => self.slow_transfer_ends()?,
+            4 if self.setup.size() > 2 => self.slow_transfer_ends()?,
             5 if self.setup.size() > 2 => self.slow_election_ends()?,
             6 if self.setup.size() == 5 && !self.setup.config.strict_recovery => {
                 self.outage_with_one_away_ends()?
@@ -46,7 +46,7 @@ impl World {
     pub fn end_all_faults(&mut self) -> Check {
         self.calm();
         self.setup.everyone().iter().for_each(|member| _ = self.put_out_fuse(member));
-        self.setup.hazards.spare_last_copy = false;
+        (self.setup.hazards.spare_last_copy, self.setup.hazards.starve) = (false, 0);
         let stalls = self.setup.everyone().iter().map(|member| self[member].host.state().time);
         self.run_for(stalls.fold(self.now, Duration::max) - self.now)
     }
@@ -229,12 +229,6 @@ impl World {
         Ok(())
     }
 
-    /// Whether the log is trimmed much faster than a pin fills up, and a slow link still carries the load.
-    fn has_room_for_pins(&self) -> bool {
-        let config = &self.setup.config;
-        config.retain_bytes * 16 <= config.pin_bytes && config.io_unit_bytes >= 4 << 10
-    }
-
     /// A wiped node behind a slow link catches up, though the log is trimmed several times in the meanwhile.
     fn slow_transfer_ends(&mut self) -> Check {
         self.await_normal_operation()?;
@@ -387,7 +381,9 @@ impl World {
 
     fn laggard(&self) -> Option<String> {
         let top = self.oracle.newest_commit().index.0;
-        let current = self.those(|status| status.state == State::Serving && status.applied_index == top);
+        let current = self.those(|status| {
+            status.state == State::Serving && status.applied_index == top && status.lacking_bytes == 0
+        });
         self.setup
             .everyone()
             .except(current)

@@ -93,6 +93,8 @@ pub struct Hazards {
     pub linger: u32,
     /// A stopped node gets an empty directory, or one that it had before.
     pub remount: u32,
+    /// The budget long holds up a serving node's fetch of what it skipped, so that other faults find it without that.
+    pub starve: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -264,6 +266,7 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
         segment_bytes: rng.pick(&[2, 4, 4, 8, 16]) << 10,
         retain_bytes: rng.pick(&[4, 8, 16, 32, 1 << 20]) << 10,
         pin_bytes: rng.pick(&[8, 32, 128]) << 10,
+        far_units: rng.pick(&[0, 0, 1, 8]),
         io_unit_bytes: rng.pick(&[1, 2, 4, 16]) << 10,
         chunk_bytes: rng.pick(&[128, 512, 4096]),
         verify_on_start: rng.pick(&[VerifyOnStart::Tail, VerifyOnStart::Budget, VerifyOnStart::Full]),
@@ -307,6 +310,7 @@ fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {
         transfer: rng.pick(&[0, 0, 10, 40]),
         linger: rng.pick(&[0, 0, 3, 10]),
         remount: rng.pick(&[0, 0, 0, 0, 10]),
+        starve: rng.pick(&[0, 100, 100]),
     }
 }
 
@@ -329,6 +333,7 @@ fn rack_hazards(rng: &mut Rng) -> Hazards {
         garbles: rng.percent(60),
         rot: rng.pick(&[0, 30, 60, 100]),
         wipe: rng.pick(&[0, 10, 30]),
+        starve: rng.pick(&[0, 100]),
         ..Hazards::default()
     }
 }

@@ -10,7 +10,7 @@ use crate::segments::{self, Segments};
 use crate::tail::Case;
 use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk, version};
-use caulk_consensus::{AckBound, Chain, EntryId, Metadata, Version, Versions};
+use caulk_consensus::{AckBound, Chain, EntryId, EntryRange, Metadata, Version, Versions};
 use serde::Serialize;
 use std::io;
 use std::sync::Arc;
@@ -159,6 +159,11 @@ impl Inspection {
             .filter(|metadata| metadata.synced_to.contains(trim))
             .map(|r| r.synced_to.starting_at(trim));
         let mut holes = owed.map(|chain| scan.holdings.lacking(&chain)).unwrap_or_default();
+        let is_skipped = |hole: &mut EntryRange| metadata.is_some_and(|it| it.skipped.covers(&hole.span()));
+        for hole in holes.extract_if(.., is_skipped) {
+            let (first, last) = (hole.after.index.0 + 1, hole.last.index.0);
+            self.notes.push(format!("entries {first} to {last} were missed, and are yet to be fetched"));
+        }
         holes.extend(
             scan.findings
                 .holes

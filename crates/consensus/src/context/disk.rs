@@ -182,6 +182,7 @@ impl Context {
             refilling: evidence.map_or(AckBound::default(), |evidence| evidence.refilling),
             term_may_be_old: evidence.is_some_and(|evidence| evidence.term_may_be_old),
             holdings: self.log.holdings().clone(),
+            skipped: self.log.skipped().clone(),
             trim: self.log.trim(),
             commit: self.log.commit(),
             checkpoints: self.log.checkpoints().iter().map(durable).collect(),

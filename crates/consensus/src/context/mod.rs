@@ -63,7 +63,7 @@ pub(crate) struct Context {
     /// R6: the highest entry that this machine knows to have been written, from the memo of a directory that is gone, or from
     /// an answer that it passed on to a client. It may be all that is left of a commit.
     pub remembered: TermIndex,
-    /// What the node around consensus says of itself. `serving` is filled in when it is sent.
+    /// What the node around consensus says of itself. What depends on the log is filled in when it is sent.
     pub fitness: Fitness,
 }
 

@@ -89,7 +89,8 @@ impl Consensus {
     pub fn handle_allowance(&mut self, now: Time, peer: Member) {
         self.cx.now = now;
         // The machine's budget puts first what writes are waiting for. One of two voters is always waited for.
-        let urgent = self.leader().is_none() || self.cx.voters().all().len() <= 2;
+        let is_awaited = self.leader().is_none() || self.cx.voters().all().len() <= 2;
+        let urgent = is_awaited && !self.is_serving();
         self.repair.on_allowance(peer, urgent, &mut self.cx);
     }
 
@@ -113,7 +114,7 @@ impl Consensus {
         }
     }
 
-    fn on_damage(&mut self) {
+    pub(super) fn on_damage(&mut self) {
         self.search.on_damage();
         // Peers may be counting on the lost copy, even if this node does not need it (R4).
         self.change_nonce();

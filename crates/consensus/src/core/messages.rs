@@ -133,6 +133,7 @@ impl Consensus {
         if acknowledges {
             self.raise_term(term);
         }
+        self.repair.pace.on_append(append.commit);
         // Even a node that acknowledges nothing wants to know where to forward its clients.
         self.follow(from, append.leader_id, append.silence, append.counts);
         if self.recovery.as_mut().is_some_and(|recovery| recovery.on_admitted(self.cx.now)) {
@@ -199,7 +200,7 @@ impl Consensus {
             let checkpoints =
                 answer.checkpoints.iter().filter(|held| held.is_whole()).map(|held| held.at).collect();
             let history = History { chain: log.chain().clone(), ..self.cx.committed_history() };
-            self.consider_offer(term, &Offer { history, checkpoints });
+            self.consider_offer(term, &Offer { history, checkpoints, checkpoint_bytes: u64::MAX });
         }
         self.health.review(&self.cx.log);
         let is_current = round == self.cx.nonces.round() && !self.cx.is_halted();
@@ -240,15 +241,26 @@ impl Consensus {
                     self.follow(leader, id, Duration::ZERO, self.follower.is_counted());
                 }
             }
+            Note::SlowDown(bytes) => {
+                if let Some(leader) = self.health.leader_mut() {
+                    leader.slow_down(from, bytes, &mut self.cx);
+                }
+            }
             Note::Halt(halt) => self.halt(halt),
             Note::Fetch { request, pin, urgent } => {
                 self.source.on_fetch(from, request, pin, urgent, &mut self.cx)
             }
             Note::Fetched(response) => self.repair.on_fetched(from, response, &mut self.cx),
             Note::Refused { request, offer } => {
-                self.repair.on_refused(from, &request, self.cx.now);
-                if let Some(offer) = offer.filter(|_| self.cx.log.is_anchored() && !self.cx.log.is_whole()) {
-                    self.consider_offer(term, &offer);
+                let trim = offer.as_ref().map(|offer| offer.history.trim).unwrap_or_default();
+                self.repair.on_refused(from, &request, trim, self.cx.now);
+                match offer.filter(|_| self.cx.log.is_anchored()) {
+                    Some(offer) if !self.cx.log.is_whole() => self.consider_offer(term, &offer),
+                    // It may be leading, so it takes no news of commits from here.
+                    Some(_) if trim.end <= self.cx.log.commit().end && !self.cx.log.is_complete() => {
+                        self.cx.learn_trim(trim)
+                    }
+                    _ => {}
                 }
             }
             Note::Commit(_) | Note::Resigned | Note::Trio(_) | Note::ForcedRecovery(_) => {}
@@ -263,7 +275,7 @@ impl Consensus {
         let is_learner = !self.is_proven() && !self.recovery.as_ref().is_some_and(Recovery::has_target);
         let may_take =
             |entry: &EntryId| history.chain.contains(*entry) && (!is_learner || log.chain().contains(*entry));
-        let checkpoint = self.repair.choose_checkpoint(offer, may_take, log);
+        let checkpoint = self.repair.choose_checkpoint(offer, may_take, &self.cx);
         let trim = Some(history.trim).filter(|trim| trim.end > log.trim().end).filter(may_take);
         if checkpoint.is_none() && trim.is_none() || self.cx.is_halted() {
             return;
@@ -282,6 +294,7 @@ impl Consensus {
         if let Some(at) = checkpoint.filter(|&at| self.cx.log.chain().contains(at)) {
             self.cx.learn_commit(at);
             self.repair.list_checkpoint(at, &mut self.cx);
+            self.repair.pace.on_transfer(at, history.trim);
             self.cx.out.tell(Event::Transferring(at));
         }
         // Answers from before this commit might give a target without it.

@@ -127,7 +127,7 @@ impl Consensus {
 
     /// Whether the state is loaded and the disk has room. A leader should have both.
     pub fn set_fitness(&mut self, loaded: bool, has_room: bool) {
-        self.cx.fitness = Fitness { loaded, has_room, serving: false };
+        self.cx.fitness = Fitness { loaded, has_room, ..Fitness::default() };
     }
 
     /// What the wall clock reads `now`, in microseconds since 1970. Only R10 uses it, and only as a reason to halt.
@@ -147,6 +147,11 @@ impl Consensus {
             || self.follower.has_live_leader(&self.cx) || self.takes_writes() && !self.is_full();
         let is_blocked = commit == end && !could_write();
         self.cx.wait.observe(commit, Index(end.0.saturating_add(is_blocked.into())), self.cx.now);
+    }
+
+    /// The size of the checkpoint that the log would be rebuilt from, for a peer that is choosing between it and the log.
+    pub fn set_checkpoint_bytes(&mut self, bytes: u64) {
+        self.source.checkpoint_bytes = Some(bytes);
     }
 
     fn advance_retention(&mut self) {

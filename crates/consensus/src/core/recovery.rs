@@ -43,6 +43,7 @@ impl Consensus {
     /// Starts from what storage `found` on the disk and in the machine's memory. `seed` must be new each time.
     pub fn boot(config: Config, now: Time, seed: u64, found: Found) -> Consensus {
         let start = boot::weigh(&config, &found);
+        let skipped = found.metadata.as_ref().map(|metadata| metadata.skipped.clone()).unwrap_or_default();
         let Found { holdings, unchained, checkpoints, searched_to, trim: proposed_trim, ruined_next, .. } =
             found;
         let log = Log::new(
@@ -53,7 +54,8 @@ impl Consensus {
             start.commit,
             checkpoints,
             start.configurations,
-        );
+        )
+        .with_skipped(skipped);
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
         cx.remembered = start.remembered;
         let mut health = Health::Unproven(start.evidence);
@@ -117,7 +119,7 @@ impl Consensus {
             self.cx.cut(|range| range.after.end >= end.end && range.last.term_index() > end.term_index());
         }
         self.cx.hard.owe_everything(self.cx.log.end());
-        self.cx.log.holes().to_vec().into_iter().for_each(|hole| self.cx.out.tell(Event::Damaged(hole)));
+        self.cx.log.damage().for_each(|&hole| self.cx.out.tell(Event::Damaged(hole)));
     }
 
     fn begin_run(&mut self) {
@@ -251,6 +253,11 @@ impl Consensus {
                 self.repair.rest();
                 self.on_serving();
             }
+            // Its peers lack something that it had skipped, which is therefore damage after all.
+            Outcome::Stalled if self.is_serving() => {
+                self.on_damage();
+                self.on_repair_stalled();
+            }
             Outcome::Stalled => self.on_repair_stalled(),
             Outcome::Over | Outcome::Pending => {}
         }
@@ -319,7 +326,7 @@ impl Consensus {
         self.cx.hard.spend_vote();
         self.cx.peers.forget_reported_losses();
         self.cx.out.tell(Event::Decided { target: target.chain.end(), grounds: target.grounds });
-        if self.adopt(target.chain, target.trim, &target.configurations) {
+        if self.skip_to(target.chain, target.trim, &target.configurations) {
             target.commits.into_iter().for_each(|commit| self.cx.learn_commit(commit));
             let witnesses = if let Grounds::Witnesses(witnesses) = target.grounds {
                 witnesses
@@ -369,7 +376,7 @@ impl Consensus {
 
 /// Replacing the chain.
 impl Consensus {
-    /// R9: moves on to a committed chain that this node's own cannot be joined to, since the log between them is trimmed.
+    /// R9: moves on to a committed chain, since the log between that and its own is trimmed, or too long to wait for.
     /// All that it had acknowledged is either in that history or can never be committed.
     pub(super) fn jump(&mut self, History { chain: committed, trim, configurations }: &History) {
         let (from, to) = (self.cx.log.end(), committed.end());
@@ -381,13 +388,29 @@ impl Consensus {
         if self.is_proven() && to.end > from.end {
             self.cx.out.write(Write::Cut(to.end));
         }
-        if self.adopt(committed.clone(), *trim, configurations) {
+        if self.skip_to(committed.clone(), *trim, configurations) {
             self.cx.out.tell(Event::Jumped { from, to });
             // A boot must know that the holes are no dropped writes, whichever copies of the metadata are left.
             self.cx.learn_commit(to);
             self.cx.out.save();
             self.repair.hurry();
         }
+    }
+
+    /// `adopt`, with a note of what lies beyond all that this disk can have held. An open-ended node may have held anything,
+    /// and so may one that has lost its metadata or runs on a copy. That is known by its having every permit.
+    fn skip_to(&mut self, chain: Chain, trim: EntryId, theirs: &Configurations) -> bool {
+        let (log, evidence) = (&self.cx.log, self.evidence());
+        let known = [log.end().end, evidence.acked_at_most.end, evidence.refilling.end];
+        let held_to = log.intact().map(|range| range.last.end).chain(known).fold(0, Offset::max);
+        let is_allowed = self.adopt(chain, trim, theirs);
+        let is_known = self.is_proven() || !self.cx.hard.records().to_saved().has_every_permit();
+        if is_allowed && is_known && held_to < self.cx.log.end().end {
+            self.cx.log.skip_from(held_to);
+            self.cx.schedule.save_soon(self.cx.now);
+            self.health.review(&self.cx.log);
+        }
+        is_allowed
     }
 
     /// Answers for `chain` from now on: what is not in it is cut, and what is not held of it is a hole. Returns false, and

@@ -9,6 +9,7 @@ mod checkpoint;
 mod configurations;
 mod forced_recovery;
 mod holdings;
+mod skipped;
 mod unchained;
 mod unreadable;
 
@@ -17,11 +18,15 @@ pub use checkpoint::{Checkpoint, ChunkSet, Manifest, Stage};
 pub use configurations::Configurations;
 pub use forced_recovery::ForcedRecovery;
 pub use holdings::Holdings;
+pub use skipped::Skipped;
 pub use unchained::Unchained;
 
 use crate::quorum::Voters;
-use crate::{Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, TermIndex};
+use crate::{
+    Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset, TermIndex,
+};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use unreadable::Unreadable;
 
@@ -36,6 +41,8 @@ pub struct Log {
     anchored: bool,
     holdings: Holdings,
     unchained: Unchained,
+    /// None of it is in `holdings`.
+    skipped: Skipped,
     unreadable: Unreadable,
     /// Those of the chain, and of every intact entry, that can still matter.
     configurations: Configurations,
@@ -75,6 +82,7 @@ impl Log {
             unreadable: Unreadable::default(),
             holdings,
             unchained,
+            skipped: Skipped::default(),
             trim,
             commit,
             checkpoints,
@@ -89,6 +97,13 @@ impl Log {
         log.refresh_configuration();
         log.refresh();
         log
+    }
+
+    /// The metadata may be older than some of the holdings.
+    pub(crate) fn with_skipped(mut self, mut skipped: Skipped) -> Log {
+        self.intact().for_each(|range| skipped.remove(range.span()));
+        self.skipped = skipped;
+        self
     }
 
     /// The history that this node answers for, if the log [is anchored](Self::is_anchored).
@@ -170,9 +185,25 @@ impl Log {
         self.rebuild_from
     }
 
-    /// Whether there is no known damage: no hole, no bad chunk, and a way to rebuild the state.
+    pub(crate) fn skipped(&self) -> &Skipped {
+        &self.skipped
+    }
+
+    /// The holes that keep this node from serving. R9: those that it has never held do not, once a checkpoint of its own
+    /// stands for them.
+    pub fn damage(&self) -> impl Iterator<Item = &EntryRange> {
+        let base = self.rebuild_from.unwrap_or_default();
+        self.holes.iter().filter(move |hole| hole.last.end > base.end || !self.skipped.covers(&hole.span()))
+    }
+
+    /// Whether it is whole, and has nothing left to fetch either.
+    pub fn is_complete(&self) -> bool {
+        self.holes.is_empty() && self.is_whole()
+    }
+
+    /// Whether there is no known [damage](Self::damage), no bad chunk, and a way to rebuild the state.
     pub fn is_whole(&self) -> bool {
-        self.holes.is_empty()
+        self.damage().next().is_none()
             && self.rebuild_from.is_some()
             && self.checkpoints.iter().all(|checkpoint| checkpoint.lacking().is_none())
     }
@@ -193,7 +224,7 @@ impl Log {
 
     /// The entries of `range` that are in the chain, and are neither held nor waiting for a block to be given up.
     pub(crate) fn holes_in(&self, range: &EntryRange) -> Vec<EntryRange> {
-        let known = self.chain.overlap(range).filter(|_| self.anchored && !self.is_whole());
+        let known = self.chain.overlap(range).filter(|_| self.anchored && !self.is_complete());
         let Some(known) = known else { return Vec::new() };
         let holes = self.unreadable.yet_to_come(self.lacking_after(self.chain.start()));
         holes.iter().filter_map(|hole| hole.overlap(&known)).collect()
@@ -231,7 +262,21 @@ impl Log {
 
     pub(crate) fn fill(&mut self, range: EntryRange) {
         self.holdings.insert(range);
+        self.skipped.remove(range.span());
         self.refresh();
+    }
+
+    /// This disk has never held what it lacks from `start` on.
+    pub(crate) fn skip_from(&mut self, start: Offset) {
+        self.skipped.remove(start..Offset::MAX);
+        for hole in self.lacking_after(self.chain.start()) {
+            self.skipped.push(hole.after.end.max(start)..hole.last.end);
+        }
+    }
+
+    /// The holes in `span` are damage from now on.
+    pub(crate) fn demand(&mut self, span: Range<Offset>) {
+        self.skipped.remove(span);
     }
 
     pub(crate) fn lose(&mut self, range: &EntryRange) {
@@ -272,7 +317,10 @@ impl Log {
         for &range in &claimed {
             self.unchained.remove(&range);
             self.holdings.insert(range);
+            self.skipped.remove(range.span());
         }
+        self.skipped.remove(0..chain.start().end);
+        self.skipped.remove(chain.end().end..Offset::MAX);
         self.chain = chain;
         self.anchored = true;
         self.unreadable = Unreadable::default();
@@ -319,7 +367,7 @@ impl Log {
         if !forced_recovery.admits(self.end()) {
             self.chain = Chain::at(EntryId::GENESIS);
         }
-        self.anchored = false;
+        (self.anchored, self.skipped) = (false, Skipped::default());
         let first = LoggedConfiguration {
             at: forced_recovery.chain.end(),
             configuration: forced_recovery.configuration.clone(),
@@ -357,6 +405,7 @@ impl Log {
         assert!(start.end <= self.trim.end);
         self.chain = self.chain.starting_at(start);
         self.holdings.keep(|range| self.chain.overlap(range));
+        self.skipped.remove(0..start.end);
         self.refresh();
     }
 

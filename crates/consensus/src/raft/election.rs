@@ -147,7 +147,7 @@ impl Campaign {
         self.schedule_next_request(cx);
         self.consider_trio(cx);
         let (pre_vote, last) = (self.ballot == Ballot::PreVote, cx.log.end().term_index());
-        let (fitness, attendance) = (cx.fitness.serving(true), self.attendance(cx));
+        let (fitness, attendance) = (cx.fitness.with(&cx.log), self.attendance(cx));
         for peer in cx.fellow_voters().iter() {
             if let Some(directory) = cx.voters().directory(peer) {
                 cx.request(
@@ -267,7 +267,7 @@ impl Campaign {
     /// Whether a pre-vote that has carried should wait for a rival. This node's merit may have risen since it heard of
     /// that one, who then waits for it in turn.
     fn yields(&mut self, cx: &Context) -> bool {
-        let own = (cx.log.end().term_index(), cx.fitness.serving(true), Reverse(cx.config.me));
+        let own = (cx.log.end().term_index(), cx.fitness.with(&cx.log), Reverse(cx.config.me));
         let until = *self.carried_at.get_or_insert(cx.now) + cx.patience();
         self.ends_at = self.ends_at.max(until + cx.config.election_timeout);
         self.rival > Some(own) && cx.now < until

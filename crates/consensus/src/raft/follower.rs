@@ -260,7 +260,7 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
         read_seq: append.read_seq,
         further: Some(cx.log.end()).filter(|&end| end != upto),
         checkpoint: cx.log.aged_checkpoint(),
-        fitness: cx.fitness.serving(cx.log.is_whole()),
+        fitness: cx.fitness.with(&cx.log),
         usual_delay: cx.lag.usual.at_worst(),
     }))))
 }
@@ -285,6 +285,7 @@ fn take_entries(batch: Batch, commit: EntryId, repair: &mut Repair, cx: &mut Con
     if cx.log.unreadable().bars(&new.range) {
         return Ok(false);
     }
+    repair.pace.count(new.range.bytes());
     cx.append(new);
     Ok(true)
 }

@@ -95,18 +95,21 @@ impl Repair {
         }
     }
 
-    /// The newest checkpoint on offer that this node `may_take`, if it needs another.
+    /// The newest checkpoint on offer that this node `may_take`, if it needs another, or if that is less to fetch than
+    /// the log that it stands for.
     pub fn choose_checkpoint(
         &self,
         offer: &Offer,
         may_take: impl Fn(&EntryId) -> bool,
-        log: &Log,
+        Context { config, log, .. }: &Context,
     ) -> Option<EntryId> {
         // No checkpoint of its own will do once the log between that and the peer's is gone.
         let is_cut_off = offer.history.chain.start().end > log.end().end;
         let is_new =
             |&at: &EntryId| log.stage(at).is_none() && at.end >= log.chain().start().end && may_take(&at);
-        offer.checkpoints.iter().copied().rfind(is_new).filter(|_| is_cut_off || self.lacks_a_base(log))
+        let is_shorter = |at| self.spared_by(at, log) > offer.checkpoint_bytes.max(config.far_bytes);
+        let newest = offer.checkpoints.iter().copied().rfind(is_new);
+        newest.filter(|&at| is_cut_off || self.lacks_a_base(log) || is_shorter(at))
     }
 
     /// A damaged checkpoint is given up if another will do, and this one is older or cannot be repaired. None will do for

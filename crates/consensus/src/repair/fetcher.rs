@@ -25,11 +25,18 @@ pub struct Fetcher {
 #[derive(Debug, Default)]
 struct Source {
     request: Option<Request>,
-    /// Each with the time at which it is forgotten.
-    refusals: Vec<(FetchRequest, Time)>,
+    refusals: Vec<Refusal>,
     /// The multiple of `patience` that it is allowed. It doubles whenever a reply is late, or a slow link would be
     /// asked for the same thing for ever.
     slowness: u32,
+}
+
+#[derive(Debug)]
+struct Refusal {
+    request: FetchRequest,
+    forgotten_at: Time,
+    /// The peer has said that it lacks these entries, and has not trimmed them. Otherwise it may only have been slow.
+    is_lacking: bool,
 }
 
 #[derive(Debug)]
@@ -64,7 +71,7 @@ impl Fetcher {
         (self.window, self.is_hurried) = (FetchWindow::WIDEST, true);
         // The peers have moved on, and may have a newer checkpoint to offer.
         for source in self.sources.values_mut() {
-            source.refusals.retain(|(request, _)| *request != FetchRequest::AnyCheckpoint);
+            source.refusals.retain(|refusal| refusal.request != FetchRequest::AnyCheckpoint);
         }
     }
 
@@ -104,7 +111,13 @@ impl Fetcher {
 
     /// Those of `peers` who have not lately refused `request`.
     pub fn willing(&self, peers: Members, request: &FetchRequest) -> Members {
-        peers.filter(|peer| !self.sources[peer].refusals.iter().any(|(refused, _)| refused == request))
+        peers.filter(|peer| !self.sources[peer].refusals.iter().any(|refusal| refusal.request == *request))
+    }
+
+    /// Those of `peers` who have lately said that they lack `request`, although they should have it.
+    pub fn lacking(&self, peers: Members, request: &FetchRequest) -> Members {
+        let says_so = |refusal: &Refusal| refusal.is_lacking && refusal.request == *request;
+        peers.filter(|peer| self.sources[peer].refusals.iter().any(says_so))
     }
 
     /// Chooses `peer` for `request`, which waits for the machine's budget before it is sent.
@@ -133,6 +146,10 @@ impl Fetcher {
 
     /// Counts whatever was asked of `peer` as refused.
     pub fn refused(&mut self, peer: Member, now: Time) {
+        self.end_in_refusal(peer, false, now);
+    }
+
+    pub fn end_in_refusal(&mut self, peer: Member, is_lacking: bool, now: Time) {
         // A refusal must outlast the wait for each other peer to be free and to reply, or "nobody has it" would
         // never be seen.
         let slowest = self.sources.values().map(|source| source.slowness).max().unwrap_or(0).max(1);
@@ -141,7 +158,8 @@ impl Fetcher {
             if source.refusals.len() == MAX_REFUSALS {
                 source.refusals.remove(0);
             }
-            source.refusals.push((request.request, now + self.patience * slowest * 2 * MAX_VOTERS as u32));
+            let forgotten_at = now + self.patience * slowest * 2 * MAX_VOTERS as u32;
+            source.refusals.push(Refusal { request: request.request, forgotten_at, is_lacking });
         }
     }
 
@@ -164,7 +182,7 @@ impl Fetcher {
     /// Forgets `peer`'s refusals of what it has just said that it `has`. A late reply counts as a refusal, and could
     /// otherwise be remembered for over a minute.
     pub fn reconsider(&mut self, peer: Member, has: impl Fn(&FetchRequest) -> bool) {
-        self.sources[peer].refusals.retain(|(request, _)| !has(request));
+        self.sources[peer].refusals.retain(|refusal| !has(&refusal.request));
     }
 
     /// There is nothing left to fetch.
@@ -177,7 +195,7 @@ impl Fetcher {
         self.sources.retain(peers);
         for peer in peers.iter() {
             let source = &mut self.sources[peer];
-            source.refusals.retain(|&(_, until)| now < until);
+            source.refusals.retain(|refusal| now < refusal.forgotten_at);
             if source.request.as_ref().and_then(|request| request.due).is_some_and(|due| due <= now) {
                 if source.slowness == MAX_PATIENCE {
                     self.window.narrow();

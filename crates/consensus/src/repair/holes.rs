@@ -12,6 +12,7 @@ impl Repair {
             if cx.log.unreadable().bars(&part.range) {
                 cx.log.unreadable_mut().hold_back(part);
             } else {
+                self.pace.count(part.range.bytes());
                 cx.log.fill(part.range);
                 cx.out.write(Write::Put(part));
             }

@@ -1,11 +1,12 @@
 //! R2: filling holes and repairing checkpoints from whoever has an intact copy. No leader is needed.
 //!
 //! This file asks the peers and takes their replies. `plan` says what to ask for, `fetcher` keeps track of who has been
-//! asked, and `holes` and `checkpoints` put what arrives in its place.
+//! asked, and `holes` and `checkpoints` put what arrives in its place. `pace` says when the leader must slow down.
 
 mod checkpoints;
 mod fetcher;
 mod holes;
+mod pace;
 mod plan;
 #[cfg(test)]
 mod tests;
@@ -17,20 +18,25 @@ use crate::context::Context;
 use crate::evidence::Evidence;
 use crate::message::Note;
 use crate::{
-    ChunkSet, Config, EntryId, FetchRequest, FetchResponse, Index, Member, Members, Stage, Task, Time,
+    ChunkSet, Config, EntryId, EntryRange, FetchRequest, FetchResponse, Index, Member, Members, Stage, Task,
+    Time,
 };
 use fetcher::Fetcher;
+use pace::Pace;
 
 pub struct Repair {
     fetcher: Fetcher,
+    pub pace: Pace,
     /// Checkpoints, or the empty state, that no peer could complete or link to the trim point.
     hopeless: Vec<EntryId>,
     /// The peers that were serving when this node took its target.
     witnesses: Members,
     /// When something last arrived, or repair began.
     progress_at: Time,
-    /// There was damage at the last look.
+    /// There was something to fetch at the last look.
     is_active: bool,
+    /// There was damage, too.
+    was_damaged: bool,
     /// A damaged checkpoint was given up, and should be replaced from the state in memory.
     wants_rebuild: bool,
     /// See [`crate::Found::unnamed`]. They are kept until a peer names them, or this node serves without them.
@@ -54,10 +60,12 @@ impl Repair {
         let fetcher = Fetcher::new(config.election_timeout / 2);
         Repair {
             fetcher,
+            pace: Pace::default(),
             hopeless: Vec::new(),
             witnesses: Members::default(),
             progress_at: now,
             is_active: false,
+            was_damaged: false,
             wants_rebuild: false,
             unnamed,
         }
@@ -114,20 +122,34 @@ impl Repair {
         evidence: Option<Evidence>,
         cx: &mut Context,
     ) -> Outcome {
-        if cx.log.is_whole() || !cx.log.is_anchored() || cx.is_halted() {
-            return if std::mem::take(&mut self.is_active) { Outcome::Over } else { Outcome::Pending };
+        if let Some((bytes, leader)) = self.pace.poll_limit(cx).zip(leader) {
+            cx.note(leader, Note::SlowDown(bytes));
+        }
+        let may_fetch = cx.log.is_anchored() && !cx.is_halted();
+        let is_damaged = may_fetch && !cx.log.is_whole();
+        let is_over = std::mem::replace(&mut self.was_damaged, is_damaged) && !is_damaged;
+        if !may_fetch || cx.log.is_complete() {
+            if std::mem::take(&mut self.is_active) && !is_over {
+                self.rest();
+            }
+            return if is_over { Outcome::Over } else { Outcome::Pending };
+        }
+        if is_over {
+            // What it has skipped is fetched from the next look on.
+            cx.schedule.look_at(cx.now);
+            return Outcome::Over;
         }
         if !std::mem::replace(&mut self.is_active, true) {
             self.restart(cx.now);
             self.hopeless.clear();
         }
         self.fetcher.expire(cx.book.members(), cx.now);
-        let outcome = self.ask_peers(leader, cx);
+        let outcome = self.ask_peers(leader, evidence.is_none(), cx);
         self.drop_needless_checkpoints(evidence, cx);
         outcome
     }
 
-    fn ask_peers(&mut self, leader: Option<Member>, cx: &mut Context) -> Outcome {
+    fn ask_peers(&mut self, leader: Option<Member>, is_proven: bool, cx: &mut Context) -> Outcome {
         let (peers, sources, mut outcome) = (cx.book.members(), cx.reachable(), Outcome::Pending);
         // With no peer in reach nothing can be concluded, for a while: connections take a moment to come up.
         let is_conclusive = !sources.is_empty()
@@ -149,11 +171,39 @@ impl Repair {
                 cx.out.start(Task::Allowance { peer, bytes: plan::size_of(&request, &cx.config) });
                 self.fetcher.reserve(peer, request.clone());
             }
-            if likely.is_empty() && is_conclusive && !self.try_another_base(&request, cx) {
+            if likely.is_empty()
+                && is_conclusive
+                && !self.try_another_base(&request, cx)
+                && self.gives_up(&request, sources.filter(|peer| awake.contains(peer)), is_proven, cx)
+            {
                 outcome = Outcome::Stalled;
             }
         }
         outcome
+    }
+
+    /// None of `sources` has brought `request`. Returns whether that calls for a survey.
+    ///
+    /// R9: a proven node has skipped only commits, and a majority held each of those. So slow or absent peers are no reason
+    /// for it to stop acknowledging or voting. But if a majority lack one, it may be lost, and counts as damage.
+    fn gives_up(&self, request: &FetchRequest, sources: Members, is_proven: bool, cx: &mut Context) -> bool {
+        let span = match request {
+            FetchRequest::Entries { span, .. } => span,
+            FetchRequest::AnyCheckpoint => return self.lacks_a_base(&cx.log),
+            FetchRequest::Chunks { .. } => return true,
+        };
+        let wanted = |hole: &EntryRange| hole.after.end.max(span.start)..hole.last.end.min(span.end);
+        let mut holes = cx.log.holes().iter().filter(|hole| hole.touches(span));
+        let is_skipped = holes.all(|hole| cx.log.skipped().covers(&wanted(hole)));
+        let lacking = self.fetcher.lacking(sources, request);
+        let voters = cx.voters().all();
+        let among_voters = lacking.with(cx.config.me).filter(|member| voters.contains(member));
+        let is_gone = lacking == sources && among_voters.len() >= voters.majority();
+        if is_gone && cx.log.skipped().bytes_in(span.clone()) > 0 {
+            cx.log.demand(span.clone());
+            cx.schedule.save_soon(cx.now);
+        }
+        is_gone || !is_proven || !is_skipped
     }
 
     /// While there is no leader, a request waits for a witness, unless they have all refused it. The other peers are
@@ -196,6 +246,7 @@ impl Repair {
                     |lacking: &ChunkSet| lacking.contains(first) && lacking.lacks_manifest() == (first == 0);
                 if matches!(cx.log.stage(at), Some(Stage::Lacking(lacking)) if wants(lacking)) {
                     self.fetcher.hold(from);
+                    self.pace.count(chunks.iter().map(|chunk| chunk.len() as u64).sum());
                     cx.out.start(Task::Store { peer: from, at, first, chunks });
                 } else if was_asked {
                     self.fetcher.delivered(from);
@@ -204,9 +255,11 @@ impl Repair {
         }
     }
 
-    pub fn on_refused(&mut self, from: Member, request: &FetchRequest, now: Time) {
+    /// `from` has none of `request`, and its trim point is `trim`.
+    pub fn on_refused(&mut self, from: Member, request: &FetchRequest, trim: EntryId, now: Time) {
+        let is_owed = matches!(request, FetchRequest::Entries { span, .. } if trim.end <= span.start);
         if self.fetcher.was_sent(from) == Some(request) {
-            self.fetcher.refused(from, now);
+            self.fetcher.end_in_refusal(from, is_owed, now);
         }
     }
 

@@ -16,12 +16,14 @@ const MAX_GAP_BYTES: u64 = 32 << 10;
 /// How many requests of each kind are considered at a time.
 const LOOKAHEAD: usize = 16;
 // Otherwise a peer's first refusal is forgotten before its last, and the requests after those are never made.
-const _: () = assert!((MAX_UNFINISHED + 2) * LOOKAHEAD < MAX_REFUSALS);
+const _: () = assert!((MAX_UNFINISHED + 3) * LOOKAHEAD < MAX_REFUSALS);
 
 impl Repair {
-    /// What to fetch next: first the state, then the log, unless trimming is gaining on it.
+    /// What to fetch next: first the state, then the log, unless trimming is gaining on it. Last comes what was skipped
+    /// before the newest base, since no vote waits for that.
     pub(super) fn requests(&self, Context { config, log, .. }: &Context) -> Vec<FetchRequest> {
-        let mut requests = Vec::from_iter(self.lacks_a_base(log).then_some(FetchRequest::AnyCheckpoint));
+        let seeks_one = self.lacks_a_base(log) || self.spared_by(log.end(), log) > config.far_bytes;
+        let mut requests = Vec::from_iter(seeks_one.then_some(FetchRequest::AnyCheckpoint));
         let units = self.fetcher.window(config.io_unit_bytes);
         let in_chain = log.checkpoints().iter().rev().filter(|held| log.chain().contains(held.at));
         let mut unfinished = Vec::from_iter(in_chain.filter_map(|held| Some((held.at, held.lacking()?))));
@@ -30,9 +32,19 @@ impl Repair {
             requests.extend(chunk_requests(at, lacking, units * u64::from(config.io_unit_chunks)));
         }
         let holes = log.unreadable().yet_to_come(self.wanted_holes(log));
-        let (below_trim, owed): (Vec<EntryRange>, Vec<EntryRange>) =
-            holes.iter().partition(|hole| hole.last.end <= log.trim().end);
-        for holes in [below_trim, owed] {
+        let base = self.likeliest_base(log).unwrap_or_default();
+        let (mut below_trim, mut owed, mut skipped) = (Vec::new(), Vec::new(), Vec::new());
+        for mut hole in holes {
+            let early =
+                EntryRange::between(hole.after, if base.end < hole.last.end { base } else { hole.last });
+            if let Some(early) = early.filter(|early| log.skipped().covers(&early.span())) {
+                skipped.push(early);
+                let Some(rest) = EntryRange::between(early.last, hole.last) else { continue };
+                hole = rest;
+            }
+            if hole.last.end <= log.trim().end { below_trim.push(hole) } else { owed.push(hole) }
+        }
+        for holes in [below_trim, owed, skipped] {
             let max_gap =
                 if self.fetcher.may_span_gaps() { config.io_unit_bytes.min(MAX_GAP_BYTES) } else { 0 };
             requests.extend(entry_requests(
@@ -56,13 +68,28 @@ impl Repair {
 
     /// The holes, and whatever else is lacking between the likeliest base and the trim point.
     pub(super) fn wanted_holes(&self, log: &Log) -> Vec<EntryRange> {
-        let hopeful = bases(log).filter(|base| !self.hopeless.contains(base)).last();
-        match hopeful.or(bases(log).next()) {
+        match self.likeliest_base(log).or(bases(log).next()) {
             Some(base) if log.rebuild_from().is_none() && base.end < log.trim().end => {
                 log.lacking_after(base)
             }
             _ => log.holes().to_vec(),
         }
+    }
+
+    fn likeliest_base(&self, log: &Log) -> Option<EntryId> {
+        bases(log).filter(|base| !self.hopeless.contains(base)).last()
+    }
+
+    /// R9: how much less of the log this node would have to fetch before it votes, if it took on a checkpoint `at` this
+    /// entry. It takes on one at a time.
+    pub(super) fn spared_by(&self, at: EntryId, log: &Log) -> u64 {
+        let unfinished = log.checkpoints().iter().filter(|held| !held.is_whole());
+        let may_take = unfinished.clone().count() < MAX_UNFINISHED
+            && unfinished
+                .into_iter()
+                .all(|held| self.hopeless.contains(&held.at) || !log.chain().contains(held.at));
+        let base = self.likeliest_base(log).filter(|_| may_take);
+        base.map_or(0, |base| log.skipped().bytes_in(base.end..at.end))
     }
 
     /// No base is whole, and none can be completed.

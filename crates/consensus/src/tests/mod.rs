@@ -36,6 +36,7 @@ pub fn config() -> Config {
         io_unit_bytes: 1024,
         io_unit_chunks: 4,
         pin_bytes: 1 << 20,
+        far_bytes: 8 << 20,
     }
 }
 

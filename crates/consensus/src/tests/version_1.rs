@@ -18,7 +18,7 @@ fn samples() -> Vec<(&'static str, Body)> {
     configurations.insert(logged(4, grown.announce(members(&[1, 2, 3, 4])).unwrap()));
     let history = History { chain: chain(4), trim: e(1), configurations };
     let (leader_id, directory, fitness) =
-        (e(1).leader_id, node(2).directory, Fitness::default().serving(true));
+        (e(1).leader_id, node(2).directory, Fitness { serving: true, ..Fitness::default() });
     let append = Append {
         leader_id,
         directory,

@@ -35,6 +35,8 @@ struct Host {
     record: NodeRecord,
     /// By when its share of the budget will have let it fetch what it lacked at its last start.
     fetched_by: Instant,
+    /// Then it may be unable to tell where its log ended, and so can skip nothing that it missed (R9).
+    has_lost_segments: bool,
 }
 
 struct Group {
@@ -105,7 +107,7 @@ impl<'a> Hosts<'a> {
                 node.args.push(format!("--cap={}", cap_file(group).display()));
             }
             let record = NodeRecord { cluster, member, ..NodeRecord::default() };
-            hosts.push(Host { node, place, record, fetched_by: Instant::now() });
+            hosts.push(Host { node, place, record, fetched_by: Instant::now(), has_lost_segments: false });
         }
         let group = |number| {
             let cap = Cap::open(&cap_file(number))?;
@@ -157,12 +159,12 @@ impl<'a> Hosts<'a> {
                 .extend([format!("--verify-on-start={verify}"), format!("--recovery-budget={budget}")]);
             host.node.process_group = host.loses_power().then(|| process_group.clone());
             host.record.started = Some(cut.elapsed().as_secs_f64());
-            let NodeRecord { cluster, member, .. } = host.record;
-            let down_before =
-                if plan.is_already_down(cluster, member) { plan.warm_up() } else { plan.switch_first };
             let fetching = match host.record.metadata {
                 Metadata::Lost => plan.refill_time(),
-                _ => plan.catch_up_time(cluster, down_before + cut.elapsed()),
+                _ if host.has_lost_segments => {
+                    plan.catch_up_time(host.record.cluster, plan.switch_first + cut.elapsed())
+                }
+                _ => Duration::ZERO,
             };
             host.fetched_by = Instant::now() + fetching;
             host.node.start().map(|()| host.node.args = usual)
@@ -225,8 +227,9 @@ impl<'a> Hosts<'a> {
             let disk = host.node.disk()?;
             if host.loses_power() {
                 let random = plan.random("damage", [outage as usize, cluster, member]);
-                let (damage, metadata) =
-                    Damager::deal(&disk, plan.planned_damage(outage, cluster, member), cut, random)?;
+                let planned = plan.planned_damage(outage, cluster, member);
+                host.has_lost_segments = planned.missing_segments > 0;
+                let (damage, metadata) = Damager::deal(&disk, planned, cut, random)?;
                 host.record.damage.extend(damage);
                 host.record.metadata = metadata;
             }
@@ -313,7 +316,7 @@ impl<'a> Hosts<'a> {
 
     /// Waits for the nodes of all but the `excused` clusters to serve. Returns what is wrong with the rest.
     ///
-    /// For a node that was wiped, or long down, the patience begins once it has had the time to fetch what it lacks.
+    /// For a node that was wiped, or lost segments, the patience begins once it has had the time to fetch what it lacks.
     pub fn settle(&mut self, excused: &[usize], patience: Duration) -> Vec<String> {
         let (problems, began) = (Mutex::new(Vec::new()), Instant::now());
         let settled = each(&mut self.hosts, |host| {

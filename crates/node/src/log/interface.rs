@@ -94,6 +94,11 @@ impl Replica {
         self.log().map_or(EntryId::GENESIS, Log::trim)
     }
 
+    /// The entry after which the disk has no hole.
+    pub fn unbroken_from(&self) -> EntryId {
+        self.log().and_then(|log| log.holes().last()).map_or(self.trim(), |hole| hole.last)
+    }
+
     /// The entries that follow `after`, if they are still in memory. They may go past `commit`.
     pub fn recent(&self, after: EntryId) -> Option<Batch> {
         self.log()?.recent(after)

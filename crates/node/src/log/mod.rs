@@ -540,6 +540,7 @@ impl Context {
             io_unit_bytes: config.io_unit_bytes,
             io_unit_chunks: (config.io_unit_bytes / config.chunk_bytes).clamp(1, 1024) as u32,
             pin_bytes: config.pin_bytes,
+            far_bytes: config.far_units * config.io_unit_bytes,
         }
     }
 }

@@ -78,6 +78,9 @@ impl Open {
         {
             message.drop_entries();
         }
+        if let Some(at) = self.consensus.log().rebuild_from().filter(|_| message.seeks_a_checkpoint()) {
+            self.consensus.set_checkpoint_bytes(self.storage.checkpoints().bytes(at));
+        }
         self.consensus.handle_message(context.now(), from, message);
         Ok(())
     }

@@ -507,8 +507,8 @@ impl Replica {
     /// opening the disk again ends a fence.
     fn search_log_before_fence(&mut self, era: LeaderId) {
         let Some(consensus) = self.consensus() else { return };
-        let is_whole = consensus.log().is_anchored() && consensus.log().is_whole();
-        if !is_whole && consensus.fenced_for() != Some(era) {
+        let is_complete = consensus.log().is_anchored() && consensus.log().is_complete();
+        if !is_complete && consensus.fenced_for() != Some(era) {
             self.take_second_look(consensus.own_loss());
         }
     }

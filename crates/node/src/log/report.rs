@@ -173,12 +173,16 @@ impl Open {
         status.checkpoint_index = log.rebuild_from().map_or(0, |at| at.index.0);
         (status.log_bytes, status.lacking_bytes) = (log.holdings().bytes(), consensus.lacking_bytes());
         let unread = log.checkpoints().iter().any(|held| held.stage == Stage::Written);
-        status.verified = self.scrubber.has_seen_everything() && !unread;
+        let has_skipped = log.is_whole() && !log.is_complete();
+        status.verified = self.scrubber.has_seen_everything() && !unread && !has_skipped;
         status.counters.bytes_set_aside = self.storage.bytes_set_aside();
         status.damage = self.damage();
         status.memo_error = self.storage.memo_error().map(String::from);
 
         (status.state, status.detail) = match consensus.condition() {
+            Condition::Serving if status.leader.is_some() && has_skipped => {
+                (State::Serving, "in service, and still fetching older log that it missed".into())
+            }
             Condition::Serving if status.leader.is_some() => (State::Serving, "in service".into()),
             Condition::Serving => {
                 let absent = roster.voters().without(roster.me()).except(consensus.reachable());
@@ -216,7 +220,7 @@ impl Open {
             last: hole.last.index.0,
             bytes: hole.bytes(),
         };
-        let mut damage: Vec<Damage> = log.holes().iter().take(MAX_DAMAGE_LISTED).map(entries).collect();
+        let mut damage: Vec<Damage> = log.damage().take(MAX_DAMAGE_LISTED).map(entries).collect();
         for held in log.checkpoints() {
             damage.extend(
                 held.lacking().map(|bad| Damage::Checkpoint { index: held.at.index.0, chunks: bad.count() }),

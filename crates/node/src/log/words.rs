@@ -61,7 +61,14 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
         Event::Recovered(end) => (Info, format!("recovered: proven up to entry {}", end.index.0)),
         Event::Jumped { from, to } => (
             Warning,
-            format!("the log after entry {} is trimmed: going on from entry {}", from.index.0, to.index.0),
+            format!(
+                "the log after entry {} is trimmed, or too long to wait for: going on from entry {}",
+                from.index.0, to.index.0
+            ),
+        ),
+        Event::SlowsWrites(member) => (
+            Warning,
+            format!("slows writes: the log is trimmed faster than {} can fetch it", roster.name(member)),
         ),
         Event::Transferring(at) => (Info, format!("fetching checkpoint {}", at.index.0)),
         Event::PeersChanged => return None,

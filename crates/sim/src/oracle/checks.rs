@@ -1,11 +1,12 @@
 //! What must hold after each step of a node, and of its disk at the end of a run.
 
-use super::{Observation, Oracle, raw_disk};
+use super::{Observation, Oracle, Written, raw_disk};
 use crate::nodes::NodeId;
 use crate::outcome::{Check, Stop, require};
 use crate::trace::standing;
 use caulk_consensus::{EntryId, Index, Term};
 use caulk_node::{Damage, Role, State, Status};
+use std::rc::Rc;
 
 impl Oracle {
     /// A node that recovers after a term was won may have helped to win it, and so has no vote left in it.
@@ -61,8 +62,15 @@ impl Oracle {
         self.nodes[member].unreadable = unreadable;
     }
 
-    /// Known damage stays known until it is repaired, also across a crash.
-    pub(super) fn check_repairs(&mut self, member: NodeId, seen: &Observation, status: &Status) -> Check {
+    /// Known damage stays known until it is repaired, also across a crash. R9 lets a node serve without what it never held,
+    /// if its checkpoint stands for that, but not without what was `ruined` on its disk.
+    pub(super) fn check_repairs(
+        &mut self,
+        member: NodeId,
+        seen: &Observation,
+        status: &Status,
+        ruined: &[Rc<Written>],
+    ) -> Check {
         let known = &mut self.nodes[member];
         for damage in status.damage.iter().filter(|damage| !seen.before.damage.contains(damage)) {
             if let Damage::Entries { first, last, .. } = *damage {
@@ -79,8 +87,15 @@ impl Oracle {
             owed.take_while(|entry| self.ledger.is_committed(shared) && entry.id.index <= shared.index)
         {
             let was_damaged = reported_damage.iter().any(|entries| entries.contains(&entry.id.index.0));
-            let is_sound =
-                !was_damaged || self.nodes[member].damaged_while_running || self.holds(member, entry);
+            let may_be_skipped = || {
+                entry.id.index.0 <= status.checkpoint_index
+                    && status.lacking_bytes > 0
+                    && ruined.iter().all(|other| other.id != entry.id)
+            };
+            let is_sound = !was_damaged
+                || may_be_skipped()
+                || self.nodes[member].damaged_while_running
+                || self.holds(member, entry);
             require!(is_sound, "{member:?} serves, and has not repaired {:?}", entry.id);
         }
         Ok(())

@@ -104,6 +104,10 @@ struct NodeHistory {
     ever_lost_metadata: bool,
     /// The entries that damage has taken from it since it last served.
     ruined: Vec<Rc<Written>>,
+    /// It had something to fetch when it was last seen.
+    is_fetching: bool,
+    /// Since it last served, a process of its has ended like that. The metadata may not name what it had just fetched.
+    stopped_mid_fetch: bool,
     /// The files of metadata that were put back from backups.
     copied_metadata: Vec<raw_disk::Fingerprint>,
     /// It has been damaged, and has not since read its whole disk and repaired it.
@@ -269,6 +273,7 @@ impl Oracle {
         let leader = leaders.max_by_key(|&(_, term)| term).filter(|_| self.nodes[member].unproven);
         let known = &mut self.nodes[member];
         known.led_at_start = leader;
+        known.stopped_mid_fetch |= known.is_fetching;
         let host = self.hosts[member.position()].state();
         let end_in_memo =
             Some(std::mem::take(&mut known.end_when_it_left[host.machine])).filter(|_| host.has_memo());
@@ -381,6 +386,7 @@ impl Oracle {
         let known = &mut self.nodes[member];
         (known.end, known.trim) = (seen.end, Index(status.first_index.saturating_sub(1)));
         let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
+        known.is_fetching = status.lacking_bytes > 0;
         known.recovering = !status.proven && (known.recovering || !has_failed);
         if status.proven {
             known.proven_end = seen.end.term_index();
@@ -396,9 +402,13 @@ impl Oracle {
         known.may_be_learner &=
             !status.proven || status.counters.recoveries == seen.before.counters.recoveries;
         known.end_hidden |= known.may_be_learner && !status.proven;
+        let mut ruined = Vec::new();
         if status.state == State::Serving {
             known.in_old_memo = TermIndex::default();
-            known.ruined.clear();
+            ruined = std::mem::take(&mut known.ruined);
+            // Then the disk need show no sign of ever having held them.
+            let stopped_mid_fetch = std::mem::take(&mut known.stopped_mid_fetch);
+            ruined.retain(|_| !known.has_lied && !known.remounted && !stopped_mid_fetch);
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();
@@ -409,7 +419,15 @@ impl Oracle {
             self.look_before_reopening(member);
         }
         check_standing(member, &seen.before, status)?;
-        self.check_repairs(member, seen, status)?;
+        self.check_repairs(member, seen, status, &ruined)?;
+        let has_gap = |status: &Status| status.state == State::Serving && status.lacking_bytes > 0;
+        self.tally.add(
+            "times that a node began to serve before it had all that it skipped",
+            u64::from(has_gap(status) && !has_gap(&seen.before)),
+        );
+        let votes = |status: &Status| status.counters.votes_cast + status.counters.campaigns;
+        self.tally
+            .add("votes of such nodes", u64::from(has_gap(status) && votes(status) > votes(&seen.before)));
         self.check_neighbours(member, status)?;
         if status.state == State::Serving {
             self.nodes[member].reached = seen.end.term_index();

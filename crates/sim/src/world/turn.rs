@@ -259,6 +259,11 @@ impl World {
             Output::Job(job) => {
                 let slowest = match job.priority {
                     Priority::Scrub => self.setup.config.election_timeout / 2,
+                    Priority::Checkpoint
+                        if job.name == "fetch" && self.rng.percent(self.setup.hazards.starve) =>
+                    {
+                        self.setup.config.election_timeout * 8
+                    }
                     _ if self.rng.percent(3) => self.setup.timing.job * 10,
                     _ => self.setup.timing.job,
                 };

@@ -176,6 +176,8 @@ impl Leader {
             Step::Switch => Some(current.finish()),
             Step::Announce if !current.other_voters().contains(cx.config.me) => Some(current.finish()),
             Step::Announce if !self.has_configuration_aged(cx) => None,
+            // The leader stays a voter, so the new voters have every entry if it does (R9).
+            Step::Announce if !cx.log.is_complete() => None,
             Step::Announce if self.check_live_majority(current.other_voters(), cx).is_ok() => {
                 Some(current.switch())
             }

@@ -4,6 +4,7 @@
 //! `attendance` decides whom to count on, `membership` changes the configuration, and `transfer` passes the leadership on.
 
 mod attendance;
+mod brake;
 mod membership;
 mod progress;
 mod quorums;
@@ -15,6 +16,7 @@ use crate::message::{Ack, AppendPayload, Attendance, History};
 use crate::{
     Batch, Configuration, EntryId, Event, Index, Introduction, LeaderId, Member, Members, PerMember, Time,
 };
+use brake::Brake;
 use progress::Progress;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -55,6 +57,7 @@ pub struct Leader {
     busy_until: Time,
     /// When followers are told of the commit, unless an append does it first.
     announce_at: Time,
+    brake: Brake,
     transfer: Option<Transfer>,
     /// It does not transfer the leadership of its own accord before this.
     stays_until: Time,
@@ -108,6 +111,7 @@ impl Leader {
             is_read_seq_sent: true,
             heartbeat_at: now,
             announce_at: Time::MAX,
+            brake: Brake::default(),
             transfer: None,
             stays_until: now + cx.config.heartbeat_interval,
             loaded_until: now,
@@ -135,7 +139,8 @@ impl Leader {
             .followers
             .iter()
             .any(|(peer, follower)| follower.is_due() && cx.voters().directory(peer).is_some());
-        if is_due { Time::ZERO } else { self.heartbeat_at.min(self.announce_at) }
+        let braked_until = self.brake.holds_until(cx.now).unwrap_or(Time::MAX);
+        if is_due { Time::ZERO } else { self.heartbeat_at.min(self.announce_at).min(braked_until) }
     }
 
     pub fn forget_acks(&mut self) {
@@ -152,6 +157,13 @@ impl Leader {
         self.heartbeat_at = self.heartbeat_at.min(at);
     }
 
+    /// `from` asks that the log grow by no more than `bytes` in an election timeout.
+    pub fn slow_down(&mut self, from: Member, bytes: u64, cx: &mut Context) {
+        if cx.log.configuration().get(from).is_some() {
+            self.brake.on_request(from, bytes, cx);
+        }
+    }
+
     /// The oldest entries that live followers still need.
     pub fn needed_entries(&self, cx: &Context) -> impl Iterator<Item = EntryId> {
         self.alive(cx).iter().map(|peer| self.followers[peer].sent())
@@ -161,6 +173,7 @@ impl Leader {
         let backlog = cx.log.end().end - cx.log.commit().end;
         // A commit index that is merely not yet known must not keep the opening entry out.
         self.transfer.is_none()
+            && self.brake.holds_until(cx.now).is_none()
             && if self.has_opened(cx) { backlog < self.backlog_limit(cx) } else { self.may_open(cx) }
     }
 
@@ -182,6 +195,7 @@ impl Leader {
         assert!(is_step || self.has_opened(cx), "a leader's first entry states the configuration");
         assert!(is_step || stated.is_none_or(|stated| stated == cx.log.configuration()));
         let before = is_step.then(|| cx.voters().clone());
+        self.brake.on_batch(batch.range.bytes(), cx);
         cx.append(batch);
         if let Some(before) = before {
             (self.configured_at, self.next_configuration, self.give_up_at) = (cx.log.end(), None, None);

@@ -1,4 +1,4 @@
-//! Getting the leader's log to each follower: from memory, from disk, or by a jump over what is trimmed.
+//! Getting the leader's log to each follower: from memory, from disk, or by a jump over what is trimmed or too long.
 
 use super::Leader;
 use crate::context::Context;
@@ -89,6 +89,7 @@ impl Leader {
                 // Heartbeats queue behind what is read from disk, so less of that is let out at once.
                 None if follower.is_reading() || in_flight >= window / 2 || !cx.heard_lately(peer) => return,
                 None if cx.log.holdings().after(after).is_none() => return self.send_jump(peer, cx),
+                None if self.holds_up_commits(peer, cx) => return self.send_jump(peer, cx),
                 None => return self.begin_read(peer, cx),
             }
         }
@@ -120,6 +121,17 @@ impl Leader {
             attempt: follower.attempt(),
         };
         cx.request(peer, Request::Append(Box::new(append)));
+    }
+
+    /// R9: whether `peer` is far behind, and no majority keeps up without it. Otherwise it is sent the log in order, which
+    /// lets it go on voting meanwhile.
+    fn holds_up_commits(&self, peer: Member, cx: &Context) -> bool {
+        let follower = &self.followers[peer];
+        let keeping_up =
+            self.alive(cx).filter(|peer| self.followers[peer].lags_less_than(cx.patience(), cx.now));
+        cx.log.commit().end.saturating_sub(follower.sent().end) > cx.config.far_bytes
+            && follower.fitness().has_room
+            && keeping_up.len() + 1 < cx.voters().majority()
     }
 
     fn begin_read(&mut self, peer: Member, cx: &mut Context) {

@@ -39,7 +39,7 @@ impl Leader {
         if cx.now < self.stays_until {
             return;
         }
-        let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.serving(true) };
+        let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.with(&cx.log) };
         if let Some(to) = self.fittest(cx).filter(|&peer| self.followers[peer].fitness() > own) {
             self.begin_transfer(to, false, cx);
         } else if let Some(to) = self.much_quicker(own, cx) {

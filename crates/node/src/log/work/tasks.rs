@@ -31,7 +31,10 @@ impl Open {
             Task::Allowance { .. } if self.awaits_room(context) => self.held_tasks.push(task),
             Task::Allowance { peer, bytes } => {
                 let io_unit = context.config.io_unit_bytes;
-                self.start(context, "fetch", self.repair_priority(), move |pace| {
+                // A serving node fetches only what it skipped, which must not keep its state from loading.
+                let priority =
+                    if self.consensus.is_serving() { Priority::Checkpoint } else { self.repair_priority() };
+                self.start(context, "fetch", priority, move |pace| {
                     spend_by_units(pace, bytes, io_unit);
                     Outcome::Allowed(peer)
                 })

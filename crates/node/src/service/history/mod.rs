@@ -26,6 +26,8 @@ pub(super) struct History {
     /// The log began after this, before any trimming.
     began: Index,
     trim: EntryId,
+    /// There is no hole after this.
+    unbroken_from: EntryId,
     end: EntryId,
     /// The revision at `end`.
     revision: Revision,
@@ -40,6 +42,7 @@ impl History {
             reader,
             began: Index(state.store.log_began()),
             trim,
+            unbroken_from: cx.replica.unbroken_from(),
             end: state.at,
             revision: state.store.revision(),
             io_unit: cx.config.io_unit_bytes,
@@ -118,6 +121,16 @@ impl History {
     /// A point shortly before the first entry that is not `before`. That gives `None` where it cannot tell.
     fn seek(&self, before: impl Fn(&Entry) -> Result<Option<bool>, ReadError>) -> Result<EntryId, ReadError> {
         let (mut low, mut high) = (self.trim, self.end.end);
+        // A node serves while it fetches old log that it skipped. Recent entries must be found without a look at that.
+        if (low.end + 1..high).contains(&self.unbroken_from.end) {
+            for entry in self.entries_after(self.unbroken_from) {
+                let entry = entry?;
+                if let Some(is_before) = before(&entry)? {
+                    low = if is_before { entry.id } else { low };
+                    break;
+                }
+            }
+        }
         while high > low.end + self.short_read() {
             let mut entry = self.reader.entry_at(low.end.midpoint(high))?;
             let start = entry.parent.end;

@@ -1,0 +1,39 @@
+//! R9: spaces a leader's batches out, while a member that trimming has overtaken asks for that.
+
+use crate::context::Context;
+use crate::{Event, Member, Time};
+
+/// How long a request lasts, in election timeouts. The member repeats it in each.
+const TIMEOUTS: u32 = 3;
+
+#[derive(Default)]
+pub struct Brake {
+    /// Who asks for least, how many bytes that is in an election timeout, and when it lapses.
+    limit: Option<(Member, u64, Time)>,
+    next_batch_at: Time,
+}
+
+impl Brake {
+    pub fn on_request(&mut self, from: Member, bytes: u64, cx: &mut Context) {
+        let bytes = bytes.max(cx.config.least_pace_bytes());
+        match self.limit.filter(|&(.., until)| cx.now < until) {
+            Some((member, least, _)) if member != from && least <= bytes => return,
+            Some((member, ..)) if member == from => {}
+            _ => cx.out.tell(Event::SlowsWrites(from)),
+        }
+        self.limit = Some((from, bytes, cx.now + cx.config.election_timeout * TIMEOUTS));
+    }
+
+    /// No pause is longer than an election timeout, however large the batch.
+    pub fn on_batch(&mut self, batch_bytes: u64, cx: &Context) {
+        if let Some((_, bytes, _)) = self.limit.filter(|&(.., until)| cx.now < until) {
+            self.next_batch_at =
+                cx.now + cx.config.election_timeout.mul_f64(batch_bytes.min(bytes) as f64 / bytes as f64);
+        }
+    }
+
+    /// Until when there is to be no batch, if that is yet to come.
+    pub fn holds_until(&self, now: Time) -> Option<Time> {
+        Some(self.next_batch_at).filter(|&at| now < at)
+    }
+}
