@@ -23,5 +23,5 @@ may then have the only copies (K2, K5). So one of three that ran alone waits for
 it is reported as perhaps lost (K3). With `--survive-power-loss-of rack` three commit at once, so their logs deny nothing.
 
 **Tests.** Scripts `away/an_earlier_trios_permit_is_dropped`, `racks/three_that_dropped_what_they_recorded_lost_nothing`, `racks/one_denial_of_three_disproves_nothing`, and
-those in `recovery/` that begin with `row2a`. Planted bugs `any-log-denies`, `one-denial`, `damage-passes-for-a-drop` and `permit-in-a-young-epoch`. `chaos` no longer excuses the
-report, and the simulator demands that two of the three resume. The model has the rules, with [their variants](../../crates/model/RULES.md).
+those in `recovery/` that begin with `row2a`. Planted bugs `any-log-denies`, `one-denial`, `damage-passes-for-a-drop` and `permit-in-a-young-epoch`. `chaos` excuses the
+report only if two of the three disks hold noise or damage, and the simulator demands that two of the three resume. The model has the rules, with [their variants](../../crates/model/RULES.md).

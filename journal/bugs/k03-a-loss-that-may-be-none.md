@@ -5,6 +5,9 @@
 **How it shows.** Three disks are wiped. The other two nodes have every write, and yet the cluster is `lost` until a person runs
 `caulk recover`. It is the same if the three return on copies of their files, even copies that are a second old (the audit's `rack-returns-on-copies`).
 
+The same goes for three that ran alone, if one has recorded an entry of which no copy is left, and two are too damaged there to show that it had not aged
+([H15](h15-needless-waits-from-permits.md)).
+
 **Cause.** The three may have run alone, and acknowledged writes that the two never saw.
 
 **Why no fix can exist.** [The disks would look the same](../excuses.md) if they had. To go on would break promise 2 in that

@@ -122,6 +122,9 @@ impl Trial<'_> {
             if aftermath.broken_promises + aftermath.garbled > 0 {
                 self.round.harmed.insert(node);
             }
+            if aftermath.garbled > 0 {
+                self.round.ruined.insert(node);
+            }
             if aftermath.torn > 0 {
                 self.tally("torn writes");
             }
@@ -141,6 +144,7 @@ impl Trial<'_> {
     /// another directory, and so counts as one.
     pub fn harm(&mut self, node: usize, may_wipe: bool) -> Result<Kept> {
         self.round.harmed.insert(node);
+        self.round.ruined.insert(node);
         let machine = &self.cluster[node];
         match (self.rng.u8(..10), self.backups.get(&node)) {
             (0, _) if may_wipe => machine.wipe().map(|()| self.tally("wipe"))?,
@@ -169,6 +173,7 @@ impl Trial<'_> {
 
     pub fn harm_spot(&mut self, node: usize, spot: &Spot) -> Result<()> {
         self.round.harmed.insert(node);
+        self.round.ruined.insert(node);
         let machine = &self.cluster[node];
         match machine.harm(&Harm::random(&machine.disk()?, &mut self.rng.fork())?, spot) {
             // A running node has removed the file meanwhile.

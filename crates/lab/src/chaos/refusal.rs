@@ -22,7 +22,7 @@ impl Trial<'_> {
     /// The loss must not be called certain, and must lie beyond the log of every node that was not harmed.
     /// Those are a majority, so no entry there was acknowledged.
     pub fn excuse(&mut self, loss: &Loss) -> Result<(), Failure> {
-        if self.round.excused.contains(&loss.first) {
+        if self.round.excused.contains(&loss.first) || self.cannot_be_denied(loss) {
             return Ok(());
         }
         let harmed = Vec::from_iter(self.round.harmed.iter().copied());
@@ -37,6 +37,19 @@ impl Trial<'_> {
         self.round.excused.push(loss.first);
         self.report.lock().correct_refusals += 1;
         Ok(())
+    }
+
+    /// K3: three that went on alone all lose an entry that had not aged, one has a record of it, and two are too damaged to show
+    /// that they had dropped it. The report is counted. `caulk recover` must then keep every acknowledged write.
+    pub fn cannot_be_denied(&self, loss: &Loss) -> bool {
+        let unharmed = self.cluster.all_but(&Vec::from_iter(self.round.harmed.iter().copied()));
+        let lacks_it = |&node: &usize| self.cluster[node].status().is_ok_and(|at| at.last_index < loss.first);
+        self.round.lone_trio_forgot
+            && self.round.harmed.len() == 3
+            && self.round.ruined.len() >= 2
+            && !loss.certain
+            && loss.reason.contains("finished writing further")
+            && unharmed.iter().all(lacks_it)
     }
 
     /// Puts the excuse to the test: without the harmed disks the cluster must go on, and in the end every

@@ -125,6 +125,7 @@ fn laggards(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
     trial.crash(&order[..3])?;
     let forgetful = &order[..pick(&mut trial.rng, &[1, 3])];
     trial.cut_power(forgetful, forgetful)?;
+    trial.round.lone_trio_forgot = forgetful.len() == 3;
     if trial.rng.bool() {
         trial.harm(order[0], true)?;
     }

@@ -43,12 +43,16 @@ pub struct Trial<'a> {
 pub struct Round {
     /// Nodes whose disks have lost or garbled something.
     pub harmed: BTreeSet<usize>,
+    /// Those of them that did more than drop writes.
+    pub ruined: BTreeSet<usize>,
     /// Those of them that were harmed as they ran, and may not know it yet.
     pub unaware: BTreeSet<usize>,
     /// The change of members that an outage has just interrupted.
     pub change: Option<Change>,
     /// The first entries of losses that were rightly reported.
     pub excused: Vec<u64>,
+    /// Three that went on alone have all lost power, and may have forgotten.
+    pub lone_trio_forgot: bool,
     /// Whether one of them was ended with `caulk recover`.
     pub was_recovered: bool,
     pub losses_reported_before: u64,
@@ -79,6 +83,11 @@ impl Trial<'_> {
         };
         let took = match poll(PROMISED_RECOVERY, answer) {
             Some(Ok(took)) => Ok(took),
+            Some(Err(loss)) if self.cannot_be_denied(&loss) => {
+                self.tally("three that ran alone cannot deny a loss");
+                self.round.excused.push(loss.first);
+                self.force_recovery()
+            }
             Some(Err(loss)) => {
                 self.excuse(&loss)?;
                 self.wipe_the_harmed()?;
