@@ -13,7 +13,8 @@ disk that drops the record only looks as if it had lost power. The mark does not
 The first promise after a start withdraws the mark, and a disk can forget that for W. So every quorum needs two members whose marks cannot come back. Any four
 answers then include one of those.
 
-**Cost.** A stop takes one more save of the metadata. One or two nodes that restart count at once, as before, and so do three while the other two are up. If four or five restart together, writes
+**Cost.** A stop takes one more save of the metadata. One or two nodes that restart count at once, as before, and so do three while the other two are up. The third is not ready until one of the marks
+is gone, which paces a rolling restart. If four or five restart together, writes
 wait W, even with no reboot. That cannot be avoided: if they committed with the fifth at once and lost power, their disks could look just as after the shutdown. The metadata, the memo, and
 votes and acknowledgements each have one more field.
 

@@ -203,6 +203,10 @@ impl RecordKeeper {
         self.mark.0 != Mark::None
     }
 
+    pub fn has_stopped(&self) -> bool {
+        self.mark.0 == Mark::Stopped
+    }
+
     pub fn leave_mark(&mut self) {
         self.mark = (Mark::Stopped, Ageing::default());
     }

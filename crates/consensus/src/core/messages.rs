@@ -135,7 +135,9 @@ impl Consensus {
         }
         self.repair.pace.on_append(append.commit);
         // Even a node that acknowledges nothing wants to know where to forward its clients.
-        self.follow(from, append.leader_id, append.silence, append.counts);
+        // The leader cannot judge a node that has restarted until it has heard of its mark.
+        let counts = append.counts && !self.cx.hard.records().has_stopped();
+        self.follow(from, append.leader_id, append.silence, counts);
         if self.recovery.as_mut().is_some_and(|recovery| recovery.on_admitted(self.cx.now)) {
             self.begin_round();
         }

@@ -66,6 +66,7 @@ impl Story {
             "reply" => return self.reply(args),
             "expiry" => return self.expiry(args),
             "status" => return Ok(self.status()),
+            "ready" => return Ok(format!("ready: {:?}", world.those(|status| status.counts))),
             "loaded" => return Ok(self.loaded()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "written" => return Ok(self.written()),

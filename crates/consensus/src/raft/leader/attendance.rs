@@ -70,6 +70,14 @@ impl Leader {
         follower.has_answered()
             && follower.lags_less_than(cx.patience(), cx.now)
             && !self.shunned.contains(peer)
+            && !self.is_third_with_a_mark(peer, cx)
+    }
+
+    /// R6: a quorum of four has room for two that have just been restarted. A third is not ready, so that a rolling restart waits for it.
+    fn is_third_with_a_mark(&self, peer: Member, cx: &Context) -> bool {
+        let Some(since) = self.followers[peer].marked_since() else { return false };
+        let is_earlier = |other| self.followers[other].marked_since().is_some_and(|at| at < since);
+        self.alive(cx).filter(is_earlier).len() + usize::from(cx.hard.records().may_show_mark()) >= 2
     }
 
     /// Those whom some live voter has on record as away.

@@ -22,6 +22,8 @@ pub struct Progress {
     ack: Option<Ack>,
     /// How far its last acknowledgement of any round reached, and how much of that had aged.
     offered: (Index, Index),
+    /// Since when its acknowledgements have said that the mark of a clean stop may come back.
+    marked_since: Option<Time>,
     /// The next append follows this entry: Raft's next index, less one.
     sent: EntryId,
     /// Up to here nothing is in flight.
@@ -77,6 +79,10 @@ impl Progress {
 
     pub fn learner(&self) -> Option<&Learner> {
         self.learner.as_ref()
+    }
+
+    pub fn marked_since(&self) -> Option<Time> {
+        self.marked_since
     }
 
     pub fn has_answered(&self) -> bool {
@@ -205,6 +211,7 @@ impl Progress {
             self.ack = Some(ack);
         }
         self.on_reply(now);
+        self.marked_since = self.marked_since.or(Some(now)).filter(|_| ack.conditions.may_show_mark);
         (self.fitness, self.learner, self.offered) = (ack.fitness, None, (ack.upto.index, ack.aged.index));
         if ack.upto.end > self.landed {
             (self.landed, self.is_stuck) = (ack.upto.end, false);
