@@ -331,6 +331,18 @@ fn an_entry_that_was_written_and_is_gone_is_no_loss_if_witnesses_show_that_it_wa
 }
 
 #[test]
+fn row_2a_four_that_stopped_cleanly_deny_what_lies_beyond_their_own_logs() {
+    let mut keeper = crate::records::RecordKeeper::new(Records::default());
+    keeper.leave_mark();
+    let stopped = |answer| with(keeper.to_saved(), answer);
+    let beside = |fourth| verdict([stopped(whole(3)), stopped(whole(2)), stopped(whole(3)), fourth]);
+    let target = Verdict::Target { chain: chain(3), grounds: Grounds::Denials(members(&[1, 2, 3, 4])) };
+    assert_eq!(beside(stopped(corrupt_after(2))), target);
+    assert_eq!(beside(stopped(corrupt_after(3))), Verdict::Waiting(members(&[5])));
+    assert_eq!(beside(whole(3)), Verdict::Waiting(members(&[5])));
+}
+
+#[test]
 fn row_2a_two_of_three_that_ran_alone_deny_what_the_third_may_hold() {
     let bound = |answer| with(permit_for(&[1, 4, 5]), answer);
     let beside = |second| [bound(whole(3)), serving(2), serving(2), second];
