@@ -27,6 +27,8 @@ pub struct LocalLag {
     wake_at: Option<Time>,
     /// The most that a peer is allowed.
     limit: Duration,
+    /// When the last delay of over an election timeout ended.
+    stood_still_until: Time,
     pub usual: UsualDelay,
 }
 
@@ -50,6 +52,14 @@ impl LocalLag {
 
     pub fn note(&mut self, delay: Duration, now: Time, config: &Config) {
         self.usual.note(delay, now, config);
+        // A standstill that strikes a sync makes the next wake-up late too, and is still only one delay.
+        let is_standstill = delay > config.election_timeout;
+        if is_standstill && now.saturating_sub(delay) + config.election_timeout < self.stood_still_until {
+            return;
+        }
+        if is_standstill {
+            self.stood_still_until = now;
+        }
         let period = config.election_timeout * MEMORY;
         if self.periods[1].forgotten_at <= now + period {
             self.periods = [self.periods[1], Period { forgotten_at: now + period * 2, ..Period::default() }];

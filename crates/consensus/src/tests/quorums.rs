@@ -111,3 +111,14 @@ fn one_late_wake_up_delays_nothing_but_two_do() {
     lag.note(late, Time::ZERO, &config());
     assert!(lag.steady_allowance(Time::ZERO) > late);
 }
+
+#[test]
+fn a_standstill_in_a_sync_does_not_put_off_suspicion_but_two_of_them_do() {
+    let (mut lag, at) = (LocalLag::default(), Time::from_millis);
+    lag.sleeps_until(at(10_050));
+    lag.note(at(4000), at(14_000), &config());
+    lag.woke(at(14_001), &config());
+    assert_eq!((lag.steady_allowance(at(14_001)), lag.allowance(at(14_001))), (Time::ZERO, at(5000)));
+    lag.note(at(2000), at(16_001), &config());
+    assert_eq!(lag.steady_allowance(at(16_001)), at(5000));
+}
