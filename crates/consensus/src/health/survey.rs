@@ -65,6 +65,8 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
     let unsearched = among_voters(&|answer| answer.searched_to <= best.end().end);
     // R11: a lone voter's disk may be an image from before the others joined. Only its flags would show that.
     let listed = config.seeds.iter().map(|address| Member::at(address)).filter(|_| voters.len() == 1);
+    // A node that has lost its metadata does not know which removals were committed. But these will be, with the best chain.
+    let listed = listed.filter(|&member| !configuration.is_some_and(|it| it.may_have_removed(member)));
     // A learner has its own, bounded wait, unless it has started and this node would have let it become a voter.
     let is_mere_learner = |member: Member| {
         let info = configuration.and_then(|configuration| configuration.get(member));
