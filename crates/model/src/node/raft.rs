@@ -24,7 +24,7 @@ impl Node {
     pub fn may_write(&self, env: &Environment) -> bool {
         let config = self.config(env);
         env.tree.term_index(self.end(env)).0 / EPOCH == self.disk.term / EPOCH
-            || !env.has_epochs(config.voters)
+            || !env.has_epochs(config.voters | config.other)
             || env.on(Switch::UnagedEpoch)
             || self.quorum(&config, true, env, |y| y.epoch_aged).is_some()
     }

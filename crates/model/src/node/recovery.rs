@@ -92,7 +92,9 @@ impl Node {
         // Another directory may have entries of terms that nobody here remembers. None is of a later epoch.
         let is_anyone_silent = members(env.tree.config(target.0).voters).any(|n| self.answers[n].is_none());
         let stays = env.on(Switch::DenialsKeepEpoch) && is_anyone_silent;
-        if target.1 && env.has_epochs(env.tree.config(target.0).voters) && !stays {
+        // A voter that has announced a change is no longer alone.
+        let Config { voters, other, .. } = env.tree.config(target.0);
+        if target.1 && env.has_epochs(voters | other) && !stays {
             self.raise_term((self.disk.term / EPOCH + 1) * EPOCH);
         }
         if !env.on(Switch::VoteAgain) {
