@@ -139,11 +139,13 @@ impl Oracle {
             entry.fate.set(Fate { dropped, destroyed, extinct });
         }
         // Damage to the metadata can hide an entry that was ruined earlier, by lowering `synced_to` below a drop.
-        for entry in self.nodes[member]
-            .ruined
-            .iter()
-            .filter(|entry| is_damage && self.is_hidden_by_a_drop(member, entry))
-        {
+        let first_drop = is_damage.then(|| self.first_visible_drop(member)).flatten();
+        let is_hidden = |entry: &&Rc<Written>| {
+            first_drop.is_some_and(|first| first < entry.id.index)
+                && self.ledger.is_committed(entry.id)
+                && !self.has_header(member, entry)
+        };
+        for entry in self.nodes[member].ruined.iter().filter(is_hidden) {
             entry.fate.set(Fate { dropped: true, ..entry.fate.get() });
         }
         // A ruined copy is evidence too, and can be lost without a sign.
@@ -296,17 +298,16 @@ impl Oracle {
         self.excusable = self.excusable.filter(|&(earlier, _)| earlier <= from).or(Some((from, excuse)));
     }
 
-    /// A ruined header beyond a write that the disk dropped is, byte for byte, damage to unwritten space.
-    fn is_hidden_by_a_drop(&self, member: NodeId, entry: &Written) -> bool {
-        let host = self.host(member);
-        if !self.nodes[member].unproven || self.has_header(member, entry) {
-            return false;
-        }
-        let Some(synced_to) = raw_disk::synced_to(host) else { return false };
-        let since_synced_to = self.ledger.committed_after(synced_to.index).iter();
-        let mut before = since_synced_to.take_while(|earlier| earlier.id.index < entry.id.index);
-        self.ledger.is_committed(entry.id)
-            && before.any(|earlier| earlier.fate.get().dropped && self.shows_blank(member, earlier))
+    /// The first commit past `synced_to` that an unproven node's disk has dropped. A ruined header beyond that is, byte for byte,
+    /// damage to unwritten space.
+    fn first_visible_drop(&self, member: NodeId) -> Option<Index> {
+        let known = &self.nodes[member];
+        let synced_to =
+            raw_disk::synced_to(self.host(member)).filter(|_| known.unproven && !known.ruined.is_empty())?;
+        let mut since_synced_to = self.ledger.committed_after(synced_to.index).iter();
+        since_synced_to
+            .find(|entry| entry.fate.get().dropped && self.shows_blank(member, entry))
+            .map(|entry| entry.id.index)
     }
 
     /// Whether a commit has no copy left, though no damage ever touched it.
