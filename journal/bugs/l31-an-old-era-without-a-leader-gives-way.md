@@ -11,7 +11,8 @@ not tell the two cases apart, because the members that were present may have mis
 **Fix.** The hard state has the time at which the node last saw a majority at work: when it cast a real vote, or the commit advanced under a
 leader. An era already has the time at which it was made. A node whose time is the later, and that has an entry which the era left out, halts. It need
 not know that the entry was committed, since a commit is saved late. A vote is saved before the leadership has any entry, so some holder of each
-such entry has the time on its disk.
+such entry has the time on its disk. That left out a leadership from before the `recover`, which is
+[L37](l37-a-leadership-that-spans-a-recovery.md).
 
 **Cost.** Up to ten bytes in the metadata and the memo, and no further sync. An absent member with entries that were given up halts needlessly, if its clock was
 fast by more than the time from its last commit to the `recover`. It then needs an empty directory.

@@ -23,7 +23,7 @@ pub struct HardState {
     pub halted: Option<Halt>,
     /// The last `caulk recover` that it knows of (R10).
     pub forced_recovery: Option<ForcedRecovery>,
-    /// When it last saw a majority at work, in an election or a commit, in microseconds since 1970 (R10).
+    /// When it last saw a majority at work, in an election, an entry or a commit, in microseconds since 1970 (R10).
     pub in_use_at: u64,
 }
 
@@ -87,7 +87,7 @@ pub(crate) struct HardStateWriter {
     halted: Option<Halt>,
     /// Its era only rises.
     forced_recovery: Option<ForcedRecovery>,
-    /// It calls for no save of its own. A vote is saved at once, and a commit soon.
+    /// It calls for no save of its own. A vote is saved at once, and an entry or a commit soon.
     in_use_at: u64,
     /// When no power loss can take this node back to an earlier epoch. It is `None` until the term has been synced.
     epoch_aged_at: Option<Time>,

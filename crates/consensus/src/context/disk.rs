@@ -12,13 +12,21 @@ use crate::{
     AckBound, Batch, Chain, Checkpoint, Configurations, EntryId, EntryRange, Member, Memo, MemoFile, Message,
     Metadata, Offset, Stage, Task, TermIndex, Time, Write,
 };
+use std::time::Duration;
 
 /// Committed batches that stay in memory, in I/O units, for a follower that is a little behind.
 const RECENT_UNITS: u64 = 4;
+/// After a longer pause, the time is saved ahead of the next entry, since a forced recovery may have come in between.
+/// That costs a sync.
+const LONGEST_UNSAVED_PAUSE: Duration = Duration::from_secs(10);
 
 /// The log.
 impl Context {
     pub fn append(&mut self, batch: Batch) {
+        // R10: the entry may be committed, and this node stop, before the next lazy save.
+        if self.note_in_use() > LONGEST_UNSAVED_PAUSE {
+            self.save_one_copy(false, None);
+        }
         if !self.log.unchained().ranges().is_empty() {
             self.cut(|_| false);
         }

@@ -110,9 +110,12 @@ impl Context {
         self.note_in_use();
     }
 
-    /// R10: a majority are carrying this history on, as of now.
-    fn note_in_use(&mut self) {
-        self.hard.set_in_use_at(self.wall_clock_offset.wrapping_add(self.now.as_micros() as u64));
+    /// R10: a majority are carrying this history on, as of now. Returns how long ago that was last noted.
+    fn note_in_use(&mut self) -> Duration {
+        let (before, now) =
+            (self.hard.in_use_at(), self.wall_clock_offset.wrapping_add(self.now.as_micros() as u64));
+        self.hard.set_in_use_at(now);
+        Duration::from_micros(now.saturating_sub(before))
     }
 
     /// How long a peer may be silent or behind before it is given up: the election timeout, or longer if this node has

@@ -152,8 +152,8 @@ impl Consensus {
     }
 
     /// An entry that `forced` leaves out, if a majority have carried this history on since that was decided. Those who were
-    /// merely absent have no leader, and have seen no election or commit since. A commit may not have been saved as one, so
-    /// any entry counts.
+    /// merely absent have no leader, and have seen no election, entry or commit since. A commit may not have been saved as
+    /// one, so any entry counts.
     fn written_since(&self, forced: &ForcedRecovery) -> Option<EntryId> {
         let log = &self.cx.log;
         let is_in_use = self.leader().is_some() || self.cx.hard.in_use_at() > forced.era.nonce;

@@ -1,0 +1,18 @@
+# L37: an old era whose leadership spanned a forced recovery gave way without a word
+
+**Status: fixed.** What remains is in [K7](k07-slow-clocks-hide-an-old-era.md).
+
+**How it showed.** In a script that was written against the fix of [L31](l31-an-old-era-without-a-leader-gives-way.md). A majority were cut off and idle
+while `caulk recover` went on without them. They then committed a write, and crashed at once. With right clocks, they set it aside, and nothing reported it.
+
+**Cause.** They had held no election since the `recover`, and the time of a commit is saved 100 ms later. A follower that had not heard of the commit had no
+time for it at all. Besides, a commit that came just after a second look at the disk was dated by a clock that had not been set.
+
+**Fix.** A node also notes the time when it writes an entry, so that is in its memo before it acknowledges. After a pause of over 10 s it
+saves the time to its disk too, ahead of the entry. The clock is set when the disk is opened.
+
+**Cost.** The first write after such a pause takes one more sync on each node. A member that was frozen, and reads old entries from its
+sockets after a `recover` that gave them up, halts needlessly and needs an empty directory.
+
+**Test.** Scripts `forced_recovery/a_leadership_that_spans_a_recovery_halts_after_a_crash` and `…_after_a_power_loss`. Planted bug
+`first-entry-after-a-pause-is-undated`.
