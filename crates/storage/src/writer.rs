@@ -350,11 +350,19 @@ impl Writer {
         // A disk that is full already must do without these files.
         let unless_full =
             |made: Result<(), Failure>| made.or_else(|it| if it.is_disk_full() { Ok(()) } else { Err(it) });
+        let is_reserve = |name| file_length(files, name) >= Some(RESERVE_BLOCKS * disk.block_bytes());
         match file_length(files, REPAIR_JOURNAL) {
-            Some(length) => self.replay_journal(is_patient && length > 0)?,
+            Some(length) => {
+                let journal = self.replay_journal(is_patient && length > 0)?;
+                // Emptied, it would give up blocks that a full disk may not give back.
+                if is_reserve(REPAIR_JOURNAL) && !is_reserve(REPAIR_RESERVE) {
+                    return self.put_reserve_back();
+                }
+                self.clear_journal(&*journal)?;
+            }
             None => unless_full(disk.create(REPAIR_JOURNAL).map(drop).map_err(Failure::Write))?,
         }
-        if file_length(files, REPAIR_RESERVE) < Some(RESERVE_BLOCKS * disk.block_bytes()) {
+        if !is_reserve(REPAIR_RESERVE) {
             unless_full(self.make_reserve())?;
         }
         sync_names(&*disk)
@@ -366,7 +374,7 @@ impl Writer {
         sync_file(&*reserve)
     }
 
-    fn replay_journal(&mut self, must_read: bool) -> Result<(), Failure> {
+    fn replay_journal(&mut self, must_read: bool) -> Result<Box<dyn File>, Failure> {
         let disk = self.segments.disk.clone();
         let journal = disk.create(REPAIR_JOURNAL)?;
         let blocks = match envelope::read(&*journal, 0, disk.block_bytes()) {
@@ -382,7 +390,7 @@ impl Writer {
             let block = self.keeping_intact_entries(start, block.into());
             self.write_blocks(start, &block)?;
         }
-        self.clear_journal(&*journal)
+        Ok(journal)
     }
 
     /// A disk can forget that the journal was emptied, and yet keep a later repair of the same block. Replaying the
@@ -560,9 +568,13 @@ impl Writer {
         disk.rename(REPAIR_RESERVE, REPAIR_JOURNAL)?;
         sync_names(&*disk)?;
         self.write_blocks(image.start, &image.bytes)?;
+        self.put_reserve_back()
+    }
+
+    fn put_reserve_back(&mut self) -> Result<(), Failure> {
         self.sync()?;
-        disk.rename(REPAIR_JOURNAL, REPAIR_RESERVE)?;
-        sync_names(&*disk)
+        self.segments.disk.rename(REPAIR_JOURNAL, REPAIR_RESERVE)?;
+        sync_names(&*self.segments.disk)
     }
 
     fn open_journal(&self) -> Result<Box<dyn File>, Failure> {

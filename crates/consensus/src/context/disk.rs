@@ -66,11 +66,12 @@ impl Context {
         theirs: &Configurations,
         evidence: Option<Evidence>,
     ) {
-        if chain.start().end > self.log.end().end {
-            // The old log may have to make room before the first fetch is answered (R9).
+        let is_jump = chain.start().end > self.log.end().end;
+        let claimed = self.log.adopt(chain, trim, theirs);
+        // The old log may have to make room before the first fetch is answered (R9). The jump may be from before a restart.
+        if is_jump || self.log.rebuild_from().is_none() {
             self.schedule.look_at(self.now);
         }
-        let claimed = self.log.adopt(chain, trim, theirs);
         self.ageing.reset();
         self.retraction = None;
         self.save_now(evidence);

@@ -85,6 +85,20 @@ fn a_torn_repair_on_a_full_disk_harms_no_neighbour() {
 }
 
 #[test]
+fn an_interrupted_repair_on_a_full_disk_keeps_the_reserve() {
+    let (mut node, _, repair) = holed();
+    let reserved = node.disk.state().files[crate::writer::REPAIR_RESERVE].len();
+    node.disk.state().is_full = true;
+    // The first write is to the reserve, and the second to the log.
+    node.disk.state().tears_after = Some(1);
+    node.write(repair).unwrap_err();
+    assert!(!node.disk.state().files.contains_key(crate::writer::REPAIR_RESERVE));
+    reopen(&node.disk);
+    let left = node.disk.state().files[crate::writer::REPAIR_RESERVE].len();
+    assert_eq!(left, reserved);
+}
+
+#[test]
 fn a_torn_cut_harms_no_entry_before_it() {
     tear_everywhere(|| {
         let (node, hole, _) = holed();
