@@ -116,6 +116,8 @@ pub struct Found {
     pub moved: bool,
     /// See [`Metadata::term_may_be_old`].
     pub term_may_be_old: bool,
+    /// A copy of the metadata that was not read may be newer than those that were. A power loss could bring it back readable.
+    pub may_hide_a_copy: bool,
     /// The entries that are intact, as far as the boot has checked.
     pub holdings: Holdings,
     /// Intact entries that have no place among those.

@@ -55,6 +55,13 @@ impl Records {
         Records { mark, ..Records::unreadable() }
     }
 
+    /// A copy that rested through a clean stop has no mark. So one that was not read may have it, until the save over that has aged.
+    pub(crate) fn allow_for_a_hidden_mark(&mut self) {
+        if self.mark == Mark::None {
+            self.mark = Mark::Withdrawn;
+        }
+    }
+
     /// Whether a copy of the metadata that has these may be left alone when `new` is saved. It must mislead nobody if it
     /// turns out to be the only copy that survives.
     pub fn may_stand_for(&self, new: &Records) -> bool {

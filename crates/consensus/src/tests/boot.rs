@@ -22,6 +22,7 @@ fn disk_of(size: usize) -> Found {
         copied: false,
         moved: false,
         term_may_be_old: false,
+        may_hide_a_copy: false,
         tail: AckBound::default(),
         dropped_after: None,
         corrupt: AckBound::default(),

@@ -95,7 +95,7 @@ impl Storage {
         if !settings.is_unpacking && scan::file_length(&files, identify::PACKED_BACKUP).is_some() {
             return Err(Refusal::Packed.into());
         }
-        let copies = read_metadata(&*disk, &settings)?;
+        let (copies, has_unread_copy) = read_metadata(&*disk, &settings)?;
         let memo = StoredMemo::load(memory, &settings.owner, settings.versions);
         let cluster = identify::cluster(&files, &copies);
         version::refuse_later(&*disk, &files, &copies, cluster, settings.versions).map_err(Refusal::from)?;
@@ -113,7 +113,10 @@ impl Storage {
         let memo = memo.filter(|memo| memo.cluster == cluster);
         let segments = Segments::new(disk, cluster, directory, &files);
         let opened = Storage::boot(segments, memory, settings.clone(), seed, files, copies, memo);
-        let opened = opened.and_then(|mut boot| boot.storage.raise_version(version).map(|()| boot));
+        let opened = opened.and_then(|mut boot| {
+            boot.found.may_hide_a_copy |= has_unread_copy;
+            boot.storage.raise_version(version).map(|()| boot)
+        });
         Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory, &settings))?))
     }
 
@@ -176,6 +179,7 @@ impl Storage {
             copied: newest.is_some_and(|copy| copy.copied),
             moved,
             term_may_be_old,
+            may_hide_a_copy: copies.len() == 1,
             holdings: scan.holdings,
             unchained: scan.unchained,
             configurations: scan.configurations,
@@ -388,14 +392,15 @@ impl Storage {
 }
 
 /// The first save overwrites the copies that could not be read. Of any two that can, one has the newest term and vote.
-fn read_metadata(disk: &dyn Disk, settings: &Settings) -> Result<Vec<Copy>, Failure> {
+/// Also returns whether a read failed.
+fn read_metadata(disk: &dyn Disk, settings: &Settings) -> Result<(Vec<Copy>, bool), Failure> {
     let reads: Vec<_> = (0..COPIES).map(|copy| metadata::try_read(disk, copy)).collect();
     let has_failed = reads.iter().any(Result::is_err);
     let copies: Vec<Copy> = reads.into_iter().flatten().flatten().collect();
     if has_failed && (copies.len() < 2 && !settings.gives_up_unreadable || settings.only_reads) {
         return Err(Failure::Unreadable("the metadata"));
     }
-    Ok(copies)
+    Ok((copies, has_failed))
 }
 
 /// Tells bad blocks, which only a write will cure, from a disk that can read nothing for the time being.
