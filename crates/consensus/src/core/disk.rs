@@ -10,7 +10,12 @@ impl Consensus {
         self.cx.now = now;
         self.cx.log.lose(&range);
         self.cx.out.tell(Event::Damaged(range));
-        self.on_damage();
+        // No quorum is still being counted for a commit. A scrubber can find many in a second, and must not end a round with each (R4).
+        if self.cx.log.is_anchored() && range.last.end <= self.cx.log.commit().end {
+            self.review_damage();
+        } else {
+            self.on_damage();
+        }
     }
 
     /// The entries of `range` that would go into holes. A write that shares a block with other entries fails if it cannot
@@ -115,9 +120,13 @@ impl Consensus {
     }
 
     pub(super) fn on_damage(&mut self) {
-        self.search.on_damage();
         // Peers may be counting on the lost copy, even if this node does not need it (R4).
         self.change_nonce();
+        self.review_damage();
+    }
+
+    fn review_damage(&mut self) {
+        self.search.on_damage();
         self.cx.out.save();
         if !self.cx.log.is_whole() {
             self.resign("it found damage");
