@@ -11,8 +11,8 @@ time for it at all. Besides, a commit that came just after a second look at the 
 **Fix.** A node also notes the time when it writes an entry, so that is in its memo before it acknowledges. After a pause of over 10 s it
 saves the time to its disk too, ahead of the entry. The clock is set when the disk is opened.
 
-**Cost.** The first write after such a pause takes one more sync on each node. A member that was frozen, and reads old entries from its
-sockets after a `recover` that gave them up, halts needlessly and needs an empty directory.
+**Cost.** The first write after such a pause takes one more sync on each node. The needless halt of
+[H47](h47-a-frozen-member-halts-after-a-recovery.md) now takes only an old entry in a socket, where it took news of a commit.
 
 **Test.** Scripts `forced_recovery/a_leadership_that_spans_a_recovery_halts_after_a_crash` and `…_after_a_power_loss`. Planted bug
 `first-entry-after-a-pause-is-undated`.

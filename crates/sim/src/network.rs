@@ -36,6 +36,8 @@ pub struct Network {
     pub distant: (NodeSet, Duration),
     /// A longer message is lost, as it is on a real link.
     pub most_bytes: Option<usize>,
+    /// How many messages it has been given.
+    pub sent: u64,
     /// For each member, those that its messages do not reach.
     cut: PerNode<NodeSet>,
     /// When the last punctual message on each link arrives. They keep their order, as on a connection.
@@ -49,7 +51,7 @@ pub struct Network {
 impl Network {
     pub fn new(latency: Duration) -> Network {
         let (weather, distant, cut, arrivals, held, echoes) = Default::default();
-        Network { latency, weather, distant, most_bytes: None, cut, arrivals, held, echoes }
+        Network { latency, weather, distant, most_bytes: None, sent: 0, cut, arrivals, held, echoes }
     }
 
     pub fn is_open(&self, from: NodeId, to: NodeId) -> bool {
@@ -81,6 +83,7 @@ impl Network {
 
     /// When a message that leaves at `now` arrives: never, once or twice.
     pub fn send(&mut self, packet: &Packet, now: Duration, rng: &mut Rng) -> [Option<Duration>; 2] {
+        self.sent += 1;
         let weather = self.weather;
         if rng.percent(weather.loss) || self.most_bytes.is_some_and(|most| packet.message.len() > most) {
             return [None, None];

@@ -141,8 +141,10 @@ impl Consensus {
         // Nor of what a majority have gone on to commit, with machines that the forced recovery took for gone.
         } else if let Some(entry) = self.written_since(forced) {
             let halt = Halt::Overtaken { entry: entry.index, is_committed: entry == commit, era: forced.era };
-            // Before they hear that they have no leader.
-            self.cx.note_to_all(Note::Halt(halt));
+            // Before they hear that they have no leader. Only once, since each node of the new era answers with this very news.
+            if !self.cx.is_halted() {
+                self.cx.note_to_all(Note::Halt(halt));
+            }
             self.halt(halt);
         } else if !matches!(self.cx.hard.halted(), Some(Halt::Overtaken { era, .. }) if era >= forced.era) {
             return self.enter_era(forced.clone());

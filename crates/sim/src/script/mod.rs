@@ -98,6 +98,14 @@ impl Story {
                 .fill(args.number("puts")?.ok_or("how many puts?")?, args.number("bytes")?.unwrap_or(300))?,
             "links-accept" => world.network.most_bytes = args.number("bytes")?.map(|bytes| bytes as usize),
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
+            "traffic" => {
+                let before = world.network.sent;
+                world.run_for(std::time::Duration::from_secs(1))?;
+                return Ok(format!(
+                    "{} 200 messages a second",
+                    if world.network.sent - before < 200 { "under" } else { "over" }
+                ));
+            }
             "until" => self.until(args)?,
             "restart" => world.start_all(nodes)?,
             "restart-repeatedly" => {
