@@ -4,7 +4,7 @@
 //! can be replaced by any peer's, and one checkpoint can be assembled from several damaged copies. Chunks are
 //! numbered from 1, and the manifest counts as chunk 0.
 
-use crate::disk::open_with_retry;
+use crate::disk::{READ_ATTEMPTS, open_with_retry};
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
@@ -270,7 +270,7 @@ impl Checkpoints {
     }
 
     fn read_manifest_of(&self, at: EntryId) -> Option<Arc<Manifest>> {
-        let length = file_length(&self.disk.list().ok()?, &name(at))?;
+        let length = file_length(&(0..READ_ATTEMPTS).find_map(|_| self.disk.list().ok())?, &name(at))?;
         let manifest =
             self.read_manifest(&name(at), length).filter(|manifest| manifest.at == at).map(Arc::new);
         *self.cached.lock().expect("never poisoned") = manifest.clone();

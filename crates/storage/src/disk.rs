@@ -73,6 +73,9 @@ pub trait Memory: Send {
     fn delete(&mut self) -> io::Result<()>;
 }
 
+/// How often a part of a checkpoint, or a block that is about to be rewritten, is read before it counts as unreadable.
+pub(crate) const READ_ATTEMPTS: usize = 3;
+
 /// Opens a file whose absence would count as damage. An error may pass, so like a read it gets a second try.
 pub(crate) fn open_with_retry(disk: &dyn Disk, name: &str) -> io::Result<Box<dyn File>> {
     match disk.open(name) {

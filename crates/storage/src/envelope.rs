@@ -8,6 +8,7 @@
 //! The first four fields, and how the hash is made, must stay the same in every version. That is how a program tells a
 //! file that a later version wrote, which it must leave alone, from a damaged one, which it must repair.
 
+use crate::disk::READ_ATTEMPTS;
 use crate::{ClusterId, File};
 use caulk_consensus::Version;
 use serde::Serialize;
@@ -125,9 +126,9 @@ pub fn read(file: &dyn File, offset: u64, block_bytes: u64) -> io::Result<Option
     Ok(read_unless_short(file, offset + block_bytes, rest)?.map(|rest| [first, rest].concat()))
 }
 
-/// `None` if the read fails, or the file is too short.
+/// `None` if the file is too short, or the read keeps failing.
 pub fn read_exactly(file: &dyn File, offset: u64, length: u64) -> Option<Vec<u8>> {
-    read_unless_short(file, offset, length).ok()?
+    (0..READ_ATTEMPTS).find_map(|_| read_unless_short(file, offset, length).ok())?
 }
 
 fn read_unless_short(file: &dyn File, offset: u64, length: u64) -> io::Result<Option<Vec<u8>>> {

@@ -10,7 +10,7 @@
 use crate::File;
 use crate::cluster::WORD;
 use crate::cursor::Cursor;
-use crate::disk::rename_to_unused;
+use crate::disk::{READ_ATTEMPTS, rename_to_unused};
 use crate::entry::HEADER_BYTES;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
@@ -32,8 +32,6 @@ pub const REPAIR_RESERVE: &str = "repair-reserve";
 const RESERVE_BLOCKS: u64 = 3;
 /// Segments may be small, and a process may open only so many files.
 const MAX_OPEN_FILES: usize = 32;
-/// How often a block that is about to be rewritten is read before it counts as unreadable.
-const READ_ATTEMPTS: usize = 3;
 /// How many separate spans may share one use of the repair journal, which holds two blocks for each.
 const MAX_PENDING: usize = 32;
 

@@ -150,7 +150,8 @@ impl Story {
             if args.has("newest") {
                 files.drain(..files.len().saturating_sub(1));
             }
-            return Ok(files.into_iter().map(|(file, _)| Spot { file, offset }).collect());
+            let at = |length: u64| if args.has("from-end") { length - offset } else { offset };
+            return Ok(files.into_iter().map(|(file, length)| Spot { file, offset: at(length) }).collect());
         }
         let offset = match self.entry(args)? {
             (entry, _) if args.has("header") => entry.start(),
