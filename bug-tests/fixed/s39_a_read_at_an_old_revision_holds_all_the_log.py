@@ -1,4 +1,4 @@
-"""700 values of 1 MB are replaced with short ones, and then counted as they were before.
+"""700 values of 1 MB are replaced with short ones, and then read as they were before.
 
 What happened: the node read them all into memory.
 What should: it refuses that, grows by at most 512 MB, and still serves narrower ranges, also several at once.
@@ -11,7 +11,7 @@ from plumbing.grpc import Connection, field
 
 
 def keys(first, end):
-    return {"key": b64(f"k{first:03}"), "range_end": b64(f"k{end:03}"), "revision": revision, "count_only": True}
+    return {"key": b64(f"k{first:03}"), "range_end": b64(f"k{end:03}"), "revision": revision, "keys_only": True}
 
 
 def count(first, end):

@@ -10,7 +10,7 @@
 768 MiB of the state. A search that outgrows what is free runs again when there is more, and one that outgrows the pool is refused.
 The same node now grows by 225 MB. Rebuilding the answer to a write that has taken effect is exempt.
 
-**Cost.** A range of which more than that has changed since must be read in narrower ranges. A `limit` does not help. etcd would serve it.
+**Cost.** A range of which more than that has changed since must be read in narrower ranges, or [in pages](h43-a-paged-list-was-refused.md). etcd would serve it.
 Large views are made one at a time.
 
 **Test.** [`s39_a_read_at_an_old_revision_holds_all_the_log`](../../bug-tests/fixed/s39_a_read_at_an_old_revision_holds_all_the_log.py).

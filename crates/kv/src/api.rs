@@ -367,7 +367,7 @@ pub enum Error {
     TooManyRevisions,
     /// The versions that have been replaced since an old revision must all be in memory while it is read.
     #[error(
-        "the request was refused and had no effect: too much of its range has changed since that revision; read narrower ranges"
+        "the request was refused and had no effect: too much of its range has changed since that revision; read narrower ranges, or set a limit"
     )]
     TooMuchChanged,
 }

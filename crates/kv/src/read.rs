@@ -86,7 +86,7 @@ impl Store {
             Command::Hash(revision) => {
                 let at = if revision.0 > 0 { *revision } else { self.revision };
                 self.check_readable(at)?;
-                let tree = self.tree_at(&Keys::all(), at, self.revision, views)?;
+                let tree = if at == self.revision { &self.keys } else { find(views, &Keys::all(), at)? };
                 meter.charge(Resource::Visits, tree.len() + self.bytes() as usize / BYTES_PER_VISIT)?;
                 Outcome::Hash { hash: hash(tree), at, compacted: self.compacted }
             }
@@ -129,32 +129,21 @@ impl Store {
         let mut written = false;
         plan.try_each(&mut |step| {
             match step {
-                Plan::Range(range) if range.revision.0 > 0 && written => {
-                    find(views, &range.keys, range.revision)?;
-                }
-                Plan::Range(range) => _ = self.tree_at(&range.keys, range.revision, self.revision, views)?,
+                Plan::Range(range) if range.revision.0 > 0 && written => _ = range.in_views(views)?,
+                Plan::Range(range) if self.is_as_at(&range.keys, range.revision, self.revision) => {}
+                Plan::Range(range) => _ = range.in_views(views)?,
                 _ => written = true,
             }
             Ok(())
         })
     }
 
-    /// A tree that is right for `keys` at `revision`. `present` is the revision that `self.keys` stands at.
-    fn tree_at<'a>(
-        &'a self,
-        keys: &Keys,
-        revision: Revision,
-        present: Revision,
-        views: &'a [HistoricalView],
-    ) -> Result<&'a Tree<Record>, NotRun> {
+    /// Whether `self.keys`, which stands at `present`, is right for `keys` at `revision`.
+    fn is_as_at(&self, keys: &Keys, revision: Revision, present: Revision) -> bool {
         let unchanged = || {
             keys.is_single() && self.keys.get(&keys.key).is_some_and(|record| record.revision() <= revision)
         };
-        if revision.0 <= 0 || revision == present || unchanged() {
-            Ok(&self.keys)
-        } else {
-            find(views, keys, revision)
-        }
+        revision.0 <= 0 || revision == present || unchanged()
     }
 
     /// Only for a range that `check_ranges` has passed.
@@ -165,8 +154,16 @@ impl Store {
         views: &[HistoricalView],
         meter: &mut Meter,
     ) -> Result<Outcome, Error> {
-        let tree = self.tree_at(&range.keys, range.revision, present, views).expect("checked beforehand");
-        range.run(tree, meter)
+        if self.is_as_at(&range.keys, range.revision, present) {
+            return range.run(&self.keys, meter);
+        }
+        match range.in_views(views).expect("checked beforehand") {
+            (tree, None) => range.run(tree, meter),
+            (tree, Some(Page { keys, count })) => match (Range { keys, ..range.clone() }).run(tree, meter)? {
+                Outcome::Range { kvs, more, .. } => Ok(Outcome::Range { kvs, more, count: count as i64 }),
+                _ => unreachable!("it is a range"),
+            },
+        }
     }
 
     fn run_read(&self, plan: &Plan, views: &[HistoricalView], meter: &mut Meter) -> Result<Outcome, Error> {
@@ -202,8 +199,11 @@ fn find<'a>(
         Ok(&view.tree)
     } else if views.len() >= MAX_VIEWS {
         Err(Error::TooManyRevisions.into())
-    } else if views.iter().any(|view| view.revision == revision) {
-        // A transaction may read many ranges at one revision. One view of everything serves all the rest.
+    } else if views.iter().any(|view| view.revision == revision)
+        && (views.len() >= MAX_VIEWS - 2 || !views.iter().any(|view| view.lists(keys, revision)))
+    {
+        // A transaction may read many ranges at one revision. One view of everything serves all the rest. If that comes
+        // as a listing, it is large, and so is insisted on only when there is no room for more small ones.
         Err(NotRun::Needs(Keys::all(), revision))
     } else {
         Err(NotRun::Needs(keys.clone(), revision))
@@ -255,7 +255,37 @@ impl Compare {
     }
 }
 
+/// The keys that a range looks at, and how many it has in all.
+struct Page {
+    keys: Keys,
+    count: usize,
+}
+
 impl Range {
+    /// The tree that it runs on, which may be right only for a page of it.
+    fn in_views<'a>(&self, views: &'a [HistoricalView]) -> Result<(&'a Tree<Record>, Option<Page>), NotRun> {
+        let Some(listing) = views.iter().find(|view| view.lists(&self.keys, self.revision)) else {
+            return Ok((find(views, &self.keys, self.revision)?, None));
+        };
+        let ranks = self.keys.ranks(&listing.tree);
+        let visited = self.visited(ranks.clone());
+        if visited.is_empty() {
+            return Ok((&listing.tree, None));
+        }
+        let key_at = |rank| listing.tree.slice(rank..rank + 1).next().expect("it is in the tree").key();
+        let (key, end) = (key_at(visited.start).to_vec(), [key_at(visited.end - 1), &[0]].concat());
+        let keys =
+            if self.keys.is_single() { self.keys.clone() } else { Keys { key: key.into(), end: end.into() } };
+        Ok((find(views, &keys, self.revision)?, Some(Page { keys, count: ranks.len() })))
+    }
+
+    /// Those of its keys' `ranks` that it looks at.
+    fn visited(&self, ranks: std::ops::Range<usize>) -> std::ops::Range<usize> {
+        let visits = if self.count_only { 0 } else { self.visits(ranks.len()) };
+        let start = if self.sort_order == SortOrder::Descend { ranks.end - visits } else { ranks.start };
+        start..start + visits
+    }
+
     fn limit(&self) -> usize {
         usize::try_from(self.limit).ok().filter(|&limit| limit > 0).unwrap_or(usize::MAX)
     }
@@ -325,10 +355,9 @@ impl Range {
             (usize::from(record.is_some()), record.into_iter().filter(|_| !self.count_only).collect())
         } else {
             let ranks = self.keys.ranks(tree);
-            let visits = if self.count_only { 0 } else { self.visits(ranks.len()) };
-            meter.charge(Resource::Visits, visits)?;
-            let start = if self.sort_order == SortOrder::Descend { ranks.end - visits } else { ranks.start };
-            (ranks.len(), tree.slice(start..start + visits).collect())
+            let visited = self.visited(ranks.clone());
+            meter.charge(Resource::Visits, visited.len())?;
+            (ranks.len(), tree.slice(visited).collect())
         };
         records.retain(|record| self.admits(record));
         let more = records.len() > self.limit();

@@ -12,12 +12,13 @@
 //! forwards, as far as where the list begins.
 //!
 //! The old versions can be as large as all the log, however small the store is now. So a search has an allowance of memory.
+//! One for a listing seeks no versions, and reads the log only for the deletions that are no longer remembered.
 
 use crate::api::Revision;
 use crate::codec::Malformed;
 use crate::deletions::Deletions;
 use crate::effects::{Effects, PrevVersion};
-use crate::record::{LogOffset, Record};
+use crate::record::{Header, LogOffset, Record};
 use crate::view::{HistoricalView, Rewind};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -46,7 +47,7 @@ pub struct Search {
 impl Search {
     /// `deletions` must end where the store stood that `rewind` was made from. This looks at each key of the range.
     pub fn new(rewind: Rewind, deletions: &Deletions, allowance: u64) -> Search {
-        let HistoricalView { revision, keys, tree, .. } = rewind.view.clone();
+        let HistoricalView { revision, keys, tree, is_listing, .. } = rewind.view.clone();
         let (sought, trails, located, version_bytes, list_bytes) = Default::default();
         let (reached, floor) = (revision, deletions.floor);
         let mut search =
@@ -55,12 +56,12 @@ impl Search {
             if record.header().created > revision {
                 // An earlier key of this name may have existed then. If so, it is found as a deleted one.
                 search.rewind.view.tree.remove(record.key());
-            } else {
+            } else if !is_listing {
                 search.follow(record.key().into(), record.offset());
             }
         }
         for (key, offset) in deletions.since(&keys, revision) {
-            search.follow(key.into(), offset);
+            if is_listing { search.list(key) } else { search.follow(key.into(), offset) }
         }
         if keys.is_single() && !search.sought.is_empty() {
             search.floor = revision;
@@ -89,6 +90,7 @@ impl Search {
             }
             match prev {
                 PrevVersion::None => self.settle(record.key(), None),
+                _ if self.rewind.view.is_listing => self.list(record.key()),
                 PrevVersion::Inline(old) => self.settle(record.key(), Some(old.clone())),
                 PrevVersion::At(offset) => {
                     self.settle(record.key(), None);
@@ -167,6 +169,18 @@ impl Search {
             self.list_bytes += bytes_to_list(&key);
             self.trails.insert((offset, key.clone()));
             self.sought.insert(key, offset);
+        }
+    }
+
+    /// Notes that `key` existed.
+    fn list(&mut self, key: &[u8]) {
+        match self.rewind.view.tree.get(key).cloned() {
+            None => self.settle(key, Some(Record::new(Header::default(), key, &[]))),
+            Some(_) if self.is_too_large() => {}
+            present => {
+                self.list_bytes += bytes_to_list(key);
+                self.rewind.undo(key, present);
+            }
         }
     }
 

@@ -13,6 +13,9 @@ pub struct HistoricalView {
     pub(crate) keys: Keys,
     /// Right only within `keys`, and holds little else.
     pub(crate) tree: Tree<Record>,
+    /// A *listing* is right only about which keys existed. It is for a range that has changed too much to keep its old
+    /// versions: it gives a read its count, and tells the few keys of which that needs a real view.
+    pub(crate) is_listing: bool,
     /// Shared by the clones, so that they can be counted.
     pub(crate) own_bytes: Arc<u64>,
 }
@@ -20,7 +23,12 @@ pub struct HistoricalView {
 impl HistoricalView {
     /// Whether a read of `keys` at `revision` can be answered from this view.
     pub fn covers(&self, keys: &Keys, revision: Revision) -> bool {
-        self.revision == revision && self.keys.covers(keys)
+        !self.is_listing && self.revision == revision && self.keys.covers(keys)
+    }
+
+    /// Whether it is a listing of all of `keys` at `revision`.
+    pub fn lists(&self, keys: &Keys, revision: Revision) -> bool {
+        self.is_listing && self.revision == revision && self.keys.covers(keys)
     }
 
     /// The memory of the old versions that were read from the log for it.
@@ -50,10 +58,15 @@ impl Rewind {
     /// Starts from `store`, to find `keys` as they were at `revision`.
     pub fn new(store: &Store, keys: &Keys, revision: Revision) -> Rewind {
         let tree = store.keys.excerpt(keys.ranks(&store.keys));
-        Rewind {
-            view: HistoricalView { revision, keys: keys.detached(), tree, own_bytes: Arc::default() },
-            undone: Tree::default(),
-        }
+        let (keys, own_bytes) = (keys.detached(), Arc::default());
+        let view = HistoricalView { revision, keys, tree, is_listing: false, own_bytes };
+        Rewind { view, undone: Tree::default() }
+    }
+
+    /// Has a [`Search`](crate::Search) find only which keys existed.
+    pub fn into_listing(mut self) -> Rewind {
+        self.view.is_listing = true;
+        self
     }
 
     /// Whether a change to `key` matters: the key is in the range, and no earlier change to it has been undone.

@@ -155,13 +155,25 @@ impl Cluster {
         &self,
         keys: &Keys,
         revision: Revision,
+        goes_backwards: impl FnMut() -> bool,
+    ) -> (HistoricalView, usize) {
+        self.complete(Rewind::new(&self.follower, keys, revision), revision, goes_backwards)
+    }
+
+    pub fn listing(&self, keys: &Keys, revision: Revision) -> HistoricalView {
+        self.complete(Rewind::new(&self.follower, keys, revision).into_listing(), revision, || true).0
+    }
+
+    fn complete(
+        &self,
+        rewind: Rewind,
+        revision: Revision,
         mut goes_backwards: impl FnMut() -> bool,
     ) -> (HistoricalView, usize) {
         let read = |payload: &Vec<u8>| Effects::decode(payload).unwrap();
         let later = self.log.values().filter(|payload| Effects::revision_of(payload).unwrap() > revision);
         let mut forwards = later.map(read).filter(|effects| !effects.changes().is_empty());
-        let (mut search, mut reads) =
-            (Search::new(Rewind::new(&self.follower, keys, revision), &self.deletions, u64::MAX), 0);
+        let (mut search, mut reads) = (Search::new(rewind, &self.deletions, u64::MAX), 0);
         while search.next_forwards().is_some() {
             reads += 1;
             match search.next_backwards().filter(|_| goes_backwards()) {

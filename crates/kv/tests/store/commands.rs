@@ -91,7 +91,7 @@ impl Random {
         }
     }
 
-    fn range(&mut self) -> Range {
+    pub fn range(&mut self) -> Range {
         use SortTarget::*;
         Range {
             keys: self.keys(),

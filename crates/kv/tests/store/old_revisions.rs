@@ -50,3 +50,30 @@ fn a_search_reads_nothing_of_other_keys_changes_until_the_deletions_are_forgotte
     assert_eq!(reads(&cluster, "a1", ""), 3);
     assert_eq!(reads(&cluster, "b", "c"), 505);
 }
+
+#[test]
+fn a_listing_and_a_view_of_one_page_give_the_models_answer() {
+    for seed in 0..60 {
+        let mut run = Run::new(seed);
+        run.cluster.deletions = Deletions::new(Revision(1), [0, 100, 1000, 1 << 20][seed as usize % 4]);
+        for _ in 0..800 {
+            run.step();
+            let revision = Revision(run.random.rng.i64(run.model.compacted.max(1)..=run.model.revision().0));
+            let ops = [(); 2].map(|()| Op::Range(Range { revision, ..run.random.range() }));
+            let command = Command::Op(Op::Txn(Txn { success: ops.into(), ..Txn::default() }));
+            let mut views = Vec::<HistoricalView>::new();
+            let answer = loop {
+                match run.cluster.follower.read(&command, &views) {
+                    Err(NotRun::Needs(keys, at)) if views.iter().any(|view| view.lists(&keys, at)) => {
+                        views.push(run.cluster.search(&keys, at, || true).0)
+                    }
+                    Err(NotRun::Needs(keys, at)) => views.push(run.cluster.listing(&keys, at)),
+                    answer => break answer,
+                }
+            };
+            if !views.is_empty() {
+                assert_eq!(answer, run.model.run(&command).map_err(NotRun::from), "seed {seed}");
+            }
+        }
+    }
+}

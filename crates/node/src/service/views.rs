@@ -3,7 +3,9 @@
 //!
 //! A view holds the versions that have been replaced since its revision, which may be all the log. So the large ones share
 //! one pool of memory. Nothing tells a view's size beforehand: a job is allowed what is free, and one that outgrows that
-//! is run again once there is more. A read that outgrows the whole pool is refused.
+//! is run again once there is more. A read that outgrows the whole pool is refused. But most want only a page of
+//! their range. So if a first try shows the view to be large, a read is given a listing of its keys, and comes back for those
+//! that it looks at.
 
 use super::history::History;
 use super::outbox::Outbox;
@@ -38,14 +40,16 @@ const VISITS_PER_VIEW: usize = 32;
 const POOL_BYTES: u64 = 192 << 20;
 /// A view that is no larger takes nothing from the pool.
 const SMALL_BYTES: u64 = 4 << 20;
+/// A larger view is made only for a read that has had a listing, and still wants it.
+const FIRST_TRY_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct ViewCache {
     /// In the order of their last use. A large one stays here for as long as any call has it.
     kept: Vec<Kept>,
     running: Vec<Wanted>,
-    /// The latest jobs that exceeded their allowances, and when.
-    outgrown: VecDeque<(Wanted, Time)>,
+    /// The latest jobs that exceeded their allowances. That never goes out of date, and its call may wait long for another turn.
+    outgrown: VecDeque<Wanted>,
     /// After a failure, the log is left to be repaired until this.
     retry_at: Time,
     visits_in_this_step: usize,
@@ -66,6 +70,7 @@ struct Wanted {
     keys: Keys,
     revision: Revision,
     is_wide: bool,
+    is_listing: bool,
     allowance: u64,
 }
 
@@ -97,7 +102,10 @@ pub(super) fn find(
     };
     let (store, cache) = (&state.store, &mut *cx.views);
     let is_wide = store.count(keys) > WIDE_KEYS;
+    let may_list = held.is_some_and(|held| !held.iter().any(|view| view.lists(keys, revision)));
     let known = cache.kept.iter().position(|kept| kept.view.covers(keys, revision));
+    let listed = || cache.kept.iter().position(|kept| may_list && kept.view.lists(keys, revision));
+    let known = known.or_else(listed);
     let known = known.map(|at| cache.kept.remove(at)).map(|kept| (kept.view, kept.bytes));
     let from_memory = || {
         let (recent, measured) = (cx.applier.recent(), if is_wide { 0 } else { store.count(keys) });
@@ -120,17 +128,22 @@ pub(super) fn find(
         return Found::Unavailable;
     };
     let pool = POOL_BYTES * (1 + store.memory_bytes() / (4 * POOL_BYTES));
-    let allowance = match held.map(|held| cx.views.allowance(keys, revision, held, pool, cx.out)) {
-        None => u64::MAX,
-        Some(Ok(Some(allowance))) => allowance,
-        Some(Ok(None)) => return Found::Later,
-        Some(Err(error)) => return Found::Refused(error),
-    };
+    let mut wanted = Wanted { keys: keys.clone(), revision, is_wide, is_listing: false, allowance: u64::MAX };
+    if let Some(held) = held {
+        wanted.is_listing = may_list && cx.views.too_little_for(&wanted).is_some();
+        wanted.allowance = match cx.views.allowance(&wanted, held, pool, cx.out) {
+            Ok(Some(allowance)) if may_list && !wanted.is_listing => allowance.min(FIRST_TRY_BYTES),
+            Ok(Some(allowance)) => allowance,
+            Ok(None) => return Found::Later,
+            Err(error) => return Found::Refused(error),
+        };
+    }
+    wanted.keys = keys.detached();
     let (rewind, deletions) = (Rewind::new(store, keys, revision), state.deletions.clone());
-    let wanted = Wanted { keys: keys.detached(), revision, is_wide, allowance };
+    let rewind = if wanted.is_listing { rewind.into_listing() } else { rewind };
     cx.views.running.push(wanted.clone());
     cx.out.spawn("rewind", Priority::Client, move |_| {
-        let result = history.rewind(Search::new(rewind, &deletions, allowance));
+        let result = history.rewind(Search::new(rewind, &deletions, wanted.allowance));
         let result = result.map(|view| view.map(|view| (view.clone(), view.bytes())));
         Finished::HistoricalView(Rewound { wanted, result })
     });
@@ -142,11 +155,18 @@ fn pooled_bytes(view: &HistoricalView) -> u64 {
 }
 
 impl ViewCache {
+    /// The largest allowance that this view has outgrown.
+    fn too_little_for(&self, wanted: &Wanted) -> Option<u64> {
+        let tried = self.outgrown.iter().filter(|job| {
+            job.revision == wanted.revision && job.is_listing == wanted.is_listing && job.keys == wanted.keys
+        });
+        tried.map(|job| job.allowance).max()
+    }
+
     /// What a job may spend on this view, or `None` if it must wait for room.
     fn allowance(
         &mut self,
-        keys: &Keys,
-        revision: Revision,
+        wanted: &Wanted,
         held: &[HistoricalView],
         pool: u64,
         out: &mut Outbox,
@@ -156,12 +176,7 @@ impl ViewCache {
             let running = cache.running.iter().map(|job| job.allowance).filter(|&bytes| bytes > SMALL_BYTES);
             kept.chain(running).fold(pool, u64::saturating_sub)
         };
-        let tried = self
-            .outgrown
-            .iter()
-            .map(|(job, _)| job)
-            .filter(|job| job.revision == revision && job.keys == *keys);
-        let Some(too_little) = tried.map(|job| job.allowance).max() else {
+        let Some(too_little) = self.too_little_for(wanted) else {
             return Ok(Some(free(self).max(SMALL_BYTES)));
         };
         let held: u64 = held.iter().map(pooled_bytes).sum();
@@ -194,7 +209,7 @@ impl ViewCache {
             }
             Ok(None) => {
                 self.outgrown.truncate(MAX_OUTGROWN - 1);
-                self.outgrown.push_front((wanted, replica.now()));
+                self.outgrown.push_front(wanted);
             }
             Err(error) => {
                 self.retry_at = replica.now() + config.heartbeat_interval;
@@ -207,7 +222,6 @@ impl ViewCache {
 
     pub fn forget_unused(&mut self, state_bytes: u64, out: &mut Outbox, now: Time) {
         self.visits_in_this_step = 0;
-        self.outgrown.retain(|&(_, at)| now < at + KEPT_UNUSED);
         let mut bytes = 0;
         let worth_keeping = self.kept.iter().rev().take(MAX_KEPT).enumerate().take_while(|(newer, kept)| {
             bytes += kept.bytes;
