@@ -1,17 +1,17 @@
-# S48: a watch of one past deletion holds all that it deleted
+# S48: a watch of one past deletion held all that it deleted
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** 900 values of 1 MB are deleted by one request. A client later watches them from that revision, with `prev_kv`. The node
-grows by 860 MB, where the threat model allows 512, until the watcher has been sent them. Two million short keys take 560 MB. A live
-watcher that [its pass left behind](s12-watches-of-many-lengths.md) does the same, and each address gets a copy of its own.
+**How it showed.** 900 values of 1 MB were deleted by one request. A client later watched them from that revision, with `prev_kv`. The node
+grew by 860 MB, where the threat model allows 512, until the watcher had been sent them. Two million short keys took 560 MB.
 
-**Cause.** A watcher is given a whole revision at once, and this one has to be read from the log. It can be as large as the state was.
+**Cause.** A watcher is given a whole revision at once, and this one had to be read from the log. It can be as large as the state was.
+[S47](s47-a-watch-of-many-past-deletions.md) bounds only a read of several revisions.
 
-**What was tried.** [S35](s35-the-events-of-a-huge-deletion.md) made the events small and sends them in pieces, and
-[S47](s47-a-watch-of-many-past-deletions.md) bounds a read of several revisions. To read one revision in parts, the node would need two passes
-over the log, since a gRPC message begins with its length, and a stream that waits for the rest of a message. Or it could end the watch as
-compacted. That takes events from an honest watcher, and from the others that share its read. Neither was built.
+**Fix.** If one revision replaced over 32 MiB, its events leave those versions in the log (`LeftInLog`). The stream reads them once to learn
+the message's length, and again for each piece as its client takes it. The same runs now take 56 and 450 MB. The second is the events themselves.
 
-**Test,** expected to fail:
-[`s48_a_watch_reads_all_that_a_past_deletion_replaced`](../../bug-tests/open/s48_a_watch_reads_all_that_a_past_deletion_replaced.py).
+**Cost.** The versions are read three times, since the node first checks that they are intact: two million keys took 6.6 s in place of 3.7.
+If the log is trimmed or damaged meanwhile, the stream ends as unavailable, possibly inside a message, and its client must watch again.
+
+**Test.** [`s48_a_watch_reads_all_that_a_past_deletion_replaced`](../../bug-tests/fixed/s48_a_watch_reads_all_that_a_past_deletion_replaced.py).

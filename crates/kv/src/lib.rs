@@ -53,5 +53,5 @@ pub use search::Search;
 pub use store::Store;
 pub use trim_units::TrimUnit;
 pub use view::{HistoricalView, Rewind};
-pub use watch::{CatchUp, Delivery, WatchNews, WatchResponse, Watchers};
+pub use watch::{CatchUp, Delivery, LeftInLog, WatchNews, WatchResponse, Watchers};
 pub use write_id::{WriteId, WriteTag};

@@ -1,7 +1,7 @@
 //! How unsynced watchers become synced again. Those that can share one pass over history do.
 
 use super::index::Index;
-use super::{State, WatchNews, Watchers};
+use super::{LeftInLog, State, WatchNews, Watchers};
 use crate::api::Revision;
 use crate::recent::Recent;
 use crate::record::Change;
@@ -16,6 +16,8 @@ const MAX_READY: usize = 1024;
 pub struct CatchUp {
     /// The first revision to read.
     pub first: Revision,
+    /// To be set if what was read is one revision, which lacks previous versions.
+    pub left_in_log: Option<LeftInLog>,
     members: Vec<u64>,
     index: Index,
     /// The members that asked for previous values.
@@ -67,7 +69,9 @@ impl Watchers {
                 catch_up.index.insert(&self.watchers[&number].watch.keys, number);
             }
         }
-        self.show(changes.filter(|_| !outdated), &mut catch_up.index);
+        let shows_previous = changes.clone().next().is_some_and(|it| it.record.revision() > self.compacted);
+        let left_in_log = catch_up.left_in_log.as_ref().filter(|_| shows_previous);
+        self.show(changes.filter(|_| !outdated), left_in_log, &mut catch_up.index);
         for number in catch_up.members {
             if self.watchers[&number].state == State::CatchingUp {
                 self.resume(number, next);
@@ -134,6 +138,6 @@ impl Watchers {
                 with_previous.insert(&watcher.watch.keys, number);
             }
         }
-        Some(CatchUp { first, members, index, with_previous })
+        Some(CatchUp { first, left_in_log: None, members, index, with_previous })
     }
 }

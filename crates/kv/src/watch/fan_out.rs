@@ -6,7 +6,7 @@
 
 use super::index::{Index, count_candidacies};
 use super::twins::Twins;
-use super::{State, Watcher, Watchers};
+use super::{LeftInLog, State, Watcher, Watchers};
 use crate::api::{Keys, Revision};
 use crate::meter::BYTES_PER_VISIT;
 use crate::record::Change;
@@ -113,7 +113,12 @@ impl Watchers {
     }
 
     /// Shows whole revisions to the watchers of `index`. Those that become unsynced are taken out of it.
-    pub(super) fn show<'a>(&mut self, changes: impl Iterator<Item = &'a Change> + Clone, index: &mut Index) {
+    pub(super) fn show<'a>(
+        &mut self,
+        changes: impl Iterator<Item = &'a Change> + Clone,
+        left_in_log: Option<&LeftInLog>,
+        index: &mut Index,
+    ) {
         let [looks, large_events] =
             [WINDOW_BYTES_PER_LOOK, WINDOW_BYTES_PER_LARGE_EVENT].map(|each| (self.window / each) as usize);
         let looks = if self.is_in_background { LOOKS_IN_BACKGROUND * looks } else { looks };
@@ -136,7 +141,7 @@ impl Watchers {
                     Verdict::Block => self.room.block(watcher.stream, stream, number),
                     Verdict::Show => {
                         if watcher.gathered.1 >= self.window / 4 && !watcher.has_begun(revision) {
-                            self.out.extend(watcher.take_message(self.revision));
+                            self.out.extend(watcher.take_message(self.revision, left_in_log));
                         }
                         if watcher.gathered.0.is_empty() {
                             told.push(number);
@@ -160,7 +165,7 @@ impl Watchers {
         }
         for number in told {
             let watcher = self.watchers.get_mut(&number).expect("none ends during a pass");
-            self.out.extend(watcher.take_message(self.revision));
+            self.out.extend(watcher.take_message(self.revision, left_in_log));
         }
     }
 }

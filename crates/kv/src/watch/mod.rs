@@ -8,11 +8,13 @@
 mod catch_up;
 mod fan_out;
 mod index;
+mod left_in_log;
 mod news;
 mod room;
 mod twins;
 
 pub use catch_up::CatchUp;
+pub use left_in_log::LeftInLog;
 pub use news::{WatchNews, WatchResponse};
 
 use crate::api::{Revision, Watch, WatchId, WatchRequest};
@@ -156,7 +158,7 @@ impl Watchers {
                 _ if self.index.is_empty() => {}
                 Some(changes) => {
                     let mut index = std::mem::take(&mut self.index);
-                    self.show(changes, &mut index);
+                    self.show(changes, None, &mut index);
                     self.index = index;
                 }
                 None => self.unsync_all(first),
@@ -339,11 +341,13 @@ impl Watchers {
 }
 
 impl Watcher {
-    fn take_message(&mut self, revision: Revision) -> Option<Delivery> {
+    fn take_message(&mut self, revision: Revision, left_in_log: Option<&LeftInLog>) -> Option<Delivery> {
         let (events, weight) = std::mem::take(&mut self.gathered);
         self.quiet = false;
         (!events.is_empty()).then(|| {
-            let news = WatchNews::Events { watch: self.watch.id, prev_kv: self.watch.prev_kv, events };
+            let Watch { id: watch, prev_kv, .. } = self.watch;
+            let left_in_log = left_in_log.filter(|_| prev_kv).cloned();
+            let news = WatchNews::Events { watch, prev_kv, events, left_in_log };
             Delivery { stream: self.stream, response: WatchResponse { revision, news }, weight }
         })
     }

@@ -1,5 +1,6 @@
 //! What a watch stream is sent.
 
+use super::left_in_log::LeftInLog;
 use crate::api::{AuthError, Revision, WatchId};
 use crate::record::Change;
 use std::sync::Arc;
@@ -32,6 +33,8 @@ pub enum WatchNews {
         prev_kv: bool,
         /// What [`Change::to_event`] makes the events of. There may be millions.
         events: Vec<Arc<Change>>,
+        /// Has their `previous`, if those were too much to hold.
+        left_in_log: Option<LeftInLog>,
     },
     /// Nothing up to `revision` is still to come: for one watch, or for the whole stream.
     Progress(Option<WatchId>),

@@ -208,14 +208,14 @@ impl Watches {
             return;
         }
         if !self.reading
-            && let Some(catch_up) = self.watchers.here().and_then(Watchers::start_catch_up)
+            && let Some(mut catch_up) = self.watchers.here().and_then(Watchers::start_catch_up)
         {
             self.reading = true;
             let mut versions = self.versions.take().unwrap_or_default().0;
             let history = History::of(cx).ok_or(ReadError::Absent);
             let most = most_looks(cx.config);
             cx.out.spawn("catch up", Priority::Client, move |_| {
-                let result = history.and_then(|history| history.changes(&catch_up, &mut versions));
+                let result = history.and_then(|history| history.changes(&mut catch_up, &mut versions));
                 let is_bulk =
                     result.as_ref().is_ok_and(|(changes, _)| catch_up.looks(changes, most + 1) > most);
                 Finished::CatchUp(CaughtUp { catch_up: Box::new(catch_up), versions, result, is_bulk })

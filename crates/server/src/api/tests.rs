@@ -324,7 +324,12 @@ async fn watch_events(service: &Service, request: Request<Full<Bytes>>, count: u
             inbox.collect(&mut inputs);
         }
         let Input::WatchOpened(_, watcher) = &inputs[0] else { panic!("a stream is opened first") };
-        let news = WatchNews::Events { watch: WatchId(7), prev_kv: false, events: vec![put_of(50); count] };
+        let news = WatchNews::Events {
+            watch: WatchId(7),
+            prev_kv: false,
+            events: vec![put_of(50); count],
+            left_in_log: None,
+        };
         watcher.send((Ok(WatchResponse { revision: Revision(2), news }), 0)).unwrap();
     };
     let body = tokio::join!(service.call(request), node).0.into_body();

@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const IO_UNITS_OF_VERSIONS: u64 = 64;
 /// The most that one read fetches of the versions that were replaced, unless a single revision needs more.
 const IO_UNITS_FETCHED: u64 = 16;
+/// If that needs more than this, they are left in the log.
+const MOST_BYTES_OF_ONE_REVISION: u64 = 32 << 20;
 
 /// The version of each key that catching up came across last: most likely what the key's next change points at.
 #[derive(Default)]
@@ -36,13 +38,13 @@ impl Versions {
 }
 
 /// Versions still to be read: the offset of each, and the place of the change that replaced it. There may be millions.
-type Missing = Vec<(LogOffset, usize)>;
+pub(super) type Missing = Vec<(LogOffset, usize)>;
 
 impl History {
     /// Some of the changes that `catch_up` wants, and the revision to go on from.
     pub fn changes(
         &self,
-        catch_up: &CatchUp,
+        catch_up: &mut CatchUp,
         seen: &mut Versions,
     ) -> Result<(Vec<Change>, Revision), ReadError> {
         let room = IO_UNITS_OF_VERSIONS * self.io_unit;
@@ -91,9 +93,14 @@ impl History {
         // A change says nothing of the size of what it replaced. So if that is too much, half of them are left for later.
         loop {
             let cut = middle_revision(&changes);
-            let most_bytes = cut.map_or(u64::MAX, |_| IO_UNITS_FETCHED * self.io_unit);
+            let most_bytes = cut.map_or(MOST_BYTES_OF_ONE_REVISION, |_| IO_UNITS_FETCHED * self.io_unit);
             let fits = self.fetch(&mut changes, &mut missing, gap, most_bytes, &mut keep)?;
-            let Some(cut) = cut.filter(|_| !fits) else { return Ok((changes, next)) };
+            let Some(cut) = cut.filter(|_| !fits) else {
+                if !fits {
+                    catch_up.left_in_log = Some(self.leave_in_log(&mut changes, missing)?);
+                }
+                return Ok((changes, next));
+            };
             next = changes[cut].record.revision();
             changes.truncate(cut);
             missing.retain(|&(_, at)| at < cut);

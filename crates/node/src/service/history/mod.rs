@@ -3,6 +3,7 @@
 //! There is no index: every entry says its own index and revision, so a search bisects the log's bytes.
 
 mod changes;
+mod left_in_log;
 mod rewind;
 mod writes;
 
@@ -21,6 +22,7 @@ const IO_UNITS_SCANNED: u64 = 32;
 const IO_UNITS_KEPT: u64 = 2;
 
 /// The retained log, up to the last entry applied.
+#[derive(Clone)]
 pub(super) struct History {
     reader: Reader,
     /// The log began after this, before any trimming.

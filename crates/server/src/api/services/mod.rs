@@ -5,6 +5,7 @@ mod caller;
 pub mod cluster;
 pub mod election;
 pub mod errors;
+mod events;
 pub mod health;
 pub mod kv;
 pub mod lease;
