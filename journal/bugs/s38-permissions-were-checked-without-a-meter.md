@@ -11,8 +11,10 @@ run. Root's write took 13.8 s.
 or to the costly lane, as a costly command does, and the special case for listing leases is gone. A transaction checks each lease once.
 Permissions of a role that meet end to end are joined. Root's write now took 0.5 s, on a busy machine.
 
-**Cost.** Roles count towards the 500,000 keys that a write may look at, so a user with over 120 cannot send the largest transaction. The
-check of a watch, which is one range, is still not metered.
+A watch is checked on the node's thread, and again at each change to the users, so it cannot move to a job. Instead the watchers keep each user's
+roles joined, and a check is one search.
 
-**Test.** `the_check_of_a_leases_keys_is_metered_and_made_once_for_a_transaction` in `tests/store/permissions.rs`, and the test in
-`calls/effort.rs`.
+**Cost.** Roles count towards the 500,000 keys that a write may look at, so a user with over 120 cannot send the largest transaction.
+
+**Test.** `the_check_of_a_leases_keys_is_metered_and_made_once_for_a_transaction` in `tests/store/permissions.rs`, `watches_of_a_user_whose_roles_interleave_are_checked_quickly`
+beside it, and the test in `calls/effort.rs`.

@@ -6,13 +6,13 @@
 //! stretch of a lease's keys. So every such question counts as a visit, and a check can be told where to give up.
 
 use super::Auth;
-use super::records::{End, Role, User};
+use super::records::{End, Role, Spans, User};
 use crate::api::AuthError::{self, *};
-use crate::api::{AuthQuery, AuthUpdate, Command, Credential, Keys, LOG_KEY, LeaseId, Op, ROOT};
+use crate::api::{AuthQuery, AuthUpdate, Command, Credential, Keys, LOG_KEY, LeaseId, Name, Op, ROOT};
 use crate::leases::{Lease, Leases};
 use crate::meter::BYTES_PER_VISIT;
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 type Verdict = Result<(), AuthError>;
 
@@ -29,6 +29,10 @@ pub struct Grants<'a> {
     pub(crate) visits: Cell<usize>,
     pub(crate) most_visits: usize,
 }
+
+/// What users may read, with all their roles joined. It is good for one [`Auth::version`].
+#[derive(Default)]
+pub(crate) struct Readable(BTreeMap<Name, Spans>);
 
 #[derive(Clone, Copy)]
 enum Caller<'a> {
@@ -71,6 +75,16 @@ impl Grants<'_> {
     /// Demands permission to read every one of `keys`.
     pub fn require_read(&self, keys: &Keys) -> Verdict {
         self.require(|user| user.covers(READ, keys))
+    }
+
+    /// The same for watches, which are checked on the node's thread, and all again at each change to the users. Only a
+    /// user's first check takes more than one search.
+    pub(crate) fn require_watch(&self, keys: &Keys, known: &mut Readable) -> Verdict {
+        self.require(|Holder { user, .. }| {
+            let roles = user.roles.iter().filter_map(|name| self.auth.roles.get(name).map(|role| &**role));
+            let spans = known.0.entry(user.name.clone()).or_insert_with(|| Spans::readable_by(roles));
+            covers(keys, |key| spans.end_of(key))
+        })
     }
 
     /// Demands permission to read the log service's records.
@@ -186,17 +200,8 @@ impl<'a> Holder<'a> {
         self.grants.visits.get() <= self.grants.most_visits
     }
 
-    /// Every possible key counts, and not just those that exist. Permissions that meet end to end add up.
     fn covers(self, reach: Reach, keys: &Keys) -> bool {
-        // No key is lower than a zero byte, and a watch names that one by an empty key.
-        let mut next: &[u8] = if keys.key.is_empty() { &[0] } else { &keys.key };
-        loop {
-            match self.reach(reach, next) {
-                None => return false,
-                Some(End::Before(end)) if keys.is_open_ended() || *end < keys.end => next = end,
-                Some(End::Before(_) | End::Never) => return true,
-            }
-        }
+        covers(keys, |key| self.reach(reach, key))
     }
 
     fn covers_lease(self, reach: Reach, leases: &Leases, lease: LeaseId) -> bool {
@@ -215,5 +220,18 @@ impl<'a> Holder<'a> {
             }
         }
         true
+    }
+}
+
+/// Every possible key counts, and not just those that exist. Permissions that meet end to end add up.
+fn covers<'a>(keys: &Keys, reach: impl Fn(&[u8]) -> Option<&'a End>) -> bool {
+    // No key is lower than a zero byte, and a watch names that one by an empty key.
+    let mut next: &[u8] = if keys.key.is_empty() { &[0] } else { &keys.key };
+    loop {
+        match reach(next) {
+            None => return false,
+            Some(End::Before(end)) if keys.is_open_ended() || *end < keys.end => next = end,
+            Some(End::Before(_) | End::Never) => return true,
+        }
     }
 }

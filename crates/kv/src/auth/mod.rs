@@ -14,6 +14,7 @@ mod tokens;
 
 pub use change::Change;
 pub use grants::Grants;
+pub(crate) use grants::Readable;
 
 use crate::api::Name;
 use crate::codec::{Malformed, Sink, Source};

@@ -70,9 +70,17 @@ impl End {
 
 /// Stretches of keys that neither overlap nor meet, in order, each with its first key.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Spans(Vec<(Bytes, End)>);
+pub(super) struct Spans(Vec<(Bytes, End)>);
 
 impl Spans {
+    /// All that any of `roles` may read.
+    pub(super) fn readable_by<'a>(roles: impl Iterator<Item = &'a Role>) -> Spans {
+        let all = roles.flat_map(|role| &role.permissions);
+        let mut readable = Vec::from_iter(all.filter(|each| each.access != Access::Write));
+        readable.sort_by(|a, b| a.keys.key.cmp(&b.keys.key));
+        Spans::merge(readable.into_iter())
+    }
+
     /// The permissions must be in order of their first keys.
     fn merge<'a>(permissions: impl Iterator<Item = &'a Permission>) -> Spans {
         let mut spans: Vec<(Bytes, End)> = Vec::new();
@@ -92,7 +100,7 @@ impl Spans {
         Spans(spans)
     }
 
-    fn end_of(&self, key: &[u8]) -> Option<&End> {
+    pub(super) fn end_of(&self, key: &[u8]) -> Option<&End> {
         let begun = self.0.partition_point(|(first, _)| **first <= *key);
         self.0[..begun].last().map(|(_, end)| end).filter(|end| end.is_after(key))
     }

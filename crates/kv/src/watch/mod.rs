@@ -18,7 +18,7 @@ pub use left_in_log::LeftInLog;
 pub use news::{WatchNews, WatchResponse};
 
 use crate::api::{Revision, Watch, WatchId, WatchRequest};
-use crate::auth::Auth;
+use crate::auth::{Auth, Readable};
 use crate::recent::Recent;
 use crate::record::Change;
 use crate::store::Store;
@@ -55,6 +55,7 @@ pub struct Watchers {
     compacted: Revision,
     /// The users and roles as of the last `advance`. Every watcher is allowed by them.
     auth: Arc<Auth>,
+    readable: Readable,
     streams: BTreeMap<u64, Stream>,
     /// By a number that is never used again, unlike the client's id.
     watchers: BTreeMap<u64, Watcher>,
@@ -115,6 +116,7 @@ impl Watchers {
             revision: Revision(0),
             compacted: Revision(0),
             auth: Arc::default(),
+            readable: Readable::default(),
             streams: BTreeMap::new(),
             watchers: BTreeMap::new(),
             numbered: 0,
@@ -179,7 +181,9 @@ impl Watchers {
                     known.client = watch.client;
                     self.room.take(known, unsent);
                 }
-                if let Err(why) = self.auth.grants(&watch.credential).require_read(&watch.keys) {
+                if let Err(why) =
+                    self.auth.grants(&watch.credential).require_watch(&watch.keys, &mut self.readable)
+                {
                     self.send(stream, WatchNews::Denied(None, why));
                 } else if let Err(reason) = self.create(stream, watch) {
                     self.send(stream, WatchNews::Refused { reason });
@@ -276,8 +280,9 @@ impl Watchers {
         {
             return;
         }
+        self.readable = Readable::default();
         let denied = self.watchers.iter().filter_map(|(&number, Watcher { stream, watch, .. })| {
-            let why = auth.grants(&watch.credential).require_read(&watch.keys).err()?;
+            let why = auth.grants(&watch.credential).require_watch(&watch.keys, &mut self.readable).err()?;
             Some((number, *stream, WatchNews::Denied(Some(watch.id), why)))
         });
         for (number, stream, news) in denied.collect::<Vec<_>>() {

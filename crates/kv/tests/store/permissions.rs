@@ -308,3 +308,58 @@ fn the_check_of_a_leases_keys_is_metered_and_made_once_for_a_transaction() {
         assert_eq!(cost(&command, 200), (Err(Error::TooCostly(Resource::Visits)), 201));
     }
 }
+
+fn may_watch(watchers: &mut Watchers, user: &str, keys: Keys) -> bool {
+    let credential = Credential::Certificate(user.into());
+    watchers.handle_request(0, WatchRequest::Create(Watch { keys, credential, ..Watch::default() }));
+    let answer = std::iter::from_fn(|| watchers.poll()).last().unwrap();
+    !matches!(answer.response.news, WatchNews::Denied(..))
+}
+
+#[test]
+fn every_verdict_on_a_watch_agrees_with_the_model() {
+    let mut verdicts = [0; 2];
+    for seed in 0..40 {
+        let (mut run, mut naive, mut watchers) = (Run::new(seed), Naive::default(), Watchers::new(1000));
+        enable(&mut run.cluster);
+        for step in 0..500 {
+            let change = random_update(&mut run, &naive);
+            if update(&mut run.cluster, change.clone()).is_ok() {
+                naive.apply(change);
+            }
+            watchers.advance(&run.cluster.follower, &run.cluster.recent);
+            let (keys, user) = (run.random.keys(), NAMES[step % 3]);
+            if !keys.key.is_empty() {
+                let allowed = naive.roles_of.contains_key(user) && naive.allows(user, Access::Read, &keys);
+                assert_eq!(may_watch(&mut watchers, user, keys), allowed, "seed {seed}");
+                verdicts[usize::from(allowed)] += 1;
+            }
+        }
+    }
+    assert!(verdicts.iter().all(|&count| count > 2000), "{verdicts:?}");
+}
+
+/// Asking every role about every stretch takes two million searches for each watch, and many minutes for all.
+#[test]
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the check has no meter to read")]
+fn watches_of_a_user_whose_roles_interleave_are_checked_quickly() {
+    let (mut cluster, mut watchers, ann) = (Cluster::new(), Watchers::new(1000), Name::from("ann"));
+    enable(&mut cluster);
+    update(&mut cluster, AuthUpdate::AddUser { user: ann.clone(), password: None }).unwrap();
+    let between = |first: usize, end: usize| keys(&format!("{first:05}"), &format!("{end:05}"));
+    for number in 0..10_000 {
+        let role = Name::from(format!("{}", number % 200));
+        if number < 200 {
+            update(&mut cluster, AuthUpdate::AddRole(role.clone())).unwrap();
+            update(&mut cluster, AuthUpdate::GrantRole { user: ann.clone(), role: role.clone() }).unwrap();
+        }
+        let permission = Permission { access: Access::Read, keys: between(number, number + 1) };
+        update(&mut cluster, AuthUpdate::GrantPermission { role, permission }).unwrap();
+    }
+    watchers.advance(&cluster.follower, &cluster.recent);
+    let began = std::time::Instant::now();
+    for number in 0..5000 {
+        assert_eq!(may_watch(&mut watchers, "ann", between(0, 10_000 + number % 2)), number % 2 == 0);
+        assert!(began.elapsed() < Duration::from_secs(60), "only {number} were checked");
+    }
+}
