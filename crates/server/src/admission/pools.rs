@@ -6,6 +6,9 @@
 //!
 //! A dozen of them would still leave nothing. So **a source may always have a quarter of an equal share**, even of a
 //! pool that is full. With `n` sources, that overdraws it by at most a quarter of ln `n`.
+//!
+//! One source's shares of all the pools would add up to over a gigabyte. So once they come to [`SOURCE_BYTES`], it is left
+//! only a little of each.
 
 use super::node_room::{Admitted, Ageing, NodeRoom};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
@@ -24,6 +27,13 @@ pub(crate) const HASHING_THREADS: usize = 2;
 /// How many urgent requests a source may have in the node beyond its room, and of what size.
 const RESERVE_REQUESTS: usize = 256;
 const RESERVE_REQUEST_BYTES: usize = 2 << 10;
+
+/// The memory that one source may hold in all the pools together.
+const SOURCE_BYTES: usize = 384 << 20;
+/// And so much more with claims that [deserve it](Account::may_overdraw).
+const OVERDRAFT_BYTES: usize = 32 << 20;
+/// Whatever else it holds, it may have this part of each pool. So its calls can go on, and make room.
+const LEAST_PART: usize = 64;
 
 static ACCOUNTS: AtomicU64 = AtomicU64::new(1);
 
@@ -73,6 +83,18 @@ impl Resource {
             Resource::Tokens => 131_072,
         }
     }
+
+    /// Those that take up memory worth counting, and about how much for each unit.
+    const BYTES_EACH: [(Resource, usize); 8] = [
+        (Resource::RequestBytes, 1),
+        (Resource::Calls, 4 << 10),
+        (Resource::Streams, 18 << 10),
+        (Resource::WatchBytes, 1),
+        (Resource::AnswerBytes, 1),
+        (Resource::LargeAnswerBytes, 1),
+        (Resource::StreamedBytes, 1),
+        (Resource::Handshakes, 75 << 10),
+    ];
 
     fn cause(self) -> OverloadCause {
         match self {
@@ -175,19 +197,33 @@ impl Account {
         &self.pools.refusals
     }
 
-    /// The two rules in the module's header. `amount` plays no part in the first, so that nothing is too large ever to
+    /// The rules in the module's header. `amount` plays no part in the first, so that nothing is too large ever to
     /// be sent. Threads may race between this and the charge, and overdraw the pool by one claim each.
     pub fn has_room(&self, resource: Resource, amount: usize) -> bool {
         let (limit, pool) = (resource.limit(), &self.pools.pools[resource as usize]);
         let own = self.held[resource as usize].load(Relaxed);
         let sources = pool.holders.load(Relaxed).max(1).saturating_add(usize::from(own == 0));
-        own + pool.used.load(Relaxed) < limit || own + amount <= limit / sources / 4
+        let is_in_share = own + pool.used.load(Relaxed) < limit || own + amount <= limit / sources / 4;
+        let is_memory = || Resource::BYTES_EACH.iter().any(|&(each, _)| each == resource);
+        is_in_share
+            && (own + amount <= limit / LEAST_PART || self.memory_bytes() < SOURCE_BYTES || !is_memory())
+    }
+
+    /// One list may be of any size, and must not stop its source's writes. So lists count for no more than a share.
+    fn memory_bytes(&self) -> usize {
+        let bytes = Resource::BYTES_EACH.map(|(resource, bytes_each)| {
+            let most = if resource == Resource::LargeAnswerBytes { resource.limit() / 2 } else { usize::MAX };
+            self.held[resource as usize].load(Relaxed).min(most) * bytes_each
+        });
+        bytes.iter().sum()
     }
 
     /// Whether a claim that deserves it may go beyond the source's share: up to three quarters of a pool that has room.
     pub fn may_overdraw(&self, resource: Resource) -> bool {
         let (limit, index) = (resource.limit(), resource as usize);
-        self.held[index].load(Relaxed) < limit / 4 * 3 && self.pools.pools[index].used.load(Relaxed) < limit
+        self.held[index].load(Relaxed) < limit / 4 * 3
+            && self.pools.pools[index].used.load(Relaxed) < limit
+            && self.memory_bytes() < SOURCE_BYTES + OVERDRAFT_BYTES
     }
 
     pub fn report_shortage(&self, resource: Resource) {
@@ -272,11 +308,13 @@ impl Claim {
                 pool.holders.fetch_add(1, Relaxed);
             }
         } else if amount < before {
+            let was_full = account.memory_bytes() >= SOURCE_BYTES;
             pool.used.fetch_sub(before - amount, Relaxed);
             if own.fetch_sub(before - amount, Relaxed) == before - amount {
                 pool.holders.fetch_sub(1, Relaxed);
             }
-            account.released[index].notify_one();
+            let woken = if was_full { &account.released[..] } else { &account.released[index..=index] };
+            woken.iter().for_each(Notify::notify_one);
         }
     }
 }
@@ -326,6 +364,32 @@ mod tests {
         let pools = pools();
         let _list = account(&pools, 0).claim(BYTES, 1000 * MIB).unwrap();
         assert_eq!([0, 1].map(|host| hoard(&pools, host).len()), [0, 32]);
+    }
+
+    #[tokio::test]
+    async fn a_sources_shares_of_all_the_pools_are_limited_together_and_a_release_in_one_makes_room_in_another()
+     {
+        let pools = pools();
+        let greedy = account(&pools, 0);
+        let streams = greedy.claim(Resource::Streams, 16_384).unwrap();
+        let requests = hoard(&pools, 0);
+        let answers = Vec::from_iter(std::iter::from_fn(|| greedy.claim(Resource::AnswerBytes, MIB)));
+        assert_eq!((requests.len(), answers.len()), (96, 4));
+        assert!(greedy.claim(Resource::Calls, 1).is_some() && greedy.claim(Resource::Backups, 1).is_some());
+        assert_eq!(hoard(&pools, 1).len(), 80);
+
+        let mut waiter = std::pin::pin!(greedy.wait_for_room(BYTES));
+        assert!(waiter.as_mut().now_or_never().is_none());
+        drop(streams);
+        assert!(waiter.now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_list_of_any_size_leaves_its_source_all_its_calls() {
+        let account = account(&pools(), 0);
+        let _list = account.claim(Resource::LargeAnswerBytes, 2000 * MIB).unwrap();
+        let calls = Vec::from_iter(std::iter::from_fn(|| account.claim(Resource::Calls, 1)));
+        assert_eq!(calls.len(), 32_768);
     }
 
     #[tokio::test]

@@ -70,10 +70,7 @@ async fn malformed_messages_are_refused_before_the_node_sees_them() {
 async fn requests_and_streams_past_their_bounds_are_shed_until_there_is_room_again() {
     let service = std::sync::Arc::new(port(Settings::default()));
     let account = &service.0.client.account;
-    let _nearly_all = (
-        account.charge(Resource::RequestBytes, (128 << 20) - 500),
-        account.charge(Resource::Streams, 16_383),
-    );
+    let nearly_all = account.charge(Resource::RequestBytes, (128 << 20) - 500);
     let shed = (Code::ResourceExhausted, "etcdserver: too many requests".to_owned());
 
     let waiting = service.clone();
@@ -84,6 +81,8 @@ async fn requests_and_streams_past_their_bounds_are_shed_until_there_is_room_aga
     assert!(waiting.await.is_err());
     assert_eq!(refusal(&service, grpc("Maintenance/Downgrade", put(1000))).await.0, Code::Unimplemented);
 
+    drop(nearly_all);
+    let _all_but_one = account.charge(Resource::Streams, 16_383);
     let open = service.call(grpc("Watch/Watch", vec![])).await;
     assert_eq!(refusal(&service, grpc("Watch/Watch", vec![])).await, shed);
     drop(open);
