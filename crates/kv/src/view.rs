@@ -4,7 +4,7 @@ use crate::api::{Keys, Revision};
 use crate::record::Record;
 use crate::store::Store;
 use crate::tree::Tree;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 /// A range of keys as it was at one revision. It never goes out of date, and a clone costs O(1).
 #[derive(Clone)]
@@ -34,6 +34,11 @@ impl HistoricalView {
     /// The memory of the old versions that were read from the log for it.
     pub fn own_bytes(&self) -> u64 {
         *self.own_bytes
+    }
+
+    /// The same, for as long as any clone of it exists.
+    pub fn own_bytes_while_alive(&self) -> Weak<u64> {
+        Arc::downgrade(&self.own_bytes)
     }
 
     /// Whether a clone of it exists.

@@ -18,6 +18,7 @@ use caulk_consensus::Time;
 use caulk_kv::{self as kv, HistoricalView, Keys, Revision, Rewind, Search};
 use caulk_storage::ReadError;
 use std::collections::VecDeque;
+use std::sync::Weak;
 use std::time::Duration;
 
 /// A view keeps alive the versions in its range that have been replaced since it was made, at worst all of them. So
@@ -40,6 +41,9 @@ const VISITS_PER_VIEW: usize = 32;
 const POOL_BYTES: u64 = 192 << 20;
 /// A view that is no larger takes nothing from the pool.
 const SMALL_BYTES: u64 = 4 << 20;
+/// While calls hold this much in small views, one that has more than a trifle is refused, and does not wait for another.
+const SMALL_POOL_BYTES: u64 = 64 << 20;
+const TRIFLE_BYTES: u64 = 16 << 10;
 /// A larger view is made only for a read that has had a listing, and still wants it.
 const FIRST_TRY_BYTES: u64 = 32 << 20;
 
@@ -48,6 +52,9 @@ pub(super) struct ViewCache {
     /// In the order of their last use. A large one stays here for as long as any call has it.
     kept: Vec<Kept>,
     running: Vec<Wanted>,
+    /// The sizes of the small views that jobs have made, and what calls held of them when this step began.
+    small: Vec<Weak<u64>>,
+    small_bytes_held: u64,
     /// The latest jobs that exceeded their allowances. That never goes out of date, and its call may wait long for another turn.
     outgrown: VecDeque<Wanted>,
     /// After a failure, the log is left to be repaired until this.
@@ -119,6 +126,10 @@ pub(super) fn find(
         cache.kept.push(Kept { view: view.clone(), bytes, used: cx.now, is_awaited: false });
         return Found::Ready(view);
     }
+    let holds = held.unwrap_or_default().iter().map(small_bytes).sum::<u64>();
+    if holds > TRIFLE_BYTES && cache.small_bytes_held > SMALL_POOL_BYTES {
+        return Found::Refused(Error::Overloaded);
+    }
     let is_in_the_way =
         |job: &Wanted| job.revision == revision && job.keys.covers(keys) || job.is_wide && is_wide;
     if cache.running.len() >= MAX_JOBS || cache.running.iter().any(is_in_the_way) {
@@ -152,6 +163,10 @@ pub(super) fn find(
 
 fn pooled_bytes(view: &HistoricalView) -> u64 {
     if view.own_bytes() > SMALL_BYTES { view.own_bytes() } else { 0 }
+}
+
+fn small_bytes(view: &HistoricalView) -> u64 {
+    view.own_bytes() - pooled_bytes(view)
 }
 
 impl ViewCache {
@@ -205,6 +220,7 @@ impl ViewCache {
         }
         match result {
             Ok(Some((view, bytes))) => {
+                self.small.extend((small_bytes(&view) > 0).then(|| view.own_bytes_while_alive()));
                 self.kept.push(Kept { view, bytes, used: replica.now(), is_awaited: true })
             }
             Ok(None) => {
@@ -222,6 +238,10 @@ impl ViewCache {
 
     pub fn forget_unused(&mut self, state_bytes: u64, out: &mut Outbox, now: Time) {
         self.visits_in_this_step = 0;
+        self.small.retain(|bytes| bytes.strong_count() > 0);
+        let alive: u64 = self.small.iter().filter_map(Weak::upgrade).map(|bytes| *bytes).sum();
+        let idle = self.kept.iter().filter(|kept| !kept.view.is_shared()).map(|kept| small_bytes(&kept.view));
+        self.small_bytes_held = alive.saturating_sub(idle.sum());
         let mut bytes = 0;
         let worth_keeping = self.kept.iter().rev().take(MAX_KEPT).enumerate().take_while(|(newer, kept)| {
             bytes += kept.bytes;
