@@ -8,13 +8,13 @@ from plumbing import Certified, judge, until
 c = Certified(5, "--fsync-window=0").found()
 ids = {member["name"]: member["ID"] for member in c.call(3, "/v3/cluster/member/list", {})["members"]}
 for n in [1, 2]:
-    assert until(lambda: c.remove(3, ids[f"n{n}"]) or len(c.status(3)["members"]) == 5 - n)
+    assert until(lambda: c.remove(3, ids[f"n{n}"]) or c.has_members(3, 5 - n))
     c.cut_power(n)
     c.wipe(n)
 assert until(lambda: c.put(5, "removed") and c.get(5, "removed"))
 c.kill(5)
 for n in [1, 2]:
-    assert until(lambda: c.add(3, n) or len(c.status(3)["members"]) == 3 + n)
+    assert until(lambda: c.add(3, n) or len(c.status(3).get("members", [])) == 3 + n)
     c.start(n)
     assert until(lambda: c.status(n).get("counts") and not c.status(n).get("change"))
 assert until(lambda: c.put(1, "key") and c.get(2, "key"))

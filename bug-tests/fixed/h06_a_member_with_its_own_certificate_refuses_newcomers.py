@@ -7,11 +7,12 @@ The three take writes. n3 used to be unable to tell n4 and n5 from the removed m
 from plumbing import Certified, judge, until
 
 c = Certified(3, "--fsync-window=0").found()
-assert c.remove(1, until(lambda: c.add(1, 9, learner=True)))
+learner = until(lambda: c.add(1, 9, learner=True))
+assert learner and until(lambda: c.remove(1, learner) or c.has_members(1, 3))
 assert until(lambda: c.put(3, "removed") and c.get(3, "removed"))
 c.kill(3)
 for n in [4, 5]:
-    assert until(lambda: c.add(1, n))
+    assert until(lambda: c.add(1, n) or len(c.status(1).get("members", [])) == n)
     c.start(n, members=range(1, n + 1))
     assert until(lambda: c.status(n).get("counts") and not c.status(n).get("change"))
 assert until(lambda: c.put(5, "key"))

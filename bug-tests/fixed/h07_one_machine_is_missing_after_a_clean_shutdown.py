@@ -5,10 +5,10 @@ The other four used to wait for it for ever.
 
 import signal
 
-from plumbing import Cluster, judge
+from plumbing import Cluster, judge, until
 
 c = Cluster().found()
-assert c.put(1, "key")
+assert until(lambda: c.put(1, "key"))
 c.kill(*c.all, how=signal.SIGTERM)
 c.forget_memos(*c.all)
 c.start(1, 2, 3, 4)

@@ -7,10 +7,10 @@ What should: the cluster resumes, and `caulk status` says what a person must do.
 import subprocess
 import time
 
-from plumbing import Cluster, caulk, endpoints, judge
+from plumbing import Cluster, caulk, endpoints, judge, until
 
 c = Cluster().found()
-assert c.put(1, "key")
+assert until(lambda: c.put(1, "key"))
 time.sleep(1)
 c.cut_power(*c.all)
 subprocess.run(["mount", "--bind", "-o", "ro", c.dir(5), c.dir(5)], check=True)

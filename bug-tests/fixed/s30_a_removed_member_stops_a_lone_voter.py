@@ -17,7 +17,9 @@ shutil.copytree(c.dir(1), SCRATCH / "image")
 c.start(1)
 assert until(lambda: c.add(1, 2))
 c.start(2, members=[1, 2])
-assert until(lambda: c.status(2).get("counts") and c.remove(2, first))
+assert until(lambda: c.status(2).get("counts"))
+# The leader's own removal may be carried out, and not be answered.
+assert until(lambda: c.remove(2, first) or c.has_members(2, 1))
 c.kill(1)
 assert until(lambda: c.put(2, "key"))
 

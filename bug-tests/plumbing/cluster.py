@@ -188,6 +188,11 @@ class Cluster:
         found = [self.status(n) for n in self.running]
         return all(it.get("state") == "serving" for it in found) and any(it["takes_writes"] for it in found)
 
+    def has_members(self, n, count):
+        """As `n` sees it, and with no change under way."""
+        status = self.status(n)
+        return len(status.get("members", [])) == count and not status.get("change")
+
     def all_count(self):
         return all(self.status(n).get("counts") for n in self.running)
 
