@@ -412,8 +412,13 @@ impl Oracle {
             || voters.filter(doubts).len() >= voters.majority()
     }
 
+    /// A node reads only the memo of the machine that it is on. But what it has said from the other may count until it has
+    /// recovered.
     fn is_in_another_memo(&self, entry: &Written) -> bool {
-        self.nodes.0.iter().flat_map(|known| known.in_other_memo).any(|end| end >= entry.id.term_index())
+        self.hosts.iter().zip(&self.nodes.0).any(|(host, known)| {
+            let may_be_told = |machine: &usize| known.recovering || *machine == host.state().machine;
+            (0..2).filter(may_be_told).any(|machine| known.in_other_memo[machine] >= entry.id.term_index())
+        })
     }
 
     fn why_tails_are_unknown(&self, voters: NodeSet) -> Option<Excuse> {

@@ -87,8 +87,8 @@ struct NodeHistory {
     memo_of: [Option<String>; 2],
     /// For each machine, the most that another directory's memo can have named, if it has started beside one since it served there.
     in_other_memo: [TermIndex; 2],
-    /// The highest that `proven_end` has been.
-    highest_proven_end: TermIndex,
+    /// For each machine, the highest that `proven_end` has been there since its memory was last empty.
+    highest_proven_end: [TermIndex; 2],
     /// For each machine, whether its disk left there while it could not tell where its log ended. The memo still says so.
     left_with_end_hidden: [bool; 2],
     /// The highest entry that a tear has left looking like damage, since it last served.
@@ -310,9 +310,10 @@ impl Oracle {
         if has_memo && of.is_some() && *of != self.directory(member) {
             let known = &mut self.nodes[member];
             let ruined = known.ruined.iter().map(|entry| entry.id.term_index());
-            known.in_other_memo[machine] = ruined.fold(known.highest_proven_end, TermIndex::max);
+            known.in_other_memo[machine] = ruined.fold(known.highest_proven_end[machine], TermIndex::max);
         } else if !has_memo {
-            self.nodes[member].in_other_memo[machine] = TermIndex::default();
+            let known = &mut self.nodes[member];
+            (known.in_other_memo[machine], known.highest_proven_end[machine]) = Default::default();
         }
     }
 
@@ -390,8 +391,8 @@ impl Oracle {
         known.recovering = !status.proven && (known.recovering || !has_failed);
         if status.proven {
             known.proven_end = seen.end.term_index();
-            known.highest_proven_end = known.highest_proven_end.max(known.proven_end);
             let machine = self.hosts[member.position()].state().machine;
+            known.highest_proven_end[machine] = known.highest_proven_end[machine].max(known.proven_end);
             known.memo_of[machine].clone_from(&status.directory);
             known.in_other_memo[machine] = TermIndex::default();
         }

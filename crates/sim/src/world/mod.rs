@@ -1,6 +1,7 @@
 //! The event loop: it feeds real nodes, carries out what they ask, and shows each step to the oracle.
 
 mod eras;
+mod lease_clock;
 mod programs;
 mod turn;
 
@@ -20,6 +21,7 @@ use crate::nodes::{MAX_NODES, NodeId, NodeSet};
 use caulk_consensus::{Configuration, Introduction, Link, Member, Members, Versions};
 use caulk_node::{ClusterId, Founding, Job, Pace, Role, State, Status};
 pub use eras::Eras;
+use lease_clock::Leaders;
 use programs::Upgrade;
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
@@ -49,10 +51,7 @@ pub struct World {
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
-    /// When an entry was last committed, or an election won.
-    last_commit_at: Duration,
-    /// A machine's time runs ahead of the world's while it syncs. This is as far as any leader's has got.
-    leader_busy_until: Duration,
+    leaders: Leaders,
 }
 
 /// A member's machine, and its process if one runs.
@@ -127,8 +126,7 @@ impl World {
             now: Duration::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,
-            last_commit_at: Duration::ZERO,
-            leader_busy_until: Duration::ZERO,
+            leaders: Leaders::default(),
             steps: 0,
             slowest_recovery: Duration::ZERO,
             eras: None,
@@ -263,22 +261,10 @@ impl World {
         }
     }
 
-    /// Also counts the time for which the lease clock must stand still.
     fn advance_to(&mut self, time: Duration) {
-        let sites = self.sites.iter();
-        let has_leader =
-            sites.flat_map(|site| &site.process).any(|process| process.status.role == Role::Leader);
-        let stops_at = if has_leader { self.last_commit_at + self.lease_clock_overrun() } else { self.now };
-        self.clients.leaderless += time.saturating_sub(self.now.max(stops_at).max(self.leader_busy_until));
+        let standstill = self.lease_clock_standstill(time);
+        self.clients.leaderless += standstill;
         self.now = self.now.max(time);
-    }
-
-    /// How far a leader's lease clock may run on after a commit, if there is no other: to its next tick, and half an
-    /// election timeout more. Twice that, since one that wakes from a pause and commits at once may count both.
-    /// And W, for which a leader that a majority still follow lets its ticks age.
-    fn lease_clock_overrun(&self) -> Duration {
-        let slack = self.setup.config.election_timeout / 2;
-        ((self.clients.longest_ttl / 4).max(slack) + slack) * 2 + self.setup.config.fsync_window
     }
 
     fn handle(&mut self, event: Event) -> Check {
@@ -322,6 +308,9 @@ impl World {
     /// Straight into the inbox, whatever the network is like.
     pub fn deliver(&mut self, member: NodeId, input: Input) {
         let now = self.now;
+        if let Input::Message(packet) = &input {
+            self.leaders.heard_at[member][packet.from] = now;
+        }
         match (&mut self[member].process, input) {
             (Some(process), input) => {
                 process.inbox.push(input);

@@ -126,7 +126,7 @@ impl World {
         let mut host = site.host.state();
         let (activity, blown) = (std::mem::take(&mut host.activity), host.blown);
         if was_leader || site.process.as_ref().is_some_and(leads) {
-            self.leader_busy_until = self.leader_busy_until.max(host.time);
+            self.leaders.busy_until = self.leaders.busy_until.max(host.time);
         }
         drop(host);
         for call in activity.calls.iter().flatten() {
@@ -181,7 +181,7 @@ impl World {
         let has_advanced = after.commit_index > observed.before.commit_index
             || after.applied_index > observed.before.applied_index;
         if after.role == Role::Leader && (milestones.contains(&Milestone::Won) || has_advanced) {
-            self.last_commit_at = self.last_commit_at.max(observed.time);
+            self.leaders.handle_commit(observed.time);
         }
         if self.eras.is_some() {
             self.judge_step_in_era(member, &observed)?;
