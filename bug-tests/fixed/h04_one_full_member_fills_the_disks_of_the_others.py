@@ -11,7 +11,8 @@ import shutil
 
 from plumbing import Cluster, judge, mount, until
 
-c = Cluster(flags="--retain-bytes=10MB --segment-bytes=1MiB --fsync-window=100ms")
+# A pin that is not renewed lapses after ten election timeouts. That must be too late to make room in time.
+c = Cluster(flags="--retain-bytes=10MB --segment-bytes=1MiB --fsync-window=100ms --election-timeout=2000")
 
 
 def least_free_mb():

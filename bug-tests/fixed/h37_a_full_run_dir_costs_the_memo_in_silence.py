@@ -22,7 +22,8 @@ c.start(*c.all)
 assert until(lambda: c.state(1))
 fill(1)
 c.init()
+assert until(lambda: c.put(1, "key"))
+logged = until(lambda: "cannot keep its memo" in c.log(2).read_text(), 10)
 said = caulk("status", endpoints(*c.all))[1]
 lacking = [n for n in c.all if f"n{n} cannot keep its memo" in said]
-logged = until(lambda: "cannot keep its memo" in c.log(2).read_text(), 10)
 judge(lacking != [2] or not logged, f"`caulk status` warns of {lacking}, and n2 has logged it: {logged}")
