@@ -1,7 +1,7 @@
 //! The holders of leases and locks. Each works in sequence, so it can judge its own answers as they come.
 
 use super::{CALL_TIMEOUT, Shared, keys, retry};
-use crate::grpc::Pool;
+use crate::grpc::{Failure, Pool};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use caulk_server::proto::etcdserverpb::{
@@ -73,11 +73,20 @@ pub async fn hold_locks(shared: Arc<Shared>, patience: Duration) {
     }
 }
 
+/// Those who wait for the lock renew nothing, so the lease of a patient one can run out before its turn.
+pub fn ran_out_in_the_queue(failure: &Failure) -> bool {
+    matches!(failure, Failure::Status { message, .. } if message == "mutex: session is expired")
+}
+
 /// Whoever is given the lock must have the oldest of its keys, unless its own lease has run out.
 async fn hold_lock(lease: &Lease<'_>) -> Result<()> {
     let Lease { shared, patience, .. } = *lease;
     let request = LockRequest { name: LOCK.trim_end_matches('/').into(), lease: lease.id };
-    let key = shared.call_any_within(patience, request).await?.key;
+    let given = shared.call_any_within(patience, request).await;
+    if given.as_ref().is_err_and(ran_out_in_the_queue) {
+        lease.has_ended();
+    }
+    let key = given?.key;
     let queue = shared.call_any_within(patience, keys::get_all(LOCK)).await?;
     if !queue.kvs.iter().any(|pair| pair.key == key) {
         lease.has_ended();
