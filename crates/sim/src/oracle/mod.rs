@@ -106,8 +106,11 @@ struct NodeHistory {
     ruined: Vec<Rc<Written>>,
     /// It had something to fetch when it was last seen.
     is_fetching: bool,
-    /// Since it last served, a process of its has ended like that. The metadata may not name what it had just fetched.
-    stopped_mid_fetch: bool,
+    /// How many of `ruined` were from before its last start.
+    ruined_at_start: usize,
+    /// From here on in `ruined`, its disk may show no sign of having held the entry. A process that ends in mid-fetch may not
+    /// have saved what it fetched, and an earlier directory never knew.
+    ruined_unseen_from: Option<usize>,
     /// The files of metadata that were put back from backups.
     copied_metadata: Vec<raw_disk::Fingerprint>,
     /// It has been damaged, and has not since read its whole disk and repaired it.
@@ -273,7 +276,8 @@ impl Oracle {
         let leader = leaders.max_by_key(|&(_, term)| term).filter(|_| self.nodes[member].unproven);
         let known = &mut self.nodes[member];
         known.led_at_start = leader;
-        known.stopped_mid_fetch |= known.is_fetching;
+        let before = std::mem::replace(&mut known.ruined_at_start, known.ruined.len());
+        known.ruined_unseen_from = known.ruined_unseen_from.or(known.is_fetching.then_some(before));
         let host = self.hosts[member.position()].state();
         let end_in_memo =
             Some(std::mem::take(&mut known.end_when_it_left[host.machine])).filter(|_| host.has_memo());
@@ -407,9 +411,9 @@ impl Oracle {
         if status.state == State::Serving {
             known.in_old_memo = TermIndex::default();
             ruined = std::mem::take(&mut known.ruined);
-            // Then the disk need show no sign of ever having held them.
-            let stopped_mid_fetch = std::mem::take(&mut known.stopped_mid_fetch);
-            ruined.retain(|_| !known.has_lied && !known.remounted && !stopped_mid_fetch);
+            let unseen_from = known.ruined_unseen_from.take().unwrap_or(ruined.len());
+            ruined.truncate(if known.has_lied { 0 } else { unseen_from });
+            known.ruined_at_start = 0;
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();
