@@ -228,4 +228,29 @@ left two voters with one disk, and a report of loss. A wipe just after the Switc
 |---|---|---|
 | It waits until the restarted leader serves, before it fills the log | It called that node before the new process had opened its port, and once was refused | Sound. No assertion or fault has changed. The filling no longer overlaps the restart, which now has a limit of its own, of 30 s |
 
+## With the fixes since 64323ed
+
+The verdicts are from reading the difference, unless they say what was run.
+
+| The change | Why | Verdict |
+|---|---|---|
+| Oracle: a serving node may lack an entry that it listed as missing, if its checkpoint stands for the entry, it is still fetching, and no damage took the entry from its disk | That is [H5](../bugs/h05-a-lagging-member.md)'s rule. The final audit still demands every entry | **Tightened.** The last condition was waived for all damage once a process had ended during any repair, and for good after a remount. Now only for damage since that process began, and after a remount only until the node serves |
+| H4's program of a full member writes larger values, and fails once a healthy disk has stayed nearly full for 10 s | It took 91 of its 180 s on a quiet machine | **Tightened.** It passed with the fix undone, since the pin lapsed by itself just within those 10 s. Its pins now last 20 s, and it fails without the fix |
+| The lab has patient clients beside those that give up after 1 s | Those were never answered while commits must age | Stricter, but a patient one's lease can run out in the lock's queue, which the tests that allow no failed call would have counted. Now that counts only if the lease ended early |
+| S33's program puts a node back to an image, where the node used to be down for `auth enable` | That is now refused ([S50](../bugs/s50-a-stranger-takes-one-node.md)) | Sound. We undid the fix, and it fails |
+| The test of a long absence removes the absent node first. The test of a card that could be forged removes 16 more members | The same, and an honest card now proves itself | Sound. The absent node's disk and memo are as they were, and no assertion has changed |
+| The programs of H5, H17, H20, H23 and H25, and the other one of H4, became scripts and unit tests | They took up to minutes | Sound, as scale models. The 30 s are no longer measured on real processes by those programs |
+| The scripts of H9, H10, H14, H15, H22, H26, H32 and L31, and the programs of H6, H7, H18, S30 and S35, are no longer expected to fail | Their bugs are fixed. What is left of H32 has a new script | Sound. No command or expected output of a script has changed. H7's and H18's programs are stricter |
+| `only_a_learner_has_heard_of_a_trim` makes 13 puts, not 14 | A learner saves less often, which changed the run's dice | Sound. The expected report of loss shows that the case is still reached |
+| A revocation counts as in time for an import while the keys are written, and no longer until the file has its name. An export advises a bump of 20, not 14 | The last look at etcd now comes before the file's end (W33), and leases count (W35) | Sound. A new test revokes leases that look as if they had run out |
+| The test of flips leaves out `repair-reserve` | It is new, and is never read before it is written | Sound. Every earlier file is still covered |
+| Unit tests of watches, of the cost of permissions, and of the pool of streams | They follow new types, and a pool that was halved | Sound. The bounds are the same or lower |
+| The audit takes two samples for one spell of damage only if they share a kind, files or disk | A node was repaired, voted, and then its disk failed, which is not counted as a find | Sound. A vote during damage that lasts still fails |
+| The audit's storm of outages in CI deals five kinds of round, each at least once | It was not wrong | Sound. One of its two rack outages gave way to aftershocks and rot |
+| The simulator's seeds and the model's take a new course, with clean stops, starved fetches and new episodes | New rules | Sound. Every weakened variant of the model still has a counterexample |
+| The oracle lost the excuses for a `synced_to` that came back and for a report after a failed read. Slow transfers are demanded with any size of pin, and service of two of three that ran alone. Chaos and the rack drill excuse less | Their bugs are fixed | Stricter |
+| `rack-waits-for-learners` became `rack-waits-for-those-it-hears`, and six other planted bugs have new patterns | Their code has changed | Sound. All 171 apply, and compile. We did not hunt them again |
+| Oracle: the lease clock gets W beyond its last commit only while its leader hears from a majority | Any leader got it | Stricter. While the members change it is as before |
+| Oracle: another directory's memo excuses a refusal only for what was proven on that machine since it last lost power, and only while the node is there or still recovers | Either machine's counted, for all that the node had ever been proven to hold | Stricter |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).
