@@ -164,6 +164,51 @@ def shutdown_then_outage(c):
     c.start(rack)
 
 
+def four_after_shutdown(c):
+    """All are shut down, at once or in turn, and rebooted. Four return, one of them damaged."""
+    calm(c)
+    order = random.sample(c.nodes, 5)
+    for nodes in random.choice([[order], [[n] for n in order]]):
+        c.kill(nodes, signal.SIGTERM)
+        sleep(random.choice([0, 0, 0.3, 3]))
+    c.power_off(c.nodes)
+    random.shuffle(order)
+    c.note(str(order[0].harm("flip")))
+    c.start(order[:4])
+    c.due(f"after a clean shutdown, and the return of {order[:4]}")
+    c.start(order[4:])
+
+
+def four_forget_their_start(c):
+    """Four are shut down and started again, and then lose power and forget that start. The fifth is late to return."""
+    calm(c)
+    fifth, *four = random.sample(c.nodes, 5)
+    c.kill(four, signal.SIGTERM)
+    moment, images = c.images(four)
+    c.start(four)
+    sleep(random.uniform(0.5, 1.6))
+    if c.kill(c.nodes) < moment + WINDOW - 0.1:
+        for node in four:
+            node.put_back(images[node])
+    c.power_off(c.nodes)
+    c.start(four)
+    c.writes_resume(8)
+    c.start([fifth])
+
+
+def three_ran_alone(c):
+    """Three take writes alone, lose power and forget. Two of them return at first."""
+    calm(c)
+    c.cut(rack := three_of(c), c.others(rack))
+    c.due("with two cut off")
+    sleep(random.uniform(0, 3))
+    c.power_off(rack, forget=rack, seconds=random.uniform(0, 1.4), tear=True)
+    c.heal()
+    c.start(rack[:2])
+    c.note(f"writes resumed after {c.writes_resume(12)} s. {c.details()}")  # the third may rightly be waited for (K2)
+    c.start(rack[2:])
+
+
 def outage_while_admitting(c):
     """Three lose power while a member, perhaps one of them, is being admitted on an empty disk."""
     calm(c)
@@ -218,6 +263,7 @@ def monkey(c):
 SCENARIOS["storm-wrecks"] = storm, dict(rounds=[wrecked_rack, wrecked_rack, wrecked_without_power_loss, wrecked_while_running]), True
 SCENARIOS["storm-hindered"] = storm, dict(rounds=[hindered_repair, hindered_repair, rolling_outages, shutdown_then_outage]), False
 SCENARIOS["storm-new-disks"] = storm, dict(rounds=[outage_while_admitting, outage_while_admitting, two_return_empty]), False
+SCENARIOS["storm-denials"] = storm, dict(rounds=[four_after_shutdown, four_forget_their_start, three_ran_alone, three_ran_alone]), False
 SCENARIOS["storm-monkey"] = storm, dict(rounds=[monkey]), False
 
 
