@@ -518,6 +518,31 @@ def lagging_member(c, retained):
     return "it may take a minute to fetch the rest"
 
 
+def laggards(c):
+    """One misses 40 MB, and another a few seconds. Soon after their return two others are killed or lose power, so that a laggard votes and may lead."""
+    calm(c)
+    late, rest = (order := random.sample(c.nodes, 5))[:2], order[2:]
+    c.kill(late[:1])
+    for _ in range(80):
+        c.admin("kv/put", {"key": "/flood/large", "value": "x" * 500_000})
+    c.kill(late[1:])
+    sleep(random.choice([0, 1, 5]))
+    c.start(late)
+    sleep(random.choice([0, 1, 3]))
+    c.kill(rest[:2])
+    c.due(f"with {late} far behind, and {rest[:2]} killed")
+    c.kill(rest[2:])
+    c.start(rest[:1])
+    c.due(f"with {late} far behind, and {rest[:1]} back in place of {rest[2:]}")
+    c.start(rest[1:])
+    c.power_off(rack := three_of(c), forget=rack, seconds=random.uniform(0.1, 1.4), tear=True)
+    c.start(rack)
+
+
+SCENARIOS["storm-laggards"] = storm, dict(rounds=[laggards], flood=300,
+                                          flags="--retain-bytes 48MiB --segment-bytes 4MiB --recovery-budget 4MB"), False
+
+
 @scenario(rack=dict(down=3), blackout=dict(down=5))
 def read_only_disk(c, down):
     """After a power cut, n1's file system is read-only. Its files are intact, and all the others return whole."""
