@@ -445,8 +445,12 @@ class Cluster:
 
     def whole(self, promises="P6", seconds=60):
         """Every member repairs itself."""
-        done = until(lambda: all(n.ready() for n in self.nodes), seconds)
-        return self.expect(promises, done, f"not all are in service after {seconds} s. {'' if done else self.details()}")
+        def lacking():
+            return {n: n.status().get("lacking_bytes") for n in self.nodes if not n.ready()}
+        deadline = now() + seconds
+        while not (done := until(lambda: all(n.ready() for n in self.nodes), min(10, deadline - now()))) and now() < deadline:
+            self.note(f"not ready, and the bytes that they lack: {lacking()}")
+        return self.expect(promises, done, f"not all are in service after {seconds} s. {'' if done else f'{lacking()} {self.details()}'}")
 
     @contextlib.contextmanager
     def window(self, promises, nodes, serve):
