@@ -197,6 +197,13 @@ impl Consensus {
         self.health.leader().filter(|leader| leader.may_propose(&self.cx)).map(Leader::id)
     }
 
+    /// R9: the oldest write that is yet to be proposed has `waited` this long.
+    pub fn handle_queue(&mut self, waited: Duration) {
+        if let Some(leader) = self.health.leader_mut() {
+            leader.on_queue(waited, &self.cx);
+        }
+    }
+
     /// Appends `batch`, which must follow the log's end and be of the id that `may_propose` gave.
     pub fn propose(&mut self, now: Time, batch: Batch) {
         self.cx.now = now;

@@ -131,6 +131,11 @@ impl Replica {
         Some(open.storage.draft(end, leader_id, open.consensus.configuration().clone()))
     }
 
+    /// The oldest write that is yet to be proposed has `waited` this long.
+    pub fn handle_queue(&mut self, waited: std::time::Duration) {
+        self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_queue(waited));
+    }
+
     /// Takes the draft just made. The next `step` (due at once) syncs and sends it. Returns `None`, with
     /// nothing written, if the disk has no room for it.
     pub fn propose(&mut self, draft: Draft) -> Option<Batch> {

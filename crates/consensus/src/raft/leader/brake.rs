@@ -1,7 +1,11 @@
 //! R9: spaces a leader's batches out, while a member that trimming has overtaken asks for that.
+//!
+//! That slows clients who wait for their replies. The writes of others would queue until they failed, and promise 5 does not
+//! let one member cause that. So the brake gives way to a write that has waited for longer than any one pause.
 
 use crate::context::Context;
 use crate::{Event, Member, Time};
+use std::time::Duration;
 
 /// How long a request lasts, in election timeouts. The member repeats it in each.
 const TIMEOUTS: u32 = 3;
@@ -29,6 +33,13 @@ impl Brake {
         if let Some((_, bytes, _)) = self.limit.filter(|&(.., until)| cx.now < until) {
             self.next_batch_at =
                 cx.now + cx.config.election_timeout.mul_f64(batch_bytes.min(bytes) as f64 / bytes as f64);
+        }
+    }
+
+    /// The oldest write that is yet to be proposed has `waited` this long.
+    pub fn on_queue(&mut self, waited: Duration, cx: &Context) {
+        if waited > cx.config.election_timeout * 3 / 2 {
+            self.next_batch_at = Time::ZERO;
         }
     }
 

@@ -164,6 +164,10 @@ impl Leader {
         }
     }
 
+    pub fn on_queue(&mut self, waited: Duration, cx: &Context) {
+        self.brake.on_queue(waited, cx);
+    }
+
     /// The oldest entries that live followers still need.
     pub fn needed_entries(&self, cx: &Context) -> impl Iterator<Item = EntryId> {
         self.alive(cx).iter().map(|peer| self.followers[peer].sent())

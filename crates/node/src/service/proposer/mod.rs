@@ -217,6 +217,9 @@ impl Proposer {
             self.queue.bytes -= work.write.weight();
         }
         self.feed_from_lanes(cx);
+        if let Some(oldest) = self.queue.ready.front() {
+            cx.replica.handle_queue(cx.now.saturating_sub(oldest.arrived));
+        }
         let starts = !gives_way && cx.now >= self.batch_due(cx);
         let held_back = !starts && !self.queue.ready.is_empty();
         if starts && !self.make_batch(cx) {
