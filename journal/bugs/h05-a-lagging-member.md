@@ -11,6 +11,8 @@ trimmed past it, it jumped, and then could not vote until it had all the retaine
 behind jumps if commits wait for it. A node notes what it has *skipped*, and serves without that once a checkpoint of its own stands
 for it. To get there it fetches a peer's checkpoint, if that is less to fetch. The same holds for a node that returns from a power loss.
 
+At first damage could pass for skipped: see [W39](w39-damage-passed-for-skipped.md).
+
 To jump whenever a follower is far behind would be simpler. But that takes its vote for a while, when nobody needs its acknowledgement.
 
 **Cost.** The metadata, acknowledgements, requests for votes and offers changed format. Until a member has fetched what it skipped, it cannot read

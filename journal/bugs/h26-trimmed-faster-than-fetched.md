@@ -12,7 +12,7 @@ out ([R9](../../docs/internals/protocol-history.md#a-member-that-trimming-overta
 have caught up anyway.
 
 **Cost.** A member that stays slower than the load holds writes to about its own pace, for as long as it runs. The leader logs that, and stopping the
-member ends it. A batch may wait for up to an election timeout. A member that takes in under 2 MiB a second is not waited for, and so
+member ends it. A write may wait for 1.5 election timeouts, and then goes ahead ([H56](h56-the-brake-failed-writes.md)). A member that takes in under 2 MiB a second is not waited for, and so
 still does not catch up under a heavier load: that would be to stop the cluster for one member. There is a new message between peers.
 
 **Tests.** [`the_log_is_trimmed_faster_than_a_member_fetches`](../../crates/sim/scripts/catching_up/the_log_is_trimmed_faster_than_a_member_fetches).

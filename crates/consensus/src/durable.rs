@@ -110,6 +110,8 @@ pub struct Found {
     pub metadata: Option<Metadata>,
     /// `None` after a power loss.
     pub memo: Option<FoundMemo>,
+    /// The copy of the metadata that takes every [`Write::SaveOneCopy`] cannot be read.
+    pub lacks_last_save: bool,
     /// The metadata's files are copies of the ones that it was written to.
     pub copied: bool,
     /// The node has not been proven on this machine since the disk was on another, or may have been.

@@ -19,7 +19,7 @@ use std::io;
 
 pub const COPIES: usize = 4;
 /// The copy that never rests. It alone takes the frequent updates of `synced_to`.
-const BUSY: usize = 3;
+pub const BUSY: usize = 3;
 /// Stands for no machine, so that a restart does not make a disk that has just been moved look at home (R6).
 const IN_TRANSIT: u64 = 0;
 

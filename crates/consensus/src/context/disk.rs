@@ -37,6 +37,18 @@ impl Context {
         self.schedule.save_soon(self.now);
     }
 
+    /// Puts entries into a hole. R9: the metadata first ceases to call them skipped, or damage to them could pass for that after a
+    /// crash.
+    pub fn fill(&mut self, batch: Batch, evidence: Option<Evidence>) {
+        if self.log.skipped().bytes_in(batch.range.span()) > 0 {
+            self.log.demand(batch.range.span());
+            self.save_one_copy(false, evidence);
+            self.schedule.save_soon(self.now);
+        }
+        self.log.fill(batch.range);
+        self.out.write(Write::Put(batch));
+    }
+
     /// R7: no chain may replace one with an entry that is known to be committed. If it would, the node must halt.
     pub fn check_keeps_commit(&self, chain: &Chain) -> Result<(), Halt> {
         let commit = self.log.commit();

@@ -29,7 +29,7 @@ impl Consensus {
         // If one of them is still held, the error has passed.
         if !self.cx.log.intact().any(|range| range.touches(&block)) {
             self.cx.log.unreadable_mut().insert(block);
-            self.repair.give_up_blocks(&mut self.cx);
+            self.repair.give_up_blocks(self.health.evidence(), &mut self.cx);
             self.health.review(&self.cx.log);
         }
     }

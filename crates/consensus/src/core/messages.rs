@@ -252,7 +252,9 @@ impl Consensus {
             Note::Fetch { request, pin, urgent } => {
                 self.source.on_fetch(from, request, pin, urgent, &mut self.cx)
             }
-            Note::Fetched(response) => self.repair.on_fetched(from, response, &mut self.cx),
+            Note::Fetched(response) => {
+                self.repair.on_fetched(from, response, self.health.evidence(), &mut self.cx)
+            }
             Note::Refused { request, offer } => {
                 let trim = offer.as_ref().map(|offer| offer.history.trim).unwrap_or_default();
                 self.repair.on_refused(from, &request, trim, self.cx.now);

@@ -43,7 +43,6 @@ impl Consensus {
     /// Starts from what storage `found` on the disk and in the machine's memory. `seed` must be new each time.
     pub fn boot(config: Config, now: Time, seed: u64, found: Found) -> Consensus {
         let start = boot::weigh(&config, &found);
-        let skipped = found.metadata.as_ref().map(|metadata| metadata.skipped.clone()).unwrap_or_default();
         let Found { holdings, unchained, checkpoints, searched_to, trim: proposed_trim, ruined_next, .. } =
             found;
         let log = Log::new(
@@ -55,7 +54,7 @@ impl Consensus {
             checkpoints,
             start.configurations,
         )
-        .with_skipped(skipped);
+        .with_skipped(start.skipped);
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
         cx.remembered = start.remembered;
         let mut health = Health::Unproven(start.evidence);
@@ -240,7 +239,7 @@ impl Consensus {
     }
 
     pub(super) fn advance_repair(&mut self) {
-        self.repair.give_up_blocks(&mut self.cx);
+        self.repair.give_up_blocks(self.health.evidence(), &mut self.cx);
         self.health.review(&self.cx.log);
         if self.is_serving() {
             self.repair.drop_unnamed_checkpoints(&mut self.cx);
@@ -405,7 +404,10 @@ impl Consensus {
         let held_to = log.intact().map(|range| range.last.end).chain(known).fold(0, Offset::max);
         let is_allowed = self.adopt(chain, trim, theirs);
         let is_known = self.is_proven() || !self.cx.hard.records().to_saved().has_every_permit();
-        if is_allowed && is_known && held_to < self.cx.log.end().end {
+        // Each fetch of what was skipped costs a save, which a short gap is not worth.
+        let log = &self.cx.log;
+        let least = if log.skipped().bytes_in(0..held_to) > 0 { 0 } else { self.cx.config.far_bytes };
+        if is_allowed && is_known && log.end().end.saturating_sub(held_to) > least {
             self.cx.log.skip_from(held_to);
             self.cx.schedule.save_soon(self.cx.now);
             self.health.review(&self.cx.log);

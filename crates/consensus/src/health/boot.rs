@@ -4,8 +4,8 @@
 
 use crate::evidence::Evidence;
 use crate::{
-    AckBound, Chain, Config, Configurations, EntryId, Found, FoundMemo, HardState, Memo, Metadata, Term,
-    TermIndex,
+    AckBound, Chain, Config, Configurations, EntryId, Found, FoundMemo, HardState, Memo, Metadata, Skipped,
+    Term, TermIndex,
 };
 
 /// The boot table. The first row that applies decides.
@@ -62,6 +62,8 @@ pub struct Start {
     pub configurations: Configurations,
     pub trim: EntryId,
     pub commit: EntryId,
+    /// What it is sure never to have held.
+    pub skipped: Skipped,
 }
 
 /// What the machine's memory says of this directory.
@@ -111,6 +113,8 @@ pub fn weigh(config: &Config, found: &Found) -> Start {
         configurations.edit(|configuration| configuration.with_lone_voter_at(&config.own));
     }
     let remembered_term = found.memo.as_ref().map_or(Term::default(), |memo| memo.file.term);
+    // R9: what older metadata calls skipped may have been fetched since, and lost.
+    let is_current = !found.lacks_last_save && !found.copied && row != Row::NotTheLastRun;
     Start {
         row,
         proven: memo.map(|memo| (memo.chain, memo.trim)),
@@ -122,6 +126,7 @@ pub fn weigh(config: &Config, found: &Found) -> Start {
         configurations,
         trim,
         commit: metadata.commit,
+        skipped: if is_current { metadata.skipped } else { Skipped::default() },
     }
 }
 

@@ -262,7 +262,6 @@ impl Log {
 
     pub(crate) fn fill(&mut self, range: EntryRange) {
         self.holdings.insert(range);
-        self.skipped.remove(range.span());
         self.refresh();
     }
 

@@ -223,7 +223,13 @@ impl Repair {
         }
     }
 
-    pub fn on_fetched(&mut self, from: Member, response: FetchResponse, cx: &mut Context) {
+    pub fn on_fetched(
+        &mut self,
+        from: Member,
+        response: FetchResponse,
+        evidence: Option<Evidence>,
+        cx: &mut Context,
+    ) {
         let was_asked = self.fetcher.was_sent(from).is_some();
         match response {
             // A request may reach past the end of its leader's entries, where a deposed leader has more of its own.
@@ -234,12 +240,12 @@ impl Repair {
                 if cx.log.holes_in(&batch.range).is_empty() {
                     self.fetcher.on_needless_reply(from, &batch.range);
                 }
-                self.fill_holes(&batch, cx);
+                self.fill_holes(&batch, evidence, cx);
                 if was_asked {
                     self.on_progress(from, cx);
                 }
             }
-            FetchResponse::Sequel(batch) => self.fill_holes(&batch, cx),
+            FetchResponse::Sequel(batch) => self.fill_holes(&batch, evidence, cx),
             FetchResponse::Chunks { at, first, chunks } => {
                 // Only the manifest can check the other chunks, so it must come first.
                 let wants =

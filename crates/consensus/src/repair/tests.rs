@@ -22,6 +22,6 @@ fn a_reply_from_between_two_holes_is_not_asked_for_again() {
     repair.fetcher.send(n(2), cx.now);
     let range = EntryRange { after: e(2), last: e(3) };
     let batch = Batch { range, bytes: vec![0; 100].into(), configurations: Vec::new() };
-    repair.on_fetched(n(2), FetchResponse::Entries(batch), &mut cx);
+    repair.on_fetched(n(2), FetchResponse::Entries(batch), None, &mut cx);
     assert_eq!(repair.requests(&cx), [request(100..200), request(300..400)]);
 }

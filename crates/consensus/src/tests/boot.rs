@@ -23,6 +23,7 @@ fn disk_of(size: usize) -> Found {
         moved: false,
         term_may_be_old: false,
         may_hide_a_copy: false,
+        lacks_last_save: false,
         tail: AckBound::default(),
         dropped_after: None,
         corrupt: AckBound::default(),

@@ -104,12 +104,7 @@ struct NodeHistory {
     ever_lost_metadata: bool,
     /// The entries that damage has taken from it since it last served.
     ruined: Vec<Rc<Written>>,
-    /// It had something to fetch when it was last seen.
-    is_fetching: bool,
-    /// How many of `ruined` were from before its last start.
-    ruined_at_start: usize,
-    /// From here on in `ruined`, its disk may show no sign of having held the entry. A process that ends in mid-fetch may not
-    /// have saved what it fetched, and an earlier directory never knew.
+    /// From here on in `ruined`, its disk may show no sign of having held the entry, since an earlier directory never knew.
     ruined_unseen_from: Option<usize>,
     /// The files of metadata that were put back from backups.
     copied_metadata: Vec<raw_disk::Fingerprint>,
@@ -276,8 +271,6 @@ impl Oracle {
         let leader = leaders.max_by_key(|&(_, term)| term).filter(|_| self.nodes[member].unproven);
         let known = &mut self.nodes[member];
         known.led_at_start = leader;
-        let before = std::mem::replace(&mut known.ruined_at_start, known.ruined.len());
-        known.ruined_unseen_from = known.ruined_unseen_from.or(known.is_fetching.then_some(before));
         let host = self.hosts[member.position()].state();
         let end_in_memo =
             Some(std::mem::take(&mut known.end_when_it_left[host.machine])).filter(|_| host.has_memo());
@@ -391,7 +384,6 @@ impl Oracle {
         let known = &mut self.nodes[member];
         (known.end, known.trim) = (seen.end, Index(status.first_index.saturating_sub(1)));
         let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
-        known.is_fetching = status.lacking_bytes > 0;
         known.recovering = !status.proven && (known.recovering || !has_failed);
         if status.proven {
             known.proven_end = seen.end.term_index();
@@ -413,7 +405,6 @@ impl Oracle {
             ruined = std::mem::take(&mut known.ruined);
             let unseen_from = known.ruined_unseen_from.take().unwrap_or(ruined.len());
             ruined.truncate(if known.has_lied { 0 } else { unseen_from });
-            known.ruined_at_start = 0;
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();

@@ -69,9 +69,10 @@ impl Story {
         Ok(self.world.oracle.find(value).ok_or("that was never written")?)
     }
 
-    /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`, or it `trims` the entry `at`.
+    /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`, or it `trims` or `holds` the entry `at`.
     pub fn until(&mut self, args: &Args) -> Result<()> {
         let index = if args.has("trims") { self.entry(args)?.0.id.index.0 } else { 0 };
+        let value = args.get("at").and_then(|key| self.values.get(key));
         let world = &mut self.world;
         let (nodes, end) = (args.nodes(world.setup.everyone()), world.now + PATIENCE);
         while world.now < end {
@@ -87,6 +88,9 @@ impl Story {
                 None if args.has("trims") => {
                     world.status(member).is_some_and(|status| status.first_index > index)
                 }
+                None if args.has("holds") => value
+                    .and_then(|value| world.oracle.find(value))
+                    .is_some_and(|(entry, _)| world.oracle.copies(entry).contains(member)),
                 None => args.has("down") && world.status(member).is_none(),
             };
             if nodes.iter().any(has_happened) {

@@ -13,7 +13,7 @@ use crate::failure::{Failure, sync_names};
 use crate::guard::Guard;
 use crate::identify::{self, NO_DIRECTORY, Refusal};
 use crate::memo::StoredMemo;
-use crate::metadata::{self, COPIES, Copy, MetadataFile, Owner};
+use crate::metadata::{self, BUSY, COPIES, Copy, MetadataFile, Owner};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
 use crate::writer::{REPAIR_JOURNAL, Writer};
@@ -176,6 +176,7 @@ impl Storage {
             ruined_next: is_second_look.then(|| scan.ruined_next(&segments)).flatten(),
             metadata: metadata.cloned(),
             memo,
+            lacks_last_save: copies.iter().all(|copy| copy.number != BUSY),
             copied: newest.is_some_and(|copy| copy.copied),
             moved,
             term_may_be_old,
