@@ -17,7 +17,7 @@ pub struct Stamp {
     pub supported: Versions,
     /// Its cluster's public id, unless it is blank.
     pub cluster: Option<u64>,
-    /// It knows that authentication has been on in that cluster.
+    /// Its disk has recorded that authentication has been on in that cluster.
     pub is_guarded: bool,
 }
 

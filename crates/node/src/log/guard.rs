@@ -43,7 +43,7 @@ impl Replica {
 
     /// Whether authentication may be turned on. Only a leader hears from every member.
     pub fn is_every_member_guarded(&self) -> bool {
-        self.is_guarded() && self.unguarded().is_empty()
+        self.context.is_guard_on_disk && self.unguarded().is_empty()
     }
 
     /// Has the members told that authentication is to be turned on. Fails with the names of those that do not answer this
@@ -75,10 +75,11 @@ impl Replica {
     }
 
     pub(super) fn hear_of_guard(&mut self, from: Member, stamp: &Stamp) {
-        // A node says that it knows a moment before it saves that.
+        // With a margin, since the peer's clock is not this one.
         let ageing = self.context.config.fsync_window + self.context.config.heartbeat_interval;
         self.peer_guards[from] = match self.peer_guards[from] {
-            _ if !stamp.is_guarded => PeerGuard::Unknown,
+            // A peer's word ages only along with this node's own record.
+            _ if !stamp.is_guarded || !self.context.is_guard_on_disk => PeerGuard::Unknown,
             PeerGuard::Unknown => PeerGuard::Since(self.now()),
             PeerGuard::Since(since) if self.now() < since + ageing => PeerGuard::Since(since),
             PeerGuard::Since(_) | PeerGuard::Aged => PeerGuard::Aged,
@@ -92,7 +93,9 @@ impl Replica {
     /// A full disk is no reason to stop: the next step tries again.
     pub(super) fn save_guard(&mut self) {
         self.with_open(|open, context| {
-            match open.storage.set_guard(context.guard, &mut *context.machine.memory) {
+            let result = open.storage.set_guard(context.guard, &mut *context.machine.memory);
+            context.is_guard_on_disk = open.storage.has_guard_marker();
+            match result {
                 Err(failure) if failure.is_disk_full() => Ok(()),
                 result => result,
             }

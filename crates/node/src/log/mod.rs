@@ -114,6 +114,8 @@ struct Context {
     version: Version,
     /// What this node knows of authentication. An open disk says the same.
     guard: Guard,
+    /// Only then do its stamps say that it knows, since the leader takes that for a promise.
+    is_guard_on_disk: bool,
     /// The highest term so far. etcd's clients drop a node whose term falls, as it could when the disk is opened
     /// again.
     term: Term,
@@ -186,6 +188,7 @@ impl Replica {
             cluster: None,
             full_id: None,
             guard: Guard::Never,
+            is_guard_on_disk: false,
             version: config.versions.oldest,
             config,
             machine,
@@ -470,11 +473,13 @@ impl Replica {
                 self.follow_disk(&open.storage);
                 self.life = Life::Open(open);
                 self.with_open(|open, context| open.storage.raise_version(context.version));
+                self.save_guard();
                 self.with_open(Open::flush);
             }
             Ok(None) => {
                 self.life = Life::Blank(Blank::default());
                 self.context.set_cluster(None);
+                self.context.is_guard_on_disk = false;
                 self.context.version = self.context.config.versions.oldest;
             }
             Err(error) => {
@@ -505,7 +510,7 @@ impl Context {
     }
 
     fn send(&mut self, to: Member, packet: Packet) {
-        let (supported, is_guarded) = (self.config.versions, self.guard != Guard::Never);
+        let (supported, is_guarded) = (self.config.versions, self.is_guard_on_disk);
         let stamp = Stamp { version: self.version, supported, cluster: self.cluster, is_guarded };
         let bulk = matches!(&packet, Packet::Consensus(message) if message.is_bulk());
         self.output.push_back(Output::Send { to, message: Outgoing::new(stamp, packet), bulk });

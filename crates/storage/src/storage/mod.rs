@@ -124,6 +124,11 @@ impl Storage {
         self.guard.max(if self.memo_file.is_guarded { Guard::Once } else { Guard::Never })
     }
 
+    /// Whether the directory itself says so, and a power loss would not end the knowledge.
+    pub fn has_guard_marker(&self) -> bool {
+        self.guard != Guard::Never
+    }
+
     /// Records `guard` in both, unless it is there already. Nothing goes back to [`Guard::Never`].
     pub fn set_guard(&mut self, guard: Guard, memory: &mut dyn Memory) -> Result<(), Failure> {
         if guard != self.guard && guard != Guard::Never {
