@@ -121,7 +121,11 @@ impl Context {
     /// How long a peer may be silent or behind before it is given up: the election timeout, or longer if this node has
     /// been late itself, or a huge batch is under way.
     pub fn patience(&self) -> Duration {
-        self.lag.allowance(self.now).max(self.config.election_timeout).max(self.long_write_patience())
+        self.usual_patience().max(self.long_write_patience())
+    }
+
+    fn usual_patience(&self) -> Duration {
+        self.lag.allowance(self.now).max(self.config.election_timeout)
     }
 
     pub fn long_write_patience(&self) -> Duration {
@@ -133,10 +137,10 @@ impl Context {
         self.lag.delay(self.now).max(self.config.heartbeat_interval)
     }
 
-    /// Raft's randomised election timeout, from now.
+    /// Raft's randomised election timeout, from now. A huge batch does not widen the random part: promise 5 has no room for that.
     pub fn election_deadline(&mut self) -> Time {
-        let patience = self.patience();
-        self.now + patience + self.rng.up_to(patience / 2)
+        let spread = self.usual_patience() / 2;
+        self.now + self.patience() + self.rng.up_to(spread)
     }
 
     pub fn heard_lately(&self, peer: Member) -> bool {
