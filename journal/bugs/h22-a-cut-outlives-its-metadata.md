@@ -12,5 +12,8 @@ because every best chain is then at least as high too.
 
 **Cost.** A node that had recorded an entry which no witness has recovers W later, unless a new leader commits meanwhile. Its permits age during that wait.
 
+**What was left.** A restart during the wait was [H52](h52-a-restart-cut-the-wait-short.md). If the only copy of the metadata that survives is from
+before the wait, the report still comes ([K3](k03-a-loss-that-may-be-none.md)).
+
 **Test.** Script `recovery/a_cut_waits_until_synced_to_is_lowered_for_good`, with planted bug `hasty-cut`, and `a_follower_cuts_only_once_that_cannot_look_like_a_loss`.
 The simulator no longer excuses that report.

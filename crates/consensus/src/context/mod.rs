@@ -50,6 +50,8 @@ pub(crate) struct Context {
     pub book: AddressBook,
     ageing: LogAgeing,
     retraction: Option<Retraction>,
+    /// R5: an earlier process on this machine may have lowered `synced_to`, and that has aged only by then.
+    pub inherited_aged_at: Time,
     /// The configuration that the operator was last told of.
     reported: Arc<Configuration>,
     pub lag: LocalLag,
@@ -92,6 +94,7 @@ impl Context {
             book,
             ageing,
             retraction: None,
+            inherited_aged_at: Time::ZERO,
             reported,
         }
     }

@@ -49,8 +49,12 @@ struct Survey {
 impl Survey {
     fn may_cut(&self, written: EntryId, target: &Chain, cx: &mut Context) -> bool {
         let commits = self.answers.values().flatten().map(|answer| answer.commit.term_index());
-        let kept = kept_of(written, cx.log.chain(), target);
-        kept == written || cx.may_cut(kept, written, commits.max().unwrap_or_default())
+        let (commit, kept) = (commits.max().unwrap_or_default(), kept_of(written, cx.log.chain(), target));
+        // Before a restart, `synced_to` may have named anything that is on the disk.
+        let mut held = cx.log.holdings().ranges().iter().map(|range| range.last);
+        let is_too_soon = cx.now < cx.inherited_aged_at
+            && held.any(|last| !target.allows(last) && last.term_index() > commit);
+        (kept == written || cx.may_cut(kept, written, commit)) && !is_too_soon
     }
 
     /// A learner may have the only copy of a commit, if every voter's disk has gone back in time. But it was in no quorum,
