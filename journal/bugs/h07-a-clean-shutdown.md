@@ -20,6 +20,7 @@ votes and acknowledgements each have one more field.
 
 **What still waits.** Three of five, after a clean shutdown. A disk is usually imaged while its node is stopped, so images carry marks, and with three answers two
 images would lose a commit of four. With four answers it takes three images, or two of three that ran alone, which is K5 as it was. Fewer than five voters leave no marks.
+These waits are open as [K2](k02-the-absent-node-may-have-the-only-copy.md).
 
 **Tests.** Scripts `memos/four_resume_after_a_clean_shutdown`, `a_mark_that_comes_back_denies_no_commit`, `a_mark_names_what_its_disk_has_lost` and
 `two_that_restart_cleanly_count_at_once`, with planted bugs `marks-make-a-quorum` and `any-mark-denies`. On real processes,

@@ -4,11 +4,17 @@
 
 **How it shows.** All five suddenly lose power, and four return with whole disks. They wait for the fifth, until it returns or a
 person runs `caulk recover`. So does a cluster in which three lose power within seconds of a fourth's death, or only one returns of three that ran alone.
+After a clean shutdown and a reboot four are enough, but three wait for a fourth, and a cluster of fewer than five voters waits as after a power loss
+([H7](h07-a-clean-shutdown.md)).
 
 **Cause.** The disks that returned may have dropped their last syncs, and the absent node may have the only copy of a write.
 
 **Why no fix can exist.** The four disks look the same whether or not it has. Promises 1 and 5 collide here, and promise 1 goes
-first.
+first. A clean shutdown is different only in part: three such disks could be believed if no two of them were old images. That was judged too likely,
+since disks are imaged while their nodes are stopped. So that wait is a choice.
 
-**Test,** expected to fail:
-[`k02_four_whole_nodes_wait_for_the_fifth`](../../crates/sim/open-bugs/k02_four_whole_nodes_wait_for_the_fifth).
+**Tests,** expected to fail:
+
+- [`k02_four_whole_nodes_wait_for_the_fifth`](../../crates/sim/open-bugs/k02_four_whole_nodes_wait_for_the_fifth)
+- [`k02_one_returns_of_three_that_ran_alone`](../../crates/sim/open-bugs/k02_one_returns_of_three_that_ran_alone)
+- [`k02_three_wait_after_a_clean_shutdown`](../../crates/sim/open-bugs/k02_three_wait_after_a_clean_shutdown)

@@ -8,10 +8,15 @@
 The same goes for three that ran alone, if one has recorded an entry of which no copy is left, and two are too damaged there to show that it had not aged
 ([H15](h15-needless-waits-from-permits.md)).
 
+And it goes for a node that has cut an entry which was never committed, if the only copy of its metadata that is left still says that the entry was written
+([H22](h22-a-cut-outlives-its-metadata.md)). Its disk looks as if it had lost that entry.
+
 **Cause.** The three may have run alone, and acknowledged writes that the two never saw.
 
 **Why no fix can exist.** [The disks would look the same](../excuses.md) if they had. To go on would break promise 2 in that
 case.
 
-**Test,** expected to fail:
-[`k03_three_wiped_disks_report_a_loss_that_is_none`](../../crates/sim/open-bugs/k03_three_wiped_disks_report_a_loss_that_is_none).
+**Tests,** expected to fail:
+
+- [`k03_three_wiped_disks_report_a_loss_that_is_none`](../../crates/sim/open-bugs/k03_three_wiped_disks_report_a_loss_that_is_none)
+- [`k03_only_an_old_copy_of_the_metadata_is_left`](../../crates/sim/open-bugs/k03_only_an_old_copy_of_the_metadata_is_left)

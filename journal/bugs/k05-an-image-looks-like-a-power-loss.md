@@ -6,6 +6,9 @@
 It takes the image of a lone voter, even one that has since been allowed to grow, or of a majority, or of one of three that had
 run alone while the other two of them are down.
 
+A lone voter's image stops serving once a later member calls it. But where each member has a certificate of its own, it serves on if it cannot believe
+the caller's card: if it is from 16 removals ago, or from between a removal and its secret ([H55](h55-a-member-that-missed-a-secret.md)).
+
 **Cause.** The files keep their inodes and birth times. So the disk looks as if it had lost power, and is trusted to have
 forgotten no more than `--fsync-window`.
 

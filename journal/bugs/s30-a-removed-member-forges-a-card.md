@@ -26,7 +26,7 @@ proves only its host. Refusing R altogether, as soon as a node held the next sec
 **Cost.** One more entry for each removal, and up to 258 bytes in a configuration. A member that joined and was removed while a node was away can now
 get into that node while it has no leader, as above. A node believes no card if it has missed 16 removals since the last that it knows of, or if its disk
 has a removal and not the secret, which the leader appends as it learns of that commit. Such a node needs the present `--initial-cluster`, or, if it knows of 16 removals, one
-member that it knows or `caulk recover`. A lone voter on such an image no longer stops when it is called ([K5](k05-an-image-looks-like-a-power-loss.md)).
+member that it knows or `caulk recover` ([H55](h55-a-member-that-missed-a-secret.md)). A lone voter on such an image no longer stops when it is called ([K5](k05-an-image-looks-like-a-power-loss.md)).
 
 **Test.** [`s30_a_removed_member_stops_a_lone_voter`](../../bug-tests/fixed/s30_a_removed_member_stops_a_lone_voter.py).
 `a_card_that_a_removed_member_could_have_made_admits_nobody_until_the_operator_does`, in `crates/lab/tests/operator/tls.rs`. The tests of
