@@ -21,6 +21,9 @@ pub struct Args {
     /// Run only those with one of these in their names, such as `h04`
     names: Vec<String>,
     /// Fail, too, if a program in `open` does not show its bug
+    // Notices an open bug's program that no longer shows it; there is no gain to measure. Off because most depend on
+    // timing, and would fail CI now and then. Turn it on on a quiet machine, after writing or changing one. It has no
+    // journal entry.
     #[arg(long)]
     strict: bool,
     /// How many to run at once. The default is half the cores

@@ -18,6 +18,8 @@ pub struct Args {
     #[arg(long, value_name = "I/N", value_parser = parse_shard, default_value = "1/1")]
     shard: (usize, usize),
     /// Build with the crates that are already on this machine
+    // Needs no network; there is no gain to measure. Off because the build fails if a crate is missing. Turn it on for
+    // a machine that has no network. It has no journal entry.
     #[arg(long)]
     offline: bool,
     /// Give up on a bug after this many simulated crashes

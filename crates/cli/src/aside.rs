@@ -16,6 +16,8 @@ pub struct Aside {
     /// Read just these aside-* files, wherever they are
     files: Vec<PathBuf>,
     /// Print one JSON object for each write
+    // Only changes the form, so there is no gain to measure. Off because people read the default. Turn it on for a
+    // script. It has no journal entry.
     #[arg(long)]
     json: bool,
 }

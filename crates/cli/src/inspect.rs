@@ -14,6 +14,8 @@ pub struct Inspect {
     #[arg(long, env = "CAULK_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
     /// Print one JSON object
+    // Only changes the form, so there is no gain to measure. Off because people read the default. Turn it on for a
+    // script. It has no journal entry.
     #[arg(long)]
     json: bool,
 }

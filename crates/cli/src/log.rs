@@ -30,9 +30,14 @@ enum Action {
     Append {
         record: Option<String>,
         /// Take all of standard input as one record
+        // Lets a record hold line breaks; there is no gain to measure. Off because a record for each line suits a pipe.
+        // Turn it on to append a file. It has no journal entry.
         #[arg(long, conflicts_with = "record")]
         raw: bool,
         /// Append only if the history does not contradict this receipt
+        // Keeps a writer from building on a record that was given up. Its cost was not measured. Off because it needs
+        // an earlier receipt. Give it when the record depends on that one. The nearest entry is
+        // journal/bugs/w14-receipts-after-a-restore.md.
         #[arg(long, value_name = "RECEIPT", value_parser = parse_receipt)]
         after: Option<pb::Receipt>,
     },
@@ -59,9 +64,14 @@ struct Reader {
     #[arg(long, value_name = "INDEX")]
     from: Option<u64>,
     /// Fail if the history no longer has this record. Without --from, go on after it
+    // Keeps a reader from skipping records unawares after a `caulk recover`, for one more search of the log; that was
+    // not measured. Off because it needs an earlier receipt. Give it whenever a reader resumes. See
+    // journal/bugs/w13-a-tail-skips-records.md.
     #[arg(long, value_name = "RECEIPT", value_parser = parse_receipt)]
     after: Option<pb::Receipt>,
     /// Print the records' bytes and nothing else
+    // Gives the bytes unchanged; there is no gain to measure. Off because it leaves out the receipts that a reader
+    // resumes by. Turn it on to pipe a record into a file. It has no journal entry.
     #[arg(long)]
     raw: bool,
 }

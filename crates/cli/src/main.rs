@@ -38,6 +38,8 @@ enum Command {
     /// --config-file are read too: each setting is honoured, ignored with a warning, or refused with advice.
     Serve {
         /// Stop when the process that started this one ends
+        // Leaves no node behind when `caulk dev` is killed; there is no gain to measure. Off because a server must
+        // outlive the shell that started it. Only `caulk dev` should turn it on. It has no journal entry.
         #[arg(long, hide = true)]
         stop_with_parent: bool,
         #[command(flatten)]

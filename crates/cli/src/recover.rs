@@ -19,26 +19,43 @@ pub struct Recover {
     #[command(flatten)]
     dial: DialArgs,
     /// Give up what cannot be kept, and go on with the rest
+    // Ends a refusal; there is no gain to measure. Off because it gives up writes that may have been acknowledged. Turn
+    // it on once you have read the plan, and no missing disk can be brought back. See journal/forced-recovery.md.
     #[arg(long)]
     accept_loss: bool,
     /// Which branch of the log to keep, where the disks cannot show which was committed
     ///
     /// Without it, this command then prints each branch, with its name and its keys, and changes nothing
+    // Lets a recovery go on where there are two branches; there is no gain to measure. Off because every rule for
+    // guessing has kept a wrong one. Give it once the printed keys show which branch clients saw. See
+    // journal/which-branch-to-keep.md.
     #[arg(long, value_name = "BRANCH")]
     keep: Option<String>,
     /// Go on although authentication may then be off, because the entry that turned it on may be given up
+    // Lets such a recovery go on; there is no gain to measure. Off because anybody may then be able to read and write
+    // every key. Turn it on once strangers are kept out until `auth enable`, or if authentication was turned off on
+    // purpose. See journal/bugs/s05-recover-turned-authentication-off.md.
     #[arg(long)]
     accept_auth_off: bool,
     /// Go on although most members cannot store the checkpoint that is kept, until they have given up their log
+    // Lets a recovery go on with full disks; there is no gain to measure. Off because one disk may then have the only
+    // copy of the store. Turn it on only if the command has stopped for this, and no room can be made. See
+    // journal/bugs/l30-one-disk-had-the-whole-store.md.
     #[arg(long)]
     accept_few_copies: bool,
     /// Go by the disks alone, and give up what is only in the members' memory. For when they cannot write that out
+    // Lets a recovery go on when no checkpoint can be written; there is no gain to measure. Off because it gives up
+    // writes that could be kept. Turn it on only if the command has stopped for this, and no room can be made. See
+    // journal/bugs/l04-recover-gave-up-more-than-it-printed.md.
     #[arg(long)]
     without_memory: bool,
     /// Go on from above this revision, which should be the highest that any client can have seen
     ///
     /// The revision is normally taken from the clock, and needs no help. Give this if the clocks are or were wrong,
     /// or if an earlier recover said to
+    // Keeps revisions from being used again where the clocks cannot; there is no gain to measure. Off because right
+    // clocks need no help, and the number is seldom known. The help above says when to give it. See
+    // journal/revision-after-recovery.md.
     #[arg(long, value_name = "N", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=caulk_node::kv::Revision::HIGHEST_ASKED.0.cast_unsigned()))]
     min_revision: u64,
@@ -46,9 +63,14 @@ pub struct Recover {
     ///
     /// Each node must find the same 16 bytes or more in the file `admin-secret` in its --run-dir, which only its own
     /// user may be able to read
+    // Allows a recovery where no administrator's certificate can be shown; there is no gain to measure. Off because a
+    // secret must first be put on every machine. Give it if nodes that check no certificates refuse the command. See
+    // journal/bugs/s04-recover-needed-no-user.md.
     #[arg(long, value_name = "FILE")]
     admin_secret_file: Option<PathBuf>,
     /// List every key that the given-up entries touched, and not just the first few
+    // Shows all that would be given up; there is no gain to measure. Off because a long list would bury the plan. Turn
+    // it on to tell the keys' owners. See journal/given-up-writes.md.
     #[arg(long)]
     all_keys: bool,
     /// How long to wait for each step

@@ -57,6 +57,9 @@ fn command(args: &[&str]) -> Option<bool> {
             }
             Some(true)
         }
+        // `strict` also checks the inductive invariant, as `check` always does. Without it a trace goes on to what a
+        // client could see. Give it to replay a seed that failed with the invariant. There is no gain to measure. It
+        // has no journal entry.
         ["trace", switch, seed, strict @ ..] => {
             let result = schedule::run(
                 seed.parse().ok()?,

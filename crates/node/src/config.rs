@@ -25,8 +25,12 @@ pub struct Config {
     /// `--survive-power-loss-of`: it decides which commits wait until they have aged.
     pub survives: Outage,
     /// `--strict-recovery`: no node's records rule out a quorum, so a recovery needs more of the members.
+    // Off by default, since it gives up resuming on three nodes. For its unmeasured gain, and when to turn it on, see
+    // the flag in crates/server/src/settings/args.rs, and journal/bugs/k05-an-image-looks-like-a-power-loss.md.
     pub strict_recovery: bool,
     /// `--allow-lone-voter-changes`: while this node leads, the voters may change from one to two, or from two to one.
+    // Off by default, since a lone voter's image can fork the history. For its unmeasured gain, and when to turn it on,
+    // see the flag in crates/server/src/settings/args.rs, and journal/bugs/l06-an-old-copy-forks-the-history.md.
     pub allows_lone_voter_changes: bool,
     /// How a leader gets the secret that follows a removal (R11). `None` if peers prove nothing, so that it would be of no use.
     pub draw_secret: Option<fn() -> Secret>,

@@ -35,9 +35,13 @@ pub struct RestoreArgs {
     ///
     /// The revision is normally taken from the clock, and needs no help. Give this if the clocks are or were wrong.
     /// Without it, the members wait while their clocks are unset, or not above the backup's revision
+    // Lets the members begin although their clocks cannot give the revision; there is no gain to measure. Off because
+    // too low a number uses revisions again that clients have seen. Give it when the members say that they wait for it,
+    // or the clocks were wrong. See journal/bugs/w36-a-restore-by-clocks-that-are-behind.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(i64).range(0..))]
     bump_revision: Option<i64>,
     /// Accepted for etcdutl's sake: a backup has no history, so all is compacted in any case
+    // Gains nothing, and so is off. Give it only to keep a script for etcdutl as it is. It has no journal entry.
     #[arg(long)]
     mark_compacted: bool,
     /// Accepted for etcdutl's sake: addresses are taken from `caulk serve`

@@ -27,9 +27,13 @@ pub struct Args {
     #[arg(long)]
     pub crashes: Option<u64>,
     /// Stop at the first seed that fails
+    // Saves the seeds after a failure; that gain was not measured. Off because a long run should count every failure.
+    // Turn it on when one is enough, as for a planted bug. It has no journal entry.
     #[arg(long)]
     pub fail_fast: bool,
     /// Print what happens in each seed
+    // Shows why a seed fails; its cost was not measured. Off because many seeds would bury the report. Turn it on to
+    // replay one. It has no journal entry.
     #[arg(long, value_enum, default_value = "off", default_missing_value = "story", num_args = 0..=1)]
     pub trace: Detail,
     /// [default: one for each core]

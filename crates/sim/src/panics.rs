@@ -13,6 +13,8 @@ pub fn capture<T>(run: impl FnOnce() -> T) -> Result<T, String> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let print = std::panic::take_hook();
+        // That shows where a node panicked; there is no gain to measure. Off because the report has the message. Set it
+        // to replay such a seed. It has no journal entry.
         let always_print = std::env::var("RUST_BACKTRACE").is_ok_and(|value| value == "full");
         std::panic::set_hook(Box::new(move |panic| {
             let keep = |message: &mut String| *message = panic.to_string().replace('\n', " ");

@@ -26,6 +26,9 @@ pub struct Import {
     file: PathBuf,
     /// Copy while etcd is in use, and keep the copy current. When it says so, stop etcd's writers, and press Enter
     /// or send SIGUSR1: it then writes the file
+    // With 500,000 keys, the writers stopped for 0.3 to 0.4 s of the import, and for 8.3 s without it. The restore and
+    // the start come on top of either. Off because it waits for a person's word, and so never ends by itself. Turn it
+    // on for an etcd that is in use. See journal/moving-from-etcd.md.
     #[arg(long)]
     follow: bool,
     #[command(flatten)]

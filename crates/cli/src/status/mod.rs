@@ -29,12 +29,18 @@ pub struct StatusArgs {
     #[arg(long, value_name = "FILE")]
     clusters: Option<PathBuf>,
     /// With --clusters, list the healthy ones too
+    // Shows the whole fleet; there is no gain to measure. Off because healthy clusters would bury those that need a
+    // person. Turn it on to take stock. It has no journal entry.
     #[arg(long)]
     all: bool,
     /// Print one JSON object
+    // Only changes the form, so there is no gain to measure. Off because people read the default. Turn it on for a
+    // script. It has no journal entry.
     #[arg(long)]
     json: bool,
     /// Ask again and again, with this pause. On a terminal it lists as many of the worst clusters as fit
+    // Saves running the command again; there is no gain to measure. Off because a script needs one answer and its exit
+    // status. Turn it on to follow a recovery. It has no journal entry.
     #[arg(long, value_name = "TIME", value_parser = parse_duration, num_args = 0..=1, default_missing_value = "1s")]
     watch: Option<Duration>,
     /// How long a node may take to answer

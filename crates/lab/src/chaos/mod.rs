@@ -40,6 +40,8 @@ pub struct Args {
     #[arg(long)]
     pub clusters: Option<usize>,
     /// Leave out rack labels, silent failures, changes of members, and members that are away for long
+    // Gives the run as it was before those faults were added; there is no gain to measure. Off because it tests less.
+    // Turn it on to repeat an older result. See journal/findings/changes-to-the-tests.md.
     #[arg(long)]
     pub no_labels: bool,
     /// Where their files go [default: the temporary directory]

@@ -48,6 +48,8 @@ pub struct Options {
     /// Each node's `--rack`. If empty, none has a label.
     pub racks: &'static [&'static str],
     /// Puts a proxy on each directed link between nodes, so that it can be cut or slowed.
+    // Off because the proxies take time and descriptors; how much time was not measured. Turn it on for a test that
+    // cuts or slows a link. See journal/silent-failures.md.
     pub links: bool,
     /// How many machines that are added later will have such links too.
     pub spare_machines: usize,

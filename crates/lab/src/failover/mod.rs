@@ -35,6 +35,8 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     caulk: Option<PathBuf>,
     /// Give no node a --rack in any scenario. That is also done for a build that has no such flag
+    // Times clusters that have no labels; there is no gain to measure. Off because labels are what we advise. Turn it
+    // on to compare with a build or a site that has none. The nearest entry is journal/silent-failures.md.
     #[arg(long)]
     no_labels: bool,
     /// Writes a second to each cluster

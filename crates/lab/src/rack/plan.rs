@@ -48,32 +48,52 @@ pub struct Plan {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub outages: u32,
     /// In place of the standard damage, only one node of each cluster returns, and it lacks three segments
+    // Times the hardest repair: the slowest first write took 3.94 to 5.06 s (docs/results/fleet.md). Off because it
+    // replaces the standard damage. Turn it on after a change to repair or the budget. See
+    // journal/recovery-short-of-bytes.md.
     #[arg(long)]
     pub worst_case: bool,
     /// In place of the standard damage, all three return, and each disk has dropped its last second of fsyncs
     /// or more
+    // With --switch-first, it found 165 keys that lacked a write in a build with no rules for racks. Off because it
+    // replaces the standard damage. Turn it on after a change to which commits must age. See
+    // journal/silent-failures.md.
     #[arg(long, conflicts_with = "worst_case")]
     pub all_drop_fsyncs: bool,
     /// Give no node a --rack, and let peers see the connections close when the power is cut. Otherwise the racks
     /// are labelled three, one and one, and the cut is silent
+    // Gives the drill as it first was; there is no gain to measure. Off because a real outage is silent. Turn it on to
+    // repeat an older result, or for a site with no labels. See journal/rack-drill.md and journal/silent-failures.md.
     #[arg(long)]
     pub no_labels: bool,
     /// The chance that a member is down from before the outage until it has been judged, for at most two in a
     /// cluster
+    // At 20, it found two needless refusals in eight clusters, in a build with no rules for absent members. Off because
+    // the standard outage begins with all five. Set it after a change to away records. See journal/silent-failures.md.
     #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = parse_percent)]
     pub already_down: f64,
     /// Each cluster's three are cut off from the other two for a random time up to this long before they lose
     /// power. They still reach each other, and clients reach them
+    // Makes a rack's three go on alone before they fail: see --all-drop-fsyncs for what that found. Off because the
+    // standard outage takes switch and power at once. Set it after a change to permits or racks. See
+    // journal/silent-failures.md.
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = parse_duration)]
     pub switch_first: Duration,
     /// Returning nodes verify their whole log before they vote, with no budget
+    // Shows what verifying later saves: the first write took 103 s with it, and 7.97 s without. Off because that is not
+    // how caulk starts. Turn it on only for that comparison. See journal/lazy-verification.md.
     #[arg(long)]
     pub naive: bool,
     /// Leave the returning nodes the whole of the real disk and link
+    // Shows what the real disk can do; that gain was not measured. Off because a few clusters would then get far more
+    // than their share of a full machine. Turn it on when the machine really is full. See journal/rack-drill.md.
     #[arg(long)]
     pub no_cap: bool,
     /// Add a busy cluster that keeps its power, and watch its p99. Three of its nodes join the cap with their
     /// shares, so the returning nodes can draw on more than their own
+    // Shows what a recovery does to a neighbour; docs/results/fleet.md has the figures. Off because its shares can make
+    // the cap four times its due. Turn it on after a change to the budget, on an idle machine. See
+    // journal/rack-drill.md and journal/the-neighbour.md.
     #[arg(long)]
     pub bystander: bool,
     /// The drill fails if the bystander's p99 is over this many times its usual, or a call of its fails. 0: it

@@ -35,6 +35,9 @@ pub struct Args {
     #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration, value_name = "TIME")]
     rest: Duration,
     /// Leave compacting to another load, such as `bench`, whose watchers need the history
+    // Without it, four of `bench`'s watchers once fell behind a compaction; nothing else was measured. Off because
+    // compaction is then not tested by this load. Turn it on beside `bench`. See
+    // journal/findings/what-real-processes-found.md.
     #[arg(long)]
     no_compaction: bool,
     /// How many outages are meant to end in `lost`, until you bring back a copy or run `caulk recover`

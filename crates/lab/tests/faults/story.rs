@@ -241,6 +241,9 @@ impl Story {
 /// `cargo xtask dist-test` also tells the stories of the `caulk` that we ship, on the machine's own disk. A story
 /// that steers a disk or makes it forget fails there, until it is added to xtask's `NEED_THE_FAULTY_DISK`.
 fn program() -> Program {
+    // The variable tests the very program that is shipped; there is no gain to measure. It is unset because that
+    // program has no faulty disk. Only `dist-test` should set it. The nearest entry is
+    // journal/profile-guided-optimisation.md.
     if std::env::var_os("CAULK_TEST_PLAIN_DISK").is_some() { Program::Caulk } else { Program::Lab }
 }
 

@@ -22,6 +22,9 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DIR")]
     pub run_dir: Option<PathBuf>,
     /// This member's rack or other power domain. Members that can lose power together get the same name
+    // With labels, a write that only one rack holds waits until it has aged, and --survive-power-loss-of rack becomes
+    // possible. Off because a node cannot know its rack. Give it wherever members share power. The gain was not
+    // measured under the present rules. See journal/racks.md and journal/bugs/l01-three-disks-drop-a-write.md.
     #[arg(long, value_name = "NAME")]
     pub rack: Option<String>,
     /// A YAML file of settings, as etcd reads it
@@ -63,6 +66,9 @@ pub struct AddressArgs {
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub initial_advertise_peer_urls: Vec<Url>,
     /// More places to listen, for /metrics, /status and the health checks alone
+    // Lets monitoring in without a client's certificate, and without the API. Off because it is one more open port.
+    // Give it where the client port demands certificates that a scraper or a probe lacks. Nothing was measured. It has
+    // no journal entry.
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub listen_metrics_urls: Vec<Url>,
     /// The members to found a cluster with, or to ask for the present ones [default: this one alone]
@@ -79,6 +85,9 @@ pub struct AddressArgs {
     pub initial_cluster_state: Option<String>,
     /// Found the cluster without `caulk init`, once every member answers, is blank and has this flag. If all disks are
     /// ever lost or not mounted, clients then get an empty store in place of an error
+    // Saves the step of `caulk init`; no time was measured. Off because blank disks may also be lost or unmounted ones.
+    // Turn it on for an installer that cannot run that command, such as kubeadm, and off again once the cluster is
+    // founded. See journal/etcds-settings.md.
     #[arg(long)]
     pub init_if_blank: bool,
 }
@@ -93,17 +102,34 @@ impl AddressArgs {
 #[command(next_help_heading = "Storage and recovery")]
 pub struct StorageArgs {
     /// How far back a disk may silently forget; 0 declares the disks honest. The same on every member
+    // With 0, any three whole disks resume after a power loss, and a write on three nodes does not wait the window, 2 s
+    // by default. No other gain was measured. It is not the default because a disk that then drops a sync can lose an
+    // acknowledged write. Choose it only for disks that are known to keep every sync through a power cut. See
+    // journal/four-node-quorums-and-permits.md.
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "2s")]
     pub fsync_window: Duration,
     /// Who may lose power together, and drop their last writes: any `three` machines, `all` of them, or one labelled
     /// `rack`. A write that is on no other disk takes --fsync-window. The same on every member
+    // `all` keeps a write even if every disk drops its last syncs. It is not the default because every write then takes
+    // the window, 2 s by default. Choose it if four or five machines share power, and clients can wait that long. See
+    // journal/bugs/l12-every-disk-drops-a-write.md.
+    // `rack` spares a write that wait while three members of several racks run alone; that gain was not measured. It is
+    // not the default because those three can then lose the write in one power cut. Choose it only if two racks never
+    // lose power together. See journal/bugs/l01-three-disks-drop-a-write.md and journal/racks.md.
     #[arg(long, value_name = "WHO", default_value = "three")]
     pub survive_power_loss_of: caulk_node::Outage,
     /// Recover only with the help of three serving members, or of all five
+    // A recovery then survives a disk that forgets more than --fsync-window, such as an old image of one of three that
+    // had run alone. Off because two survivors and one returning node then no longer resume, which is the outage that
+    // caulk is built for. Turn it on where images of disks may be put back, and waiting is the lesser harm. Neither
+    // gain nor cost was measured. See journal/bugs/k05-an-image-looks-like-a-power-loss.md.
     #[arg(long)]
     pub strict_recovery: bool,
     /// While this member leads, let the cluster grow from one voter or shrink to one, as kubeadm needs. An image of a
     /// disk from before that change must then never be put back
+    // Lets a cluster grow from one voter without a backup and a restore; no time was measured. Off because an image of
+    // the lone voter, if it is put back, asks nobody and forks the history. Turn it on for an installer that starts
+    // with one member, such as kubeadm. See journal/bugs/l06-an-old-copy-forks-the-history.md.
     #[arg(long)]
     pub allow_lone_voter_changes: bool,
     /// How much log to keep
@@ -111,6 +137,9 @@ pub struct StorageArgs {
     pub retain_bytes: u64,
     /// How much history clients may read: a time (a bare number is hours), or a count of revisions; 0 is all that
     /// --retain-bytes holds
+    // Ends history on etcd's schedule. It frees no space, and no other gain was measured. Off, as in etcd, because
+    // --retain-bytes already bounds history. Set it if clients count on old revisions going away. See
+    // journal/etcds-settings.md.
     #[arg(long, value_name = "AMOUNT", default_value = "0")]
     pub auto_compaction_retention: String,
     /// Whether --auto-compaction-retention is a time or a count
@@ -129,6 +158,11 @@ pub struct StorageArgs {
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1MiB")]
     pub io_unit_bytes: u64,
     /// How much of the log is read before this member may vote
+    // With `full`, no damage that is there at a start goes unread before a vote. It is not the default because the
+    // first write after a rack's outage then took 103 s, against 7.97 s, with logs of 2 GB. Choose it if logs are
+    // short, or that wait is acceptable. `tail` reads under 11 MB (docs/results/full-log.md) and saves up to half a
+    // second; that gain was not measured. It is not the default because it finds less. Choose it to time or test a
+    // start. See journal/lazy-verification.md and journal/bugs/k04-damage-that-nobody-has-read.md.
     #[arg(long, value_name = "HOW", value_parser = verify_on_start(), default_value = "budget")]
     pub verify_on_start: VerifyOnStart,
     /// Every byte on the disk is read and checked at least this often, as far as --recovery-budget allows
@@ -136,6 +170,9 @@ pub struct StorageArgs {
     pub scrub_interval: Duration,
     /// Bytes a second on the disk of all nodes that share --run-dir. Repair, checkpoints and scrubbing get what
     /// clients leave of it; 0 is no limit
+    // With 0, a restart of five nodes with 152 MB of log each was verified in 2.0 s, against 13.9 s at 100MB. It was
+    // not measured against the default. That is a limit so that scrubbers do not crowd out clients and urgent repairs.
+    // Choose 0 for a node that has a fast disk to itself. See journal/machine-budget.md.
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "900MB")]
     pub recovery_budget: u64,
 }
@@ -174,6 +211,10 @@ pub struct TuningArgs {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), default_value = "10000")]
     pub max_client_connections: u32,
     /// Threads that serve clients. With one, the node's own does that until it has too much work
+    // More threads gained little: 129,200 writes a second with three and 126,300 with one, which is within the spread
+    // of the runs. One is the default because it takes less CPU: with 45 nodes, 1,155 to 1,197 µs a write, where an
+    // earlier build with four took 1,256 to 1,273. Try more if serving clients keeps a node's threads busy while cores
+    // are idle. See journal/saturation.md and journal/cpu-per-write.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256), default_value = "1")]
     pub client_threads: u16,
 }
@@ -182,37 +223,63 @@ pub struct TuningArgs {
 #[command(next_help_heading = "Security")]
 pub struct SecurityArgs {
     /// Allow http:// on addresses other than loopback. Whoever can reach one is then an administrator
+    // Saves issuing certificates. What it saves in CPU was not measured. Off because whoever reaches a port can then
+    // administer the cluster, or pose as a member. Turn it on only where the network itself keeps strangers out. It has
+    // no journal entry: see docs/operating/threat-model.md.
     #[arg(long)]
     pub allow_plain_text: bool,
     /// The origins of the web pages that may use the JSON gateway, or * for any [default: none]
+    // Lets a web page call the gateway; there is no gain to measure. Off, unlike in etcd, because any open page could
+    // otherwise delete every key. List the origin of a page of your own that needs it. See
+    // journal/browsers-and-local-users.md.
     #[arg(long, value_name = "ORIGIN", value_delimiter = ',')]
     pub cors: Vec<String>,
     /// The names by which plain-text HTTP may address this node, besides IP addresses and its own URLs, or * for any
     /// [default: those that cannot be in the public DNS]
+    // Lets plain-text HTTP come by a public name; there is no gain to measure. Off, unlike in etcd, because a page
+    // could otherwise rebind its name to this node. List a name of yours that is in front of the node, and that it does
+    // not advertise. See journal/browsers-and-local-users.md.
     #[arg(long, value_name = "HOST", value_delimiter = ',')]
     pub host_whitelist: Vec<String>,
     /// The certificate shown to clients. This and the other files are read afresh for each connection
+    // TLS keeps values, passwords and tokens from being read on the wire. Its cost was not measured by itself. Off
+    // because only the operator can supply a certificate. Give one for any address but loopback. It has no journal
+    // entry: see docs/operating/threat-model.md.
     #[arg(long, value_name = "FILE", requires = "key_file")]
     pub cert_file: Option<PathBuf>,
     /// The key of --cert-file
     #[arg(long, value_name = "FILE", requires = "cert_file")]
     pub key_file: Option<PathBuf>,
     /// Clients must show a certificate from one of these authorities
+    // Keeps out clients with no certificate, and keeps `init` and `recover` out of plain text. Nothing was measured.
+    // Off because every client then needs one. Give it wherever strangers, or other users of the machine, can reach the
+    // port. The nearest entry is journal/findings/ways-round-a-permission.md.
     #[arg(long, value_name = "FILE", requires = "cert_file")]
     pub trusted_ca_file: Option<PathBuf>,
     /// Take the common name of a client's certificate as its user. Needs --trusted-ca-file
+    // Saves clients a password and a token; that gain was not measured. Off, as in etcd, because whoever issues
+    // certificates can then name any user. Turn it on if users are on, and the authority controls common names. The
+    // nearest entry is journal/findings/ways-round-a-permission.md.
     #[arg(long)]
     pub client_cert_auth: bool,
     /// Clients' certificates that are revoked
+    // Shuts out a certificate before it expires, and closes its connections. Its cost was not measured. Off because it
+    // needs a list, and one that cannot be used keeps out every new connection. Give it if the authority revokes
+    // certificates. See journal/bugs/s02-a-revocation-fails-open.md.
     #[arg(long, value_name = "FILE", requires = "trusted_ca_file")]
     pub client_crl_file: Option<PathBuf>,
     /// Clients' certificates must be valid for one of these host names or addresses
+    // Narrows who gets in; there is no gain to measure. Off because only the operator knows the hosts. Give it if the
+    // authority also signs for machines that are no clients. It has no journal entry.
     #[arg(long, value_name = "HOST", value_delimiter = ',', requires = "trusted_ca_file")]
     pub client_cert_allowed_hostname: Vec<String>,
     /// The common names of the client certificates that may run `init` and `recover`
     #[arg(long, value_name = "NAME", value_delimiter = ',', default_value = "root")]
     pub admin_cert_allowed_cn: Vec<String>,
     /// The certificate shown to other members. It must be valid for this member's advertised peer address
+    // Without it, whoever reaches the peer port can pose as a member. Its cost was not measured by itself. Off because
+    // only the operator can supply a certificate. Give one, with its key and authority, for any address but loopback.
+    // The nearest entry is journal/moving-a-member.md.
     #[arg(long, value_name = "FILE", requires = "peer_key_file", requires = "peer_trusted_ca_file")]
     pub peer_cert_file: Option<PathBuf>,
     /// The key of --peer-cert-file
@@ -222,24 +289,37 @@ pub struct SecurityArgs {
     #[arg(long, value_name = "FILE", requires = "peer_cert_file")]
     pub peer_trusted_ca_file: Option<PathBuf>,
     /// Implied by --peer-trusted-ca-file, and an error without it
+    // Gains nothing, since peers' certificates are checked whenever there is an authority, and so it is off. Give it
+    // only to keep etcd's flags as they are. The nearest entry is journal/etcds-settings.md.
     #[arg(long)]
     pub peer_client_cert_auth: bool,
     /// Members' certificates that are revoked
+    // As --client-crl-file, and off for the same reason. Give it to shut out a removed machine, which a node that
+    // missed the removal still takes for a member. Nothing was measured. See
+    // journal/bugs/s02-a-revocation-fails-open.md and journal/bugs/s30-a-removed-member-forges-a-card.md.
     #[arg(long, value_name = "FILE", requires = "peer_cert_file")]
     pub peer_crl_file: Option<PathBuf>,
     /// Other members' certificates must bear one of these common names
+    // This and the next narrow who may be a peer, and let a blank node join the cluster of a caller that it does not
+    // know. There is no gain to measure. Off because only the operator knows the names. Give one if the authority signs
+    // for others too, or members come and go, and list only members. They have no journal entry: see
+    // docs/internals/protocol-members.md.
     #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "peer_cert_file")]
     pub peer_cert_allowed_cn: Vec<String>,
     /// Other members' certificates must be valid for one of these host names or addresses
     #[arg(long, value_name = "HOST", value_delimiter = ',', requires = "peer_cert_file")]
     pub peer_cert_allowed_hostname: Vec<String>,
     /// The oldest version of TLS to accept
+    // TLS1.3 refuses the older protocol; no gain was measured. The default is etcd's, so that its clients can connect.
+    // Raise it once all of them speak 1.3. It has no journal entry.
     #[arg(long, value_name = "VERSION", value_parser = ["TLS1.2", "TLS1.3"], default_value = "TLS1.2")]
     pub tls_min_version: String,
     /// The newest version of TLS to accept
     #[arg(long, value_name = "VERSION", value_parser = ["TLS1.2", "TLS1.3"], default_value = "TLS1.3")]
     pub tls_max_version: String,
     /// The cipher suites allowed in TLS 1.2, by their IANA names [default: all that are supported]
+    // Narrows the suites; no gain was measured. Off because all that are offered have forward secrecy, and none has
+    // CBC. Give it if a policy demands fewer. See journal/etcds-settings.md.
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     pub cipher_suites: Vec<String>,
 }
@@ -252,6 +332,8 @@ pub struct LoggingArgs {
     #[arg(value_parser = log_level())]
     pub log_level: tracing::Level,
     /// Lines for people, or for programs
+    // `json` only changes the form, so there is no gain to measure. The default is for people. Choose it for a
+    // collector of logs. It has no journal entry.
     #[arg(long, value_name = "FORMAT", value_parser = ["console", "json"], default_value = "console")]
     pub log_format: String,
     /// A request that takes longer is logged, with its caller

@@ -186,6 +186,8 @@ mod tests {
         }
         let page = std::fs::read_to_string(path).unwrap();
         let (text, old) = page.split_at(page.find("| etcd's flags |").unwrap());
+        // Saves editing the page by hand; there is no gain to measure. Off because the test would then check nothing.
+        // Set it after a change to the table. The nearest entry is journal/etcds-settings.md.
         match std::env::var_os("UPDATE_DOCS") {
             Some(_) => std::fs::write(path, text.to_owned() + &table).unwrap(),
             None => assert!(old == table, "{path} is out of date; run this test with UPDATE_DOCS=1"),

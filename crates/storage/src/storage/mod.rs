@@ -42,13 +42,21 @@ pub struct Settings {
     /// Whether the disk may lose writes that it has reported as synced: `--fsync-window` is not zero.
     pub may_lie: bool,
     /// The caller is the one who unpacks a [`PACKED_BACKUP`](crate::PACKED_BACKUP), and so is not refused for it.
+    // Off so that nobody else starts on a backup that is not unpacked yet. Only a restored member's first start turns
+    // it on. There is no gain to measure. The nearest entry is journal/restore.md.
     pub is_unpacking: bool,
     /// How much a boot reads.
     pub effort: Effort,
     /// Whether a boot takes for damage even what would otherwise be [`Failure::Unreadable`].
+    // Lets a node with bad sectors start and be repaired; no gain was measured. Off because an error that passes would
+    // then cost intact metadata. The node turns it on once a start has failed that way for 10 s. See
+    // journal/bugs/h03-passing-read-errors-end-in-a-loss.md.
     pub gives_up_unreadable: bool,
     /// The caller will write nothing, and only tell others what it has found. A boot then fails if its findings would have to be
     /// saved first: if a read fails, or the disk has moved, or has no id or no metadata, or a repair was interrupted.
+    // Lets a node with a read-only disk answer surveys, so that the cluster need not wait for it; no gain was measured.
+    // Off because such a node can promise nothing. The node turns it on when it finds its disk read-only. See
+    // journal/bugs/h18-a-read-only-disk.md.
     pub only_reads: bool,
 }
 
