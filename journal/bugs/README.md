@@ -15,3 +15,6 @@ A file's name begins with the bug's id, which is a letter and a number.
 | K | Limits that no fix can close, because two histories leave the same evidence, or two promises collide |
 
 What is only [suspected](suspected.md) has no id. Earlier bugs are among [the findings](../README.md#findings).
+
+Each file says who found its bug, or that this was not recorded. Those numbered below 30, except K7, come from a review of commit bbff0a6 and from
+[the audit](../../audit/README.md) of it. Some of them were already among the documented limits.

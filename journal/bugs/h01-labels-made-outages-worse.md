@@ -1,6 +1,6 @@
 # H1: the recommended rack labels made some outages worse
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6, and shown by the audit too.
 
 **How it showed.** In racks of two, two and one, three members lost power across the labels, and two came back whole. Four running
 nodes then waited for the fifth for ever. So did three, when one rack was down and another had a power cut. Without labels both resumed.

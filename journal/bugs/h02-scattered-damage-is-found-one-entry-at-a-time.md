@@ -1,6 +1,6 @@
 # H2: Scattered damage is found one entry at a time
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Five nodes returned from a power loss with 1,000 damaged entries each, and every entry had four intact copies. They went
 through an election every 100 ms, and took no write for over 30 s.

@@ -1,6 +1,6 @@
 # H3: Read errors that pass end in a permanent loss
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Three nodes lost power, and their reads failed for two seconds after they returned. No byte was damaged, but the cluster
 stayed `lost` until somebody ran `caulk recover --accept-loss`.

@@ -1,6 +1,6 @@
 # H4: a member that was away filled its disk, and then the others'
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A member whose disk had room for one log, and not for two, was away until the log was trimmed past it. It never
 served again. And a member that had no room asked for the log again and again, until its peers' disks were full too and writes

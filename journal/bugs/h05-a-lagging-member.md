@@ -1,6 +1,6 @@
 # H5: a member that lagged held up writes
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A healthy member was far behind when two others failed, and nothing committed for 39 s and more. If the log was
 trimmed past it, it jumped, and then could not vote until it had all the retained log: about 100 s at full size.

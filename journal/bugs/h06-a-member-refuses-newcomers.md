@@ -1,6 +1,6 @@
 # H6: a member that was down refuses those who joined meanwhile
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** n5 was down while n1 and n2 were replaced by n6 and n7. Then n3 and n4 failed, and n5 started. Three healthy
 voters took no write, until n5's flags were edited.

@@ -1,6 +1,6 @@
 # H7: after a clean shutdown, four wait for the fifth
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Five idle nodes were stopped with SIGTERM, and their machines were rebooted some time later. One did not
 return, and the other four waited for ever.

@@ -1,6 +1,6 @@
 # H8: watches and Lock calls stayed open and silent
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A removed member, and a follower with a full disk, kept their watch streams open and took new ones, but never
 sent another event. A Lock call there was never told that it had the lock, so nobody else got it either. The removed member also

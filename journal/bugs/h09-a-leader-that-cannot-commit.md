@@ -1,6 +1,6 @@
 # H9: a leader that could commit nothing kept its place
 
-**Status: fixed.**
+**Status: fixed.** Found by the simulator, in the review of bbff0a6.
 
 **How it showed.** One follower's disk was full, and the leader lost its links to two others. Three healthy nodes reached each
 other, and no write was taken.

@@ -1,6 +1,6 @@
 # H10: a slow node outside a rack kept it from its permits
 
-**Status: fixed.**
+**Status: fixed.** Found by the simulator, in the review of bbff0a6.
 
 **How it showed.** Three healthy members shared a labelled rack. With a slow leader outside it, writes never resumed. With a slow
 voter, they stopped for up to 57 s. With a slow follower, each commit took longer than clients wait.

@@ -1,6 +1,6 @@
 # H11: a new member was never promoted while checkpoints were frequent
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6, and shown by the simulator and the audit.
 
 **How it showed.** While checkpoints came more often than every W, a new member fetched all the log, never got a state, and was never
 promoted.

@@ -1,6 +1,6 @@
 # H12: concurrent inits wedge the cluster
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** `caulk init` ran on all five machines at once. Some members were founded under one id and some under
 another. Every later run failed.

@@ -1,6 +1,6 @@
 # H13: a member that an interrupted `caulk recover` had fenced halted a serving cluster
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** `recover` had fenced one member when it was interrupted. The other four resumed by themselves. When the fifth returned, all
 five stopped with `DATA_LOSS`.

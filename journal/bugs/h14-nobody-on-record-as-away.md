@@ -1,6 +1,6 @@
 # H14: two members were down, and neither was on record as away
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A member died, and 5 s later the leader. The other three ran for a minute. Two of them then lost power and
 returned whole, and waited for ever.

@@ -1,6 +1,6 @@
 # H15: permits cause needless waits and reports
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** There were three stories. The permit of an earlier trio was never dropped, so a power cut made the cluster wait
 for that trio. Disks forgot that their permits had been dropped, with the same result. And three that had run alone reported a loss that their own aged

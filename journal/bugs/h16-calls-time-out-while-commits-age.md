@@ -1,6 +1,6 @@
 # H16: Three nodes acknowledge nothing if the fsync window is long
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** With `--fsync-window 7s` and only one rack answering, every write was committed just after its client had
 been told of a timeout. The status said that writes were taken. With the default window, a call that met a failover to three

@@ -1,6 +1,6 @@
 # H17: a full disk could not repair one flipped bit
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Three full disks, whose segments had room, each got a flipped bit. The nodes tried to repair it for ever, and
 no write was taken.

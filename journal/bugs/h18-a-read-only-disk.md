@@ -1,6 +1,6 @@
 # H18: the cluster waited for a read-only disk, and said nothing
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** All five lost power, and one came back with a read-only file system. The others waited for it, and `caulk
 status` said "To do: nothing".

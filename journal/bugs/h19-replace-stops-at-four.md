@@ -1,6 +1,6 @@
 # H19: `replace`, run again, stopped at four voters
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** It was interrupted while the old member was being removed. The next run said that this was a learner, and to remove it. The cluster
 stayed at four voters, and the only member of that name that was left was the new one.

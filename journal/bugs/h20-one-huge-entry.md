@@ -1,6 +1,6 @@
 # H20: one huge entry deposed leader after leader
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A lease with 133 MB of keys ended. Each leader fell silent as it wrote that entry, and the next tried again.
 On disks of 25 to 30 MB/s, writes stopped for 13 to 34 s.

@@ -1,6 +1,6 @@
 # H21: A lost birth time makes a directory pass for a copy
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** After three nodes lost power, one returned with every byte intact, but with `statx` forbidden. It took its own directory
 for a copy, and the cluster waited for the other two. Btrfs can zero a birth time in a power cut too, though that was not run.

@@ -1,6 +1,6 @@
 # H22: a disk keeps a cut, and forgets that `synced_to` was lowered
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A node lowered `synced_to`, and cut an entry that was never committed. In a second outage its disk kept the
 cut, and forgot the metadata. The cluster reported that entry as perhaps lost.

@@ -1,6 +1,6 @@
 # H23: a checkpoint of very large values was never fetched
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** With `--max-request-bytes 64MiB`, a cluster held 17 values of 42 MiB. A new member asked for the checkpoint
 for ever.

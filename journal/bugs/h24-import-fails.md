@@ -1,6 +1,6 @@
 # H24: `import` failed on large values, and died of a compaction
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** An etcd had many small keys and then 2 GB of large ones, and every import failed. And `import --follow` exited when etcd
 was restarted and compacted before it had connected again, although the runbook says that neither does harm.

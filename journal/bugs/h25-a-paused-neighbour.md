@@ -1,6 +1,6 @@
 # H25: a paused neighbour slowed every recovery
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A node was paused while it held the lock of the machine's budget. Another, with 1.4 GB of keys, then took
 over 40 s to restart, in place of 3 s.

@@ -1,6 +1,6 @@
 # H26: a member never caught up if the log was trimmed faster than it fetched
 
-**Status: fixed.**
+**Status: fixed.** Found by the simulator, in the review of bbff0a6.
 
 **How it showed.** In a harsh seed of the simulator, a slow member began again from a newer checkpoint for as long as the load
 lasted. The other four took writes.

@@ -1,6 +1,6 @@
 # H30: Three nodes refuse the usual load
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** While commits age, each write is under way for W. One address could have 6,144 requests inside a node, which is 3,000 a
 second. A leader held 32,768 writes, which are those of four seconds at 8,000 a second, and a failover takes longer.

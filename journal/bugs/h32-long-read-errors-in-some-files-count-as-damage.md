@@ -1,6 +1,6 @@
 # H32: Read errors that last over 10 s, and spare a new block, count as damage
 
-**Status: open.**
+**Status: open.** Who found it was not recorded.
 
 **How it showed.** Three nodes lost power. One returned, and for 15 s could read no copy of its metadata, while the rest of its disk worked.
 It saved over the four intact copies, and the cluster waited for the other two, even after the errors had passed. No write is lost, but if such errors

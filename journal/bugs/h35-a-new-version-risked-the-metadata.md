@@ -1,6 +1,6 @@
 # H35: a new version put all of the metadata at risk
 
-**Status: fixed.**
+**Status: fixed.** The review of bbff0a6 listed it as a suspicion. Who reproduced it was not recorded.
 
 **How it showed.** In a test of storage alone, all four copies of the metadata were written within one W. A disk that drops syncs can tear
 them all then. The node would have no records, and its recovery could wait for more peers than it needs.

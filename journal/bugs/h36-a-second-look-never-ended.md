@@ -1,6 +1,6 @@
 # H36: a second look at a bad block never ended
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** All nodes lost power. One had lost its last segments, and had a bad block in a gap of its log. It opened its disk four times a
 second for ever, and the others waited for it to finish searching.

@@ -1,6 +1,6 @@
 # H37: memos filled the memory, and were then lost in silence
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A machine that had run many clusters had thousands of files in `/dev/shm`. Once that is full, a node keeps no memo, and every crash
 counts as a power loss. Five crashes then make a cluster wait for all five. Nothing said so.

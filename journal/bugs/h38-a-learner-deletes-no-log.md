@@ -1,6 +1,6 @@
 # H38: a learner never deleted trimmed log
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A learner followed a busy cluster. Its disk grew by all that was written, whatever `--retain-bytes` said, until it was full.
 

@@ -1,6 +1,6 @@
 # H39: a member that kept restarting stopped all commits
 
-**Status: fixed.**
+**Status: fixed.** The review of bbff0a6 listed it as a suspicion. Who reproduced it was not recorded.
 
 **How it showed.** One member lost power five times a second, over links of up to 80 ms, or 30 times a second over links of up to
 25 ms. The other four took no write for as long as that lasted. Mere crashes did the same over slower links.

@@ -1,6 +1,6 @@
 # H42: a failover on three nodes was slow after a standstill
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** All five were frozen for 4 s. Half a second after they resumed, the leader and one more fell silent. In three runs the next
 write took 11.2 s, 12.7 s and over 13 s, and in the last the waiting calls timed out. With no freeze before, it takes 7 to 8 s.

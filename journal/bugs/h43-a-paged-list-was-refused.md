@@ -1,6 +1,6 @@
 # H43: a paged list was refused once much of its range had changed
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A client listed 300 keys in pages at one revision, as Kubernetes does, while their values of 1 MB were replaced. Its
 next page, of two keys, was refused for good. So were a count, and a transaction that read two single keys at that revision. etcd serves all three.

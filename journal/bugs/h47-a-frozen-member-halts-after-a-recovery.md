@@ -1,6 +1,6 @@
 # H47: a member that was frozen through a forced recovery can halt needlessly
 
-**Status: open.**
+**Status: open.** Who found it was not recorded.
 
 **How it shows.** A follower is frozen while writes go on, and `caulk recover` gives up entries that it holds. When it is thawed it reports two histories, and needs an
 empty directory. The others go on serving, and nothing is lost. A member that was down, or frozen in an idle cluster, returns by itself.

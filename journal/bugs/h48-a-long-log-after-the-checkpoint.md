@@ -1,6 +1,6 @@
 # H48: a vote waits for all the log after the newest checkpoint
 
-**Status: open.**
+**Status: open.** The audit showed it. Who noticed it first was not recorded.
 
 **How it shows.** This is what is left of [H5](h05-a-lagging-member.md). A member that has jumped, or returns from a long power cut, is needed for an
 election. It votes once it has a checkpoint and the log after it, and at 20 MB/s that can take over 30 s. The audit's `lagging-member-trimmed`, a scale model of that, had no

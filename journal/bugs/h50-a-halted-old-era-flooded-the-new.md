@@ -1,6 +1,6 @@
 # H50: an old era that had halted flooded the new one
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A script in which one member halted by the rule of [L31](l31-an-old-era-without-a-leader-gives-way.md), beside two that served, never ended.
 Their messages doubled with each round trip.

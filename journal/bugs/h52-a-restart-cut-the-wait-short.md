@@ -1,6 +1,6 @@
 # H52: a restart ended the wait before a cut
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** As [H22](h22-a-cut-outlives-its-metadata.md), if the node was restarted while it waited for its lowered `synced_to` to age. In a second
 outage its disk kept the cut and forgot the metadata, and the cluster reported the loss of an entry that was never committed.

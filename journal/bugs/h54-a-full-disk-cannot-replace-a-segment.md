@@ -1,6 +1,6 @@
 # H54: a full disk cannot replace a missing segment
 
-**Status: open.**
+**Status: open.** Who found it was not recorded.
 
 **How it shows.** This is what is left of [H17](h17-a-full-disk-cannot-repair.md). Three full disks return without a segment each, and the other two nodes have
 every write. No write is taken until a person makes room, as `caulk status` asks. Nothing is lost. A full disk cannot save metadata that has grown by over 2 KiB either, nor

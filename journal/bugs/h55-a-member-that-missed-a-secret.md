@@ -1,6 +1,6 @@
 # H55: a member that has missed too many secrets refuses newcomers
 
-**Status: open.**
+**Status: open.** Who found it was not recorded.
 
 **How it shows.** This is what is left of [H6](h06-a-member-refuses-newcomers.md), where each member has a certificate of its own. A member is down during 16
 removals, or goes down between a removal and the secret that follows it. When it returns, all the members that it knows are gone. It refuses those who joined

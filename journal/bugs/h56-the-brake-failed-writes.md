@@ -1,6 +1,6 @@
 # H56: writes failed for the sake of one slow member
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** In a script, the leader was slowing writes for a member that trimming had overtaken, and 41 puts came at once. The last
 timed out, although four members were healthy. That breaks promise 5.

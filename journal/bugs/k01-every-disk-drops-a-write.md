@@ -1,6 +1,6 @@
 # K1: a write vanishes if every disk that has it drops it
 
-**Status: open.**
+**Status: open.** Found by the review of bbff0a6.
 
 **How it shows.** Four or five nodes acknowledge a write, lose power together, and each disk drops its last syncs. The cluster
 goes on without the write.

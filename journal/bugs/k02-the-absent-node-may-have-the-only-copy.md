@@ -1,6 +1,6 @@
 # K2: after all lose power, the cluster waits for all
 
-**Status: open.**
+**Status: open.** Found by the review of bbff0a6, and shown by the audit too.
 
 **How it shows.** All five suddenly lose power, and four return with whole disks. They wait for the fifth, until it returns or a
 person runs `caulk recover`. So does a cluster in which three lose power within seconds of a fourth's death, or only one returns of three that ran alone.

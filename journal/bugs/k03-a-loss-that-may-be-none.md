@@ -1,6 +1,6 @@
 # K3: a loss is reported that may be none
 
-**Status: open.**
+**Status: open.** Found by the review of bbff0a6.
 
 **How it shows.** Three disks are wiped. The other two nodes have every write, and yet the cluster is `lost` until a person runs
 `caulk recover`. It is the same if the three return on copies of their files, even copies that are a second old (the audit's `rack-returns-on-copies`).

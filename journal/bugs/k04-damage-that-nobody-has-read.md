@@ -1,6 +1,6 @@
 # K4: a node votes with damage that nobody has read yet
 
-**Status: open.**
+**Status: open.** Found by the review of bbff0a6, and shown by the audit too.
 
 **How it shows.** An old entry is ruined on all five disks. The nodes vote, one leads, and writes are taken until a scrubber
 reaches the entry.

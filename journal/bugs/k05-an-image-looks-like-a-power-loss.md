@@ -1,6 +1,6 @@
 # K5: an image of a disk looks like a power loss
 
-**Status: open.**
+**Status: open.** Found by the review of bbff0a6.
 
 **How it shows.** An old image is put back block by block, or over the same files, and the cluster goes on without later writes.
 It takes the image of a lone voter, even one that has since been allowed to grow, or of a majority, or of one of three that had

@@ -1,6 +1,6 @@
 # K6: `recover` cannot know which of two branches was committed
 
-**Status: open.**
+**Status: open.** Found by the review of bbff0a6.
 
 **How it shows.** One leader writes an entry that nobody gets. A later leader commits an older entry at that index, by an entry
 of its own. Then every disk that has the later leader's entry is wiped. Two branches are left, and the committed one has the

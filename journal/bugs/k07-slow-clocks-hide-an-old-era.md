@@ -1,6 +1,6 @@
 # K7: slow clocks hide that an old era went on
 
-**Status: open.**
+**Status: open.** Who found it was not recorded.
 
 **How it shows.** Machines that `caulk recover` took for gone run again, out of reach of the others, and commit writes. They lose their leader, and
 then hear of the new era. If their clocks said that those writes came before the `recover`, they set them aside, and nothing reports it.

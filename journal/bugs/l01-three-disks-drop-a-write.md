@@ -1,6 +1,6 @@
 # L1: three disks drop an acknowledged write
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6, and shown by the audit too.
 
 **How it showed.** With default flags, three members of five went on alone, lost power, and dropped their last second. Acknowledged
 writes vanished, and nothing reported that. So too with three of four voters, as in every `caulk replace`, with two of three, and

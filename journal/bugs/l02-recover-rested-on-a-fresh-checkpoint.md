@@ -1,6 +1,6 @@
 # L2: `caulk recover` rested on a checkpoint that had not aged
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** One node had the effect of a lost entry in memory. `recover` had it write a checkpoint, and the others gave up their
 log. That node lost power and dropped the checkpoint. The next `recover` kept nothing at all.

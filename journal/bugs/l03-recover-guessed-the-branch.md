@@ -1,6 +1,6 @@
 # L3: `caulk recover` kept a dead branch, and called the committed one replaced
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Three of five were wiped. One survivor had committed entries, and the other a deposed leader's higher one. `recover`
 kept the second, with no warning.

@@ -1,6 +1,6 @@
 # L4: after its `--timeout`, `caulk recover` gave up more than was accepted
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** The plan kept every write, from a state in memory. No checkpoint was written in time, and the writes were gone.
 

@@ -1,6 +1,6 @@
 # L5: `caulk recover` counted a removed machine, or a learner, towards its majority
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** n3 had been moved with `caulk replace`, and the old machine still ran. With it, two voters of five passed for a majority,
 and went on beside the real three. The learner that `replace` fills was counted in the same way.

@@ -1,6 +1,6 @@
 # L6: an old copy or image of one directory forked the history
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6, and shown by the audit too.
 
 **How it showed.** A member got a copy of its files from before a change of voters. If it had been the only voter, or if a removed member
 still ran, the old history went on beside the new, and reads returned overwritten values. And once a copy had run in a directory's place,

@@ -1,6 +1,6 @@
 # L7: forgotten terms were used again
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6, and shown by the audit too.
 
 **How it showed.** A member won two terms that only one other heard of, and then lost its mount. The others forgot those terms in a
 power cut, and committed a write in a lower one. When the old directory returned, its entries outranked the write, which was cut with no

@@ -1,6 +1,6 @@
 # L8: a learner with the last copy was passed over
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6, and shown by the audit too.
 
 **How it showed.** Every voter's disk went back to an older image. A learner had the newer writes, and answered two seconds after the
 voters. They went on without those writes, and reads missed them.

@@ -1,6 +1,6 @@
 # L9: `--strict-recovery` was ignored with `--fsync-window 0`
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** With both flags, three nodes lost power and dropped an acknowledged write, while the two that had it were cut off.
 Each of the three trusted its disk, and they elected a leader without the write.

@@ -1,6 +1,6 @@
 # L10: a write vanished although a running machine knew of it
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Every disk that had a write dropped it or lost it, and the cluster went on with no report. Yet one machine had kept
 its power, and knew. Either its disk was failing, and it had only forwarded the answer to the client. Or its disk had lost everything, and

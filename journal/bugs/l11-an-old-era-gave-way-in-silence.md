@@ -1,6 +1,6 @@
 # L11: a majority that took writes in an old era set them aside without a word
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** One member missed a forced recovery. With another's old directory it made a majority, and committed writes. When the
 two heard of the new era they set those aside, and the cluster went on with no report.

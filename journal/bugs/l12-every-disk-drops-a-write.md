@@ -1,6 +1,6 @@
 # L12: no way to survive every disk dropping a write
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A write that all four or five of its disks dropped in one power cut vanished unreported, whatever the flags.
 

@@ -1,6 +1,6 @@
 # L30: after `caulk recover`, one disk had the only copy of the store
 
-**Status: fixed.**
+**Status: fixed.** The review of bbff0a6 listed it as a suspicion. Who reproduced it was not recorded.
 
 **How it showed.** One node had the effect of a lost entry in memory, and `recover` went on from its checkpoint. The others gave up their log and
 their older checkpoints. That node's disk died before they had fetched the new one, and the next `recover` kept nothing.

@@ -1,6 +1,6 @@
 # L31: an old era that had no leader gave way without a word
 
-**Status: fixed.** With slow clocks it remains, as [K7](k07-slow-clocks-hide-an-old-era.md).
+**Status: fixed.** With slow clocks it remains, as [K7](k07-slow-clocks-hide-an-old-era.md). Who found it was not recorded.
 
 **How it showed.** As in [L11](l11-an-old-era-gave-way-in-silence.md), a member that missed a forced recovery committed writes with a directory
 that should have stayed off. But they had no leader when they heard of the new era. They set those writes aside, and nothing reported it.

@@ -1,6 +1,6 @@
 # L33: a failed sync made a machine forget a commit
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** As in [L10](l10-a-running-machine-knew-of-the-write.md), three of a write's quorum dropped it, and the fourth lost its disk but kept its power. This time
 a sync failed on that disk first. The cluster went on without the write, and nothing reported it.

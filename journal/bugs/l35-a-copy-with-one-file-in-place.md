@@ -1,6 +1,6 @@
 # L35: a copy kept its id if one file was left in place
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** As in [L6](l06-an-old-copy-forks-the-history.md), but the directory was rolled back with a tool like `rsync`, a few seconds
 after its backup. The node kept its id, and went on with a removed member, without an acknowledged write.

@@ -1,6 +1,6 @@
 # L36: a restart forgot a commit that was passed on
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** As in [L10](l10-a-running-machine-knew-of-the-write.md), four disks dropped a write, and the fifth node had told the client
 of it. This time that process was restarted first. Its machine kept its power, and yet the cluster went on without the write.

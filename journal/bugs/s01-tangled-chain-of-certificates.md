@@ -1,6 +1,6 @@
 # S1: one TLS message from a stranger freezes a node
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A caller with no key sent a chain of nine authorities of one name, and 15,000 entries of one byte. The
 node answered nothing for 30 s. Three such messages stopped a cluster of five.

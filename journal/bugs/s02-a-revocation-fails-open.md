@@ -1,6 +1,6 @@
 # S2: a revoked certificate goes on working
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** An operator revoked a certificate with `openssl ca -gencrl`, which writes a list of version 1. The
 certificate still opened connections, and the node refused its next start. A list that was garbled, missing or another

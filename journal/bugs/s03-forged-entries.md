@@ -1,6 +1,6 @@
 # S3: a client of a restored cluster could forge entries
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A user with one key stored a value with whole, valid entries inside. Root's watch was told of a write that nobody
 had made, and in the end the cluster had no leader, for good.

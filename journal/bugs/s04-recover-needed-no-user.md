@@ -1,6 +1,6 @@
 # S4: `caulk recover` needed no user while the cluster waited or was lost
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Authentication was on, and the nodes had a plain-text port. After an outage, somebody with no user and no certificate
 ran `caulk recover --accept-loss`, and an acknowledged write was gone.

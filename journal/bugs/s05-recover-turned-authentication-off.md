@@ -1,6 +1,6 @@
 # S5: `caulk recover` could turn authentication off, and did not say so
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** An entry from just before `auth enable` was ruined on all five. After `recover`, anybody could read and write every key.
 

@@ -1,6 +1,6 @@
 # S6: streams kept their request uncharged
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A client with no user opened gRPC health watches with a service name of 2 MB, and the node grew by 1.5 GB in 9
 s. Observers of an election kept three times their name.

@@ -1,6 +1,6 @@
 # S7: nested transactions deposed the leader
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A client with no user sent transactions of 16 kB, each with 1,600 puts inside 47 levels. Other clients' writes
 waited for seconds, and the leader was usually deposed. Deletions did the same.

@@ -1,6 +1,6 @@
 # S8: unread refusals piled up
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A client with no user called a path of 15,000 characters 4,000 times on each connection, and never read its
 socket. Each connection held 210 MB.

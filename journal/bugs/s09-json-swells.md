@@ -1,6 +1,6 @@
 # S9: a JSON request swelled when it was decoded
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Six requests of 4 MB, from a client with no user, made a node grow by 1.3 GB.
 

@@ -1,6 +1,6 @@
 # S10: deleted long keys stayed in memory
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A client made every 24th key 1 MB long, and deleted the long ones again. With 4 MB of its quota in use, every
 member had grown by 800 MB.

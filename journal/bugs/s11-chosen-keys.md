@@ -1,6 +1,6 @@
 # S11: chosen keys inflated checkpoints
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** 64,000 keys of 8 bytes, chosen by their hashes, made a checkpoint of 263 MB instead of 1.3 MB, on every member.
 

@@ -1,6 +1,6 @@
 # S12: watches of many lengths froze a node
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A client watched 9,999 prefixes of as many lengths, and deleted 2,000 keys of 10 kB. The node's thread was busy
 for 10 s, and the leader was deposed.

@@ -1,6 +1,6 @@
 # S13: unread watches of history piled up
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A client opened streams that watched one key from an old revision, and read none. The node passed 1,000 MB in
 under a minute.

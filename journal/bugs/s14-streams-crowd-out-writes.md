@@ -1,6 +1,6 @@
 # S14: one address's tails made others' writes fail
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** One address opened 32,768 tails of an idle log. Nearly every write from another address was refused with "too
 many requests".

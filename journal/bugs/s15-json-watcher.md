@@ -1,6 +1,6 @@
 # S15: a JSON watcher stalled its node
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** An ordinary client watched a prefix through the JSON gateway, and a million keys under it were deleted. The
 node sent no heartbeat for 3 s, so the leader was deposed, and it grew by 1.5 GB.

@@ -1,6 +1,6 @@
 # S16: a removed founder is let back in
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A founder was removed, and refused. After 16 more removals its links came up again, and it could read everything.
 

@@ -1,6 +1,6 @@
 # S17: unfinished handshakes take too much memory
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A stranger opened 9,900 connections to a TLS client port, and sent most of a ClientHello of 64 KiB on each.
 The node grew by 743 MB.

@@ -1,6 +1,6 @@
 # S18: one user kept others' tokens from being renewed
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A user with no permission logged in 65,536 times, and kept using the tokens. Root's token, at another address,
 then ended although it was used every second.

@@ -1,6 +1,6 @@
 # S33: a stranger could run `caulk recover` through a node that never saw authentication on
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A member was down when authentication was turned on. It started with a plain-text port, and had not yet heard from a peer.
 A stranger ran `caulk recover` on it, with a blank node of their own. The other members followed, and set aside the users and all later writes.

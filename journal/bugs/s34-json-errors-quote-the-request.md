@@ -1,6 +1,6 @@
 # S34: the gateway's errors quoted the whole request
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A client with no user put a string of 3 MB where a JSON request has a boolean, and did not read the answer. After 21 such
 requests the node had grown by 1,024 MB.

@@ -1,6 +1,6 @@
 # S35: the events of a huge deletion took over 512 MB
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A client watched a prefix, and two million keys under it were deleted by one request. The node grew by 672 MB, where the threat
 model allows 512.

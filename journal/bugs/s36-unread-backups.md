@@ -1,6 +1,6 @@
 # S36: unread backups kept old states alive
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A client began 16 backups and read none. Between each two it wrote all its 60 MB of values again. The node grew by 955 MB.
 With users, only an administrator could do that.

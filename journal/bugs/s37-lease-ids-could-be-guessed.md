@@ -1,6 +1,6 @@
 # S37: a user could work out the ids of others' leases
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A user with no role was granted one lease, and found root's next among 8,192 guesses. Whoever knows the id of a lease that has no
 keys may revoke it, or attach a key of their own so that its holder can no longer use it.

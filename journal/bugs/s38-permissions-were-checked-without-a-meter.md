@@ -1,6 +1,6 @@
 # S38: permissions were checked without a meter
 
-**Status: fixed.**
+**Status: fixed.** Found by [a search for ways round a permission](../findings/ways-round-a-permission.md).
 
 **How it showed.** A user whose role had 1,000 permissions sent 3,000 small transactions, with 128 puts on one lease in the branch that did not
 run. Root's write took 13.8 s.

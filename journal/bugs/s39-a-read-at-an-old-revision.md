@@ -1,6 +1,6 @@
 # S39: a read at an old revision could hold all the log in memory
 
-**Status: fixed.**
+**Status: fixed.** The review of bbff0a6 listed it as a suspicion. Who reproduced it was not recorded.
 
 **How it showed.** 700 values of 1 MB were replaced with short ones, and a client counted those keys as they had been. The node grew by 756 MB.
 

@@ -1,6 +1,6 @@
 # S40: open streams and waiting locks took over 512 MB
 
-**Status: fixed.**
+**Status: fixed.** The review of bbff0a6 listed it as a suspicion. Who reproduced it was not recorded.
 
 **How it showed.** 32,400 Lock calls were suspected of deposing a leader. In three runs they did not, but it came to hold up to 527 MB. 32,700 watch
 streams from one address made a node grow by 592 MB.

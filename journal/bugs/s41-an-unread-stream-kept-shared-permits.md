@@ -1,6 +1,6 @@
 # S41: an unread stream stopped everybody's large answers
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A client with 1,000 unread watches was sent one event of 1.2 MB. After that, another address's read of a large value was not answered.
 

@@ -1,6 +1,6 @@
 # S42: a gRPC request swelled when it was decoded
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A client with no user sent 80 MemberAdd calls, each with 750,000 empty URLs, to a node that had to wait for its leader. It grew by
 1,450 MB. Transactions of 28 kB took 311 MB, where their source had room for 12.

@@ -1,6 +1,6 @@
 # S43: cancelled watches kept their keys in memory
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A client watched a range with a key of 1 MB, watched a short one with the same prefix, and cancelled the first. After 699 such pairs
 the node had grown by 696 MB, and had charged for 1.

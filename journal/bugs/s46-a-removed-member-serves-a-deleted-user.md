@@ -1,6 +1,6 @@
 # S46: a removed member served a deleted user
 
-**Status: fixed.**
+**Status: fixed.** The review of bbff0a6 listed it as a suspicion. Who reproduced it was not recorded.
 
 **How it showed.** A member was removed and left running, and a user was deleted. Within about a second the member refused everybody. But after 16 more
 removals it served that user again: serializable reads, watches and hashes, of the keys that it had at its removal.

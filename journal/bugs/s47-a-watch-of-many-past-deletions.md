@@ -1,6 +1,6 @@
 # S47: a watch of many past deletions read all their values at once
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** 700 values of 1 MB were deleted one by one. A client then watched them from before that, with `prev_kv`, and the node
 grew by 761 MB.

@@ -1,6 +1,6 @@
 # S48: a watch of one past deletion held all that it deleted
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** 900 values of 1 MB were deleted by one request. A client later watched them from that revision, with `prev_kv`. The node
 grew by 860 MB, where the threat model allows 512, until the watcher had been sent them. Two million short keys took 560 MB.

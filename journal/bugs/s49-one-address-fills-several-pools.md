@@ -1,6 +1,6 @@
 # S49: one address's shares of several pools add up to over 512 MB
 
-**Status: open.** Its largest part is fixed.
+**Status: open.** Its largest part is fixed. Who found it was not recorded.
 
 **How it shows.** One address opens 16,000 watch streams and 1,900 connections, and reads 180 MB at an old revision. The node grows by 620 MB, where the
 threat model allows 512. Other clients' shares are not affected.

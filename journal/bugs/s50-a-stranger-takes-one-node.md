@@ -1,6 +1,6 @@
 # S50: a stranger could take one node out of a cluster that had users
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** In two ways, both on a plain-text port during an outage. A member that had been down when authentication was turned on obeyed a
 stranger's `caulk recover`. Since [S33](s33-recover-through-a-node-that-was-away.md) the others did not follow, but that node served a history of its own, with no users.

@@ -1,6 +1,6 @@
 # S51: transactions that waited held small views without a bound
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A client sent 600 transactions. Each read 3 MB at eleven old revisions, and then 150 MB at a twelfth. The node grew by 646 MB.
 

@@ -1,6 +1,6 @@
 # W1: A disk that is mounted under a running node is overwritten
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Three nodes started before their disks were mounted, and `caulk status` advised mounting them. Each node then wrote
 the mount point's metadata and id over its real disk, and the cluster was `lost` for good. With one such node, two directories came to

@@ -1,6 +1,6 @@
 # W2: restored members became three clusters with one id
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Three members were restored with one `--initial-cluster`, and started without it, as etcd's guide does. Each led
 a cluster of its own, and they acknowledged different values at one revision.

@@ -1,6 +1,6 @@
 # W3: a wiped founder founds a second cluster
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A cluster was founded by one member and grown to three. The founder got an empty disk, and started with its
 usual flags. With `--init-if-blank` it served an empty cluster at once. Without, it stayed blank, and `caulk init` there succeeded.

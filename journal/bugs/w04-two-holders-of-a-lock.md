@@ -1,6 +1,6 @@
 # W4: two clients held one lock
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A client gave up a Lock call at its deadline, and called again with the same lease. It was told that it held
 the lock, and so was the next waiter. That happened to 1 holder in 478, with no fault. Campaign shares the code.

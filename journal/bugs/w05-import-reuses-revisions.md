@@ -1,6 +1,6 @@
 # W5: after a move from etcd, watchers missed writes
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** The runbook stops etcd's writers, so their leases run out there after the last copy, and watchers see that. caulk
 then used those revisions for other writes. A watcher that resumed on caulk never saw them, and was not told.

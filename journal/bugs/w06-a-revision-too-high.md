@@ -1,6 +1,6 @@
 # W6: a revision that the store could not read back
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** `caulk recover --min-revision` was given a time in nanoseconds. The new leader acknowledged writes, but no
 follower could apply the era's first entry, and nor could the leader after a restart. The cluster answered nothing, for good.

@@ -1,6 +1,6 @@
 # W7: a member that was restored a second time lost writes
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Three of five restored members acknowledged a write. One lost its disk, and was given a new one by the same `caulk
 restore`. It counted at once, made a majority with the two that had been away, and the write was undone.

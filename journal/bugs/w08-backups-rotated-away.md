@@ -1,6 +1,6 @@
 # W8: good backups were rotated away, and their restore lowered the revision
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A `recover` kept nothing. The hourly backup then replaced the good files with empty ones. And when a good one was restored
 by the runbook, the revision fell from 1.8e15 to 1e9, and watches that resumed stayed silent for ever.

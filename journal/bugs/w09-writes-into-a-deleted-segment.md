@@ -1,6 +1,6 @@
 # W9: Writes are acknowledged into a deleted segment
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** The `log-*` files of five running nodes were deleted. They went on acknowledging writes, which no disk could give back.
 

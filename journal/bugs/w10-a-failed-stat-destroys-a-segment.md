@@ -1,6 +1,6 @@
 # W10: One failed `stat` destroys a segment
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** An entry was intact on one node only. As that node started, the `stat` of its segment failed once. It renamed an empty
 file over the segment, and the cluster was `lost` for good.

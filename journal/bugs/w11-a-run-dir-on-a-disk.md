@@ -1,6 +1,6 @@
 # W11: A `--run-dir` on a disk is believed
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** `--run-dir` shared a disk with the data. Three such disks lost their last second while their machines stayed up. Each old
 memo called its node proven, and a linearizable read missed an acknowledged write.

@@ -1,6 +1,6 @@
 # W12: A segment that is put back is ignored
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** The last copy of an entry was in a file that had been moved away. It was moved back, but the cluster stayed `lost`, and
 `caulk recover` offered to give the entry up.

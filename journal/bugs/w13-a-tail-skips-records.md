@@ -1,6 +1,6 @@
 # W13: `log tail` skipped records after a `recover`
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A tail's member went down, `recover` gave up ten records, and twelve new ones were appended. The tail went on in
 silence, and never printed the first eight or nine.

@@ -1,6 +1,6 @@
 # W14: the receipt of a record that a restore gave up passed for trimmed
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A record was appended after a backup, and the backup was restored. `caulk log check` called its receipt "trimmed",
 and `append --after` accepted it.

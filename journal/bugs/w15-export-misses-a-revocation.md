@@ -1,6 +1,6 @@
 # W15: `export` missed a lease that was revoked meanwhile
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A client revoked a lease of one day during an export. It said "Exported and verified", and the deleted key was in etcd.
 

@@ -1,6 +1,6 @@
 # W16: `replace` removed a member and added none
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** Given another voter's URL, it removed the old member and said "Replaced". Given the old member's own, it did nothing and said the same.
 

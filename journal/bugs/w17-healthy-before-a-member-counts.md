@@ -1,6 +1,6 @@
 # W17: `caulk status` says healthy before a returned member counts
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** In a rolling upgrade as the runbook has it, a member that had been on record as away was started again, and the
 status was `healthy` at once. Stopping the next member then stopped all writes for W.

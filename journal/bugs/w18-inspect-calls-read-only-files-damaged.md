@@ -1,6 +1,6 @@
 # W18: `inspect` calls read-only files damaged
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** On whole files that could be read but not written, `caulk inspect` reported damaged metadata and no entries. An
 operator who was looking for the last copy of an entry was told that this disk had none.

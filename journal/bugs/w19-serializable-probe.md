@@ -1,6 +1,6 @@
 # W19: the probes for serializable reads passed while such reads failed
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A node restarted while its peers were down. It refused every serializable read, and yet
 `/health?serializable=true` and `/readyz/serializable_read` passed.

@@ -1,6 +1,6 @@
 # W20: `import` dropped a permission
 
-**Status: fixed.**
+**Status: fixed.** Found by the review of bbff0a6.
 
 **How it showed.** A role could write a range in etcd, and not after the import. Nothing said so.
 

@@ -1,6 +1,6 @@
 # W21: for a moment after a majority was wiped, `caulk recover` said that the cluster takes writes
 
-**Status: fixed.**
+**Status: fixed.** Found by the audit of bbff0a6.
 
 **How it showed.** Three followers were wiped, and `recover` was run at once. It said that there was nothing to recover from.
 

@@ -1,6 +1,6 @@
 # W30: While commits age, a lease ends too early, or far too late
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** With three nodes answering, a renewal takes W. If a fourth node then returned, the lease ended up to 1.75 s
 before its holder expected, since etcd's clients count from the reply. And a lease of 10 s that nobody renewed lasted 27 s.

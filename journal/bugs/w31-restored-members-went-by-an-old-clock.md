@@ -1,6 +1,6 @@
 # W31: restored members that had waited went on from an old time
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** Two of three restored members were started, and waited for the third. Meanwhile the backup was restored on one machine,
 which served the clients. When the third came, the cluster began below the revisions that they had seen. Likewise, images of three waiting

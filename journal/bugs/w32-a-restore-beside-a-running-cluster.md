@@ -1,6 +1,6 @@
 # W32: a cluster could still be restored beside one that called
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** In two ways, a restored cluster acknowledged writes at an address that the old one was calling, while that took writes too. One
 member was restored and started with a new `--initial-cluster-token`, as etcd's guide suggests. Or the old cluster came back while a restored member

@@ -1,6 +1,6 @@
 # W33: `import` took a revocation in a lease's last second for an expiry
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A lease was revoked while `import` wrote its file, with under two seconds left to run. etcd acknowledged that, `import` said "Wrote", and the
 lease and its keys were back in caulk. A role that was deleted meanwhile came back too.

@@ -1,6 +1,6 @@
 # W36: a restore guessed the revision when it knew that the clocks could not give it
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** A backup whose revision was ahead of the members' clocks was restored without `--bump-revision`. The cluster began a billion above
 the backup, and said nothing. So did every other restore of that file, each with the same revisions for other writes. Machines that start with their clocks

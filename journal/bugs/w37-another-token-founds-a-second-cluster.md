@@ -1,6 +1,6 @@
 # W37: another token founded a second cluster beside one that called
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** One member of a running cluster was wiped, and started alone with another `--initial-cluster-token`. `caulk init` or
 `--init-if-blank` founded an empty cluster there, while the old members called it. Clients that had all the endpoints then wrote to two

@@ -1,6 +1,6 @@
 # W38: `import --follow` mixed two histories of etcd
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** etcd lost its data and was started afresh while `import` followed it. Once the new history had passed the old one's revision, the watch went on
 from there. The counts of keys were equal, so `import` wrote a file with one key from each history.

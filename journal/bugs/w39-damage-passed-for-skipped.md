@@ -1,6 +1,6 @@
 # W39: damage passed for entries that were skipped
 
-**Status: fixed.**
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** In a script, a member fetched an entry that it had [skipped](h05-a-lagging-member.md), crashed, and lost that segment. After
 its restart it served, and so could vote. That breaks promise 4. No write was lost: no commit had counted on that copy.
