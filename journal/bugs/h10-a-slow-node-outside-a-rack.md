@@ -17,7 +17,7 @@ rack's 10 s run on that clock. They are waived if an outsider has been heard whi
 That one rule replaces the leader's and the candidate's, and their exceptions for learners and surveys. No permit is dropped while a
 commit is overdue. A transfer does not count the leader's own syncs. After one vote has failed, the next may ask for permits.
 
-**Cost.** For 10 s after such a stall, a rack whose switch dies takes permits at once. If it then loses power, the cluster waits for it.
+**Cost.** For 10 s after such a stall, a rack whose switch died took permits at once. That was [H61](h61-an-earlier-stall-hurried-a-rack.md), and is mended.
 
 **Tests.** Scripts `racks/a_rack_replaces_a_slow_leader_outside_it`, `racks/a_rack_does_not_wait_for_a_slow_voter` and
 `racks/a_rack_does_not_wait_for_a_slow_follower`, and `caulk-lab sim --climate unruly`.

@@ -201,7 +201,7 @@ impl Context {
         // If commits stall although an outsider can be heard, the switch is not to blame.
         let is_heard_through_switch = |peer| {
             !voters.share_a_rack(trio.with(peer))
-                && self.peers.heard_late_at(peer).is_some_and(|at| self.now < at + RACK_PATIENCE)
+                && self.peers.heard_late_at(peer).is_some_and(|at| since < at)
         };
         !voters.share_a_rack(trio)
             || self.hard.records().has_given(trio)

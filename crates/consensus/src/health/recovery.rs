@@ -15,6 +15,10 @@ use crate::{Chain, Configurations, EntryId, Event, Grounds, Loss, Member, Member
 /// How long a survey of everyone waits for a learner, once the voters have answered.
 const LEARNER_PATIENCE: Time = Time::from_secs(10);
 
+fn round_time(cx: &Context) -> Time {
+    cx.patience() * 3
+}
+
 /// While there is one, the node acknowledges nothing. It has a survey, or a target, or both.
 pub struct Recovery {
     /// Kept across retries, so that peers change their nonces only once.
@@ -40,8 +44,8 @@ struct Survey {
     /// When this round's first request went out. A round is renewed now and then, so that a peer that has gone away
     /// since it answered is waited for.
     began_at: Option<Time>,
-    /// Since when the voters' answers have been enough for a verdict, with a learner's still missing.
-    lacks_learner_since: Option<Time>,
+    /// When the voters' answers were first and last enough for a verdict, with a learner's still missing.
+    lacked_learner: Option<(Time, Time)>,
     /// Answers are given at different moments, so a loss is reported only when two rounds agree on it.
     suspected: Option<Loss>,
 }
@@ -59,22 +63,22 @@ impl Survey {
 
     /// A learner may have the only copy of a commit, if every voter's disk has gone back in time. But it was in no quorum,
     /// and a dead one cannot be removed with no leader. So only strict recovery waits for it without end.
-    fn await_learners(&mut self, verdict: Verdict, is_settled: bool, cx: &Context) -> Verdict {
+    fn await_learners(&mut self, verdict: Verdict, cx: &Context) -> Verdict {
         let is_endless = match verdict {
             Verdict::Target { grounds: Grounds::Everyone | Grounds::Denials(_), .. } => {
                 cx.config.strict_recovery
             }
             Verdict::Lost(_) => false,
-            _ => {
-                self.lacks_learner_since.take_if(|_| is_settled && matches!(verdict, Verdict::Waiting(_)));
-                return verdict;
-            }
+            _ => return verdict,
         };
         let silent = survey::silent_learners(&self.answers);
         if silent.is_empty() {
             return verdict;
         }
-        let since = *self.lacks_learner_since.get_or_insert(cx.now);
+        // Each round begins without answers. So the wait starts again only if a voter has missed a whole one.
+        let unbroken = self.lacked_learner.filter(|&(_, last)| cx.now < last + round_time(cx) * 2);
+        let since = unbroken.map_or(cx.now, |(first, _)| first);
+        self.lacked_learner = Some((since, cx.now));
         if is_endless || cx.now < since + LEARNER_PATIENCE { Verdict::Waiting(silent) } else { verdict }
     }
 }
@@ -194,7 +198,7 @@ impl Recovery {
             return false;
         }
         let began_at = self.survey.as_ref().and_then(|survey| survey.began_at);
-        if began_at.is_some_and(|at| at + cx.patience() * 3 <= cx.now) {
+        if began_at.is_some_and(|at| at + round_time(cx) <= cx.now) {
             self.begin_round(cx);
         }
         let Some(survey) = &mut self.survey else { return false };
@@ -234,7 +238,7 @@ impl Recovery {
         let is_settled = survey.began_at.is_some_and(|at| at + cx.config.heartbeat_interval * 3 <= cx.now);
         let may_hear_more = !is_settled && known.iter().any(|member| survey.answers[member].is_none());
         let verdict = survey::decide(&cx.config, known, &survey.answers);
-        match survey.await_learners(verdict, is_settled, cx) {
+        match survey.await_learners(verdict, cx) {
             Verdict::NotAdmitted => {
                 // If no leader comes, the voters may be waiting for this node to say for sure what it holds.
                 let manifests = survey::manifests_to_fetch(cx.config.me, &survey.answers);

@@ -3,13 +3,34 @@
 use super::Leader;
 use crate::context::Context;
 use crate::message::Attendance;
-use crate::quorum::Conditions;
-use crate::{Event, Member, Members};
+use crate::quorum::{Conditions, RACK_PATIENCE};
+use crate::{Event, Member, Members, Time};
 use std::time::Duration;
 
 /// How long the others go on before an absent voter is called away. Their records then take another W to forbid anything. A
 /// member that is only restarted is back sooner.
 const AWAY_AFTER: Duration = Duration::from_secs(3);
+
+/// R13: the spells in which a commit was overdue, and only one rack's three kept up. An outsider that keeps coming back for a moment never lets one last
+/// for the rack's patience. One such return says nothing, since it is how any outage ends.
+#[derive(Default)]
+pub struct RackStalls {
+    is_under_way: bool,
+    /// When the last two ended, the older first.
+    ended_at: [Option<Time>; 2],
+}
+
+impl RackStalls {
+    fn observe(&mut self, is_stalled: bool, now: Time) {
+        if std::mem::replace(&mut self.is_under_way, is_stalled) && !is_stalled {
+            self.ended_at = [self.ended_at[1], Some(now)];
+        }
+    }
+
+    fn recur(&self, now: Time) -> bool {
+        self.ended_at[0].is_some_and(|at| now < at + RACK_PATIENCE * 2)
+    }
+}
 
 impl Leader {
     pub(super) fn take_attendance(&mut self, cx: &mut Context) {
@@ -17,7 +38,12 @@ impl Leader {
         fellows.iter().for_each(|peer| self.followers[peer].watch_for_stalls(suspicion_time, now));
         self.blame_for_overdue_commit(cx);
         let silent = fellows.except(self.alive(cx).filter(|peer| self.followers[peer].has_answered()));
-        let trio = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
+        let wanted = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
+        let is_one_rack = wanted.is_some_and(|trio| cx.voters().share_a_rack(trio));
+        self.rack_stalls.observe(is_one_rack && cx.is_commit_overdue(), now);
+        let is_asked_for = |trio| self.attendance.trio == Some(trio);
+        let trio =
+            wanted.filter(|&trio| is_asked_for(trio) || self.rack_stalls.recur(now) || cx.may_ask_for(trio));
 
         // If two are absent, a record of one is enough, for any four that lack a member of the trio include both.
         let goes_on = cx.voters().has_trios() && silent.len() == if trio.is_some() { 2 } else { 1 };
@@ -103,15 +129,14 @@ impl Leader {
             let without_permit = |voter| Conditions { permit: None, ..self.conditions_of(voter, cx) };
             cx.voters().quorums(voters, without_permit).next().is_some()
         };
-        let wanted = match self.attendance.trio {
-            _ if four_can_commit(steady(prompt(near))) => return None,
-            _ if steady(keeping_up).len() == 3 => steady(keeping_up),
-            Some(trio) if keeping_up.contains_all(trio) => return Some(trio),
-            _ if keeping_up.len() > 3 => return None,
-            _ if keeping_up.len() == 3 => keeping_up,
-            _ if alive.len() == 2 => alive.with(me),
-            unchanged => return unchanged,
-        };
-        Some(wanted).filter(|&wanted| cx.may_ask_for(wanted))
+        match self.attendance.trio {
+            _ if four_can_commit(steady(prompt(near))) => None,
+            _ if steady(keeping_up).len() == 3 => Some(steady(keeping_up)),
+            Some(trio) if keeping_up.contains_all(trio) => Some(trio),
+            _ if keeping_up.len() > 3 => None,
+            _ if keeping_up.len() == 3 => Some(keeping_up),
+            _ if alive.len() == 2 => Some(alive.with(me)),
+            unchanged => unchanged,
+        }
     }
 }

@@ -17,6 +17,8 @@ use std::sync::Arc;
 
 /// An announced change is given up if its voters lack a live majority for this many election timeouts after it has aged.
 const GIVE_UP_TIMEOUTS: u32 = 3;
+/// In election timeouts. One that only answers heartbeats is no help, but a moment's lag must not refuse a change.
+const MOST_LAG_OF_A_WORKING_VOTER: u32 = 3;
 /// How many past states of the log wait to age for the learners. One is added with each heartbeat that teaches them.
 const MAX_LESSONS: usize = 256;
 
@@ -256,7 +258,12 @@ impl Leader {
 
     /// A change takes effect as soon as it is appended, so one without a working majority could never be undone.
     fn check_live_majority(&self, voters: Members, cx: &Context) -> Result<(), ChangeError> {
-        let alive = self.alive(cx).filter(|peer| self.followers[peer].has_answered()).with(cx.config.me);
+        let takes_entries = |follower: &Progress| {
+            follower.has_answered()
+                && follower.ack().is_none_or(|ack| ack.fitness.has_room)
+                && follower.lags_less_than(cx.patience() * MOST_LAG_OF_A_WORKING_VOTER, cx.now)
+        };
+        let alive = self.alive(cx).filter(|peer| takes_entries(&self.followers[peer])).with(cx.config.me);
         let live = voters.filter(|voter| alive.contains(voter) || self.has_caught_up(voter, cx)).len();
         if live >= voters.majority() {
             Ok(())

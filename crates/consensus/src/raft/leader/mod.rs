@@ -16,6 +16,7 @@ use crate::message::{Ack, AppendPayload, Attendance, History};
 use crate::{
     Batch, Configuration, EntryId, Event, Index, Introduction, LeaderId, Member, Members, PerMember, Time,
 };
+use attendance::RackStalls;
 use brake::Brake;
 use progress::Progress;
 use std::collections::VecDeque;
@@ -41,6 +42,7 @@ pub struct Leader {
     attendance_changes: u32,
     /// The one voter that is silent, and since when.
     absentee: Option<(Member, Time)>,
+    rack_stalls: RackStalls,
     /// The voters that some live voter has on record as away, as of the last heartbeat.
     shunned: Members,
     /// The newest entry of this leader that a quorum without permits holds. It only rises.
@@ -102,6 +104,7 @@ impl Leader {
             attendance: Attendance { trio, silent: cx.voters().all().except(voters), away: None },
             attendance_changes: 0,
             absentee: None,
+            rack_stalls: RackStalls::default(),
             shunned: Members::default(),
             wide: None,
             narrow: None,
