@@ -91,6 +91,13 @@ impl Recover {
         for silence in &inquiry.silences {
             writeln!(stdout(), "{silence:#}")?;
         }
+        let (silent, given) = (inquiry.silences.len(), self.dial.endpoints.len());
+        ensure!(
+            !inquiry.plan.recovery.voters_may_be_outdated || silent * 2 < given,
+            "{silent} of the {given} endpoints do not answer, and the rest cannot show that those are no majority of the \
+             voters, who could be going on by themselves. Nothing was changed. Start blank nodes in place of those that \
+             are gone for good, and leave out only those that are no members."
+        );
         if self.without_memory {
             inquiry.plan = inquiry.plan.without_memory();
         }
@@ -294,6 +301,12 @@ fn describe(plan: &Plan) -> String {
     if !recovery.absent.is_empty() {
         let text = "Whoever of them returns sets those aside, and follows the rest.";
         say("Maybe lost", format!("Later writes that only {} may hold. {text}", list(&recovery.absent)));
+    }
+    if recovery.voters_may_be_outdated {
+        let members = recovery.forced_recovery.configuration.members().iter();
+        let who = list(&Vec::from_iter(members.map(|info| info.name.clone())));
+        let text = "If others have joined since, give their endpoints too, or they may go on by themselves.";
+        say("Members", format!("{who}, as far as these disks know. {text}"));
     }
     if !recovery.absent_learners.is_empty() {
         let (who, text) = (list(&recovery.absent_learners), "Start each learner, and give its endpoint too.");

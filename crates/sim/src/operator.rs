@@ -105,6 +105,13 @@ impl World {
         Ok(Plan::new(&statements, 0).is_ok_and(|plan| plan.is_undecided()))
     }
 
+    /// Whether it would refuse because too few of the voters answer.
+    #[cfg(test)]
+    pub fn recover_finds_too_few(&mut self, present: NodeSet) -> Check<bool> {
+        let statements = self.tell(present, &RecoverStep::Ask, &mut 0)?.unwrap_or_default();
+        Ok(matches!(Plan::new(&statements, 0), Err(caulk_node::RecoverError::TooFew { .. })))
+    }
+
     /// A run that gives the scrubbers no time first, and whose decision reaches only `told`.
     #[cfg(test)]
     pub fn recover_at_once(&mut self, present: NodeSet, told: NodeSet) -> Check {

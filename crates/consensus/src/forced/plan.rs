@@ -47,6 +47,8 @@ pub struct RecoveryPlan {
     pub answered: usize,
     /// A majority, so that the rest cannot carry the old history on.
     pub needed: usize,
+    /// Too few voters have their own, readable disks here to show that the voters have not changed since.
+    pub voters_may_be_outdated: bool,
     /// The plan must not be applied yet, because a disk could still forget its fence. A member that misses the forced
     /// recovery could then vouch for that node (R5), and go on with it in the old history.
     pub must_age: bool,
@@ -70,11 +72,11 @@ pub fn next_era<'a>(reports: impl IntoIterator<Item = &'a MemberReport>, time: u
     LeaderId { term: Term(term.0.saturating_add(TERM_JUMP)), nonce }
 }
 
-/// Keeps as much as can be rebuilt from the reports of those who are `present`. A blank node has none. `seeds` are the names
-/// and addresses of `--initial-cluster`. It is of the branch that ends at `keep`, or failing that of the first.
+/// Keeps as much as can be rebuilt from the reports of those who are `present`. A blank node has none. `seeds` has each
+/// node's `--initial-cluster`. It is of the branch that ends at `keep`, or failing that of the first.
 pub fn plan_recovery(
     present: &[(Introduction, Option<MemberReport>)],
-    seeds: &[(String, String)],
+    seeds: &[&[(String, String)]],
     era: LeaderId,
     keep: Option<EntryId>,
 ) -> RecoveryPlan {
@@ -145,6 +147,7 @@ pub fn plan_recovery(
         strangers: call.strangers,
         answered: call.answered,
         needed: call.needed,
+        voters_may_be_outdated: call.may_be_outdated,
         history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
         awaits_checkpoint: !is_on_disk || !has_aged && will_age,
         partial_checkpoints,

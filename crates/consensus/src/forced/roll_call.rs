@@ -4,7 +4,7 @@
 //! So each voter is taken to be the node that answered for it, wherever that is and whatever directory it has.
 
 use super::MemberReport;
-use crate::{Configuration, Configurations, Introduction, MAX_VOTERS, MemberInfo, Members};
+use crate::{AckBound, Configuration, Configurations, Introduction, MAX_VOTERS, Member, MemberInfo, Members};
 
 /// Who answered `caulk recover`, against the voters. The lists are of names.
 #[derive(Clone, Debug, Default)]
@@ -28,13 +28,15 @@ pub struct RollCall {
     pub answered: usize,
     /// A majority.
     pub needed: usize,
+    /// Too few voters have their own, readable disks here to show that the voters have not changed since.
+    pub may_be_outdated: bool,
 }
 
-/// `seeds` are the names and addresses of `--initial-cluster`, for when no disk says who the members are.
+/// `seeds` has each node's `--initial-cluster`, as names and addresses, for when the disks cannot say who the members are.
 pub fn call_roll(
     present: &[(Introduction, Option<MemberReport>)],
     reports: &[&MemberReport],
-    seeds: &[(String, String)],
+    seeds: &[&[(String, String)]],
 ) -> RollCall {
     let known = newest_configuration(reports).or_else(|| {
         let vacant = |(name, address): &(String, String)| MemberInfo {
@@ -44,7 +46,8 @@ pub fn call_roll(
             directory: None,
             promote: false,
         };
-        Configuration::of_voters(seeds.iter().take(MAX_VOTERS).map(vacant).collect()).ok()
+        let longest = seeds.iter().max_by_key(|list| list.len())?;
+        Configuration::of_voters(longest.iter().take(MAX_VOTERS).map(vacant).collect()).ok()
     });
     let Some(known) = known else { return RollCall { needed: 1, ..RollCall::default() } };
 
@@ -81,12 +84,24 @@ pub fn call_roll(
     let counts = known
         .voter_sets()
         .map(|voters| (voters.filter(|voter| answered.contains(voter)).len(), voters.majority()));
-    let (answered, needed) = counts
-        .into_iter()
+    // A majority took part in any later change. But a blank disk, or one that has lost its log's end, would not know of it.
+    let remembers = |(own, report): &&(Introduction, Option<MemberReport>)| {
+        known.names(own.member(), own.directory)
+            && report.as_ref().is_some_and(|it| it.answer.acked_at_most.end != AckBound::OPEN_ENDED.end)
+    };
+    let remembering: Members = present.iter().filter(remembers).map(|(own, _)| own.member()).collect();
+    let may_be_outdated =
+        known.voter_sets().iter().any(|voters| voters.except(remembering).len() >= voters.majority());
+    // Then the learners may be voters by now, and so may those whom only the flags name.
+    let with_learners = (answered.len(), known.everyone().majority());
+    let by_flags = seeds.iter().filter_map(|list| count_listed(list, &known, present));
+    let later = by_flags.chain([with_learners]).filter(|_| may_be_outdated);
+    let (answered, needed) = later
+        .chain(counts)
         .max_by_key(|(answered, needed)| needed.saturating_sub(*answered))
         .unwrap_or_default();
 
-    let mut call = RollCall { answered, needed, ..RollCall::default() };
+    let mut call = RollCall { answered, needed, may_be_outdated, ..RollCall::default() };
     let mut voters = Vec::new();
     for info in known.members().iter().filter(|info| !known.learners().contains(info.member())) {
         match node_of(info) {
@@ -115,6 +130,22 @@ pub fn call_roll(
         Ok(configuration) => RollCall { configuration: configuration.replacing(&known), ..call },
         Err(_) => RollCall { answered: 0, ..call },
     }
+}
+
+/// How many of `list` answered, and a majority of it, if it has somebody of whom `known` has never heard.
+fn count_listed(
+    list: &[(String, String)],
+    known: &Configuration,
+    present: &[(Introduction, Option<MemberReport>)],
+) -> Option<(usize, usize)> {
+    let listed = || list.iter().filter(|(_, address)| !known.may_have_removed(Member::at(address)));
+    let is_known = |(name, address): &(String, String)| {
+        known.members().iter().any(|info| info.name == *name || info.address == *address)
+    };
+    let has_answered = |(name, address): &&(String, String)| {
+        present.iter().any(|(own, _)| own.name == *name || own.address == *address)
+    };
+    (!listed().all(is_known)).then(|| (listed().filter(has_answered).count(), listed().count() / 2 + 1))
 }
 
 /// Of the newest era, committed or not: the old history could go on under it.

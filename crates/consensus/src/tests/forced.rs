@@ -185,3 +185,24 @@ fn a_known_commit_counts_though_a_later_one_is_lost() {
     };
     assert_eq!([kept(chain(2)), kept(Chain::at(lost))], [(e(4), None); 2]);
 }
+
+/// n1 was down while the cluster grew to five. A blank n2 cannot say that it has not, and n3, n4 and n5 may be serving.
+#[test]
+fn voters_that_may_have_joined_unseen_count_as_absent() {
+    let three = Configuration::founding(&[node(1), node(2), node(3)]).unwrap();
+    let list = |most| Vec::from_iter((1..=most).map(node).map(|own| (own.name, own.address)));
+    let count = |configuration: &Configuration, is_n2_blank: bool, seeds: &[&[(String, String)]]| {
+        let configurations = Configurations::starting_with(logged(0, configuration.clone()));
+        let knowing = report(Answer { configurations, ..whole(4) }, chain(4));
+        let present = [(node(1), knowing.clone()), (node(2), knowing.filter(|_| !is_n2_blank))];
+        let plan = plan_recovery(&present, seeds, LeaderId::default(), None);
+        (plan.answered, plan.needed)
+    };
+    assert_eq!(count(&three, true, &[&list(3)]), (2, 2));
+    assert_eq!(count(&three, true, &[&list(3), &list(5)]), (2, 3));
+    assert_eq!(count(&three, false, &[&list(5)]), (2, 2), "one of two own disks would know of a change");
+
+    let learning = three.with_learner(node(4).address, true).unwrap();
+    assert_eq!(count(&learning, true, &[&list(3)]), (2, 3), "n4 may be a voter by now");
+    assert_eq!(count(&learning.without_member(node(4).member()), true, &[&list(4)]), (2, 2));
+}

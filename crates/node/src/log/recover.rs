@@ -82,7 +82,7 @@ pub struct RecoverReply {
     pub own: Introduction,
     /// The version that it knows the cluster to be at.
     version: Version,
-    /// Its `--initial-cluster`, for when no configuration is left.
+    /// Its `--initial-cluster`, for when the disks cannot say who the members are.
     seeds: Vec<(String, String)>,
     /// The member's wall clock, in microseconds since 1970.
     clock: u64,
@@ -372,10 +372,9 @@ impl Plan {
             report.iter_mut().filter(|_| wishes.without_memory).for_each(|report| report.applied = None);
             (reply.own.clone(), report)
         };
-        let seeds =
-            replies.iter().map(|reply| &reply.seeds[..]).max_by_key(|seeds| seeds.len()).unwrap_or_default();
+        let seeds = Vec::from_iter(replies.iter().map(|reply| &reply.seeds[..]));
         let mut recovery =
-            consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), seeds, era, wishes.keep);
+            consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), &seeds, era, wishes.keep);
         keep_version(&mut recovery.forced_recovery, replies)?;
         // The absent must be too few to carry the old history on.
         if recovery.answered < recovery.needed {

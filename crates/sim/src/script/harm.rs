@@ -75,6 +75,7 @@ impl Story {
                     .iter_mut()
                     .for_each(|backup| backup.spares_unchanged = args.has("rsync"));
             }
+            "old-flags" => world[member].has_old_flags = true,
             "new-address" => world[member].address.push('0'),
             "move-disk" => world.move_disk(member),
             "clock-behind" => {

@@ -81,6 +81,10 @@ impl Story {
                 world.fence(nodes, told)?.then_some(()).ok_or("they were not fenced")?
             }
             "recover" => return self.recover(nodes),
+            "call-roll" => {
+                let is_short = world.recover_finds_too_few(nodes)?;
+                return Ok(format!("recover finds {} voters", if is_short { "too few" } else { "enough" }));
+            }
             "plan-recovery" => {
                 let asks = world.recover_would_ask(nodes)?;
                 return Ok(format!("recover asks {}", if asks { "which branch to keep" } else { "nothing" }));

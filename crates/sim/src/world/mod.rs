@@ -66,6 +66,8 @@ pub struct Site {
     /// Counts the processes that have run here.
     pub life: u64,
     pub address: String,
+    /// Its `--initial-cluster` still lists only the founders.
+    pub has_old_flags: bool,
     /// What the program that is installed supports.
     pub program: Versions,
     /// Jobs of this name do not start until a script says so.
@@ -75,7 +77,18 @@ pub struct Site {
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
         let (process, backup, shelf, pending_kill, held) = Default::default();
-        Site { host, process, backup, shelf, pending_kill, life: 0, address, program: OLD_PROGRAM, held }
+        Site {
+            host,
+            process,
+            backup,
+            shelf,
+            pending_kill,
+            life: 0,
+            address,
+            has_old_flags: false,
+            program: OLD_PROGRAM,
+            held,
+        }
     }
 }
 

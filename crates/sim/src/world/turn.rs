@@ -29,11 +29,15 @@ impl World {
         })
     }
 
-    /// Its flags. The operator keeps `--initial-cluster` up to date.
+    /// Its flags. The operator keeps `--initial-cluster` up to date, unless a script says otherwise.
     fn config_of(&self, member: NodeId) -> Config {
         let seed = |node: NodeId| (node.name(), self[node].address.clone());
-        let ((name, address), initial_cluster) =
-            (seed(member), self.setup.everyone().iter().map(seed).collect());
+        let listed = if self[member].has_old_flags {
+            NodeSet::all(self.setup.founders())
+        } else {
+            self.setup.everyone()
+        };
+        let ((name, address), initial_cluster) = (seed(member), listed.iter().map(seed).collect());
         Config {
             name,
             address,
