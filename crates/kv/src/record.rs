@@ -147,6 +147,11 @@ impl Record {
         self.header().version == 0
     }
 
+    /// Whether the key did not exist before it.
+    pub(crate) fn is_creation(&self) -> bool {
+        self.header().version == 1
+    }
+
     /// The size of its header, key and value.
     pub fn bytes(&self) -> u64 {
         (self.value_at() + self.value().len()) as u64

@@ -24,8 +24,11 @@ impl LeftInLog {
     /// waits for the disk. It returns false if the log has been trimmed or damaged since.
     #[must_use]
     pub fn complete(&self, events: &[Arc<Change>], mut found: impl FnMut(usize, Change)) -> bool {
-        let keys = Vec::from_iter(events.iter().map(|event| event.record.key()));
-        self.0(&keys, &mut |at, previous| {
+        // The revision may have deleted a key before it created it again.
+        let places = Vec::from_iter((0..events.len()).filter(|&at| !events[at].record.is_creation()));
+        let keys = Vec::from_iter(places.iter().map(|&at| events[at].record.key()));
+        self.0(&keys, &mut |nth, previous| {
+            let at = places[nth];
             found(at, Change { record: events[at].record.clone(), previous: Some(previous.clone()) })
         })
     }
