@@ -9,7 +9,7 @@ use super::transport::Call;
 #[rustfmt::skip]
 pub fn all() -> Vec<Call> {
     vec![
-        Call::unary("etcdserverpb.KV/Range", &["kv/range"], kv::range),
+        Call::read("etcdserverpb.KV/Range", &["kv/range"], kv::range),
         Call::unary("etcdserverpb.KV/Put", &["kv/put"], kv::put),
         Call::unary("etcdserverpb.KV/DeleteRange", &["kv/deleterange"], kv::delete),
         Call::unary("etcdserverpb.KV/Txn", &["kv/txn"], kv::txn).outlined(outline::Outline::Txn),
@@ -69,7 +69,7 @@ pub fn all() -> Vec<Call> {
         Call::stream("grpc.health.v1.Health/Watch", &[], health::watch),
 
         Call::unary("caulk.v1.Log/Append", &["log/append"], log::append),
-        Call::unary("caulk.v1.Log/Read", &["log/read"], log::read),
+        Call::read("caulk.v1.Log/Read", &["log/read"], log::read),
         Call::stream("caulk.v1.Log/Tail", &["log/tail"], log::tail),
         Call::unary("caulk.v1.Log/Check", &["log/check"], log::check),
 

@@ -4,8 +4,9 @@ use super::client::{Client, too_many_requests};
 use super::record::CallMetrics;
 use crate::admission::Resource;
 use crate::api::services::outline::Outline;
-use crate::api::services::{Answer, Backend, Piece};
+use crate::api::services::{Answer, Backend, Piece, errors};
 use bytes::{BufMut, Bytes};
+use caulk_node::Error;
 use futures_util::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures_util::stream::{BoxStream, Stream, StreamExt, TryStreamExt};
 use prost::Message;
@@ -61,6 +62,7 @@ impl Call {
         }
     }
 
+    /// It may write. So if its answer cannot be sent, it has timed out: any other error would say that it had no effect.
     pub fn unary<Q, A, F>(
         name: &'static str,
         paths: &'static [&'static str],
@@ -71,9 +73,38 @@ impl Call {
         A: Message + 'static,
         F: Future<Output = Answer<A>> + Send + 'static,
     {
+        Call::answering(name, paths, function, |_| errors::status(Error::TimedOut))
+    }
+
+    /// A unary call that never writes, and so can say why its answer was not sent.
+    pub fn read<Q, A, F>(
+        name: &'static str,
+        paths: &'static [&'static str],
+        function: impl Fn(Arc<Backend>, Q) -> F + Send + Sync + 'static,
+    ) -> Call
+    where
+        Q: Message + Default,
+        A: Message + 'static,
+        F: Future<Output = Answer<A>> + Send + 'static,
+    {
+        Call::answering(name, paths, function, |why| why)
+    }
+
+    fn answering<Q, A, F>(
+        name: &'static str,
+        paths: &'static [&'static str],
+        function: impl Fn(Arc<Backend>, Q) -> F + Send + Sync + 'static,
+        if_unsent: fn(Status) -> Status,
+    ) -> Call
+    where
+        Q: Message + Default,
+        A: Message + 'static,
+        F: Future<Output = Answer<A>> + Send + 'static,
+    {
         let function = Function::Unary(Box::new(move |backend, client, request| match decode(request) {
             Ok(request) => {
-                function(backend, request).and_then(|response| encode_offloaded(response, client)).boxed()
+                let encode = move |response| encode_offloaded(response, client).map_err(if_unsent);
+                function(backend, request).and_then(encode).boxed()
             }
             Err(error) => future::err(error).boxed(),
         }));

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use tokio::sync::Notify;
 use tonic::Status;
 
-/// A smaller answer, such as a write's, is never dropped. It counts as an open call, which takes about as much memory.
+/// A smaller answer, such as most writes have, is never dropped. It counts as an open call, which takes about as much memory.
 const SMALL_BYTES: usize = 4 << 10;
 const LARGE_BYTES: usize = 4 << 20;
 /// A connection with no more than this unread is taken to be reading.
@@ -94,17 +94,14 @@ impl Client {
         Ok(OpenCall { client: self.clone(), _claim: claim })
     }
 
-    /// Room for a unary call's answer. The refusal is not "too many requests", which would tell a client that its
-    /// write had no effect.
+    /// Room for a unary call's answer. The refusal is fit only for a read.
     pub(crate) fn admit(self: &Arc<Self>, bytes: usize) -> Answer<Charge> {
         let resource = resource_for(bytes);
         if resource == Resource::Calls || self.has_room(resource, bytes) {
             return Ok(self.charge(resource, bytes));
         }
         self.account.report_shortage(resource);
-        Err(Status::unavailable(
-            "caulk: the request was carried out, but its answer was dropped: too many earlier ones are unread",
-        ))
+        Err(Status::unavailable("caulk: the answer was dropped: too many earlier ones are unread"))
     }
 
     pub(super) fn has_room(&self, resource: Resource, bytes: usize) -> bool {
