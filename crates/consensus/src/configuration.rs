@@ -245,7 +245,7 @@ impl Configuration {
     }
 
     /// Whether `member` has lately been removed, and then added again.
-    pub(crate) fn has_taken_back(&self, member: Member) -> bool {
+    pub fn has_taken_back(&self, member: Member) -> bool {
         self.removed.contains(&member) && self.get(member).is_some()
     }
 

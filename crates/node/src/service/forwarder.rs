@@ -46,9 +46,11 @@ impl CallId {
 pub(super) enum ForwardRequest {
     /// Asks for Raft's read index.
     ReadIndex,
-    /// A read, or anything else that does no harm if it is asked twice.
+    /// A read, or a change of members. Both may be asked many times.
     Read(kv::Credential, Arc<Request>),
     Write(WriteRequest),
+    /// A change of members that another leadership may have begun.
+    InheritedChange(kv::Credential, Arc<Request>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -39,7 +39,7 @@ use calls::{Caller, Calls, ReadResult, Searched};
 use caulk_consensus::{EntryId, Member, Time};
 use caulk_kv::{Credential, Revision, WatchRequest, Watchers};
 use commit_lag::CommitLag;
-use forwarder::{ForwardMessage, ForwardRequest, ForwardResponse, Forwarder};
+use forwarder::{ForwardMessage, ForwardRequest, Forwarder};
 use leader::Leader;
 use outbox::Outbox;
 use proposer::BatchBuilder;
@@ -321,13 +321,18 @@ impl Handlers<'_> {
     fn deliver(&mut self, message: ForwardMessage, cx: &mut Context) {
         match message {
             ForwardMessage::Request { id, leader_id, request: ForwardRequest::Read(credential, read) } => {
-                // A change of members that an earlier leadership was asked for may have been made and undone since.
-                let is_late = cx.replica.leader().is_none_or(|(_, current)| current != leader_id);
-                if is_late && matches!(*read, Request::ChangeMembers(_)) {
-                    cx.forwarder.respond(id, ForwardResponse::NotExecuted);
+                if matches!(*read, Request::ChangeMembers(_)) {
+                    self.calls.admit_change((id, leader_id), credential, read, false, cx);
                 } else {
                     self.calls.admit(Caller::Peer(id), credential, read, cx);
                 }
+            }
+            ForwardMessage::Request {
+                id,
+                leader_id,
+                request: ForwardRequest::InheritedChange(credential, change),
+            } => {
+                self.calls.admit_change((id, leader_id), credential, change, true, cx);
             }
             ForwardMessage::Request { id, leader_id, request: ForwardRequest::Write(write) } => {
                 self.leader.handle_write(id, leader_id, write, cx);

@@ -1,14 +1,90 @@
-//! Changes of members, on the leader.
+//! Changes of members.
 //!
 //! A change takes several entries and more than W, and can outlast its leader, or be given up. So the node that took the
-//! call asks whoever leads, again and again, as it does for a read. The leader keeps each such call, and at every sweep
-//! compares what it asks for with the configuration. Asking twice therefore changes the members once.
+//! call asks whoever leads, again and again, as it does for a read. The leader keeps the call, and at every sweep compares
+//! what it asks for with the configuration.
+//!
+//! The configuration cannot tell a change that was never made from one that was made and then undone. So a leadership
+//! remembers what it did with each call, and the asking node says whether another leadership may have begun it.
 
 use super::super::Context;
-use super::super::forwarder::WireReply;
-use super::Calls;
-use crate::api::Error;
-use caulk_consensus::{Change, ChangeError, Configuration, Member};
+use super::super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
+use super::{Call, Caller, Calls};
+use crate::api::{Error, Request};
+use caulk_consensus::{Change, ChangeError, Configuration, LeaderId, Member};
+use caulk_kv::Credential;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// How many calls that have ended a leadership remembers.
+const MAX_ENDED: usize = 1024;
+
+/// The process that took a call, and its number there. All its attempts share these.
+type Origin = (u64, u64);
+type Answer = Result<Arc<Configuration>, ChangeError>;
+
+/// What this node's latest leadership has been asked.
+#[derive(Default)]
+pub(super) struct Changes {
+    leader_id: LeaderId,
+    /// The number that each has here.
+    open: BTreeMap<Origin, u64>,
+    /// Oldest first, with their answers. One that has none was begun, and then timed out or was interrupted.
+    ended: VecDeque<(Origin, Option<Answer>)>,
+    /// For each process, the highest number that has dropped out of `ended`.
+    forgotten: BTreeMap<u64, u64>,
+}
+
+/// How far one call's change may have got.
+#[derive(Default)]
+pub(super) struct ChangeProgress {
+    /// On the node that took the call: its attempts, but for those of which their leadership has said that they had no effect.
+    asked: Vec<(u32, LeaderId)>,
+    /// On the leader: this leadership has begun it.
+    is_begun: bool,
+    /// On the leader: it may have been made while this call was not here to see that.
+    is_inherited: bool,
+}
+
+impl ChangeProgress {
+    pub fn may_have_begun(&self) -> bool {
+        self.is_begun || self.is_inherited
+    }
+
+    /// Returns whether the latest attempt went to another leadership, which may be holding it for lack of this news.
+    pub fn handle_not_executed(&mut self, attempt: u32) -> bool {
+        let Some(&(_, by)) = self.asked.iter().find(|(each, _)| *each == attempt) else { return false };
+        self.asked.retain(|&(each, leader_id)| leader_id != by || each > attempt);
+        self.asked.last().is_some_and(|&(_, latest)| latest != by)
+    }
+}
+
+impl Changes {
+    /// `result` is `None` if the call ends because this node no longer leads.
+    pub fn end(&mut self, id: CallId, number: u64, call: &Call, result: Option<&Result<WireReply, Error>>) {
+        if self.open.get(&origin(id)) != Some(&number) {
+            return;
+        }
+        self.open.remove(&origin(id));
+        let answer = match result {
+            Some(Ok(WireReply::Members(configuration))) => Some(Ok(configuration.clone())),
+            Some(&Err(Error::Members(error))) => Some(Err(error)),
+            _ if call.change.is_begun => None,
+            _ => return,
+        };
+        self.ended.push_back((origin(id), answer));
+        if self.ended.len() > MAX_ENDED
+            && let Some(((process, number), _)) = self.ended.pop_front()
+        {
+            let highest = self.forgotten.entry(process).or_default();
+            *highest = number.max(*highest);
+        }
+    }
+}
+
+fn origin(id: CallId) -> Origin {
+    (id.write_id().process, id.number)
+}
 
 /// Whether `configuration` is what `change` leads to.
 fn shows(configuration: &Configuration, change: &Change) -> bool {
@@ -20,26 +96,123 @@ fn shows(configuration: &Configuration, change: &Change) -> bool {
     }
 }
 
+/// Whatever undoes a change removes its member, first or last.
+fn may_be_undone(configuration: &Configuration, change: &Change) -> bool {
+    let member = match *change {
+        Change::Add { ref address, .. } => Member::at(address),
+        Change::Promote(member) | Change::Remove(member) => member,
+        Change::Finalize(_) => return false,
+    };
+    configuration.was_removed(member) || configuration.has_taken_back(member)
+}
+
 impl Calls {
-    /// Answers the call if its change is committed or refused. Otherwise it stays held, and comes here again.
-    pub(super) fn change_members(&mut self, number: u64, change: Change, cx: &mut Context) {
+    /// On the node that took the call.
+    pub(super) fn ask_for_change(&mut self, number: u64, cx: &mut Context) {
+        let Some((_, leader_id)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
         let call = self.calls.get_mut(&number).expect("it is being routed");
-        // Before any attempt can have begun it, a configuration that shows the change is an error, as in etcd. But to
-        // finalize a version twice is none.
-        if call.may_have_begun || matches!(change, Change::Finalize(_)) {
-            if let Some(committed) = cx.replica.committed_configuration().filter(|it| shows(it, &change)) {
-                return self.finish(number, Ok(WireReply::Members(committed)), cx);
+        let is_inherited = call.change.asked.iter().any(|&(_, asked)| asked != leader_id);
+        call.change.asked.push((call.attempt + 1, leader_id));
+        let wrap = if is_inherited { ForwardRequest::InheritedChange } else { ForwardRequest::Read };
+        self.forward(number, wrap, cx);
+    }
+
+    /// An attempt that was sent to `leader_id`. However many there are, and however late, they make one call.
+    pub fn admit_change(
+        &mut self,
+        (id, leader_id): (CallId, LeaderId),
+        credential: Credential,
+        request: Arc<Request>,
+        is_inherited: bool,
+        cx: &mut Context,
+    ) {
+        let is_current = cx.replica.leader() == Some((cx.replica.me(), leader_id));
+        if is_current && self.changes.leader_id != leader_id {
+            self.changes = Changes { leader_id, ..Changes::default() };
+        }
+        let (changes, unknown) = (&self.changes, ForwardResponse::Done(Err(Error::OutcomeUnknown)));
+        if changes.leader_id != leader_id {
+            return cx.forwarder.respond(id, unknown);
+        }
+        let ended = changes.ended.iter().rfind(|(each, _)| *each == origin(id)).map(|(_, answer)| answer);
+        let was_begun = ended.is_some();
+        if let Some(call) = changes.open.get(&origin(id)).and_then(|number| self.calls.get_mut(number)) {
+            if matches!(call.caller, Caller::Peer(held) if held.attempt < id.attempt) {
+                (call.caller, call.change.is_inherited) = (Caller::Peer(id), is_inherited || was_begun);
             }
-            if cx.replica.configuration().is_some_and(|configuration| shows(&configuration, &change)) {
+            return;
+        }
+        let is_forgotten = changes.forgotten.get(&origin(id).0).is_some_and(|&highest| id.number <= highest);
+        let response = match ended {
+            Some(Some(answer)) => {
+                ForwardResponse::Done(answer.clone().map(WireReply::Members).map_err(Error::Members))
+            }
+            _ if is_forgotten || was_begun && !is_current => unknown,
+            _ if !is_current => ForwardResponse::NotExecuted,
+            _ => {
+                let Some(number) = self.admit(Caller::Peer(id), credential, request, cx) else { return };
+                self.changes.open.insert(origin(id), number);
+                let change = &mut self.calls.get_mut(&number).expect("it was just admitted").change;
+                (change.is_begun, change.is_inherited) = (was_begun, is_inherited || was_begun);
                 return;
             }
+        };
+        cx.forwarder.respond(id, response);
+    }
+
+    /// A peer's call, which this node cannot go on with because it does not lead.
+    pub(super) fn hand_back(&mut self, id: CallId, number: u64, cx: &mut Context) {
+        let call = self.remove(number);
+        self.changes.end(id, number, &call, None);
+        let response = match call.change.is_begun {
+            true => ForwardResponse::Done(Err(Error::OutcomeUnknown)),
+            false => ForwardResponse::NotExecuted,
+        };
+        cx.forwarder.respond(id, response);
+    }
+
+    /// Answers the call if its change is committed or refused. Otherwise it stays held, and comes here again.
+    pub(super) fn change_members(&mut self, number: u64, change: Change, cx: &mut Context) {
+        // Until a leader has committed an entry of its own, the configuration that it knows as committed may be old.
+        if self.leader.is_none_or(|(_, leader_id)| cx.replica.last_commit().leader_id != leader_id) {
+            return;
         }
+        self.answer_if_made(number, cx);
+        let Some(call) = self.calls.get(&number) else { return };
+        let Some(newest) = cx.replica.configuration() else { return };
+        let is_under_way = is_answered_by_sight(call, &change) && shows(&newest, &change);
+        if is_under_way || call.change.is_inherited && may_be_undone(&newest, &change) {
+            return;
+        }
+        let arrived = call.arrived;
         match cx.replica.change_members(change) {
-            Ok(()) => call.may_have_begun = true,
+            Ok(()) => {
+                self.calls.get_mut(&number).expect("it is being routed").change.is_begun = true;
+                // This change may undo theirs before they next look.
+                for other in Vec::from_iter(self.changes.open.values().copied()) {
+                    self.answer_if_made(other, cx);
+                }
+            }
             Err(ChangeError::NotLeader | ChangeError::Busy) => {}
             // A new leader has yet to hear from everyone, and a new voter has yet to be heard from.
-            Err(ChangeError::NoQuorum { .. }) if cx.now < call.arrived + cx.config.election_timeout / 2 => {}
+            Err(ChangeError::NoQuorum { .. }) if cx.now < arrived + cx.config.election_timeout / 2 => {}
             Err(error) => self.finish(number, Err(Error::Members(error)), cx),
         }
     }
+
+    fn answer_if_made(&mut self, number: u64, cx: &mut Context) {
+        if let Some(call) = self.calls.get(&number)
+            && let Request::ChangeMembers(change) = &*call.request
+            && is_answered_by_sight(call, change)
+            && let Some(committed) = cx.replica.committed_configuration().filter(|it| shows(it, change))
+        {
+            self.finish(number, Ok(WireReply::Members(committed)), cx);
+        }
+    }
+}
+
+/// Before any attempt can have begun it, a configuration that shows the change is an error, as in etcd. But to finalize a
+/// version twice is none.
+fn is_answered_by_sight(call: &Call, change: &Change) -> bool {
+    call.change.may_have_begun() || matches!(change, Change::Finalize(_))
 }

@@ -22,6 +22,7 @@ use caulk_consensus::{EntryId, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Outcome, Response, Revision};
 use effort::Effort;
 use in_doubt::Searches;
+use members::{ChangeProgress, Changes};
 use reads::Reads;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub(super) struct Calls {
     abandoned: BTreeSet<RequestId>,
     reads: Reads,
     searches: Searches,
+    changes: Changes,
     /// The leader as last seen, and since when.
     leader: Option<(Member, LeaderId)>,
     leader_since: Option<Time>,
@@ -94,8 +96,8 @@ struct Call {
     too_large: bool,
     /// An old state has denied a serializable read. It may not know a new token yet, so a current one must decide.
     denied_when_stale: bool,
-    /// It is a change of members that this attempt, or an earlier one, may have begun.
-    may_have_begun: bool,
+    /// Only for a change of members.
+    change: ChangeProgress,
     /// Its client has gone, so it is not sent to a leader, or not again. After an outage, thousands of such writes would
     /// otherwise be executed ahead of those that somebody still waits for.
     is_abandoned: bool,
@@ -166,7 +168,14 @@ impl Calls {
         }
     }
 
-    pub fn admit(&mut self, caller: Caller, credential: Credential, request: Arc<Request>, cx: &mut Context) {
+    /// Returns the call's number, unless it is refused.
+    pub fn admit(
+        &mut self,
+        caller: Caller,
+        credential: Credential,
+        request: Arc<Request>,
+        cx: &mut Context,
+    ) -> Option<u64> {
         let invalid = match &*request {
             Request::Kv { command, .. } => command.validate(cx.config.max_txn_ops).err().map(Error::Kv),
             _ => None,
@@ -175,7 +184,8 @@ impl Calls {
         let room = if bytes <= SMALL_REQUEST_BYTES { 2 * MAX_BYTES } else { MAX_BYTES };
         let overloaded = self.calls.len() >= MAX_CALLS || self.bytes >= room;
         if let Some(error) = invalid.or(overloaded.then_some(Error::Overloaded)) {
-            return caller.respond(Err(error), cx);
+            caller.respond(Err(error), cx);
+            return None;
         }
         let (request, then_append) = match &*request {
             Request::Append { record, after: Some(after) } => {
@@ -206,13 +216,14 @@ impl Calls {
             failed_here: false,
             too_large: false,
             denied_when_stale: false,
-            may_have_begun: matches!(caller, Caller::Peer(id) if id.attempt > 1),
+            change: ChangeProgress::default(),
             is_abandoned: false,
         };
         self.numbered += 1;
         self.bytes += bytes;
         self.calls.insert(self.numbered, call);
         self.fresh.push(self.numbered);
+        Some(self.numbered)
     }
 
     pub fn handle_abandoned(&mut self, id: RequestId) {
@@ -266,7 +277,10 @@ impl Calls {
         }
         let Some(call) = self.calls.get_mut(&id.number) else { return };
         let awaited = id.attempt == call.attempt && matches!(call.stage, Stage::Sent(..) | Stage::Rebuilding);
+        let is_cleared =
+            matches!(response, ForwardResponse::NotExecuted) && call.change.handle_not_executed(id.attempt);
         match response {
+            _ if is_cleared => self.try_again(id.number, cx),
             // A new leader answers a serializable read from a state that may be older than one that this node has shown.
             ForwardResponse::Done(Ok(WireReply::Kv(response)))
                 if matches!(*call.request, Request::Kv { serializable: true, .. })
@@ -388,10 +402,7 @@ impl Calls {
         }
         match (call.caller, &*call.request) {
             _ if call.is_abandoned => self.finish(number, Err(Error::TimedOut), cx),
-            (Caller::Peer(id), _) if !leading || call.is_write() => {
-                self.remove(number);
-                cx.forwarder.respond(id, ForwardResponse::NotExecuted);
-            }
+            (Caller::Peer(id), _) if !leading || call.is_write() => self.hand_back(id, number, cx),
             (_, Request::MoveLeader(_)) if !leading => self.finish(number, Err(Error::NotLeader), cx),
             (_, &Request::MoveLeader(to)) if to == cx.replica.me() => {
                 self.reply(number, Reply::LeaderMoved, cx)
@@ -400,7 +411,7 @@ impl Calls {
                 cx.replica.transfer_leadership(Some(to));
                 self.enter(number, Stage::MovingLeader(to), cx);
             }
-            (Caller::Client(_), Request::ChangeMembers(_)) => self.forward(number, ForwardRequest::Read, cx),
+            (Caller::Client(_), Request::ChangeMembers(_)) => self.ask_for_change(number, cx),
             (Caller::Peer(_), Request::ChangeMembers(change)) => {
                 self.change_members(number, change.clone(), cx)
             }
@@ -484,6 +495,9 @@ impl Calls {
             result = Err(Error::Contradicted);
         }
         let call = self.remove(number);
+        if let Caller::Peer(id) = call.caller {
+            self.changes.end(id, number, &call, Some(&result));
+        }
         if let Some(granted) = call.granted {
             result = match result {
                 Ok(WireReply::Kv(Response { outcome: Outcome::Renewed { ttl_seconds: 1.. }, .. })) => {
@@ -492,10 +506,10 @@ impl Calls {
                 _ => Err(Error::OutcomeUnknown),
             };
         }
-        // These two would tell the client that nothing has happened.
-        let was_sent =
-            matches!(*call.request, Request::ChangeMembers(_)) && (call.attempt > 0 || call.may_have_begun);
-        if was_sent && matches!(result, Err(Error::NoLeader | Error::Lost)) {
+        // These would tell the client that nothing has happened.
+        let was_sent = matches!(*call.request, Request::ChangeMembers(_))
+            && (call.attempt > 0 || call.change.may_have_begun());
+        if was_sent && matches!(result, Err(Error::NoLeader | Error::Lost | Error::Overloaded)) {
             result = Err(Error::OutcomeUnknown);
         }
         call.caller.respond(result, cx);
