@@ -111,6 +111,7 @@ impl Recover {
         }
         let foreseen = describe(&inquiry.plan);
         writeln!(stdout(), "{foreseen}\n{}", self.preview(&inquiry).await)?;
+        inquiry.remember().await;
         if !self.accept_loss {
             return Ok(writeln!(
                 stdout(),
@@ -118,6 +119,13 @@ impl Recover {
             )?);
         }
 
+        if let Some(kept) = inquiry.plan.falls_short_of() {
+            bail!(
+                "this keeps less than the last plan that was shown, which kept entry {}. Nothing was changed. A member may \
+                 be restarting or out of reach: bring it back. To accept the plan above, run this again.",
+                kept.index.0
+            );
+        }
         ensure!(
             self.accept_auth_off || !inquiry.plan.may_turn_authentication_off(),
             "authentication may be off afterwards. Nothing was changed. Keep clients away until you have turned it on \
@@ -266,6 +274,9 @@ fn describe(plan: &Plan) -> String {
     if let Some((first, last)) = recovery.history_lost {
         let text = "can no longer be read from the log. Their effects on keys and leases are kept.";
         say("Unreadable", format!("{} {text}", entries(first.0, last.0)));
+        let text =
+            "Any records of the log service in those entries. `caulk aside` prints the ones that are intact.";
+        say("Given up", text.into());
     }
     if let Some((first, last)) = recovery.supplanted {
         let text =
@@ -281,6 +292,9 @@ fn describe(plan: &Plan) -> String {
         }
         _ if recovery.supplanted.is_some() || recovery.branches.len() > 1 => {}
         Some(_) => say("Given up", "Some entries of an earlier leader, which a later one replaced.".into()),
+        None if recovery.history_lost.is_some() => {
+            say("Given up", "No entry that any of these members knows of, after those.".into())
+        }
         None => say("Given up", "No entry that any of these members knows of.".into()),
     }
     if !recovery.partial_checkpoints.is_empty() {

@@ -269,6 +269,13 @@ pub enum FoundingError {
          stop all its members, and then restart this node"
     )]
     Called(String),
+    /// Its log and its metadata are gone, but not all of its data.
+    #[error(
+        "its directory has checkpoint-* or aside-* files, so it is a member's that has lost its log and its metadata; \
+         nothing was changed. Start a member that has those, or restore a backup. To found an empty cluster, move the \
+         files out first"
+    )]
+    HasRemains,
 }
 
 /// What the node asks its driver to do.

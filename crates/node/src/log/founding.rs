@@ -78,6 +78,12 @@ impl Replica {
         if let Life::Failed { error, .. } = &self.life {
             return Err(FoundingError::Disk(error.clone()));
         }
+        if matches!(self.life, Life::Blank(_))
+            && Storage::has_remains(&*self.context.machine.disk)
+                .map_err(|error| FoundingError::Disk(error.to_string()))?
+        {
+            return Err(FoundingError::HasRemains);
+        }
         // A wiped node that has joined its cluster may have no term yet, and would tell anybody the cluster's id.
         if self.is_guarded() {
             return Err(FoundingError::AlreadyFounded);

@@ -67,6 +67,8 @@ pub struct Replica {
     context: Context,
     life: Life,
     reserved: Option<Reservation>,
+    /// The last plan that `caulk recover` has printed.
+    shown: Option<recover::Shown>,
     door: Door,
     /// The last news of the connection to each peer. Consensus is told again whenever it is
     /// booted.
@@ -209,6 +211,7 @@ impl Replica {
             context,
             life,
             reserved: None,
+            shown: None,
             door,
             links: PerMember::default(),
             lost: None,

@@ -56,6 +56,8 @@ pub enum RecoverStep {
     Preview(ForcedRecovery, Offset),
     /// Asks which keys these entries touch, from this offset on. Changes nothing.
     Keys(Chain, Offset),
+    /// Has the member remember, until it restarts, what a person has been shown. Changes nothing else.
+    Remember(Shown),
     /// Halts the member until a recovery is applied.
     Fence {
         /// The cluster, which a blank member joins.
@@ -75,6 +77,16 @@ pub enum RecoverStep {
     Apply(ForcedRecovery),
 }
 
+/// How much a plan that was printed would keep. It is one run of the command that prints a plan, and another that accepts it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shown {
+    /// In microseconds since 1970, and later than any that was remembered before.
+    at: u64,
+    kept: EntryId,
+    keep: Option<EntryId>,
+    without_memory: bool,
+}
+
 /// What a member holds, after it has taken a [`RecoverStep`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecoverReply {
@@ -88,6 +100,8 @@ pub struct RecoverReply {
     clock: u64,
     /// The answer to [`RecoverStep::Preview`] or [`RecoverStep::Keys`].
     pub preview: Option<Preview>,
+    /// See [`RecoverStep::Remember`].
+    shown: Option<Shown>,
     copies: Copies,
     outlook: Outlook,
     /// What it knows of authentication.
@@ -260,6 +274,26 @@ impl Plan {
                 on > forced_recovery.chain.end().index || supplanted.is_some_and(|(first, _)| on >= first)
             }
         }
+    }
+
+    /// The step that follows the printing of this plan.
+    pub fn remember(&self) -> RecoverStep {
+        let ForcedRecovery { era, chain, .. } = &self.recovery.forced_recovery;
+        let Wishes { keep, without_memory, .. } = self.wishes;
+        let at = self.last_shown().map_or(0, |last| last.at.saturating_add(1)).max(era.nonce);
+        RecoverStep::Remember(Shown { at, kept: chain.end(), keep, without_memory })
+    }
+
+    /// The last entry that the last plan to be printed would keep, if this one gives it up though nobody has asked for that.
+    pub fn falls_short_of(&self) -> Option<EntryId> {
+        let Shown { kept, keep, without_memory, .. } = self.last_shown()?;
+        let is_asked_for = self.wishes.keep.is_some_and(|branch| Some(branch) != keep)
+            || self.wishes.without_memory && !without_memory;
+        (!is_asked_for && !self.recovery.forced_recovery.chain.allows(kept)).then_some(kept)
+    }
+
+    fn last_shown(&self) -> Option<Shown> {
+        self.replies.iter().filter_map(|reply| reply.shown).max_by_key(|shown| shown.at)
     }
 
     /// The first step that changes anything.
@@ -440,6 +474,10 @@ impl Replica {
                 preview = self.opened().map(|open| open.keys_of(&self.context, &chain, from));
                 Some(true)
             }
+            RecoverStep::Remember(shown) => {
+                self.shown = Some(shown);
+                Some(true)
+            }
             RecoverStep::Fence { cluster, version, era } => {
                 if let Life::Blank(_) = self.life {
                     _ = self.open_disk(Occasion::Wiped(cluster, version));
@@ -482,12 +520,15 @@ impl Replica {
         if accepted != Some(true) {
             return Err(RecoverError::NotFenced);
         }
+        // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
+        let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
         Ok(RecoverReply {
             own: self.introduction(),
             version: self.version(),
             seeds: self.context.config.initial_cluster.clone(),
             clock: self.context.machine.clock.wall_clock(),
             preview,
+            shown: self.shown.filter(|shown| shown.at > began_at),
             copies: Copies {
                 held: self.consensus().map_or(Vec::new(), |it| it.log().checkpoints().to_vec()),
                 read,

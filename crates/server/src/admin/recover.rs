@@ -155,6 +155,11 @@ impl Inquiry {
         }
     }
 
+    /// Tells the members that the plan has been printed. One that fails to hear it is no reason to stay down.
+    pub async fn remember(&self) {
+        _ = self.tell_all(&self.plan.remember(), ANSWER_TIME).await;
+    }
+
     /// Halts the cluster, and revises the plan. Fails, with the members halted, if that would give up more. Returns false if
     /// a majority could not be given the checkpoint that the plan rests on.
     pub async fn fence(&mut self, timeout: Duration) -> Result<bool> {

@@ -8,6 +8,7 @@
 //! concludes is saved for good. Where a read error would decide that, the start fails with [`Failure::Unreadable`].
 
 use super::{Effort, Settings, Storage, forget_on_failed_sync};
+use crate::aside::ASIDE_PREFIX;
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::{Failure, sync_names};
 use crate::guard::Guard;
@@ -125,6 +126,12 @@ impl Storage {
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(disk, copy)).collect();
         let cluster = identify::cluster(&disk.list().ok()?, &copies);
         identify::own_copies(copies, cluster, node).ok().and(cluster)
+    }
+
+    /// Whether there are checkpoints, or writes that were set aside. Neither says which cluster it is of.
+    pub fn has_remains(disk: &dyn Disk) -> std::io::Result<bool> {
+        let is_data = |name: &str| name.starts_with(checkpoint::PREFIX) || name.starts_with(ASIDE_PREFIX);
+        Ok(disk.list()?.iter().any(|(name, length)| *length > 0 && is_data(name)))
     }
 
     fn boot(
