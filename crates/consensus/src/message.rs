@@ -242,6 +242,9 @@ pub enum Note {
     /// R9: to the leader. Trimming has overtaken the sender, and will again if the log grows by more than this many bytes
     /// in an election timeout.
     SlowDown(u64),
+    /// R9: the sender has no leader, and must fetch this many bytes of what it skipped before it votes, unless it is offered a
+    /// newer checkpoint.
+    FarBehind(u64),
 }
 
 /// What a repair asks a peer for (R2, R8).
@@ -370,7 +373,10 @@ impl Message {
 
     /// Whether it asks which checkpoints the receiver has.
     pub fn seeks_a_checkpoint(&self) -> bool {
-        matches!(self.body, Body::Note(Note::Fetch { request: FetchRequest::AnyCheckpoint, .. }))
+        matches!(
+            self.body,
+            Body::Note(Note::Fetch { request: FetchRequest::AnyCheckpoint, .. } | Note::FarBehind(_))
+        )
     }
 
     /// Where this append's entries would go.

@@ -6,10 +6,12 @@
 use crate::context::Context;
 use crate::fetch_window::MOST_UNITS;
 use crate::message::{Note, Offer, Pin};
-use crate::{Batch, FetchRequest, FetchResponse, Member, PerMember, Task, Time};
+use crate::{Batch, EntryId, FetchRequest, FetchResponse, Member, PerMember, Task, Time};
 
 /// How long a pin outlasts the request that made it, in election timeouts.
 const PIN_TIMEOUTS: u32 = 10;
+/// For how long a peer's word that it is far behind holds, in election timeouts. It says so once in each.
+const BEHIND_TIMEOUTS: u32 = 2;
 
 #[derive(Default)]
 pub struct Source {
@@ -26,6 +28,8 @@ struct Client {
     offered: Option<(Pin, Time)>,
     /// Its request, while that is being read. There is one read at a time for each peer.
     reading: Option<FetchRequest>,
+    /// How far behind it has last said that it is, and until when that holds.
+    behind: Option<(u64, Time)>,
 }
 
 impl Source {
@@ -59,6 +63,19 @@ impl Source {
             }
             None => self.refuse(from, request, cx),
         }
+    }
+
+    /// `from` must fetch so many `bytes` of log before it votes. It is offered what there is, and will ask again.
+    pub fn on_far_behind(&mut self, from: Member, bytes: u64, cx: &mut Context) {
+        self.clients[from].behind = Some((bytes, cx.now + cx.config.election_timeout * BEHIND_TIMEOUTS));
+        self.refuse(from, FetchRequest::AnyCheckpoint, cx);
+    }
+
+    /// How much less log some peer would have to fetch before it votes, if there were a checkpoint `at` this entry.
+    pub fn spared_by(&self, at: EntryId, cx: &Context) -> u64 {
+        let said = self.clients.values().filter_map(|client| client.behind);
+        let behind = said.filter(|&(_, until)| cx.now < until).map(|(bytes, _)| bytes).max();
+        behind.unwrap_or(0).min(at.end.saturating_sub(cx.log.rebuild_from().unwrap_or(at).end))
     }
 
     /// The read for `peer` is over. With `None`, it failed.

@@ -36,6 +36,9 @@ pub trait Pace {
     /// disk busy with it. A job loses a few seconds at most that way.
     fn make_way(&mut self);
 
+    /// The rest of the work has become more urgent than the job was when it began.
+    fn raise_to(&mut self, _priority: Priority) {}
+
     /// For work that is optional: whether `bytes` could be moved before the claim runs out.
     fn allows(&mut self, _bytes: u64) -> bool {
         true

@@ -63,6 +63,8 @@ pub struct Timing {
     pub message: Duration,
     pub sync: Duration,
     pub job: Duration,
+    /// How much later jobs start that have the priority of a checkpoint, as on a machine whose budget is used up.
+    pub crowding: Duration,
     /// How far each clock's rate may be off.
     pub drift_percent: u32,
     /// Whether nodes hear of connections that are made and broken.
@@ -139,6 +141,7 @@ impl Setup {
             message: rng.pick(&[millis(1), millis(1), millis(4), beat / 4]),
             sync: rng.pick(&[Duration::ZERO, millis(1), millis(1), beat / 8]),
             job: rng.pick(&[millis(1), millis(5), beat]),
+            crowding: Duration::ZERO,
             drift_percent: rng.pick(&[0, 0, 1, 10]),
             link_hints: rng.percent(70),
         };
@@ -169,6 +172,7 @@ impl Setup {
             message: millis(1),
             sync: millis(1),
             job: millis(1),
+            crowding: Duration::ZERO,
             drift_percent: 0,
             link_hints: true,
         };

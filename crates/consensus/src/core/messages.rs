@@ -248,6 +248,7 @@ impl Consensus {
                     leader.slow_down(from, bytes, &mut self.cx);
                 }
             }
+            Note::FarBehind(bytes) => self.source.on_far_behind(from, bytes, &mut self.cx),
             Note::Halt(halt) => self.halt(halt),
             Note::Fetch { request, pin, urgent } => {
                 self.source.on_fetch(from, request, pin, urgent, &mut self.cx)

@@ -196,6 +196,12 @@ impl Log {
         self.holes.iter().filter(move |hole| hole.last.end > base.end || !self.skipped.covers(&hole.span()))
     }
 
+    /// Whether a vote may be waiting for the checkpoint `at` this entry: no other can rebuild the state, or this one stands
+    /// for more of what was skipped.
+    pub fn has_use_for(&self, at: EntryId) -> bool {
+        self.rebuild_from.is_none_or(|base| self.skipped.bytes_in(base.end..at.end) > 0)
+    }
+
     /// Whether it is whole, and has nothing left to fetch either.
     pub fn is_complete(&self) -> bool {
         self.holes.is_empty() && self.is_whole()

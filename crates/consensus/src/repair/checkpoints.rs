@@ -95,6 +95,18 @@ impl Repair {
         }
     }
 
+    /// R9: asks for a newer checkpoint, if an election may be waiting for much log that this node skipped. It takes no peer's
+    /// turn to be asked for entries, since none may come of it.
+    pub(super) fn say_if_far_behind(&mut self, cx: &mut Context) {
+        if self.awaited.is_some_and(|at| at <= cx.now)
+            && let bytes = self.spared_by(cx.log.end(), &cx.log)
+            && bytes > cx.config.far_bytes
+        {
+            self.awaited = Some(cx.now + cx.config.election_timeout);
+            cx.note_to_all(Note::FarBehind(bytes));
+        }
+    }
+
     /// The newest checkpoint on offer that this node `may_take`, if it needs another, or if that is less to fetch than
     /// the log that it stands for.
     pub fn choose_checkpoint(

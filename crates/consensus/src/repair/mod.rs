@@ -37,6 +37,8 @@ pub struct Repair {
     is_active: bool,
     /// There was damage, too.
     was_damaged: bool,
+    /// While it is damaged and has no leader, so that an election may be waiting for it: when it may next say that it is far behind.
+    awaited: Option<Time>,
     /// A damaged checkpoint was given up, and should be replaced from the state in memory.
     wants_rebuild: bool,
     /// See [`crate::Found::unnamed`]. They are kept until a peer names them, or this node serves without them.
@@ -66,6 +68,7 @@ impl Repair {
             progress_at: now,
             is_active: false,
             was_damaged: false,
+            awaited: None,
             wants_rebuild: false,
             unnamed,
         }
@@ -128,6 +131,7 @@ impl Repair {
         let may_fetch = cx.log.is_anchored() && !cx.is_halted();
         let is_damaged = may_fetch && !cx.log.is_whole();
         let is_over = std::mem::replace(&mut self.was_damaged, is_damaged) && !is_damaged;
+        self.awaited = (is_damaged && leader.is_none()).then(|| self.awaited.unwrap_or(cx.now));
         if !may_fetch || cx.log.is_complete() {
             if std::mem::take(&mut self.is_active) && !is_over {
                 self.rest();
@@ -144,6 +148,7 @@ impl Repair {
             self.hopeless.clear();
         }
         self.fetcher.expire(cx.book.members(), cx.now);
+        self.say_if_far_behind(cx);
         let outcome = self.ask_peers(leader, evidence.is_none(), cx);
         self.drop_needless_checkpoints(evidence, cx);
         outcome

@@ -27,18 +27,22 @@ impl Repair {
         let units = self.fetcher.window(config.io_unit_bytes);
         let in_chain = log.checkpoints().iter().rev().filter(|held| log.chain().contains(held.at));
         let mut unfinished = Vec::from_iter(in_chain.filter_map(|held| Some((held.at, held.lacking()?))));
+        let base = self.likeliest_base(log).unwrap_or_default();
+        // An election waits for that one, and what it makes needless would take as much of the budget.
+        let is_intent =
+            self.awaited.is_some() && matches!(log.stage(base), Some(Stage::Lacking(_) | Stage::Written));
+        unfinished.retain(|(at, _)| !is_intent || log.skipped().bytes_in(at.end..base.end) == 0);
         unfinished.sort_by_key(|(at, _)| self.hopeless.contains(at));
         for (at, lacking) in unfinished.into_iter().take(MAX_UNFINISHED) {
             requests.extend(chunk_requests(at, lacking, units * u64::from(config.io_unit_chunks)));
         }
         let holes = log.unreadable().yet_to_come(self.wanted_holes(log));
-        let base = self.likeliest_base(log).unwrap_or_default();
         let (mut below_trim, mut owed, mut skipped) = (Vec::new(), Vec::new(), Vec::new());
         for mut hole in holes {
             let early =
                 EntryRange::between(hole.after, if base.end < hole.last.end { base } else { hole.last });
             if let Some(early) = early.filter(|early| log.skipped().covers(&early.span())) {
-                skipped.push(early);
+                skipped.extend((!is_intent).then_some(early));
                 let Some(rest) = EntryRange::between(early.last, hole.last) else { continue };
                 hole = rest;
             }
@@ -81,13 +85,17 @@ impl Repair {
     }
 
     /// R9: how much less of the log this node would have to fetch before it votes, if it took on a checkpoint `at` this
-    /// entry. It takes on one at a time.
+    /// entry. It takes on one at a time, or it might chase them for ever. But with no leader the log does not grow.
     pub(super) fn spared_by(&self, at: EntryId, log: &Log) -> u64 {
-        let unfinished = log.checkpoints().iter().filter(|held| !held.is_whole());
-        let may_take = unfinished.clone().count() < MAX_UNFINISHED
-            && unfinished
-                .into_iter()
-                .all(|held| self.hopeless.contains(&held.at) || !log.chain().contains(held.at));
+        let mut unfinished = log.checkpoints().iter().filter(|held| !held.is_whole());
+        let count = unfinished.clone().count();
+        let may_take = if self.awaited.is_some() {
+            // With no base, the oldest makes way.
+            count < MAX_UNFINISHED + usize::from(log.rebuild_from().is_none())
+        } else {
+            count < MAX_UNFINISHED
+                && unfinished.all(|held| self.hopeless.contains(&held.at) || !log.chain().contains(held.at))
+        };
         let base = self.likeliest_base(log).filter(|_| may_take);
         base.map_or(0, |base| log.skipped().bytes_in(base.end..at.end))
     }

@@ -205,11 +205,15 @@ impl Replica {
         self.opened().is_some_and(|open| open.checkpointer.is_busy())
     }
 
-    /// Whether the service should write a checkpoint of whatever it has applied, because no peer can repair this
-    /// node's.
-    pub fn wants_checkpoint(&self) -> bool {
-        self.opened()
-            .is_some_and(|open| open.consensus.wants_checkpoint() && open.checkpointer.is_idle(self.now()))
+    /// Whether the service should write a checkpoint of its state, whatever entry that is `at`: no peer can repair this
+    /// node's, or an election waits for a peer that needs a newer one.
+    pub fn wants_checkpoint(&self, at: EntryId, state_bytes: u64) -> bool {
+        self.opened().is_some_and(|Open { consensus, checkpointer, .. }| {
+            let is_awaited =
+                at == consensus.log().commit() && consensus.is_checkpoint_awaited(at, state_bytes);
+            (is_awaited || consensus.wants_checkpoint() && !checkpointer.is_busy())
+                && !checkpointer.is_resting(self.now())
+        })
     }
 
     /// On a leader: the log may be trimmed up to here, for a majority has an aged checkpoint that new.

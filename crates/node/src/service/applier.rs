@@ -200,7 +200,7 @@ impl Applier {
             }
         }
         if let Some(state) = self.state.as_ref().filter(|state| state.at != EntryId::GENESIS)
-            && replica.wants_checkpoint()
+            && replica.wants_checkpoint(state.at, state.store.bytes())
         {
             if now >= self.offer_at {
                 self.offer_at = now + config.election_timeout;

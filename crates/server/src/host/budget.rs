@@ -201,6 +201,10 @@ impl Pace for Claim<'_> {
         sleep(pause);
     }
 
+    fn raise_to(&mut self, priority: Priority) {
+        self.priority = self.priority.min(priority);
+    }
+
     fn allows(&mut self, bytes: u64) -> bool {
         let (Some(give_up), Some(class)) = (self.give_up, class_of(self.priority)) else { return true };
         let wait = |schedule: &mut Schedule| {
@@ -261,6 +265,19 @@ mod tests {
         assert!(
             !budget.with_schedule(|schedule| schedule.wait(schedule.next_position(scrub))).unwrap().is_zero()
         );
+    }
+
+    #[test]
+    fn a_job_that_is_raised_leaves_its_queue() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = budget(&folder, 1000);
+        let mut claim = budget.claim(Priority::Checkpoint);
+        claim.raise_to(Priority::Repair);
+        claim.raise_to(Priority::Scrub);
+        claim.spend(60_000);
+        let repair = class_of(Priority::Repair).unwrap();
+        let wait = budget.with_schedule(|schedule| schedule.wait(schedule.next_position(repair)));
+        assert!(!wait.unwrap().is_zero());
     }
 
     #[test]

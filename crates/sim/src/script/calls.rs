@@ -123,10 +123,10 @@ impl Story {
     }
 
     /// Writes enough to fill segments, or to bring on checkpoints and trimming.
-    pub fn fill(&mut self, puts: u64, bytes: u64) -> Result<()> {
+    pub fn fill(&mut self, puts: u64, bytes: u64, keys: u64) -> Result<()> {
         for number in 0..puts {
             let value = signed(self.world.clients.next_id(), &vec![b'.'; bytes as usize]);
-            let put = Put { key: format!("fill{}", number % 8).into(), value, ..Put::default() };
+            let put = Put { key: format!("fill{}", number % keys).into(), value, ..Put::default() };
             self.call(self.server(NodeSet::default())?, linearizable(Op::Put(put)))?;
             self.world.run_for(millis(100))?;
         }

@@ -98,8 +98,11 @@ impl Story {
             "finalize" => return self.finalize(args, nodes),
             "versions" => return Ok(self.versions()),
             "members" => return self.members(),
-            "fill" => self
-                .fill(args.number("puts")?.ok_or("how many puts?")?, args.number("bytes")?.unwrap_or(300))?,
+            "fill" => self.fill(
+                args.number("puts")?.ok_or("how many puts?")?,
+                args.number("bytes")?.unwrap_or(300),
+                args.number("keys")?.unwrap_or(8),
+            )?,
             "links-accept" => world.network.most_bytes = args.number("bytes")?.map(|bytes| bytes as usize),
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
             "traffic" => {
@@ -134,6 +137,7 @@ impl Story {
             }
             "heal" => world.calm(),
             "late-jobs" => world.setup.timing.job = args.time("by")?.ok_or("by how much?")?,
+            "late-checkpoints" => world.setup.timing.crowding = args.time("by")?.ok_or("by how much?")?,
             "lead" => self.lead(args.node(everyone)?)?,
             "transfer-leadership" => {
                 self.transfer_leadership(args.number("times")?.ok_or("how many times?")?)?

@@ -271,7 +271,8 @@ impl World {
                     _ if self.rng.percent(3) => self.setup.timing.job * 10,
                     _ => self.setup.timing.job,
                 };
-                let start = at + self.rng.up_to(slowest);
+                let crowding = self.setup.timing.crowding * u32::from(job.priority == Priority::Checkpoint);
+                let start = at + crowding + self.rng.up_to(slowest);
                 self.schedule(start, Event::Job { member, life: self[member].life, job });
             }
             // A node's own verdict, as opposed to a peer's that it repeats.

@@ -4,27 +4,35 @@
 use super::{Outcome, pay};
 use crate::api::Chunks;
 use crate::api::Level;
+use crate::job::Priority;
 use crate::log::{Context, Open};
 use caulk_consensus::{ChunkSet, EntryId, Time};
 use caulk_storage::Failure;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+/// The same as that of a read for a peer that an election waits for.
+const AWAITED: Priority = Priority::Quorum { lacking_bytes: 0 };
 
 /// Writes one checkpoint at a time.
 #[derive(Default)]
 pub struct Checkpointer {
-    /// The one to write next, and about how many bytes it will have. A newer request replaces it.
-    next: Option<(EntryId, Chunks, u64)>,
+    /// The one to write next. A newer request replaces it.
+    next: Option<(EntryId, Chunks)>,
     writing: bool,
     /// After a failure, none is asked for until then.
     rests_until: Time,
     /// Where the committed log ends, for the job to see.
     committed: Arc<AtomicU64>,
+    /// The size of the state at the last request.
+    state_bytes: u64,
+    /// For the job to see: an election waits for this checkpoint, or for the next.
+    is_awaited: Arc<AtomicBool>,
 }
 
 impl Checkpointer {
     pub fn request(&mut self, at: EntryId, chunks: Chunks, bytes: u64) {
-        self.next = Some((at, chunks, bytes));
+        (self.next, self.state_bytes) = (Some((at, chunks)), bytes);
     }
 
     pub fn is_ready(&self) -> bool {
@@ -35,15 +43,17 @@ impl Checkpointer {
         self.next.is_some() || self.writing
     }
 
-    pub fn is_idle(&self, now: Time) -> bool {
-        !self.is_busy() && self.rests_until <= now
+    pub fn is_resting(&self, now: Time) -> bool {
+        now < self.rests_until
     }
 }
 
 impl Open {
     pub(super) fn start_checkpoint(&mut self, context: &mut Context) {
-        self.checkpointer.committed.store(self.consensus.log().commit().end, Relaxed);
-        let Some((at, chunks, bytes)) = self.checkpointer.next.take_if(|_| !self.checkpointer.writing) else {
+        let (commit, bytes) = (self.consensus.log().commit(), self.checkpointer.state_bytes);
+        self.checkpointer.committed.store(commit.end, Relaxed);
+        self.checkpointer.is_awaited.store(self.consensus.is_checkpoint_awaited(commit, bytes), Relaxed);
+        let Some((at, chunks)) = self.checkpointer.next.take_if(|_| !self.checkpointer.writing) else {
             return;
         };
         let log = self.consensus.log();
@@ -61,8 +71,16 @@ impl Open {
         let (checkpoints, temporary) = (self.storage.checkpoints().clone(), self.storage.temporary_name());
         let (committed, most) = (self.checkpointer.committed.clone(), context.config.old_version_bytes());
         let keeps_too_much = move || bytes > most && committed.load(Relaxed) > at.end + most;
-        self.start(context, "checkpoint", self.checkpoint_priority(), move |pace| {
-            let spend = &mut |bytes| pay(pace, bytes, is_urgent || keeps_too_much());
+        let is_awaited = self.checkpointer.is_awaited.clone();
+        let priority = if is_awaited.load(Relaxed) { AWAITED } else { self.checkpoint_priority() };
+        self.start(context, "checkpoint", priority, move |pace| {
+            let spend = &mut |bytes| {
+                let is_awaited = is_awaited.load(Relaxed);
+                if is_awaited {
+                    pace.raise_to(AWAITED);
+                }
+                pay(pace, bytes, is_urgent || is_awaited || keeps_too_much())
+            };
             let written = checkpoints.write(at, &temporary, chunks, spend);
             Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
         });

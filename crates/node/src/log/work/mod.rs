@@ -81,10 +81,9 @@ impl Open {
         if self.consensus.log().is_whole() { Priority::Checkpoint } else { self.repair_priority() }
     }
 
-    /// No vote waits for a new checkpoint to be read back, as long as an older one can rebuild the state.
-    fn verification_priority(&self) -> Priority {
-        let has_a_base = self.consensus.log().rebuild_from().is_some();
-        if has_a_base { Priority::Checkpoint } else { self.repair_priority() }
+    /// No vote waits for a new checkpoint to be read back, as long as an older one does as well.
+    fn verification_priority(&self, at: EntryId) -> Priority {
+        if self.consensus.log().has_use_for(at) { self.checkpoint_priority() } else { Priority::Checkpoint }
     }
 
     /// A repair keeps the rank that it began with. If it rose as the repair went on, equal repairs would finish one

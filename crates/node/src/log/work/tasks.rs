@@ -89,7 +89,7 @@ impl Open {
 
     fn start_verify(&self, context: &mut Context, at: EntryId) {
         let checkpoints = self.storage.checkpoints().clone();
-        self.start(context, "verify", self.verification_priority(), move |pace| {
+        self.start(context, "verify", self.verification_priority(at), move |pace| {
             let (bad, _) = checkpoints.verify(at, 0, u64::MAX, &mut |bytes| pace.spend(bytes));
             Outcome::Verified { at, bad }
         });
