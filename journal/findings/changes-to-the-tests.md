@@ -234,9 +234,9 @@ The verdicts are from reading the difference, unless they say what was run.
 
 | The change | Why | Verdict |
 |---|---|---|
-| Oracle: a serving node may lack an entry that it listed as missing, if its checkpoint stands for the entry, it is still fetching, and no damage took the entry from its disk | That is [H5](../bugs/h05-a-lagging-member.md)'s rule. The final audit still demands every entry | **Tightened.** The last condition was waived for all damage once a process had ended during any repair, and for good after a remount. Now only for damage since that process began, and after a remount only until the node serves |
+| Oracle: a serving node may lack an entry that it listed as missing, if its checkpoint stands for the entry, it is still fetching, and no damage took the entry from its disk | That is [H5](../bugs/h05-a-lagging-member.md)'s rule. The final audit still demands every entry | **Tightened.** The last condition was waived once a process had ended during a repair, which hid [W39](../bugs/w39-damage-passed-for-skipped.md), and for good after a remount. Now it is waived only until the node serves, and only if its disk has lied or it is on an earlier directory |
 | H4's program of a full member writes larger values, and fails once a healthy disk has stayed nearly full for 10 s | It took 91 of its 180 s on a quiet machine | **Tightened.** It passed with the fix undone, since the pin lapsed by itself just within those 10 s. Its pins now last 20 s, and it fails without the fix |
-| The lab has patient clients beside those that give up after 1 s | Those were never answered while commits must age | Stricter, but a patient one's lease can run out in the lock's queue, which the tests that allow no failed call would have counted. Now that counts only if the lease ended early |
+| The lab has patient clients beside those that give up after 1 s | Those were never answered while commits must age | Stricter, but a patient one's lease can run out in the lock's queue, which the tests that allow no failed call would have counted. Now that counts only if the lease ended early. **Tightened:** the impatient ones were spared too |
 | S33's program puts a node back to an image, where the node used to be down for `auth enable` | That is now refused ([S50](../bugs/s50-a-stranger-takes-one-node.md)) | Sound. We undid the fix, and it fails |
 | The test of a long absence removes the absent node first. The test of a card that could be forged removes 16 more members | The same, and an honest card now proves itself | Sound. The absent node's disk and memo are as they were, and no assertion has changed |
 | The programs of H5, H17, H20, H23 and H25, and the other one of H4, became scripts and unit tests | They took up to minutes | Sound, as scale models. The 30 s are no longer measured on real processes by those programs |
@@ -250,7 +250,12 @@ The verdicts are from reading the difference, unless they say what was run.
 | The simulator's seeds and the model's take a new course, with clean stops, starved fetches and new episodes | New rules | Sound. Every weakened variant of the model still has a counterexample |
 | The oracle lost the excuses for a `synced_to` that came back and for a report after a failed read. Slow transfers are demanded with any size of pin, and service of two of three that ran alone. Chaos and the rack drill excuse less | Their bugs are fixed | Stricter |
 | `rack-waits-for-learners` became `rack-waits-for-those-it-hears`, and six other planted bugs have new patterns | Their code has changed | Sound. All 171 apply, and compile. We did not hunt them again |
-| Oracle: the lease clock gets W beyond its last commit only while its leader hears from a majority | Any leader got it | Stricter. While the members change it is as before |
+| Oracle: the lease clock gets W beyond its last commit only while its leader hears from a majority | Any leader got it | **Tightened.** It is stricter, except that W came on top of the time for which a leader was busy. Now that time uses it up. While the members change it is as before |
 | Oracle: another directory's memo excuses a refusal only for what was proven on that machine since it last lost power, and only while the node is there or still recovers | Either machine's counted, for all that the node had ever been proven to hold | Stricter |
+| The programs of H6, H7, H18 and S30 repeat a put of their set-up, or take a change of members as done if the status shows it. H37's writes once, and waits for the line in the log before it asks for the status | On a busy machine an answer was lost, or came early | Sound. What they judge, and the limits for it, are unchanged |
+| S39's program is refused a read of the keys, where it was refused a count | A count is now served ([H43](../bugs/h43-a-paged-list-was-refused.md)) | **Tightened.** Nothing measured the memory of that count any more. Now it makes both |
+| S48's program is no longer expected to fail. S49's still is, with another attack | The first attack of S49 now fits | Sound. S48's also checks every value. That first attack has only a unit test, so its memory is not measured again |
+| The test of shedding fills the pool of requests and that of streams in turn, and not at once | Both together are now over an address's limit | Sound. No assertion has changed |
+| The audit notes every 10 s who is not ready | To show what a slow repair lacks | Sound. The limit and the verdict are as before |
 
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

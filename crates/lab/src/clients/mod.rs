@@ -248,7 +248,7 @@ impl Shared {
             Ok(_) => progress.answered += 1,
             // Asking for what was compacted or has expired is the client's own doing, and so is giving up early.
             Err(Failure::Status { code: Code::OutOfRange | Code::NotFound, .. }) => {}
-            Err(failure) if leases::ran_out_in_the_queue(failure) => {}
+            Err(failure) if timeout >= CALL_TIMEOUT && leases::ran_out_in_the_queue(failure) => {}
             Err(Failure::TimedOut) if timeout < CALL_TIMEOUT => {}
             Err(failure) => progress.count_error(failure),
         }

@@ -184,7 +184,7 @@ impl Oracle {
         known.memo_lost |= is_copy;
         if let Cause::DiskDamage(DiskDamage::Remount(earlier)) = cause {
             (known.remounted, known.may_be_learner) = (earlier.is_some(), earlier.is_some());
-            known.ruined_unseen_from = known.remounted.then_some(0).or(known.ruined_unseen_from);
+            known.ruined_unseen = known.remounted;
             // It may have been left before it had recovered from being empty.
             known.end_hidden |= has_open_end;
         }

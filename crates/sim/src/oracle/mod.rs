@@ -104,8 +104,8 @@ struct NodeHistory {
     ever_lost_metadata: bool,
     /// The entries that damage has taken from it since it last served.
     ruined: Vec<Rc<Written>>,
-    /// From here on in `ruined`, its disk may show no sign of having held the entry, since an earlier directory never knew.
-    ruined_unseen_from: Option<usize>,
+    /// It has yet to serve on the earlier directory that it was put on, which shows no sign of having held those.
+    ruined_unseen: bool,
     /// The files of metadata that were put back from backups.
     copied_metadata: Vec<raw_disk::Fingerprint>,
     /// It has been damaged, and has not since read its whole disk and repaired it.
@@ -403,8 +403,9 @@ impl Oracle {
         if status.state == State::Serving {
             known.in_old_memo = TermIndex::default();
             ruined = std::mem::take(&mut known.ruined);
-            let unseen_from = known.ruined_unseen_from.take().unwrap_or(ruined.len());
-            ruined.truncate(if known.has_lied { 0 } else { unseen_from });
+            if std::mem::take(&mut known.ruined_unseen) || known.has_lied {
+                ruined.clear();
+            }
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();

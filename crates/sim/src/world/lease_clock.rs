@@ -35,14 +35,18 @@ impl World {
         if leaders.peek().is_none() {
             return until.saturating_sub(from);
         }
-        let from = from.max(self.leaders.last_commit_at + overrun);
+        let (window, stops_at) = (self.setup.config.fsync_window, self.leaders.last_commit_at + overrun);
+        // The time for which a leader is busy counts anyway, so it uses up the grant.
+        let busy = until.min(from).saturating_sub(self.now.max(stops_at));
+        self.leaders.granted = window.min(self.leaders.granted + busy);
+        let from = from.max(stops_at);
         if until <= from {
             return Duration::ZERO;
         }
         // A leader that a majority still follow lets its ticks age, for up to W.
         let followed_at = leaders.map(|(position, _)| self.followed_at(NodeId::new(position))).max();
         let followed = until.min(followed_at.unwrap_or_default() + overrun).saturating_sub(from);
-        let granted = followed.min(self.setup.config.fsync_window - self.leaders.granted);
+        let granted = followed.min(window - self.leaders.granted);
         self.leaders.granted += granted;
         until - from - granted
     }
