@@ -68,6 +68,9 @@ pub(super) struct Applier {
     steps_deferred: u32,
     /// How many checkpoint points have been passed since the state was last `loaded`.
     checkpoint_points_passed: u32,
+    /// While a follower replays: the end of the last commit for whose sake it has gone ahead of the budget. It may replay as
+    /// much as arrives, like any follower. So the budget pays only for gaining ground, and cannot be too small for that.
+    kept_pace_to: Option<u64>,
 }
 
 pub(super) struct Loading {
@@ -115,6 +118,7 @@ impl Applier {
             complained: false,
             steps_deferred: 0,
             checkpoint_points_passed: 0,
+            kept_pace_to: None,
         }
     }
 
@@ -188,7 +192,7 @@ impl Applier {
         }
         let follows = self.apply_from_memory(config, replica, out, known);
         if follows {
-            self.checkpoint_points_passed = 0;
+            (self.checkpoint_points_passed, self.kept_pace_to) = Default::default();
         } else {
             self.start_job(Replay::OnACopy, config, replica, out);
         }
@@ -281,6 +285,10 @@ impl Applier {
         if let Some(state) = self.state.take_if(|state| replica.holds_after(state.at)) {
             self.state = (how == Replay::OnACopy).then(|| state.clone());
             let commit = replica.commit();
+            let (priority, units) = match priority {
+                Priority::Loading { .. } => self.keep_pace(commit, io_unit).unwrap_or((priority, units)),
+                _ => (priority, units),
+            };
             let work = self.meter.measure(log_after(state.at), move |pace| {
                 Finished::Applying(replay(state, &reader, commit, units, io_unit, pace))
             });
@@ -292,9 +300,19 @@ impl Applier {
             let work = move |pace: &mut dyn Pace| Finished::Applying(loading.go_on(units, io_unit, pace));
             out.spawn("load", priority, self.meter.measure(bytes_left, work));
         } else {
+            // What is still to be fetched is repair, and not the clients' doing.
+            self.kept_pace_to = None;
             return;
         }
         self.working = true;
+    }
+
+    /// A job that replays as many I/O units as have been committed meanwhile, if there are any.
+    fn keep_pace(&mut self, commit: EntryId, io_unit: u64) -> Option<(Priority, u64)> {
+        let kept_to = self.kept_pace_to.get_or_insert(commit.end);
+        let units = (commit.end.saturating_sub(*kept_to) / io_unit).min(IO_UNITS_PER_JOB);
+        *kept_to += units * io_unit;
+        (units > 0).then_some((Priority::Client, units))
     }
 
     /// If the log no longer leads on from the present state, that is dropped first: there may not be memory for
