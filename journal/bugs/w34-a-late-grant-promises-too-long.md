@@ -12,7 +12,7 @@ and a member that finds its client's write in the log.
 **Fix.** A deposed leader does not answer for a grant or a renewal. The member that took a renewal sends it again. One that took a grant finds it in the
 log, renews the lease, and only then answers. If the lease has ended by then, the outcome is unknown, as after a timeout.
 
-A reply can still be held up between the leader that counts it and the client, by a network or a paused process. No server can see that.
+A reply can also be held up by a network or a paused process. That is [W43](w43-a-paused-leader-promises-time-that-is-gone.md).
 
 **Cost.** A grant that is under way at a change of leader takes one more commit. On a member that cannot read its log just then, it times out.
 

@@ -86,6 +86,11 @@ impl Config {
         self.request_timeout + self.longest_ageing()
     }
 
+    /// A lease outlasts its time to live by this much, for the reply to its last renewal to arrive.
+    pub(crate) fn lease_grace(&self) -> Duration {
+        self.election_timeout / 4
+    }
+
     /// A checkpoint's snapshot keeps alive the versions that later entries replace. Where that may be more than this,
     /// memory counts for more than time. The usual state is smaller.
     pub(crate) fn old_version_bytes(&self) -> u64 {

@@ -59,6 +59,11 @@ pub(super) enum ForwardResponse {
     Done(Result<WireReply, Error>),
     /// The request has had no effect and never will, so it may be asked again.
     NotExecuted,
+    /// The answer to a grant or renewal. The leader is known to have led for so long after the request came.
+    Promised {
+        response: kv::Response,
+        led_for: Duration,
+    },
 }
 
 /// The replies that can be sent to a peer.

@@ -23,6 +23,7 @@ pub(super) struct LeaseClock {
     limit: Duration,
     /// Half an election timeout: the shortest tick, and how late an entry may be before the clock stops.
     slack: Duration,
+    grace: Duration,
     fsync_window: Duration,
     /// The tick that would follow what had been proposed when the leadership was last confirmed.
     confirmed_tick: Duration,
@@ -41,6 +42,7 @@ impl LeaseClock {
             began: reading,
             limit: reading,
             slack: config.election_timeout / 2,
+            grace: config.lease_grace(),
             fsync_window: config.fsync_window,
             confirmed_tick: Duration::ZERO,
             asked: None,
@@ -72,14 +74,14 @@ impl LeaseClock {
 
     /// Whether the grace covers a reply that leaves now, to a grant or renewal that counts from `began`.
     pub fn is_prompt(&self, began: Duration) -> bool {
-        self.reading <= began + self.grace() / 2
+        self.reading <= began + self.grace / 2
     }
 
     /// A lease whose time is up. A little grace allows for the time that the last renewal's reply took to
     /// arrive.
     pub fn expired(&self, speculative: &Store) -> Option<LeaseId> {
         self.next_expiry(speculative)
-            .filter(|&(deadline, _)| self.reading >= deadline + self.grace())
+            .filter(|&(deadline, _)| self.reading >= deadline + self.grace)
             .map(|(_, lease)| lease)
     }
 
@@ -91,7 +93,7 @@ impl LeaseClock {
     pub fn due(&self, speculative: &Store) -> Time {
         // A token needs no entry of its own to end: the first reading that is past its deadline does that.
         let tick = speculative.next_deadline().map(|_| self.tick_after(speculative));
-        let expiry = self.next_expiry(speculative).map(|(deadline, _)| deadline + self.grace());
+        let expiry = self.next_expiry(speculative).map(|(deadline, _)| deadline + self.grace);
         let due = tick.into_iter().chain(expiry).min();
         due.filter(|&due| due <= self.limit)
             .map_or(Time::MAX, |due| self.read_at + due.saturating_sub(self.reading))
@@ -100,10 +102,6 @@ impl LeaseClock {
     fn next_expiry(&self, store: &Store) -> Option<(Duration, LeaseId)> {
         let is_spared = |lease| self.spares_from.is_some_and(|from| store.lease_began(lease) >= Some(from));
         store.next_expiry().filter(|&(_, lease)| !is_spared(lease))
-    }
-
-    fn grace(&self) -> Duration {
-        self.slack / 2
     }
 
     /// When the reading should be logged even if nothing else is. Time that was not logged is lost at an

@@ -19,7 +19,7 @@ use super::{Call, Calls, Stage};
 use crate::api::{Error, Request};
 use crate::job::Priority;
 use caulk_consensus::{LeaderId, Time};
-use caulk_kv::{Command, NotRebuilt, Outcome};
+use caulk_kv::NotRebuilt;
 use caulk_storage::ReadError;
 use std::collections::BTreeMap;
 
@@ -137,10 +137,8 @@ impl Calls {
         cx.out.responses_rebuilt += u64::from(result.is_ok());
         // A time to live counts from the reply, and this lease may have been running for seconds.
         if let Ok(WireReply::Kv(response)) = &result
-            && let Outcome::Granted { lease, .. } = response.outcome
+            && call.renew_if_granted(response)
         {
-            call.request = Request::Kv { command: Command::Renew(lease), serializable: false }.into();
-            call.granted = Some(Box::new(response.clone()));
             return self.try_again(number, cx);
         }
         self.finish(number, result, cx);

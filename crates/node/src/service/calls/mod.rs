@@ -6,6 +6,7 @@
 
 mod effort;
 mod in_doubt;
+mod lateness;
 mod members;
 mod reads;
 
@@ -22,6 +23,7 @@ use caulk_consensus::{EntryId, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Outcome, Response, Revision};
 use effort::Effort;
 use in_doubt::Searches;
+use lateness::LeaseAttempts;
 use members::{ChangeProgress, Changes};
 use reads::Reads;
 use std::collections::{BTreeMap, BTreeSet};
@@ -72,8 +74,9 @@ struct Call {
     request: Arc<Request>,
     /// The record to append, while `request` checks the receipt that came with it.
     then_append: Option<Bytes>,
-    /// The answer to a grant that was found in the log, while `request` renews its lease.
+    /// The answer to a grant that came late or was found in the log, while `request` renews its lease.
     granted: Option<Box<Response>>,
+    lease_attempts: LeaseAttempts,
     bytes: usize,
     arrived: Time,
     /// The highest revision that this node had shown by then.
@@ -202,6 +205,7 @@ impl Calls {
             request,
             then_append,
             granted: None,
+            lease_attempts: LeaseAttempts::default(),
             bytes,
             arrived: cx.now,
             shown: cx.out.shown,
@@ -274,6 +278,9 @@ impl Calls {
     pub fn handle_response(&mut self, id: CallId, response: ForwardResponse, cx: &mut Context) {
         if let ForwardResponse::ReadIndex(index) = response {
             return self.handle_read_index(id.number, index, cx);
+        }
+        if let ForwardResponse::Promised { response, led_for } = response {
+            return self.handle_promise(id, response, led_for, cx);
         }
         let Some(call) = self.calls.get_mut(&id.number) else { return };
         let awaited = id.attempt == call.attempt && matches!(call.stage, Stage::Sent(..) | Stage::Rebuilding);
@@ -433,6 +440,7 @@ impl Calls {
         let Some((to, leader_id)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
         let call = self.calls.get_mut(&number).expect("it is being routed");
         call.attempt += 1;
+        call.time_attempt(cx);
         (call.sent_after, call.link_broke_at) = (cx.known_commit(), None);
         (call.stage, call.stage_since) = (Stage::Sent(to, leader_id), cx.now);
         cx.forwarder.ask(

@@ -197,17 +197,23 @@ impl BatchBuilder {
     }
 
     /// The entry says which call it came from, so that its origin can find it if this leader fails before it answers.
-    fn push_write(&mut self, call: CallId, mut effects: Effects) -> Index {
+    fn push_write(&mut self, work: &QueuedWrite, mut effects: Effects) -> Index {
         // A renewal is simply sent again.
         if !matches!(effects.action(), Action::Renew(_)) {
-            let id = call.write_id();
+            let id = work.id.write_id();
             effects.set_write_tag(WriteTag::new(id, self.last_write_id.replace(id)));
         }
         let (Action::Grant { lease, .. } | Action::Renew(lease)) = *effects.action() else {
             return self.push(effects);
         };
         let index = self.push(effects);
-        self.promises.push(Promise { index, lease, began: self.speculative.lease_clock() });
+        self.promises.push(Promise {
+            index,
+            lease,
+            began: self.speculative.lease_clock(),
+            arrived: work.arrived,
+            drafted: self.began,
+        });
         index
     }
 
@@ -274,7 +280,7 @@ impl BatchBuilder {
                 Some(Request::Kv { command, .. }) => command,
                 Some(Request::Append { record, .. }) => {
                     let effects = self.speculative.append(record.clone(), self.exec_context());
-                    let index = self.push_write(work.id, effects);
+                    let index = self.push_write(&work, effects);
                     break (Ok(WireReply::Appended(Receipt { index, hash: Hash::default() })), Some(index));
                 }
                 _ => break (Err(Error::NotLeader), None),
@@ -292,7 +298,7 @@ impl BatchBuilder {
                 Ok((response, effects)) => {
                     break (
                         Ok(WireReply::Kv(response)),
-                        effects.map(|effects| self.push_write(work.id, effects)),
+                        effects.map(|effects| self.push_write(&work, effects)),
                     );
                 }
                 Err(NotRun::Refused(kv::Error::TooCostly(_))) if work.kind != Kind::Costly => {

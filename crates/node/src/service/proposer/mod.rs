@@ -237,6 +237,7 @@ impl Proposer {
             let unasked = self.read_index_requests.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
             unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());
         }
+        self.wake = self.wake.min(self.promises.confirm(cx));
     }
 
     /// Returns the answers that depend on what becomes of entries. All else can be asked of the next leader.
@@ -265,13 +266,20 @@ impl Proposer {
         if commit.leader_id != self.leader_id {
             return false;
         }
+        self.promises.handle_confirmed(confirmed);
         let pending_before = self.pending.len();
         let is_confirmed = |asked: Option<u64>| asked.is_some_and(|asked| asked <= confirmed);
         while let Some(pending) = self.pending.pop_front_if(|pending| {
             pending.index <= commit.index
                 || pending.index.0 == commit.index.0 + 1 && is_confirmed(pending.confirmation)
         }) {
-            cx.forwarder.respond(pending.id, ForwardResponse::Done(pending.result));
+            let response = match (pending.result, self.promises.led_for(pending.index)) {
+                (Ok(WireReply::Kv(response)), Some(led_for)) if pending.wrote => {
+                    ForwardResponse::Promised { response, led_for }
+                }
+                (result, _) => ForwardResponse::Done(result),
+            };
+            cx.forwarder.respond(pending.id, response);
         }
         while let Some((id, _)) = self.read_index_requests.pop_front_if(|(_, asked)| is_confirmed(*asked)) {
             cx.forwarder.respond(id, ForwardResponse::ReadIndex(commit.index));

@@ -3,9 +3,13 @@
 //! The entry starts the countdown when it is proposed, and the reply leaves when it is committed. That may be W later
 //! (R13), and the entry that ends the lease may then commit at once. So when a reply leaves late, the leader renews the
 //! lease once more, by an entry that nobody waits for. Until then the lease does not end.
+//!
+//! A leader that has been replaced cannot do that, and may not know it yet. So each reply says until when its sender is
+//! known to have led, for the origin to judge. While a reply waits, confirmations of the leadership keep that recent.
 
+use super::super::Context;
 use super::super::lease_clock::LeaseClock;
-use caulk_consensus::Index;
+use caulk_consensus::{Index, Time};
 use caulk_kv::LeaseId;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +23,9 @@ pub(super) struct Promise {
     pub lease: LeaseId,
     /// The reading of the lease clock that it counts from.
     pub began: Duration,
+    pub arrived: Time,
+    /// Its commit shows that this node still led then.
+    pub drafted: Time,
 }
 
 /// Both queues are in the order of the log.
@@ -27,6 +34,11 @@ pub(super) struct Promises {
     /// Their replies left late, and their leases have yet to be renewed.
     late: VecDeque<Promise>,
     uncommitted: VecDeque<Promise>,
+    /// The confirmation that is awaited, and when the last was asked for.
+    asked: Option<u64>,
+    asked_at: Time,
+    /// When the last that has come was asked for.
+    led_at: Time,
 }
 
 impl Promises {
@@ -42,6 +54,31 @@ impl Promises {
                 self.late.push_back(promise);
             }
         }
+    }
+
+    pub fn handle_confirmed(&mut self, confirmed: u64) {
+        if self.asked.take_if(|asked| *asked <= confirmed).is_some() {
+            self.led_at = self.asked_at;
+        }
+    }
+
+    /// Asks for a confirmation if one is due. Returns when the next may be.
+    pub fn confirm(&mut self, cx: &mut Context) -> Time {
+        let Some(oldest) = self.uncommitted.front().filter(|_| self.asked.is_none()) else {
+            return Time::MAX;
+        };
+        let interval = cx.config.lease_grace() / 4;
+        if cx.now >= oldest.drafted.max(self.asked_at) + interval {
+            (self.asked, self.asked_at) = (cx.replica.request_confirmation(), cx.now);
+        }
+        oldest.drafted.max(self.asked_at) + interval
+    }
+
+    /// If this entry, just committed, is a promise: for how long after its request came this node is known to have led.
+    pub fn led_for(&self, index: Index) -> Option<Duration> {
+        let at = self.uncommitted.binary_search_by_key(&index, |promise| promise.index).ok()?;
+        let Promise { arrived, drafted, .. } = self.uncommitted[at];
+        Some(drafted.max(self.led_at).saturating_sub(arrived))
     }
 
     /// The leases that the next batch is to renew.
