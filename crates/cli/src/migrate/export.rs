@@ -139,14 +139,15 @@ impl Target {
     /// Leases come late, so that there are few to keep alive during the long part.
     async fn fill(&self, store: &Store) -> Result<()> {
         let everything = every_key();
-        let (leased, plain): (Vec<_>, Vec<_>) = store.key_values(&everything).partition(|kv| kv.lease.0 != 0);
-        let (mut queued, leased): (Vec<_>, Vec<_>) = leased.into_iter().partition(waits_in_a_queue);
-        queued.sort_by_key(|kv| kv.create_revision);
+        let (mut leased, plain): (Vec<_>, Vec<_>) =
+            store.key_values(&everything).partition(|kv| kv.lease.0 != 0);
+        leased.sort_by_key(|kv| kv.create_revision);
 
         self.put("Writing keys", batches(&plain), BATCHES_AT_ONCE).await?;
         self.grant(store).await?;
-        self.put("Writing keys with leases", batches(&leased), BATCHES_AT_ONCE).await?;
-        self.put("Writing locks, in order", queued.chunks(1).collect(), 1).await?;
+        // Each contender for a lock or an election puts a key with a lease, named as its client library likes, and the
+        // key that was created first wins. Two that were created by one transaction would both take themselves for that.
+        self.put("Writing keys with leases, in order", leased.chunks(1).collect(), 1).await?;
         self.verify(store).await
     }
 
@@ -256,12 +257,6 @@ impl Target {
         ensure!(lost.is_none(), "etcd lacks the lease {:x}", lost.unwrap_or_default().0.0);
         Ok(())
     }
-}
-
-/// In etcd's recipes for locks and elections, each contender puts `NAME/LEASE`, and the key that was created first
-/// wins. Two that were created by one transaction would both take themselves for the winner.
-fn waits_in_a_queue(kv: &KeyValue) -> bool {
-    kv.key.ends_with(format!("/{:x}", kv.lease.0).as_bytes())
 }
 
 fn batches(mut kvs: &[KeyValue]) -> Vec<&[KeyValue]> {

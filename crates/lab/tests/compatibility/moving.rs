@@ -277,6 +277,21 @@ fn an_export_keeps_keys_leases_and_the_order_of_a_locks_queue() {
 }
 
 #[test]
+fn an_export_keeps_the_order_of_a_queue_however_its_keys_are_named() {
+    let (source, target) = (cluster(), etcd());
+    // The lease in decimal, as npm's `etcd3` writes it, and the two directories of the Go client's `RWMutex`.
+    for (id, key) in [(0x12, "queue/18"), (0x13, "queue/write/5"), (0x10, "queue/16"), (0x11, "queue/read/7")]
+    {
+        grant(&source, id, 600);
+        etcdctl(&source, &format!("put --lease {id:x} {key} waiting"));
+    }
+    succeed(&mut export(&source, &target), "");
+    let queue = "get --prefix queue/ --sort-by CREATE";
+    assert_eq!(column(&target, queue, "lease"), [0x12, 0x13, 0x10, 0x11]);
+    assert!(column(&target, queue, "create_revision").is_sorted_by(|a, b| a.as_i64() < b.as_i64()));
+}
+
+#[test]
 fn an_export_fails_if_a_lease_is_revoked_meanwhile() {
     let (source, target) = (cluster(), etcd());
     grant(&source, 1, 86400);
