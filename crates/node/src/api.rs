@@ -230,6 +230,11 @@ pub enum Error {
         .0.join(", ")
     )]
     Unguarded(Vec<String>),
+    /// For an append. Nobody knows how many indexes a forced recovery gave up, so any receipt could be of one.
+    #[error(
+        "the receipt has been trimmed, and may be of a record that a forced recovery gave up; nothing was appended; give a newer receipt, or none"
+    )]
+    MayBeGivenUp,
 }
 
 /// The two phases of `caulk init`. Each goes to every member.

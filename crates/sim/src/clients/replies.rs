@@ -173,10 +173,14 @@ impl Clients {
             (Error::Kv(kv::Error::LeaseNotFound), Request::Kv { command, .. }) => lease_of(command).0 != 0,
             (Error::Trimmed { .. }, Request::ReadLog { from, .. }) => *from <= self.trimmed,
             (Error::Contradicted, Request::Append { after: Some(after), .. }) => !self.is_genuine(*after),
+            (Error::MayBeGivenUp, Request::Append { after: Some(after), .. }) => {
+                after.index <= self.trimmed && self.era_began.0 > 0
+            }
             (Error::IndexAlone, Request::ReadLog { from, after: None, .. }) => {
                 from.0 > 0 && self.era_began.0 > 0
             }
             (Error::Kv(_) | Error::Trimmed { .. } | Error::Contradicted | Error::IndexAlone, _) => false,
+            (Error::MayBeGivenUp, _) => false,
             _ => true,
         };
         expect(is_possible, "that is not true")

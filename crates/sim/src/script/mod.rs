@@ -11,6 +11,7 @@ mod findings;
 mod harm;
 mod leases;
 mod open_bugs;
+mod records;
 mod story;
 mod upgrades;
 
@@ -60,6 +61,8 @@ impl Story {
             "put" => return self.put(args, nodes),
             "put-together" => self.put_together(args, nodes)?,
             "get" => return self.get(args, nodes),
+            "append" => return self.append(args, nodes),
+            "records" => return self.records(nodes),
             "watch" => self.watch(nodes),
             "watching" => return Ok(self.watching()),
             "grant" | "renew" => return self.promise(args, nodes),

@@ -27,6 +27,8 @@ pub struct Story {
     pub lease: Option<(LeaseId, Duration)>,
     /// The grant or renewal that has yet to be answered, and who was asked.
     pub promised: Option<(LeaseId, NodeId, caulk_node::RequestId)>,
+    /// The last receipt of each record.
+    pub receipts: BTreeMap<String, caulk_node::Receipt>,
 }
 
 impl Story {
@@ -54,6 +56,7 @@ impl Story {
             values: BTreeMap::new(),
             lease: None,
             promised: None,
+            receipts: BTreeMap::new(),
         };
         story.world.clients.wind_down(false);
         story.world.found()?;

@@ -18,7 +18,7 @@ use super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
 use super::history::Committed;
 use super::write_request::WriteRequest;
 use crate::api::{Error, Reply, Request, RequestId, Verdict};
-use bytes::Bytes;
+use crate::log::Era;
 use caulk_consensus::{EntryId, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Outcome, Response, Revision};
 use effort::Effort;
@@ -72,8 +72,8 @@ struct Call {
     caller: Caller,
     credential: Credential,
     request: Arc<Request>,
-    /// The record to append, while `request` checks the receipt that came with it.
-    then_append: Option<Bytes>,
+    /// An append, while `request` checks the receipt that came with it.
+    then_append: Option<Arc<Request>>,
     /// The answer to a grant that came late or was found in the log, while `request` renews its lease.
     granted: Option<Box<Response>>,
     lease_attempts: LeaseAttempts,
@@ -150,6 +150,12 @@ impl Call {
             )
     }
 
+    fn check_receipt_first(&mut self) {
+        if let Request::Append { after: Some(after), .. } = *self.request {
+            self.then_append = Some(std::mem::replace(&mut self.request, Request::Check(after).into()));
+        }
+    }
+
     /// Whether it may have taken effect, and so cannot simply be tried again.
     fn is_in_doubt(&self) -> bool {
         matches!(self.stage, Stage::Sent(..) | Stage::Rebuilding) && !self.is_repeatable()
@@ -190,20 +196,14 @@ impl Calls {
             caller.respond(Err(error), cx);
             return None;
         }
-        let (request, then_append) = match &*request {
-            Request::Append { record, after: Some(after) } => {
-                (Request::Check(*after).into(), Some(record.clone()))
-            }
-            _ => (request, None),
-        };
         if self.calls.is_empty() {
             self.sweep_at = cx.now + cx.config.heartbeat_interval / 2;
         }
-        let call = Call {
+        let mut call = Call {
             caller,
             credential,
             request,
-            then_append,
+            then_append: None,
             granted: None,
             lease_attempts: LeaseAttempts::default(),
             bytes,
@@ -223,6 +223,7 @@ impl Calls {
             change: ChangeProgress::default(),
             is_abandoned: false,
         };
+        call.check_receipt_first();
         self.numbered += 1;
         self.bytes += bytes;
         self.calls.insert(self.numbered, call);
@@ -270,6 +271,8 @@ impl Calls {
             if self.calls[&number].is_in_doubt() || self.calls[&number].granted.is_some() {
                 self.finish(number, Err(Error::OutcomeUnknown), cx);
             } else {
+                // A receipt that has passed its check may be of a record that is now given up.
+                self.calls.get_mut(&number).expect("it is there").check_receipt_first();
                 self.try_again(number, cx);
             }
         }
@@ -494,13 +497,16 @@ impl Calls {
     fn finish(&mut self, number: u64, mut result: Result<WireReply, Error>, cx: &mut Context) {
         if let Ok(WireReply::Checked(verdict)) = result
             && let Some(call) = self.calls.get_mut(&number)
-            && let Some(record) = call.then_append.take()
+            && let Some(append) = call.then_append.take()
         {
-            if verdict != Verdict::Contradicted {
-                call.request = Request::Append { record, after: None }.into();
-                return self.try_again(number, cx);
-            }
-            result = Err(Error::Contradicted);
+            result = match verdict {
+                Verdict::Contradicted => Err(Error::Contradicted),
+                Verdict::Trimmed if cx.replica.era() != Era::default() => Err(Error::MayBeGivenUp),
+                Verdict::InHistory | Verdict::Trimmed => {
+                    call.request = append;
+                    return self.try_again(number, cx);
+                }
+            };
         }
         let call = self.remove(number);
         if let Caller::Peer(id) = call.caller {

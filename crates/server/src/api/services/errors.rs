@@ -26,7 +26,7 @@ pub fn status(error: Error) -> Status {
         Error::Unguarded(_) => return Status::failed_precondition(format!("caulk: {error}")),
         // Only the log service gives these.
         Error::Trimmed { .. } => return Status::out_of_range(format!("caulk: {error}")),
-        Error::Contradicted | Error::IndexAlone => {
+        Error::Contradicted | Error::IndexAlone | Error::MayBeGivenUp => {
             return Status::failed_precondition(format!("caulk: {error}"));
         }
     };
