@@ -3,6 +3,9 @@
 //! It keeps no file. Each round lists the members and takes the step that is missing, so it can be interrupted and
 //! run again. The old member leaves only once the new one has caught up. With fewer than five voters the new one is
 //! even promoted first; with five there is no room for that, and the cluster has four for a few seconds.
+//!
+//! Nothing in the cluster says whose place a newcomer is to take, and two runs may have been given the same address. So a
+//! run gives way if the newcomer has another member's name, or if another voter has gone and nobody has come for it.
 
 use crate::grpc::connect_to_any;
 use crate::session::Session;
@@ -20,6 +23,8 @@ use tonic::Code;
 const PAUSE: Duration = Duration::from_millis(500);
 /// Longer than a node's own timeout for a request, so that this ends only a round whose node has gone silent.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a run with no claim to the newcomer leaves it to another run, whose removal shows only once it is complete.
+const HEAD_START: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Replace {
@@ -33,9 +38,15 @@ pub struct Replace {
     /// How long to wait for anything to happen, such as for the new machine to be started
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10m")]
     timeout: Duration,
-    /// This run has seen that the member at `peer_url`, if there is one, is a newcomer.
+    /// The members besides the old and the new, when this run saw that the one at `peer_url`, if any, is a newcomer.
     #[arg(skip)]
-    has_begun: bool,
+    others_at_first: Option<Vec<pb::Member>>,
+    /// The cluster has said that this run added the newcomer.
+    #[arg(skip)]
+    has_added: bool,
+    /// When this run first found the newcomer ready for the old member to leave.
+    #[arg(skip)]
+    ready_since: Option<Instant>,
 }
 
 /// How a round ended, short of an error that another round would only repeat.
@@ -88,9 +99,13 @@ impl Replace {
         let members =
             cluster.member_list(pb::MemberListRequest { linearizable: true }).await?.into_inner().members;
         let (old, new) = self.find(&members)?;
-        if !self.has_begun {
+        let others = Vec::from_iter(members.iter().filter(|&it| ![old, new].contains(&Some(it))).cloned());
+        if self.others_at_first.is_none() {
             self.check_newcomer(old, new)?;
-            self.has_begun = true;
+        }
+        let at_first = self.others_at_first.get_or_insert_with(|| others.clone());
+        if let (Some(old), Some(new)) = (old, new) {
+            check_for_rival(old, new, at_first, &others)?;
         }
         self.learn_endpoints(&members, old);
         let Some(new) = new else {
@@ -99,6 +114,7 @@ impl Replace {
             let is_learner = members.iter().filter(|member| !member.is_learner).count() > 1;
             let add = pb::MemberAddRequest { peer_ur_ls: vec![self.peer_url.to_string()], is_learner };
             cluster.member_add(add).await?;
+            self.has_added = true;
             return Ok(Round::Advanced(format!(
                 "Added a learner at {}, to take {}'s place.",
                 self.peer_url, old.name
@@ -119,7 +135,12 @@ impl Replace {
                     .iter()
                     .any(|&it| is_change_error(&error, it)) =>
             {
-                remove(cluster, old).await
+                let ready_for = self.ready_since.get_or_insert_with(Instant::now).elapsed();
+                let has_claim = !new.name.is_empty() && (self.has_added || new.name == old.name);
+                match has_claim || ready_for >= HEAD_START {
+                    true => remove(cluster, old).await,
+                    false => Ok(Round::Waiting("Making sure that it takes no other member's place.".into())),
+                }
             }
             (Err(error), _) => Err(error.into()),
         }
@@ -218,11 +239,54 @@ impl Replace {
     }
 }
 
+/// Fails if another run seems to have the newcomer. The lists are of the other members.
+fn check_for_rival(
+    old: &pb::Member,
+    new: &pb::Member,
+    at_first: &[pb::Member],
+    now: &[pb::Member],
+) -> Result<()> {
+    let is_named_for_another =
+        !new.name.is_empty() && new.name != old.name && at_first.iter().any(|it| it.name == new.name);
+    // A learner that has started since may be taking a third member's place.
+    let only_learns = |member: &&pb::Member| {
+        member.is_learner
+            && at_first.iter().any(|it| it.id == member.id && it.is_learner && !it.name.is_empty())
+    };
+    let voters = at_first.iter().filter(|it| !it.is_learner).count();
+    let has_shrunk = now.len() - now.iter().filter(only_learns).count() < voters;
+    ensure!(
+        !is_named_for_another && !has_shrunk,
+        "the new member, {}, may be taking another member's place: {}. So {} was not removed. Look at `etcdctl member \
+         list`, and give each replacement an address of its own",
+        new.name,
+        if has_shrunk { "a voter has left since this began" } else { "it has that member's name" },
+        old.name
+    );
+    Ok(())
+}
+
 async fn remove(mut cluster: ClusterClient<Session>, old: &pb::Member) -> Result<Round> {
-    cluster.member_remove(pb::MemberRemoveRequest { id: old.id }).await?;
+    match cluster.member_remove(pb::MemberRemoveRequest { id: old.id }).await {
+        // A removal that an interrupted run had asked for has finished meanwhile.
+        Err(error) if is_change_error(&error, ChangeError::NotFound) => {}
+        answer => _ = answer?,
+    }
     Ok(Round::Advanced(format!(
         "The new member has caught up. Removed {} at {}.",
         old.name,
         old.peer_ur_ls.join("")
     )))
+}
+
+#[test]
+fn a_run_gives_way_if_a_voter_has_left_and_nobody_has_come_for_it() {
+    let member =
+        |id, name: &str, is_learner| pb::Member { id, name: name.into(), is_learner, ..Default::default() };
+    let (old, new) = (member(3, "n3", false), member(6, "n6", true));
+    let (stays, leaves, learner) = (member(1, "n1", false), member(2, "n2", false), member(4, "n4", true));
+    let at_first = [stays.clone(), leaves, learner.clone(), member(7, "", true)];
+    assert!(check_for_rival(&old, &new, &at_first, &at_first).is_ok());
+    assert!(check_for_rival(&old, &new, &at_first[..3], &[stays.clone(), learner.clone()]).is_err());
+    assert!(check_for_rival(&old, &new, &at_first, &[stays, learner, member(7, "n7", true)]).is_ok());
 }

@@ -171,6 +171,29 @@ fn replace_refuses_the_address_of_a_member_that_votes() -> Result<()> {
     Ok(())
 }
 
+/// Two runs for different members are given one address. The new machine takes the second one's name.
+#[test]
+fn one_new_machine_replaces_only_one_member() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let at = endpoints(&cluster);
+    let new = cluster.add_machine()?;
+    let begin = |old: usize| {
+        let line = format!("replace {} --peer-url {} {at}", cluster[old].name, peer_url(&cluster[new]));
+        let log = cluster.dir().join(format!("replace-{old}.log"));
+        let output = File::create(&log)?;
+        let run = Running(command(&line)?.stdout(output.try_clone()?).stderr(output).spawn()?);
+        let printed = wait_for_words(&log, "--initial-cluster ")?;
+        anyhow::Ok((run, log, printed))
+    };
+    let ((_first, first_log, _), (_second, second_log, printed)) = (begin(1)?, begin(2)?);
+    let _running = start_with(&cluster[new], printed.lines().last().context("it printed no flags")?)?;
+    wait_for_words(&second_log, "Replaced.")?;
+    wait_for_words(&first_log, "may be taking another member's place")?;
+    let list = expect(&cluster[0], "member list", true, &peer_url(&cluster[1]))?;
+    ensure!(list.lines().count() == 3, "{list}");
+    Ok(())
+}
+
 #[test]
 fn replace_moves_one_of_five() -> Result<()> {
     replace_the_leader_of(5)
