@@ -8,7 +8,7 @@ from there. The counts of keys were equal, so `import` wrote a file with one key
 **Cause.** A revision below the copy's was taken to mean that there was nothing to catch up with.
 
 **Fix.** The revision is read linearizably, four times a second, so it cannot be lower in the same history. If it is, the command fails. An etcd that was restored
-with a bump was noticed already, as a compaction. One that is replaced and overtakes the old revision between two looks is still noticed only by its count of keys.
+with a bump was noticed already, as a compaction. One that is replaced and overtakes the old revision between two looks is left to [W56](w56-import-trusted-its-copy-after-a-restart.md).
 
 **Cost.** None.
 

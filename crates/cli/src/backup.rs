@@ -134,8 +134,8 @@ impl Take {
 
 /// Returns the id of the cluster that sent it.
 async fn download(dial: &DialArgs, part: &Path) -> Result<u64> {
-    let mut client =
-        MaintenanceClient::new(connect_for_bulk(dial).await?).max_decoding_message_size(usize::MAX);
+    let mut client = MaintenanceClient::new(connect_for_bulk(dial, Default::default()).await?)
+        .max_decoding_message_size(usize::MAX);
     let mut pieces = within_patience(client.snapshot(SnapshotRequest {})).await?.into_inner();
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(part)?;
     let mut header = None;

@@ -5,6 +5,8 @@ use anyhow::{Result, anyhow, bail};
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Dialer};
 use hyper_util::rt::TokioIo;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tonic::transport::{Channel, Endpoint};
 
@@ -35,8 +37,8 @@ async fn connect(dialer: Dialer, url: Url) -> Result<Channel> {
 }
 
 /// For copying a whole cluster, which may be an etcd. If the connection breaks, the next call dials whichever
-/// endpoint answers then.
-pub async fn connect_for_bulk(dial: &DialArgs) -> Result<Session> {
+/// endpoint answers then. Each time adds one to `dials`.
+pub async fn connect_for_bulk(dial: &DialArgs, dials: Arc<AtomicU64>) -> Result<Session> {
     let (dialer, urls) = (dial.dialer_offering(&["h2"])?, dial.endpoints.clone());
     let endpoint = Endpoint::try_from(format!("http://{}", urls[0].authority()))?
         // etcd hangs up on a client that pings more often than every five seconds.
@@ -47,6 +49,7 @@ pub async fn connect_for_bulk(dial: &DialArgs) -> Result<Session> {
         .initial_connection_window_size(32 << 20);
     let connector = tower::service_fn(move |_| {
         let (dialer, urls) = (dialer.clone(), urls.clone());
+        dials.fetch_add(1, Relaxed);
         async move {
             let mut failures = Vec::new();
             for url in &urls {

@@ -18,7 +18,8 @@ use tokio::sync::mpsc;
 
 /// How far behind etcd the copy may fall while it follows.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
-const COPYING_AGAIN: &str = "etcd compacted changes before they could be copied, so the copy begins again.";
+const COPYING_AGAIN: &str =
+    "etcd has compacted changes that the copy lacks, or lost some that it has, so the copy begins again.";
 
 #[derive(clap::Args)]
 pub struct Import {

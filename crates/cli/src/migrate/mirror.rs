@@ -7,6 +7,9 @@
 //! Leases have no revisions and no watch. They are listed, and looked up when a key names one that is not known.
 //! A client may also revoke a lease and grant its id again, for another time. Such a lease is then either empty, or
 //! named by a later put, so those two kinds are looked up once more.
+//!
+//! All that holds only while the connection lasts. An etcd that has restarted may have lost writes and used their revisions
+//! again, or lost leases, and no watch shows it. So after each break the whole copy is verified again.
 
 use super::pages::{Page, Pages, key_value};
 use super::progress::Progress;
@@ -20,12 +23,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 use tonic::Streaming;
 
+/// The most keys in an error.
+const KEYS_NAMED: usize = 20;
+
 pub struct Mirror {
     source: Remote,
     store: Store,
     /// Every change up to this one has been applied.
     revision: Revision,
     watch: Streaming<WatchResponse>,
+    /// The [`Remote::connection`] over which the copy was verified, unless the watch has broken since.
+    verified_over: Option<u64>,
     /// The last revision that put a key, or deleted one that had no lease.
     last_write: Revision,
     /// The leases of the keys that were put, and of those that were deleted, since the last [`Mirror::refresh`].
@@ -35,13 +43,14 @@ pub struct Mirror {
     lasts_until: BTreeMap<LeaseId, Instant>,
 }
 
-/// The source has compacted changes before they could be copied. Only a new copy can help.
+/// The source has compacted changes before they could be copied, or its history is no longer the copy's. Only a new
+/// copy can help.
 #[derive(Debug)]
 pub struct Overtaken;
 
 impl std::fmt::Display for Overtaken {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("the source compacted changes before they could be copied; run this again")
+        f.write_str("the source has had changes that can no longer be copied; run this again")
     }
 }
 
@@ -57,6 +66,7 @@ pub enum Since {
 impl Mirror {
     /// Copies every key and lease, and then reads the keys a second time to check the copy.
     pub async fn copy(source: Remote) -> Result<Mirror> {
+        let verified_over = Some(source.connection());
         let revision = source.revision().await?;
         ensure!(
             revision <= Revision::HIGHEST_ASKED,
@@ -70,6 +80,7 @@ impl Mirror {
             store,
             revision,
             watch,
+            verified_over,
             last_write: revision,
             put_on,
             deleted_from,
@@ -86,13 +97,35 @@ impl Mirror {
         progress.finish();
 
         mirror.for_each_page("Reading keys", async |mirror, page| mirror.put(&page.kvs).await).await?;
+        mirror.verify_keys(true).await?;
+        Ok(mirror)
+    }
+
+    /// A difference is our own mistake if the copy `is_new`, and has been made without a break.
+    async fn verify_keys(&mut self, is_new: bool) -> Result<()> {
         let compare = async |mirror: &mut Mirror, Page { range, kvs, .. }: Page| {
             let is_equal = mirror.store.key_values(&range).eq(kvs);
+            ensure!(is_equal || is_new && mirror.is_unbroken(), Overtaken);
             ensure!(is_equal, "the copy differs from its source, in the keys from {:?} on", range.key);
             Ok(())
         };
-        mirror.for_each_page("Verifying keys", compare).await?;
-        Ok(mirror)
+        self.for_each_page("Verifying keys", compare).await
+    }
+
+    fn is_unbroken(&self) -> bool {
+        self.verified_over == Some(self.source.connection())
+    }
+
+    async fn verify_after_break(&mut self) -> Result<()> {
+        while !self.is_unbroken() {
+            self.verified_over = Some(self.source.connection());
+            // The old one may hold news of another history that has yet to be read.
+            self.watch = self.source.watch(Revision(self.revision.0 + 1)).await?;
+            self.catch_up().await?;
+            self.look_up_again(self.store.lease_ttls().map(|it| it.0).collect()).await?;
+            self.verify_keys(false).await?;
+        }
+        Ok(())
     }
 
     async fn for_each_page(
@@ -118,18 +151,42 @@ impl Mirror {
 
     /// Brings keys and leases up to date.
     pub async fn refresh(&mut self) -> Result<()> {
-        let listed: BTreeSet<LeaseId> = self.source.lease_ids().await?.into_iter().collect();
-        self.look_up(listed.iter().copied()).await?;
-        self.catch_up().await?;
+        let listed = loop {
+            self.verify_after_break().await?;
+            let listed = BTreeSet::from_iter(self.source.lease_ids().await?);
+            self.look_up(listed.iter().copied()).await?;
+            self.catch_up().await?;
+            if self.is_unbroken() {
+                break listed;
+            }
+        };
         // One that still has keys was granted after the listing.
         let ended: Vec<_> = self.store.empty_leases().filter(|lease| !listed.contains(lease)).collect();
         for lease in ended {
             self.store.forget_lease(lease);
             self.lasts_until.remove(&lease);
         }
+        self.check_for_lost_leases(&listed)?;
         self.deleted_from.clear();
         let put_on = std::mem::take(&mut self.put_on);
         self.look_up_again(put_on.into_iter().filter(|&lease| self.store.has_lease(lease)).collect()).await
+    }
+
+    /// Keys whose lease has gone stay at the source for ever. No store of ours can hold them so, and to drop them is not ours
+    /// to decide.
+    fn check_for_lost_leases(&self, listed: &BTreeSet<LeaseId>) -> Result<()> {
+        let leases = self.store.lease_ttls().map(|it| it.0);
+        let lost = BTreeSet::from_iter(leases.filter(|it| !listed.contains(it) && !self.put_on.contains(it)));
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let every_key = remote::every_key();
+        let left = self.store.key_values(&every_key).filter(|kv| lost.contains(&kv.lease));
+        bail!(
+            "the source has keys whose leases it has lost, so they never expire. Delete them or put them again, and run this \
+             again. The first are {:?}",
+            Vec::from_iter(left.take(KEYS_NAMED).map(|kv| kv.key))
+        )
     }
 
     /// The cluster as it is now. It costs nothing more than a [`Mirror::refresh`].
@@ -155,6 +212,7 @@ impl Mirror {
         .map_err(|error| {
             if error.to_string().ends_with("has been compacted") { anyhow!(Overtaken) } else { error }
         })?;
+        ensure!(count == copied || self.is_unbroken(), Overtaken);
         ensure!(
             count == copied,
             "the copy has {copied} keys at revision {}, and its source {count}",
@@ -165,8 +223,14 @@ impl Mirror {
 
     /// Looks for changes since the last `snapshot`. A lease that has ended before it could run out was revoked.
     pub async fn since(&mut self, snapshot: &Store) -> Result<Since> {
-        self.catch_up().await?;
-        let listed = BTreeSet::from_iter(self.source.lease_ids().await?);
+        let listed = loop {
+            self.verify_after_break().await?;
+            self.catch_up().await?;
+            let listed = BTreeSet::from_iter(self.source.lease_ids().await?);
+            if self.is_unbroken() {
+                break listed;
+            }
+        };
         let is_new_or_in_use =
             |lease: &LeaseId| !snapshot.has_lease(*lease) || self.deleted_from.contains(lease);
         let ended =
@@ -174,6 +238,7 @@ impl Mirror {
         let now = Instant::now();
         let was_revoked = |lease| self.lasts_until.get(lease).is_some_and(|&until| now < until);
         let is_written = self.last_write > snapshot.revision()
+            || !self.store.lease_ttls().eq(snapshot.lease_ttls())
             || listed.iter().any(is_new_or_in_use)
             || ended.iter().any(was_revoked);
         Ok(if is_written { Since::Written } else { Since::Ended(ended) })
@@ -208,6 +273,7 @@ impl Mirror {
                 }
                 Err(error) if !remote::is_passing(&error) => return Err(remote::explain(error)),
                 Ok(None) | Err(_) => {
+                    self.verified_over = None;
                     remote::pause().await;
                     self.watch = self.source.watch(Revision(self.revision.0 + 1)).await?;
                 }

@@ -9,6 +9,8 @@ use caulk_server::proto::etcdserverpb::{
     watch_client::WatchClient,
 };
 use futures_util::{Stream, StreamExt, stream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tonic::{Code, Response, Status, Streaming};
 
@@ -28,23 +30,32 @@ pub struct Life {
 }
 
 #[derive(Clone)]
-pub struct Remote(Session);
+pub struct Remote {
+    session: Session,
+    dials: Arc<AtomicU64>,
+}
 
 impl Remote {
     pub async fn connect(dial: &DialArgs) -> Result<Remote> {
-        crate::grpc::connect_for_bulk(dial).await.map(Remote)
+        let dials = Arc::default();
+        Ok(Remote { session: crate::grpc::connect_for_bulk(dial, Arc::clone(&dials)).await?, dials })
+    }
+
+    /// A number that changes before any answer comes over a new connection.
+    pub fn connection(&self) -> u64 {
+        self.dials.load(Relaxed)
     }
 
     pub fn kv(&self) -> KvClient<Session> {
-        KvClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
+        KvClient::new(self.session.clone()).max_decoding_message_size(usize::MAX)
     }
 
     pub fn auth(&self) -> AuthClient<Session> {
-        AuthClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
+        AuthClient::new(self.session.clone()).max_decoding_message_size(usize::MAX)
     }
 
     pub fn leases(&self) -> LeaseClient<Session> {
-        LeaseClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
+        LeaseClient::new(self.session.clone()).max_decoding_message_size(usize::MAX)
     }
 
     pub async fn range(&self, request: pb::RangeRequest) -> Result<pb::RangeResponse, Status> {
@@ -94,7 +105,7 @@ impl Remote {
         let request =
             pb::WatchRequest { request_union: Some(pb::watch_request::RequestUnion::CreateRequest(create)) };
         let watch = async || {
-            let mut client = WatchClient::new(self.0.clone()).max_decoding_message_size(usize::MAX);
+            let mut client = WatchClient::new(self.session.clone()).max_decoding_message_size(usize::MAX);
             client.watch(stream::iter([request.clone()]).chain(stream::pending())).await
         };
         retry(watch).await.map_err(explain)

@@ -2,7 +2,7 @@
 
 use crate::backups::{EVERYTHING, populate, restored};
 use crate::etcdctl::{command, etcdctl, json};
-use crate::tools::{PATIENCE, Running, cluster, etcd, fail, installed_folder, post, succeed};
+use crate::tools::{PATIENCE, Running, cluster, etcd, fail, installed_folder, post, start_etcd, succeed};
 use caulk_lab::cluster::{Cluster, poll, program};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -94,6 +94,42 @@ fn following_fails_if_the_revision_of_etcd_falls() {
     std::fs::remove_dir_all(&source[0].data_dir).unwrap();
     source.start(&[0]).unwrap();
     assert!(!import.exit().success());
+}
+
+/// The new history has the old one's revision, count of keys and lease, and its watch has nothing to tell.
+#[test]
+fn following_notices_that_etcd_has_used_its_revisions_again() {
+    for (value, ttl) in [("other", 500), ("same", 700)] {
+        let mut source = etcd();
+        grant(&source, 1, 500);
+        etcdctl(&source, "put --lease 1 a same");
+        let import = follow(&source);
+        import.signal(Signal::STOP);
+        source[0].crash();
+        std::fs::remove_dir_all(&source[0].data_dir).unwrap();
+        start_etcd(&mut source);
+        grant(&source, 1, ttl);
+        etcdctl(&source, &format!("put --lease 1 a {value}"));
+        import.signal(Signal::CONT);
+        let copy = finish(&import, &source);
+        assert!(etcdctl(&copy, "lease timetolive 1").contains(&format!("TTL({ttl}s)")));
+    }
+}
+
+/// When it starts, etcd 3.5.1 does not load a lease with the highest id.
+#[test]
+fn an_import_fails_if_etcd_has_lost_a_lease_and_kept_its_keys() {
+    let mut source = etcd();
+    grant(&source, i64::MAX as u64, 500);
+    etcdctl(&source, &format!("put --lease {:x} left-behind 1", i64::MAX));
+    // After a crash it might replay the put without the lease, and so lose the key too.
+    source[0].stop();
+    start_etcd(&mut source);
+    let mut import = program("caulk").unwrap();
+    import.args(["import", "--endpoints", &source[0].endpoint()]).arg(source.dir().join("backup"));
+    fail(&mut import, "left-behind");
+    etcdctl(&source, "put left-behind 1");
+    succeed(&mut import, "");
 }
 
 /// Leases go on ending in etcd after the last copy, and its watchers see that.

@@ -32,10 +32,14 @@ pub fn start(mut cluster: Cluster) -> Cluster {
 pub fn etcd() -> Cluster {
     let program = Program::Etcd(installed_folder().join("etcd"));
     let mut etcd = Cluster::new(&Options { nodes: 1, program, ..Options::default() }).unwrap();
+    start_etcd(&mut etcd);
+    etcd
+}
+
+pub fn start_etcd(etcd: &mut Cluster) {
     etcd.start(&[0]).unwrap();
     let health = format!("{}/health", etcd[0].endpoint());
     poll(PATIENCE, || http().get(&health).call().ok().filter(|it| it.status() == 200)).expect("no etcd");
-    etcd
 }
 
 pub fn installed_folder() -> PathBuf {
