@@ -43,6 +43,8 @@ const POOL_BYTES: u64 = 192 << 20;
 const SMALL_BYTES: u64 = 4 << 20;
 /// While calls hold this much in small views, one that has more than a trifle is refused, and does not wait for another.
 const SMALL_POOL_BYTES: u64 = 64 << 20;
+/// The most that is kept in small views that no call holds.
+const IDLE_SMALL_BYTES: u64 = 64 << 20;
 const TRIFLE_BYTES: u64 = 16 << 10;
 /// A larger view is made only for a read that has had a listing, and still wants it.
 const FIRST_TRY_BYTES: u64 = 32 << 20;
@@ -241,7 +243,17 @@ impl ViewCache {
         self.small.retain(|bytes| bytes.strong_count() > 0);
         let alive: u64 = self.small.iter().filter_map(Weak::upgrade).map(|bytes| *bytes).sum();
         let idle = self.kept.iter().filter(|kept| !kept.view.is_shared()).map(|kept| small_bytes(&kept.view));
-        self.small_bytes_held = alive.saturating_sub(idle.sum());
+        let mut idle: u64 = idle.sum();
+        self.small_bytes_held = alive.saturating_sub(idle);
+        if idle > IDLE_SMALL_BYTES {
+            let oldest = self.kept.extract_if(.., |kept| {
+                let bytes = small_bytes(&kept.view);
+                let goes = idle > IDLE_SMALL_BYTES && bytes > 0 && !kept.view.is_shared();
+                idle = idle.saturating_sub(if goes { bytes } else { 0 });
+                goes
+            });
+            out.discard(Vec::from_iter(oldest));
+        }
         let mut bytes = 0;
         let worth_keeping = self.kept.iter().rev().take(MAX_KEPT).enumerate().take_while(|(newer, kept)| {
             bytes += kept.bytes;
