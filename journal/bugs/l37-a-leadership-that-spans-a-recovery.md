@@ -1,6 +1,6 @@
 # L37: an old era whose leadership spanned a forced recovery gave way without a word
 
-**Status: fixed.** What remains is in [K7](k07-slow-clocks-hide-an-old-era.md).
+**Status: fixed.** It left out a shorter pause, which is [L40](l40-a-power-loss-hid-an-old-era.md).
 
 **How it showed.** In a script that was written against the fix of [L31](l31-an-old-era-without-a-leader-gives-way.md). A majority were cut off and idle
 while `caulk recover` went on without them. They then committed a write, and crashed at once. With right clocks, they set it aside, and nothing reported it.

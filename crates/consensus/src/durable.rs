@@ -1,8 +1,8 @@
 //! What consensus keeps on disk and in the memo, and what it is told of them at boot.
 
 use crate::{
-    AckBound, Batch, Chain, Checkpoint, Configuration, Configurations, EntryId, EntryRange, HardState,
-    Holdings, Index, LoggedConfiguration, Offset, Skipped, Term, TermIndex, Unchained,
+    AckBound, Batch, Chain, Checkpoint, Configuration, Configurations, DatedEntry, EntryId, EntryRange,
+    HardState, Holdings, Index, LoggedConfiguration, Offset, Skipped, Term, TermIndex, Unchained,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -139,6 +139,8 @@ pub struct Found {
     pub searched_to: Offset,
     /// The highest trim point that any entry read at boot names.
     pub trim: EntryId,
+    /// The highest intact entry, of whatever history.
+    pub newest: DatedEntry,
     /// Oldest first.
     pub checkpoints: Vec<Checkpoint>,
     /// Files of checkpoints that neither the metadata nor a manifest identifies. Their chunks may be intact.

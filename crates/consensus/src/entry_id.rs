@@ -80,6 +80,15 @@ impl EntryId {
     }
 }
 
+/// An entry, and the time in its header.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DatedEntry {
+    /// The entry.
+    pub id: EntryId,
+    /// When its leader wrote it, by that leader's clock, in microseconds since 1970.
+    pub time: u64,
+}
+
 /// Raft's "more up to date" order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TermIndex {

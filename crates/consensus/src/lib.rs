@@ -72,7 +72,8 @@ pub use configuration::{
 };
 pub use durable::{Found, FoundMemo, Memo, MemoFile, Metadata, Write};
 pub use entry_id::{
-    AckBound, Batch, EntryId, EntryRange, Hash, Index, LeaderId, LoggedConfiguration, Offset, Term, TermIndex,
+    AckBound, Batch, DatedEntry, EntryId, EntryRange, Hash, Index, LeaderId, LoggedConfiguration, Offset,
+    Term, TermIndex,
 };
 pub use event::{Event, Link, Task};
 pub use forced::{MemberReport, RecoveryPlan, next_era, plan_recovery};

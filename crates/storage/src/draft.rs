@@ -91,15 +91,15 @@ impl Draft {
     }
 
     /// Pads the batch to whole blocks, and hashes its entries. The next batch then shares no block with this one, and
-    /// cannot harm it by tearing. An empty draft becomes one seal.
-    pub fn finish(mut self) -> Batch {
+    /// cannot harm it by tearing. An empty draft becomes one seal. Every entry is dated `time`.
+    pub fn finish(mut self, time: u64) -> Batch {
         if self.is_empty() {
             self.place(Kind::Seal, &[]);
         }
         self.pad_to(self.end().next_multiple_of(self.block_bytes));
         let mut last = self.after;
         for header in &mut self.headers {
-            header.parent_hash = last.hash;
+            (header.parent_hash, header.time) = (last.hash, time);
             header.write(self.cluster, &mut self.bytes[(header.start - self.after.end) as usize..]);
             last = header.id;
         }
@@ -135,7 +135,14 @@ impl Draft {
         let index = Index(self.after.index.0 + self.headers.len() as u64 + 1);
         let id = EntryId { leader_id: self.leader_id, index, ..EntryId::GENESIS };
         let (start, payload_bytes) = (self.end(), payload.len());
-        self.headers.push(Header { start, kind, payload_bytes, id, parent_hash: Default::default() });
+        self.headers.push(Header {
+            start,
+            kind,
+            payload_bytes,
+            id,
+            parent_hash: Default::default(),
+            time: 0,
+        });
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
         self.bytes.extend_from_slice(payload);
         self.pad_to(self.end().next_multiple_of(WORD as u64));

@@ -11,7 +11,7 @@ use caulk_consensus::{
 };
 
 /// The size of every entry's header.
-pub const HEADER_BYTES: usize = 64;
+pub const HEADER_BYTES: usize = 72;
 /// The largest payload whose length a header can hold.
 pub const MAX_PAYLOAD_BYTES: usize = (1 << KIND_SHIFT) - 1;
 
@@ -80,6 +80,8 @@ pub struct Header {
     pub id: EntryId,
     /// The hash of the entry before, which this entry's hash covers in turn.
     pub parent_hash: Hash,
+    /// What its leader's wall clock read when it was written, in microseconds since 1970 (R10).
+    pub time: u64,
 }
 
 impl Header {
@@ -115,6 +117,7 @@ impl Header {
                 hash: Hash(field(bytes, 4)),
             },
             parent_hash: Hash(field(bytes, 48)),
+            time: u64::from_le_bytes(field(bytes, 64)),
         })
     }
 
@@ -131,6 +134,7 @@ impl Header {
         entry[32..40].copy_from_slice(&self.id.leader_id.nonce.to_le_bytes());
         entry[40..48].copy_from_slice(&self.id.index.0.to_le_bytes());
         entry[48..64].copy_from_slice(&self.parent_hash.0);
+        entry[64..72].copy_from_slice(&self.time.to_le_bytes());
         self.id.hash = cluster.hash(self.start, &entry[HASHED_FROM..self.padding_from()]);
         entry[CHECKED_FROM..HASHED_FROM].copy_from_slice(&self.id.hash.0);
         let check = cluster.short_hash(self.start, &entry[CHECKED_FROM..HEADER_BYTES]);

@@ -9,7 +9,8 @@ use crate::cursor::{Cursor, Intact};
 use crate::segments::Segments;
 use crate::tail::{self, Tail};
 use caulk_consensus::{
-    AckBound, EntryId, EntryRange, Holdings, LoggedConfiguration, Metadata, Offset, Term, Unchained,
+    AckBound, DatedEntry, EntryId, EntryRange, Holdings, LoggedConfiguration, Metadata, Offset, Term,
+    Unchained,
 };
 use std::ops::Range;
 
@@ -23,6 +24,8 @@ pub struct Findings {
     pub intact: Option<Range<Offset>>,
     /// The highest trim point that any entry which was read names.
     pub trim: EntryId,
+    /// The highest intact entry that was read.
+    pub newest: DatedEntry,
 }
 
 /// Padding that is not zeros. Its entry is intact, so it can be repaired without a peer.
@@ -53,7 +56,10 @@ impl Findings {
         self.holes.is_empty() && self.bad_padding.is_empty()
     }
 
-    fn note_trim(&mut self, cursor: &mut Cursor, Intact { header, .. }: &Intact) {
+    fn note(&mut self, cursor: &mut Cursor, Intact { header, .. }: &Intact) {
+        if header.id.term_index() > self.newest.id.term_index() {
+            self.newest = DatedEntry { id: header.id, time: header.time };
+        }
         self.trim =
             header.trim(cursor.entry(header)).filter(|to| to.end > self.trim.end).unwrap_or(self.trim);
     }
@@ -76,7 +82,7 @@ pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findi
         };
         findings.holes.extend(EntryRange::between(after, entry.parent));
         findings.bad_padding.extend(BadPadding::of(&mut cursor, &entry));
-        findings.note_trim(&mut cursor, &entry);
+        findings.note(&mut cursor, &entry);
         let intact = findings.intact.get_or_insert(entry.range().span());
         *intact = intact.start.min(entry.header.start)..intact.end.max(entry.header.id.end);
         after = entry.header.id;
@@ -264,7 +270,7 @@ impl Scan {
     fn collect(&mut self, cursor: &mut Cursor, entry: &Intact) -> Offset {
         let id = entry.header.id;
         self.written_to = self.written_to.max(id.end);
-        self.findings.note_trim(cursor, entry);
+        self.findings.note(cursor, entry);
         self.configurations.extend(entry.header.configuration(cursor.entry(&entry.header)));
         match BadPadding::of(cursor, entry) {
             Some(bad) if bad.hides_an_entry(cursor) => {

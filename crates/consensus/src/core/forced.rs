@@ -7,8 +7,8 @@ use crate::hard_state::Halt;
 use crate::health::Recovery;
 use crate::message::{Body, Note};
 use crate::{
-    AckBound, ChunkSet, Configurations, EntryId, Event, ForcedRecovery, Index, LeaderId, Manifest, Member,
-    MemberReport, Message, Records, Stage, Term, Time, Write,
+    AckBound, ChunkSet, Configurations, DatedEntry, EntryId, Event, ForcedRecovery, Index, LeaderId,
+    Manifest, Member, MemberReport, Message, Records, Stage, Term, Time, Write,
 };
 use bytes::Bytes;
 
@@ -158,7 +158,11 @@ impl Consensus {
     /// one, so any entry counts.
     fn written_since(&self, forced: &ForcedRecovery) -> Option<EntryId> {
         let log = &self.cx.log;
-        let is_in_use = self.leader().is_some() || self.cx.hard.in_use_at() > forced.era.nonce;
+        // A power loss can take the time from the metadata, but not from the entry itself.
+        let DatedEntry { id, time } = self.newest_at_boot;
+        let has_later_entry = time > forced.era.nonce && self.cx.hard.admits(id) && !forced.admits(id);
+        let is_in_use =
+            self.leader().is_some() || self.cx.hard.in_use_at() > forced.era.nonce || has_later_entry;
         let newest = log.intact().map(|range| range.last).chain([log.end()]).max_by_key(|it| it.term_index());
         [log.commit()].into_iter().chain(newest).find(|&entry| is_in_use && !forced.admits(entry))
     }

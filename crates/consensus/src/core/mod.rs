@@ -22,8 +22,8 @@ use crate::repair::{self, Repair};
 use crate::retention::Retention;
 use crate::source::Source;
 use crate::{
-    Batch, Condition, EntryId, Event, Exposure, Index, LeaderId, Log, Member, Members, Message, RoleName,
-    Task, Term, Time, Write,
+    Batch, Condition, DatedEntry, EntryId, Event, Exposure, Index, LeaderId, Log, Member, Members, Message,
+    RoleName, Task, Term, Time, Write,
 };
 use recovery::Search;
 use std::time::Duration;
@@ -43,6 +43,8 @@ pub struct Consensus {
     retention: Retention,
     fence: Fence,
     search: Search,
+    /// R10: the highest entry that the boot found. It may be later than any time that the metadata has.
+    newest_at_boot: DatedEntry,
     /// No recovery ends before this, whatever begins it anew: the disk has moved to another machine (R6).
     quiet_until: Time,
     /// When this node may next send a note that nobody has asked for: of a halt, of its labels, or of who it thinks the members are.

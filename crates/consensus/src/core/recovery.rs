@@ -80,6 +80,7 @@ impl Consensus {
                 is_thorough: false,
                 wants_second_look: false,
             },
+            newest_at_boot: found.newest,
             // Until the new run id has aged on the disk, the old machine's memo could pass for current.
             quiet_until: if found.moved { Time::MAX } else { now },
             remind_at: now,

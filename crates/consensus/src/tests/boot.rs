@@ -14,6 +14,7 @@ fn disk_of(size: usize) -> Found {
     Found {
         unnamed: Vec::new(),
         ruined_next: None,
+        newest: Default::default(),
         holdings: metadata.holdings.clone(),
         unchained: Default::default(),
         configurations: Vec::new(),

@@ -253,7 +253,7 @@ impl Open {
     }
 
     pub(super) fn propose(&mut self, context: &mut Context, draft: Draft) -> Result<Option<Batch>, Failure> {
-        let batch = draft.finish();
+        let batch = draft.finish(context.machine.clock.wall_clock());
         if !self.make_room(context, batch.range.span())? {
             return Ok(None);
         }

@@ -103,7 +103,7 @@ impl Story {
             "members" => return self.members(),
             "fill" => self.fill(
                 args.number("puts")?.ok_or("how many puts?")?,
-                args.number("bytes")?.unwrap_or(300),
+                args.number("bytes")?.unwrap_or(284),
                 args.number("keys")?.unwrap_or(8),
             )?,
             "links-accept" => world.network.most_bytes = args.number("bytes")?.map(|bytes| bytes as usize),

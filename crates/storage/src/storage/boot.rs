@@ -196,6 +196,7 @@ impl Storage {
             corrupt: scan.corrupt,
             searched_to: scan.searched_to,
             trim: scan.findings.trim,
+            newest: scan.findings.newest,
             checkpoints,
             unnamed,
         };

@@ -154,6 +154,6 @@ fn nothing_is_synced_into_a_segment_that_was_removed_moved_or_replaced() {
 
         let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
         draft.push(b"never acknowledged");
-        assert!(matches!(node.write(Write::Put(draft.finish())), Err(Failure::Write(_))));
+        assert!(matches!(node.write(Write::Put(draft.finish(0))), Err(Failure::Write(_))));
     }
 }

@@ -99,7 +99,7 @@ fn a_boot_finds_the_configuration_in_each_entry_that_the_metadata_does_not_list(
     draft.push(b"data");
     draft.push_trim(node.metadata.trim);
     draft.push_configuration();
-    let batch = node.put(draft.finish());
+    let batch = node.put(draft.finish(0));
     let stated = Vec::from_iter(batch.configurations.iter().map(|logged| logged.at.index.0));
     assert_eq!(stated, [1, 3, 4]);
     assert_eq!(configurations(&batch), batch.configurations);

@@ -108,7 +108,7 @@ impl<D> Node<D> {
         for &size in sizes {
             draft.push(&Vec::from_iter((b'a'..=b'z').cycle().take(size)));
         }
-        self.put(draft.finish())
+        self.put(draft.finish(0))
     }
 
     fn put(&mut self, batch: Batch) -> Batch {

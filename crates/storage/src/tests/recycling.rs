@@ -155,7 +155,7 @@ fn a_put_that_ends_within_a_block_leaves_the_rest_of_it_blank() {
     for size in [70, 10] {
         draft.push(&vec![1; size]);
     }
-    let batch = draft.finish();
+    let batch = draft.finish(0);
     let first = node.put(batch.within(&each(&batch)[0]).unwrap());
     assert_ne!(first.range.last.end % BLOCK, 0);
     assert_eq!(node.acked_at_most(), first.range.last.end);

@@ -45,7 +45,7 @@ fn an_entry_that_is_intact_though_its_last_byte_is_cut_off_stays_intact() {
     let mut draft = node.storage.draft(EntryId::GENESIS, LEADER, configuration().into());
     draft.push(&[crate::segments::UNREADABLE; 64]);
     draft.push(b"the next entry");
-    let cut = each(&node.put(draft.finish()))[1];
+    let cut = each(&node.put(draft.finish(0)))[1];
     node.save();
     let name = node.segment(cut.last.end);
     node.disk.change(&name, |file| file.truncate(cut.last.end as usize - 1));
@@ -175,7 +175,7 @@ fn an_append_and_what_shows_through_its_padding_are_both_found() {
     let mut newer =
         node.storage.draft(EntryId::GENESIS, LeaderId { term: Term(2), ..LEADER }, configuration().into());
     newer.push(&[]);
-    let newer = newer.finish();
+    let newer = newer.finish(0);
     node.write(Write::Put(newer.clone())).unwrap();
     let older = source.append(&[8, 8]);
     assert!(each(&newer)[1].span().contains(&each(&older)[2].after.end));
@@ -210,7 +210,7 @@ fn the_padding_of_a_discarded_entry_is_not_restored_over_what_a_repair_put_there
     let mut discarded =
         node.storage.draft(EntryId::GENESIS, LeaderId { nonce: 8, ..LEADER }, configuration().into());
     discarded.push(&[]);
-    let discarded = discarded.finish();
+    let discarded = discarded.finish(0);
     node.write(Write::Put(discarded.clone())).unwrap();
 
     // The target's later entries arrive first, and begin where the replaced entry has only padding.

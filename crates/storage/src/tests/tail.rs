@@ -131,7 +131,7 @@ fn case_f_repairing_padding_does_not_make_up_a_missing_segment() {
         Default::default(),
     );
     draft.push(&[b'x'; 2000]);
-    let batch = draft.finish();
+    let batch = draft.finish(0);
     node.put(batch.within(&each(&batch)[0]).unwrap());
     node.save();
     node.disk.remove(&node.segment(SEGMENT)).unwrap();

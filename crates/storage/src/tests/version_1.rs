@@ -15,7 +15,7 @@ fn sample() -> Node {
     draft.push(&[b'x'; 400]);
     draft.push_trim(at);
     draft.push_configuration();
-    node.put(draft.finish());
+    node.put(draft.finish(1_800_000_000_000_000));
     let checkpoints = vec![Checkpoint { at, stage: Stage::Aged }];
     node.metadata = Metadata { trim: at, commit: at, checkpoints, ..node.metadata };
     node.metadata.hard_state.records = Records::unreadable();
@@ -37,7 +37,7 @@ fn a_directory_is_written_and_read_as_ever() {
     });
     assert_eq!(
         words.collect::<Vec<_>>(),
-        ["Opening", "3", "1500", "Seal", "400", "Trim(e2t1@224)", "Configuration"]
+        ["Opening", "3", "1500", "Seal", "400", "Trim(e2t1@240)", "Configuration"]
     );
     assert_eq!(reader.checkpoint(metadata.trim).map(Result::unwrap).collect::<Vec<_>>(), ["first", "second"]);
 }
