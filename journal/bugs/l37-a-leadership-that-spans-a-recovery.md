@@ -12,7 +12,7 @@ time for it at all. Besides, a commit that came just after a second look at the 
 saves the time to its disk too, ahead of the entry. The clock is set when the disk is opened.
 
 **Cost.** The first write after such a pause takes one more sync on each node. The needless halt of
-[H47](h47-a-frozen-member-halts-after-a-recovery.md) now takes only an old entry in a socket, where it took news of a commit.
+[H47](h47-a-frozen-member-halts-after-a-recovery.md) then took only an old entry in a socket, where it had taken news of a commit.
 
 **Test.** Scripts `forced_recovery/a_leadership_that_spans_a_recovery_halts_after_a_crash` and `…_after_a_power_loss`. Planted bug
 `first-entry-after-a-pause-is-undated`.

@@ -2,7 +2,7 @@
 
 **Status: fixed.** With slow clocks it remains, as [K7](k07-slow-clocks-hide-an-old-era.md).
 
-**How it showed.** In a script that was written against the fix of [L37](l37-a-leadership-that-spans-a-recovery.md). A majority that `caulk recover` had
+**How it showed.** It is what the fix of [L37](l37-a-leadership-that-spans-a-recovery.md) left, and was first filed under K7. A majority that `caulk recover` had
 taken for gone committed a write just before it and one just after, and lost power at once. With right clocks, they set the second aside, and nothing
 reported it. A review found that a node which lost all its metadata did the same, however long it had been at work.
 

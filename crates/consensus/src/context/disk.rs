@@ -23,8 +23,9 @@ const LONGEST_UNSAVED_PAUSE: Duration = Duration::from_secs(10);
 /// The log.
 impl Context {
     pub fn append(&mut self, batch: Batch) {
-        // R10: the entry may be committed, and this node stop, before the next lazy save.
-        if self.note_in_use() > LONGEST_UNSAVED_PAUSE {
+        // R10: the entry may be committed, and this node stop, before the next lazy save. But a leader that was frozen
+        // with a batch in hand shows no majority at work, and is about to step down.
+        if !self.has_been_out_of_touch() && self.note_in_use() > LONGEST_UNSAVED_PAUSE {
             self.save_one_copy(false, None);
         }
         if !self.log.unchained().ranges().is_empty() {

@@ -34,12 +34,17 @@ use schedule::SaveSchedule;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// In election timeouts. No leader that is still at work is silent for so long.
+const LONG_SILENCE: u32 = 10;
+
 pub(crate) struct Context {
     pub config: Config,
     /// The time of the input that is being handled.
     pub now: Time,
     /// What the wall clock read when `now` was zero, in microseconds since 1970. It may wrap.
     pub wall_clock_offset: u64,
+    /// When the last message came, from anyone. It is `None` once a long silence since has been acted on.
+    pub heard_at: Option<Time>,
     pub rng: Rng,
     pub hard: HardStateWriter,
     pub log: Log,
@@ -77,6 +82,7 @@ impl Context {
             config,
             now,
             wall_clock_offset: 0,
+            heard_at: None,
             rng,
             hard,
             log,
@@ -119,6 +125,13 @@ impl Context {
             (self.hard.in_use_at(), self.wall_clock_offset.wrapping_add(self.now.as_micros() as u64));
         self.hard.set_in_use_at(now);
         Duration::from_micros(now.saturating_sub(before))
+    }
+
+    /// R10: whether this node has heard from nobody for so long that all it knows of a majority may be from before a forced recovery.
+    pub fn has_been_out_of_touch(&self) -> bool {
+        // On a node that has been running, Raft's own timeout comes first.
+        let longest = (self.patience() * 2).max(self.config.election_timeout * LONG_SILENCE);
+        self.heard_at.is_some_and(|at| at + longest < self.now) && !self.fellow_voters().is_empty()
     }
 
     /// How long a peer may be silent or behind before it is given up: the election timeout, or longer if this node has

@@ -125,6 +125,20 @@ impl Consensus {
         false
     }
 
+    /// What waits in the sockets of a node that was frozen may be from before a forced recovery, and would pass for a majority at
+    /// work after it. A new nonce voids it all, and a peer that still means it says it again.
+    pub(super) fn review_silence(&mut self) {
+        if self.cx.has_been_out_of_touch() {
+            self.cx.heard_at = None;
+            if let Some((leader, _)) = self.follower.leader() {
+                self.follower.on_peer_gone(leader, &self.cx);
+            } else if self.health.leader().is_some() {
+                self.resign("it has heard from nobody for a long time");
+            }
+            self.change_nonce();
+        }
+    }
+
     /// A boot may find on the disk some of what the last forced recovery gave up.
     pub(super) fn discard_again(&mut self) {
         if let Some(forced) = self.cx.hard.forced_recovery() {

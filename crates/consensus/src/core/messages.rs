@@ -35,6 +35,8 @@ impl Consensus {
     /// Any entries in the message must have been verified.
     pub fn handle_message(&mut self, now: Time, from: Member, message: Message) {
         self.cx.now = now;
+        self.review_silence();
+        self.cx.heard_at = Some(now);
         if !self.cx.book.members().contains(from) || !self.is_of_this_era(from, &message) {
             return;
         }
@@ -216,7 +218,12 @@ impl Consensus {
         match note {
             // In a lower term than the sender's, this node could still be led by one who lacks the entry.
             Note::Commit(commit) if term <= self.cx.term() && self.is_acknowledging() => {
-                self.cx.advance_commit(commit)
+                // A note has no nonce. If its leader is long gone, it may be of any age, and dates nothing (R10).
+                if self.leader().is_some() {
+                    self.cx.advance_commit(commit)
+                } else {
+                    self.cx.learn_commit(commit)
+                }
             }
             Note::Resigned if term >= self.cx.term() => self.follower.on_peer_gone(from, &self.cx),
             Note::Serving => {

@@ -57,6 +57,7 @@ impl Consensus {
     pub fn advance(&mut self, now: Time) {
         self.cx.now = now;
         self.cx.lag.woke(now, &self.cx.config);
+        self.review_silence();
         let (has_leader, commit) = (self.leader().is_some(), self.cx.log.commit().end);
         self.cx.long_write.take_if(|(write, _)| !has_leader || write.is_over(commit, now));
         self.advance_repair();

@@ -6,7 +6,7 @@ use crate::answer::Answer;
 use crate::message::{Append, AppendPayload, Body, History, Learn, Note, Pin, Reply, Request, VoteRequest};
 use crate::{
     Batch, Chain, Condition, Configurations, Consensus, DirectoryId, EntryId, EntryRange, FetchRequest,
-    FetchResponse, LeaderId, LossCause, Message, Term, Time,
+    FetchResponse, LeaderId, LoggedConfiguration, LossCause, Message, Term, Time, Write,
 };
 
 /// Hands n1 a message from `peer`, syncs its disk, and returns all that it then says to that peer.
@@ -174,4 +174,34 @@ fn heartbeat(after: EntryId) -> Request {
         read_seq: 0,
         attempt: 0,
     }))
+}
+
+/// n1 leads, and is frozen for a minute between making a batch and proposing it. A forced recovery may have come meanwhile.
+#[test]
+fn a_leader_that_was_frozen_with_a_batch_in_hand_does_not_date_it() {
+    let in_use_after = |frozen_for| {
+        let (mut n1, now) = (boot(disk(), Some(memo(3))), Time::from_secs(5));
+        for _ in 0..3 {
+            n1.advance(now);
+            while n1.poll_write().is_some() {}
+            n1.handle_synced(now);
+            for (peer, message) in Vec::from_iter(std::iter::from_fn(|| n1.poll_message())) {
+                if let Body::Request { round, request: Request::Vote(vote), .. } = message.body {
+                    let reply = Reply::Granted { pre_vote: vote.pre_vote, conditions: Default::default() };
+                    n1.handle_message(now, peer, Message { body: Body::Reply { round, reply }, ..message });
+                }
+            }
+        }
+        let leader_id = n1.may_propose().expect("it leads");
+        let range = EntryRange { after: e(3), last: EntryId { leader_id, ..e(4) } };
+        let configurations = vec![LoggedConfiguration { at: range.last, configuration: founders(5).into() }];
+        n1.propose(
+            now + Time::from_secs(frozen_for),
+            Batch { range, bytes: vec![0; 100].into(), configurations },
+        );
+        let memo = |write| if let Write::Memo(file) = write { file.memo } else { None };
+        let memo = std::iter::from_fn(|| n1.poll_write()).filter_map(memo).last().expect("it leaves a memo");
+        Time::from_micros(memo.hard_state.in_use_at)
+    };
+    assert_eq!([1, 60].map(in_use_after), [6, 5].map(Time::from_secs));
 }
