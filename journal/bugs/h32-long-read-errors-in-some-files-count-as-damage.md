@@ -18,6 +18,10 @@ meanwhile, so it takes them back and starts again. That ends both the wait and t
 under other names is not enough. A disk may forget a target, and their removal, while it keeps a promise, and the old records would then
 deny that promise. So the node would have to remove them and wait W before it is proven. That rule has not been tried in the model.
 
+The wait would have to come before a target, since that changes the log too, and so before each way to get one: a survey, a lesson, an offer and a new era.
+Or the memo could say that there has been no target, which needs no wait, but is lost with the power. Neither was built. Neither helps a disk that is full or cannot
+open the files, and a mistake in either would deny a promise, where today the cluster only waits.
+
 **Test.** Scripts `regressions/metadata_that_can_be_read_again_is_taken_back`, `long_read_errors_on_a_majority_end_in_no_lasting_loss` and
 `metadata_from_before_a_target_is_not_taken_back`, with planted bug `outdated-metadata-is-taken-back`. Expected to fail:
 `h32_a_restart_during_long_read_errors_loses_intact_metadata` in `crates/sim/open-bugs`.

@@ -3,9 +3,6 @@
 These come from reading the code, or from an earlier run that nobody has repeated. None has a test. One that proves real gets an id
 and a file of its own.
 
-**Security**
-
-
 **Hangs**
 
 - Harsh seed 3076, with changes of members forced on, ends in a needless refusal at bbff0a6. It still replays there. One voter is wiped and one is
