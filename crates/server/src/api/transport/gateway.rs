@@ -16,9 +16,9 @@ use futures_util::{StreamExt, stream};
 use http::{HeaderName, Method, Request, Response, StatusCode};
 use http_body::Frame;
 use prost::Message;
-use prost_reflect::{DeserializeOptions, DynamicMessage, MessageDescriptor, MethodDescriptor};
-use serde::de::IgnoredAny;
-use serde_json::json;
+use prost_reflect::{DynamicMessage, Kind, MessageDescriptor, MethodDescriptor};
+use serde::de::{Deserialize, IgnoredAny};
+use serde_json::{Value, json};
 use tonic::{Code, Status};
 
 static HAS_LEADER: HeaderName = HeaderName::from_static("grpc-metadata-hasleader");
@@ -167,10 +167,30 @@ impl Input {
                 _ => errors::etcd(Code::InvalidArgument, "request is too large"),
             });
         }
-        let options = DeserializeOptions::new().deny_unknown_fields(false);
-        let mut parser = serde_json::Deserializer::from_slice(json);
-        let message = DynamicMessage::deserialize_with_options(self.kind.clone(), &mut parser, &options);
+        // Unknown fields are ignored, as in etcd. The decoder's own option for that also ignores an enum's unknown name, which
+        // would turn a misspelt guard into another.
+        let parser = || serde_json::Deserializer::from_slice(json);
+        let message = DynamicMessage::deserialize(self.kind.clone(), &mut parser()).or_else(|_| {
+            let mut value = Value::deserialize(&mut parser())?;
+            drop_unknown_fields(&mut value, &self.kind);
+            DynamicMessage::deserialize(self.kind.clone(), value)
+        });
         Ok(message.map_err(malformed)?.encode_to_vec().into())
+    }
+}
+
+/// The parser has bounded the nesting, and with it this recursion.
+fn drop_unknown_fields(value: &mut Value, kind: &MessageDescriptor) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(|item| drop_unknown_fields(item, kind)),
+        Value::Object(fields) => fields.retain(|name, value| {
+            let field = kind.get_field_by_json_name(name).or_else(|| kind.get_field_by_name(name));
+            if let Some(Kind::Message(inner)) = field.as_ref().map(|field| field.kind()) {
+                drop_unknown_fields(value, &inner);
+            }
+            field.is_some()
+        }),
+        _ => {}
     }
 }
 
@@ -267,6 +287,22 @@ mod tests {
         assert!(verdict("etcdserverpb.TxnRequest", list("success", range, 4096)).is_ok());
         let name = format!(r#"{{"name":"\"{}"}}"#, "{,".repeat(100_000));
         assert!(verdict("etcdserverpb.AuthenticateRequest", name).is_ok());
+    }
+
+    #[test]
+    fn an_unknown_field_is_ignored_and_an_unknown_name_in_an_enum_is_refused() {
+        let txn = |compare: &str| {
+            let json = format!(r#"{{"success":[{{"requestTxn":{{"compare":[{{{compare}}}]}}}}]}}"#);
+            input("etcdserverpb.TxnRequest").translate(json.as_bytes()).ok()
+        };
+        let known = r#""result":"GREATER","target":"MOD","mod_revision":9007199254740993,"key":"YQ==""#;
+        assert!(txn(known).is_some());
+        assert_eq!(txn(&format!(r#"{known},"new":{{"result":"new"}}"#)), txn(known));
+        for wrong in [r#""result":"NOT_EQUALS""#, r#""target":"mod""#, r#""new":1,"target":"mod""#] {
+            assert_eq!(txn(wrong), None, "{wrong}");
+        }
+        let filtered = br#"{"create_request":{"filters":["NOPUTS"]}}"#;
+        assert!(input("etcdserverpb.WatchRequest").translate(filtered).is_err());
     }
 
     #[test]
