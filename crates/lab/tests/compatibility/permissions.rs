@@ -250,7 +250,11 @@ async fn not_by_the_log_service() {
     assert_eq!(records.iter().map(|record| &record.data[..]).collect::<Vec<_>>(), [b"record"; 2]);
     site.revoke_anns_role().await;
     roots.append(record()).await.unwrap();
-    denied(next(&mut tail).await);
+    let mut page = next(&mut tail).await;
+    while page.as_ref().is_ok_and(|page| page.records.is_empty()) {
+        page = next(&mut tail).await;
+    }
+    denied(page);
 }
 
 /// In base64, `c2VjcmV0` is "secret".

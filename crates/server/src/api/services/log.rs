@@ -28,7 +28,8 @@ pub fn tail(backend: Arc<Backend>, request: pb::TailRequest) -> impl Stream<Item
         loop {
             let page = page(&backend, from, after.clone(), MAX_PAGE_RECORDS, true).await?;
             (from, after) = (page.next, page.last.clone().or(after));
-            if !page.records.is_empty() {
+            // Even with no records, or its client would resume from a place that may have been trimmed since.
+            if page.last.is_some() {
                 return Ok(Some((page, (backend, from, after))));
             }
         }
