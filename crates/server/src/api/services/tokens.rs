@@ -64,9 +64,12 @@ impl TokensInUse {
         Some(in_use.entry(token).or_default().clone())
     }
 
-    /// Every use is followed by a renewal, so a token ends no sooner than `ttl` after its last use.
+    /// A token must end no sooner than `ttl` after its last use. This process may not live to make the next renewal, so each
+    /// covers the uses until then too.
     async fn keep_alive(self: Arc<Self>, token: TokenDigest, handle: Handle, mut unchecked: Option<Claim>) {
-        let command = Command::AuthUpdate(AuthUpdate::RenewToken { token, ttl: self.ttl });
+        let period = self.ttl / RENEWALS_PER_TTL;
+        let command =
+            Command::AuthUpdate(AuthUpdate::RenewToken { token, ttl: self.ttl.saturating_add(period) });
         loop {
             let request = Request::Kv { command: command.clone(), serializable: false };
             match handle.request(Credential::Node, request).await {
@@ -77,7 +80,7 @@ impl TokensInUse {
             }
             // A call that ends during the wait was still a use.
             let was_held = Arc::strong_count(&self.in_use.lock()[&token]) > 1;
-            tokio::time::sleep(self.ttl / RENEWALS_PER_TTL).await;
+            tokio::time::sleep(period).await;
             let mut in_use = self.in_use.lock();
             if !in_use[&token].swap(false, Relaxed) && !was_held {
                 return drop(in_use.remove(&token));
@@ -119,5 +122,22 @@ mod tests {
             }
         }
         assert!(renewed == 1 << 16 && show(&other).is_some());
+    }
+
+    #[tokio::test]
+    async fn a_renewal_covers_the_uses_that_only_this_process_will_know_of() {
+        let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+        handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+        let (tokens, mut inputs) = (Arc::new(TokensInUse::new(Duration::from_secs(400))), Vec::new());
+        tokens.note_use(digest(b"token"), &handle, &two_sources()[0]);
+        while inputs.is_empty() {
+            tokio::task::yield_now().await;
+            handle.0.inbox.collect(&mut inputs);
+        }
+        let crate::handle::Input::Request(_, _, Request::Kv { command, .. }, ..) = &inputs[0] else {
+            panic!()
+        };
+        let renewal = AuthUpdate::RenewToken { token: digest(b"token"), ttl: Duration::from_secs(500) };
+        assert_eq!(*command, Command::AuthUpdate(renewal));
     }
 }
