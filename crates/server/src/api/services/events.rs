@@ -2,7 +2,7 @@
 
 use super::kv::key_value;
 use super::{Answer, Piece};
-use crate::admission::{Account, Resource};
+use crate::admission::{Account, Claim, Resource};
 use crate::proto::etcdserverpb as pb;
 use crate::proto::mvccpb::{self, event::EventType};
 use bytes::{Buf, BufMut};
@@ -23,6 +23,9 @@ const PIECE_BYTES: usize = 256 << 10;
 const EVENTS_FIELD: u32 = 11;
 /// So many events at a time have their previous versions read from the log, in order to be measured.
 const MEASURED_AT_A_TIME: usize = 65_536;
+/// And so much at a time in order to be sent, with what each event takes in memory beyond its encoding.
+const COMPLETED_BYTES: usize = 16 << 20;
+const COMPLETED_EVENT_BYTES: usize = 128;
 /// They come from the same pool as the jobs' threads.
 static READING_THREADS: Semaphore = Semaphore::const_new(2);
 
@@ -103,17 +106,33 @@ impl From<pb::WatchResponse> for Response {
     }
 }
 
-impl Response {
-    /// With the previous versions that its events lack. They count as an unread answer until the stream comes for them.
-    pub(super) async fn completed(mut self, log: LeftInLog, account: &Arc<Account>) -> Answer<Response> {
-        account.wait_for_room(Resource::AnswerBytes).await;
-        let _meanwhile = account.charge(Resource::AnswerBytes, self.event_bytes);
-        read_log(move || {
-            let lacking = self.events.clone();
-            log.complete(&lacking, |at, change| self.events[at] = change.into()).then_some(self)
-        })
-        .await
+/// Pieces whose events have been given the previous versions that they lacked.
+pub(super) struct Completed {
+    pub pieces: VecDeque<(Response, Piece)>,
+    /// They count as an unread answer until the stream has come for them all.
+    _claim: Claim,
+}
+
+/// Takes some from the front of `lacking`. The versions of each may lie all over the log, so many share one pass over it.
+pub(super) async fn complete(
+    lacking: &mut VecDeque<(Response, Piece)>,
+    log: LeftInLog,
+    account: &Arc<Account>,
+) -> Answer<Completed> {
+    account.wait_for_room(Resource::AnswerBytes).await;
+    let (mut pieces, mut bytes) = (VecDeque::new(), 0);
+    while let Some(next) = lacking.pop_front_if(|_| bytes < COMPLETED_BYTES) {
+        bytes += next.0.event_bytes + next.0.events.len() * COMPLETED_EVENT_BYTES;
+        pieces.push_back(next);
     }
+    let _claim = account.charge(Resource::AnswerBytes, bytes);
+    read_log(move || {
+        let mut events = Vec::from_iter(pieces.iter_mut().flat_map(|(each, _)| &mut each.events));
+        let before = Vec::from_iter(events.iter().map(|event| Arc::clone(event)));
+        log.complete(&before, |at, change| *events[at] = change.into()).then_some(())?;
+        Some(Completed { pieces, _claim })
+    })
+    .await
 }
 
 impl Message for Response {

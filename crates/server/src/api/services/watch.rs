@@ -3,7 +3,7 @@
 //! Both directions move only while the transport asks for responses, so a client that stops reading
 //! holds up its own stream and nothing else. Each watch is charged to its client's source for as long as it lasts.
 
-use super::events::{Response, split};
+use super::events::{Completed, Response, complete, split};
 use super::{Answer, Backend, Piece, errors};
 use crate::admission::Claim;
 use crate::proto::etcdserverpb::watch_create_request::FilterType;
@@ -35,6 +35,7 @@ pub fn watch(
         revision: Revision::default(),
         fragments: VecDeque::new(),
         left_in_log: None,
+        completed: None,
     };
     stream::unfold(session, |mut session| async { Some((session.next().await, session)) })
 }
@@ -55,6 +56,8 @@ struct Session {
     fragments: VecDeque<(Response, Piece)>,
     /// What their events lack.
     left_in_log: Option<LeftInLog>,
+    /// Those that were at their front, and lack nothing any more.
+    completed: Option<Completed>,
 }
 
 struct Admitted {
@@ -67,10 +70,17 @@ impl Session {
         loop {
             // Thousands of requests may be at hand, and other clients share this thread.
             tokio::task::coop::consume_budget().await;
-            if let Some((fragment, piece)) = self.fragments.pop_front() {
-                let Some(log) = self.left_in_log.clone() else { return Ok((fragment, piece)) };
+            if let Some(next) = self.completed.as_mut().and_then(|completed| completed.pieces.pop_front()) {
+                self.completed.take_if(|completed| completed.pieces.is_empty());
+                return Ok(next);
+            }
+            if let Some(log) = self.left_in_log.clone() {
+                self.completed = Some(complete(&mut self.fragments, log, &self.backend.account).await?);
                 self.left_in_log.take_if(|_| self.fragments.is_empty());
-                return Ok((fragment.completed(log, &self.backend.account).await?, piece));
+                continue;
+            }
+            if let Some(next) = self.fragments.pop_front() {
+                return Ok(next);
             }
             if let Some(None) = self.creating.front() {
                 let news = WatchNews::Refused { reason: "etcdserver: too many requests" };
