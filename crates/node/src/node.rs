@@ -8,7 +8,7 @@ use crate::service::Service;
 use crate::status::{Headline, Status};
 use bytes::Bytes;
 use caulk_consensus::{Configuration, EntryId, Introduction, LeaderId, Link, Member, Time};
-use caulk_kv::{Credential, WatchRequest};
+use caulk_kv::{Credential, Revision, WatchRequest};
 use caulk_storage::Refusal;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,8 +57,16 @@ impl Node {
     }
 
     /// Takes a client's request. It gets exactly one [`Output::Reply`].
-    pub fn handle_request(&mut self, id: RequestId, credential: Credential, request: Request) {
-        self.service.handle_request(id, credential, request, &mut self.replica);
+    ///
+    /// `seen` is the highest revision in any answer on the client's connection, if that is known.
+    pub fn handle_request(
+        &mut self,
+        id: RequestId,
+        credential: Credential,
+        seen: Option<Revision>,
+        request: Request,
+    ) {
+        self.service.handle_request(id, credential, seen, request, &mut self.replica);
     }
 
     /// The client has stopped waiting for this request. If it is waiting for a leader, or later has to, it is refused.

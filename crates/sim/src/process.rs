@@ -73,7 +73,7 @@ impl Process {
                     heard = Some(packet);
                 }
                 Input::Link(peer, link) => node.handle_link(peer, link),
-                Input::Request(id, request) => node.handle_request(id, Default::default(), request),
+                Input::Request(id, request) => node.handle_request(id, Default::default(), None, request),
                 #[cfg(test)]
                 Input::Abandoned(id) => node.handle_abandoned(id),
                 Input::Watch(stream, request) => node.handle_watch(stream, request),

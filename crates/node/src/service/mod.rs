@@ -124,11 +124,16 @@ impl Service {
         &mut self,
         id: RequestId,
         credential: Credential,
+        seen: Option<Revision>,
         request: Request,
         replica: &mut Replica,
     ) {
         let (handlers, mut cx) = self.enter(replica);
-        handlers.calls.admit(Caller::Client(id), credential, request.into(), &mut cx);
+        if let Some(number) = handlers.calls.admit(Caller::Client(id), credential, request.into(), &mut cx)
+            && let Some(seen) = seen
+        {
+            handlers.calls.note_seen(number, seen);
+        }
     }
 
     pub fn handle_abandoned(&mut self, id: RequestId) {

@@ -12,8 +12,8 @@ pub(super) struct Outbox {
     /// Counts forced recoveries. A job of an earlier generation worked on a history that has since been
     /// replaced, so its result is dropped.
     generation: u32,
-    /// The highest revision that a client has had from this node. Time must not go backwards on one connection,
-    /// so the node never shows an older one, even to a serializable read.
+    /// The highest revision that a client has had from this node. It shows no older one, even to a serializable
+    /// read, unless there is no leader to ask. Even then, time does not go backwards on one connection.
     pub shown: Revision,
     pub requests_failed: u64,
     /// Of the writes whose leader failed, those that were not in the log, and those that were.

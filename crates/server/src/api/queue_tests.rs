@@ -74,7 +74,7 @@ impl Cluster {
             service.0.backend.handle.0.inbox.collect(&mut inputs);
             for input in inputs {
                 match input {
-                    Input::Request(_, _, Request::Kv { command, .. }, to, _) => {
+                    Input::Request(_, _, _, Request::Kv { command, .. }, to, _) => {
                         requests.push_back((command, to))
                     }
                     Input::WatchOpened(_, watcher) => self.watchers.push(watcher),

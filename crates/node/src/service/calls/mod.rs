@@ -81,6 +81,8 @@ struct Call {
     arrived: Time,
     /// The highest revision that this node had shown by then.
     shown: Revision,
+    /// The highest that it had shown on this call's connection, or else the same.
+    seen: Revision,
     stage: Stage,
     stage_since: Time,
     attempt: u32,
@@ -209,6 +211,7 @@ impl Calls {
             bytes,
             arrived: cx.now,
             shown: cx.out.shown,
+            seen: cx.out.shown,
             stage: Stage::Held,
             stage_since: cx.now,
             attempt: 0,

@@ -19,7 +19,7 @@ use super::{Call, Caller, Calls, Stage};
 use crate::api::{Error, Reply, Request, Snapshot};
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{AuthQuery, Command, Cost, Meter};
+use caulk_kv::{AuthQuery, Command, Cost, Meter, Revision};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -104,7 +104,16 @@ impl Calls {
         (self.reads.is_wanted, self.reads.due) = (true, true);
     }
 
+    pub fn note_seen(&mut self, number: u64, seen: Revision) {
+        self.calls.get_mut(&number).expect("it was just admitted").seen = seen;
+    }
+
     pub(super) fn route_read(&mut self, number: u64, leading: bool, cx: &mut Context) {
+        let call = self.calls.get_mut(&number).expect("it is being routed");
+        // With no leader, the state may never get as far as an answer that was passed on to another connection.
+        if call.is_serializable() && self.leader.is_none() && call.seen < call.shown {
+            (call.shown, call.failed_here) = (call.seen, false);
+        }
         let call = &self.calls[&number];
         let state = cx.visible_state().filter(|_| !call.failed_here);
         let keeping_up =

@@ -31,6 +31,7 @@ use bytes::Bytes;
 use caulk_node::kv::{Command, Response, Revision};
 use caulk_node::{Reply, Request};
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 
 /// The release of etcd whose API this is. Kubernetes and others choose what to use by it.
 pub const ETCD_VERSION: &str = "3.6.9";
@@ -68,6 +69,8 @@ pub struct Backend {
     pub max_message_bytes: usize,
     pub caller: Caller,
     pub room: Room,
+    /// The highest revision in any answer on the caller's connection.
+    pub seen: Arc<AtomicI64>,
 }
 
 /// Bytes from the store that a stream keeps between its messages.

@@ -6,10 +6,11 @@
 use super::Backend;
 use crate::admission::{Account, Claim, Resource};
 use crate::handle::abandoned;
-use caulk_node::kv::{Outcome, Response};
+use caulk_node::kv::{Outcome, Response, Revision};
 use caulk_node::{Error, Reply, Request, Snapshot};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::oneshot;
 
@@ -40,8 +41,22 @@ impl Backend {
     }
 
     pub(super) async fn ask(&self, request: Request) -> Result<Reply, Error> {
+        let reply = self.ask_with_room(request).await?;
+        if let Reply::Kv(response) = &reply {
+            self.seen.fetch_max(response.revision.0, Relaxed);
+        }
+        Ok(reply)
+    }
+
+    fn seen(&self) -> Option<Revision> {
+        Some(Revision(self.seen.load(Relaxed)))
+    }
+
+    async fn ask_with_room(&self, request: Request) -> Result<Reply, Error> {
         let (timeout, is_urgent) = match self.room {
-            Room::Held => return self.handle.request(self.caller.credential.clone(), request).await,
+            Room::Held => {
+                return self.handle.request_after(self.seen(), self.caller.credential.clone(), request).await;
+            }
             Room::Each(timeout) => (timeout, false),
             Room::Urgent(timeout) => (timeout, true),
         };
@@ -66,7 +81,7 @@ impl Backend {
     ) -> oneshot::Receiver<Result<Option<(Reply, Claim)>, Error>> {
         let (handle, account, credential) =
             (self.handle.clone(), self.account.clone(), self.caller.credential.clone());
-        let (mut caller, answer) = oneshot::channel();
+        let (seen, (mut caller, answer)) = (self.seen(), oneshot::channel());
         self.account.slicer.spawn(async move {
             let bytes = request.weight();
             let _room = tokio::select! {
@@ -78,7 +93,7 @@ impl Backend {
                     None => return drop(caller.send(Err(Error::Overloaded))),
                 },
             };
-            let mut asked = pin!(handle.request(credential, request));
+            let mut asked = pin!(handle.request_after(seen, credential, request));
             let result = tokio::select! {
                 result = &mut asked => result,
                 () = caller.closed() => abandoned(asked).await,

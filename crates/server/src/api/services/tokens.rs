@@ -134,7 +134,7 @@ mod tests {
             tokio::task::yield_now().await;
             handle.0.inbox.collect(&mut inputs);
         }
-        let crate::handle::Input::Request(_, _, Request::Kv { command, .. }, ..) = &inputs[0] else {
+        let crate::handle::Input::Request(_, _, _, Request::Kv { command, .. }, ..) = &inputs[0] else {
             panic!()
         };
         let renewal = AuthUpdate::RenewToken { token: digest(b"token"), ttl: Duration::from_secs(500) };
