@@ -21,5 +21,10 @@ c.kill(4)
 if caulk("recover", everyone, "--accept-loss")[0]:
     judge(True, "it went on without n4")
 c.start(4)
-assert until(lambda: caulk("recover", everyone, "--accept-loss")[0])
+assert until(lambda: c.state(4) == "lost" and caulk("recover", everyone)[0])
+c.kill(4)
+if caulk("recover", everyone, "--accept-loss", "--without-memory")[0]:
+    judge(True, "--without-memory gave up what is on n4's disk")
+c.start(4)
+assert until(lambda: c.state(4) == "lost" and caulk("recover", everyone, "--accept-loss")[0])
 judge(until(lambda: c.get(1, "key")) != ["v"], "the write was given up")

@@ -8,7 +8,7 @@ accepted that. The command printed another plan, and applied it at once. The mem
 **Cause.** Each run makes its own plan. [L4](l04-recover-gave-up-more-than-it-printed.md)'s check compared only the plans within one run.
 
 **Fix.** The members remember how much the last plan that was printed would keep. `--accept-loss` stops if it would keep less, unless a new `--keep`
-or `--without-memory` asks for that. It has then printed the new plan, so the next run goes on.
+asks for that. With `--without-memory` it goes by what the disks alone kept then: a tester of this fix found that flag exempt. It has then printed the new plan, so the next run goes on.
 
 **Cost.** One more run in that case. The members remember it only in memory, so nothing is compared if all that answer have restarted since, or if there was no dry run.
 

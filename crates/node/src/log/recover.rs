@@ -83,8 +83,9 @@ pub struct Shown {
     /// In microseconds since 1970, and later than any that was remembered before.
     at: u64,
     kept: EntryId,
+    /// The same, had it gone by the disks alone.
+    kept_on_disks: EntryId,
     keep: Option<EntryId>,
-    without_memory: bool,
 }
 
 /// What a member holds, after it has taken a [`RecoverStep`].
@@ -279,16 +280,21 @@ impl Plan {
     /// The step that follows the printing of this plan.
     pub fn remember(&self) -> RecoverStep {
         let ForcedRecovery { era, chain, .. } = &self.recovery.forced_recovery;
-        let Wishes { keep, without_memory, .. } = self.wishes;
+        let on_disks = self.wishing(Wishes { without_memory: true, ..self.wishes }).recovery.forced_recovery;
         let at = self.last_shown().map_or(0, |last| last.at.saturating_add(1)).max(era.nonce);
-        RecoverStep::Remember(Shown { at, kept: chain.end(), keep, without_memory })
+        RecoverStep::Remember(Shown {
+            at,
+            kept: chain.end(),
+            kept_on_disks: on_disks.chain.end(),
+            keep: self.wishes.keep,
+        })
     }
 
     /// The last entry that the last plan to be printed would keep, if this one gives it up though nobody has asked for that.
     pub fn falls_short_of(&self) -> Option<EntryId> {
-        let Shown { kept, keep, without_memory, .. } = self.last_shown()?;
-        let is_asked_for = self.wishes.keep.is_some_and(|branch| Some(branch) != keep)
-            || self.wishes.without_memory && !without_memory;
+        let Shown { kept, kept_on_disks, keep, .. } = self.last_shown()?;
+        let kept = if self.wishes.without_memory { kept_on_disks } else { kept };
+        let is_asked_for = self.wishes.keep.is_some_and(|branch| Some(branch) != keep);
         (!is_asked_for && !self.recovery.forced_recovery.chain.allows(kept)).then_some(kept)
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 /// member that is only restarted is back sooner.
 const AWAY_AFTER: Duration = Duration::from_secs(3);
 
-/// R13: the spells in which a commit was overdue, and only one rack's three kept up. An outsider that keeps coming back for a moment never lets one last
+/// R13: the spells in which a commit was overdue, and only one rack's three kept up, without permits. An outsider that keeps coming back for a moment never lets one last
 /// for the rack's patience. One such return says nothing, since it is how any outage ends.
 #[derive(Default)]
 pub struct RackStalls {
@@ -39,9 +39,9 @@ impl Leader {
         self.blame_for_overdue_commit(cx);
         let silent = fellows.except(self.alive(cx).filter(|peer| self.followers[peer].has_answered()));
         let wanted = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
-        let is_one_rack = wanted.is_some_and(|trio| cx.voters().share_a_rack(trio));
-        self.rack_stalls.observe(is_one_rack && cx.is_commit_overdue(), now);
         let is_asked_for = |trio| self.attendance.trio == Some(trio);
+        let is_one_rack = wanted.is_some_and(|trio| cx.voters().share_a_rack(trio) && !is_asked_for(trio));
+        self.rack_stalls.observe(is_one_rack && cx.is_commit_overdue(), now);
         let trio =
             wanted.filter(|&trio| is_asked_for(trio) || self.rack_stalls.recur(now) || cx.may_ask_for(trio));
 
