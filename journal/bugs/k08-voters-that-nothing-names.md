@@ -3,7 +3,8 @@
 **Status: open.** It is what is left of [L41](l41-recover-went-on-with-two-of-five.md), which a tester of the operator's tools found.
 
 **How it shows.** One member has missed a change of voters. `recover --accept-loss` is run on it and on a blank node. Neither their
-`--initial-cluster` nor `--endpoints` has the newcomers, or the newcomers are too few of those. The real voters go on too, and the writes of one side must be
+`--initial-cluster` nor `--endpoints` has the newcomers, or the newcomers are too few of those. Or members that missed their own removal
+answer, and every list still has them. The real voters go on too, and the writes of one side must be
 given up when they meet. The plan does say which members it knows of, and that others may go on.
 
 **Cause.** All that answers is just as it would be if the voters had never changed, and the absent member were gone for good.

@@ -10,7 +10,7 @@ acknowledged writes, and when they met, one side's had to be given up.
 of those. But only a voter's own disk would know of a later change.
 
 **Fix.** If the voters' own, readable disks are too few to meet every majority, the configuration may be out of date. Then `recover` also needs
-a majority of the voters and learners together, of each `--initial-cluster` that names an unknown member, and of the endpoints that
+a majority of the voters and learners together, of each `--initial-cluster` that names an unknown member (of every one, since [L46](l46-recover-counted-members-that-missed-their-removal.md)), and of the endpoints that
 it was given. Its plan names the members that it knows of. If nothing names the newcomers, [K8](k08-voters-that-nothing-names.md) is left.
 
 **Cost.** In that state, a flag or an endpoint for a machine that never joined can make it refuse. Correct the flag, or start a blank node.

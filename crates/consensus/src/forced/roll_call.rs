@@ -92,7 +92,7 @@ pub fn call_roll(
     let remembering: Members = present.iter().filter(remembers).map(|(own, _)| own.member()).collect();
     let may_be_outdated =
         known.voter_sets().iter().any(|voters| voters.except(remembering).len() >= voters.majority());
-    // Then the learners may be voters by now, and so may those whom only the flags name.
+    // Then the learners may be voters by now, and any node's flags may list the present voters.
     let with_learners = (answered.len(), known.everyone().majority());
     let by_flags = seeds.iter().filter_map(|list| count_listed(list, &known, present));
     let later = by_flags.chain([with_learners]).filter(|_| may_be_outdated);
@@ -132,20 +132,17 @@ pub fn call_roll(
     }
 }
 
-/// How many of `list` answered, and a majority of it, if it has somebody of whom `known` has never heard.
+/// How many of `list` answered, and a majority of it. It may have more members than `known`, or fewer.
 fn count_listed(
     list: &[(String, String)],
     known: &Configuration,
     present: &[(Introduction, Option<MemberReport>)],
 ) -> Option<(usize, usize)> {
     let listed = || list.iter().filter(|(_, address)| !known.may_have_removed(Member::at(address)));
-    let is_known = |(name, address): &(String, String)| {
-        known.members().iter().any(|info| info.name == *name || info.address == *address)
-    };
     let has_answered = |(name, address): &&(String, String)| {
         present.iter().any(|(own, _)| own.name == *name || own.address == *address)
     };
-    (!listed().all(is_known)).then(|| (listed().filter(has_answered).count(), listed().count() / 2 + 1))
+    listed().next().map(|_| (listed().filter(has_answered).count(), listed().count() / 2 + 1))
 }
 
 /// Of the newest era, committed or not: the old history could go on under it.

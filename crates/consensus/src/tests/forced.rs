@@ -206,3 +206,21 @@ fn voters_that_may_have_joined_unseen_count_as_absent() {
     assert_eq!(count(&learning, true, &[&list(3)]), (2, 3), "n4 may be a voter by now");
     assert_eq!(count(&learning.without_member(node(4).member()), true, &[&list(4)]), (2, 2));
 }
+
+/// n1 and n2 were down when they were removed. Only the flags of a blank n3 say so, and n4 and n5 may be serving.
+#[test]
+fn voters_that_may_have_been_removed_unseen_are_no_majority() {
+    let five = Configuration::founding(&[1, 2, 3, 4, 5].map(node)).unwrap();
+    let list = |least| Vec::from_iter((least..=5).map(node).map(|own| (own.name, own.address)));
+    let count = |is_n3_blank: bool, seeds: &[&[(String, String)]]| {
+        let configurations = Configurations::starting_with(logged(0, five.clone()));
+        let knowing = report(Answer { configurations, ..whole(4) }, chain(4));
+        let third = knowing.clone().filter(|_| !is_n3_blank);
+        let present = [(node(1), knowing.clone()), (node(2), knowing), (node(3), third)];
+        let plan = plan_recovery(&present, seeds, LeaderId::default(), None);
+        (plan.answered, plan.needed)
+    };
+    assert_eq!(count(true, &[&list(1), &[]]), (3, 3));
+    assert_eq!(count(true, &[&list(1), &list(3)]), (1, 2));
+    assert_eq!(count(false, &[&list(1), &list(3)]), (3, 3), "one of three own disks would know of a change");
+}

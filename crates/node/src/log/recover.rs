@@ -138,7 +138,7 @@ pub enum RecoverError {
     Repairing,
     #[error(
         "{needed} members must answer, not {answered}; name them all in --endpoints, and start blank nodes in \
-         place of those that are gone"
+         place of those that are gone. If a node's --initial-cluster is out of date, correct it"
     )]
     /// The absent members could be a majority, and go on with the old history.
     TooFew {
