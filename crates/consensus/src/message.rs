@@ -159,6 +159,8 @@ pub enum Reply {
     Learner {
         own: Box<Introduction>,
         holds: Offset,
+        /// Its disk is not full.
+        has_room: bool,
     },
 }
 

@@ -121,7 +121,11 @@ impl Consensus {
         let log = &self.cx.log;
         let can_serve = !self.is_proven() && log.is_anchored() && log.rebuild_from().is_some();
         let holds = log.holes().first().map_or(log.end(), |hole| hole.after).end;
-        Reply::Learner { own: Box::new(self.cx.config.own.clone()), holds: if can_serve { holds } else { 0 } }
+        Reply::Learner {
+            own: Box::new(self.cx.config.own.clone()),
+            holds: if can_serve { holds } else { 0 },
+            has_room: self.cx.fitness.has_room,
+        }
     }
 
     pub(super) fn on_learn(

@@ -178,7 +178,9 @@ impl Role {
         match (&mut *self, reply) {
             (Role::Follower, _) => {}
             // A learner's term promises nothing, so it deposes nobody.
-            (Role::Leader(leader), Reply::Learner { own, holds }) => leader.on_learner(from, *own, holds, cx),
+            (Role::Leader(leader), Reply::Learner { own, holds, has_room }) => {
+                leader.on_learner(from, *own, holds, has_room, cx)
+            }
             (_, Reply::Learner { .. }) => {}
             _ if term > cx.term() => {
                 self.resign("a peer has a higher term", follower, cx);

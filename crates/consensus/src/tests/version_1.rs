@@ -46,7 +46,7 @@ fn samples() -> Vec<(&'static str, Body)> {
         ("append", ask(Request::Append(Box::new(append)))),
         ("learn", ask(Request::Learn(Box::new(Learn { leader_id, aged: Some(history) })))),
         ("answer", reply(Reply::Answer(Box::new(answer)))),
-        ("learner", reply(Reply::Learner { own: Box::new(node(4)), holds: 400 })),
+        ("learner", reply(Reply::Learner { own: Box::new(node(4)), holds: 400, has_room: true })),
         ("fetch", Body::Note(Note::Fetch { request, pin, urgent: true })),
         ("fetched", Body::Note(Note::Fetched(chunks))),
     ]

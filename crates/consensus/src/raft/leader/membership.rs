@@ -5,7 +5,7 @@
 //! Otherwise the disks could forget the step before, and a recovery would not know to ask the newcomer.
 
 use super::Leader;
-use super::progress::Progress;
+use super::progress::{Learner, Progress};
 use crate::context::Context;
 use crate::message::{Learn, Request};
 use crate::quorum::Voters;
@@ -75,10 +75,17 @@ impl Leader {
     }
 
     /// A node has answered `Learn`, or an append that was meant for another directory.
-    pub fn on_learner(&mut self, from: Member, own: Introduction, holds: Offset, cx: &Context) {
+    pub fn on_learner(
+        &mut self,
+        from: Member,
+        own: Introduction,
+        holds: Offset,
+        has_room: bool,
+        cx: &Context,
+    ) {
         if own.member() == from && cx.log.configuration().get(from).is_some() {
             let taught = self.lesson.as_ref().map(|history| history.chain.end().end);
-            self.followers[from].on_learner(own, holds, taught, cx.now);
+            self.followers[from].on_learner(Learner { own, holds, has_room }, taught, cx.now);
         }
     }
 
@@ -260,11 +267,11 @@ impl Leader {
     fn check_live_majority(&self, voters: Members, cx: &Context) -> Result<(), ChangeError> {
         let takes_entries = |follower: &Progress| {
             follower.has_answered()
-                && follower.ack().is_none_or(|ack| ack.fitness.has_room)
                 && follower.lags_less_than(cx.patience() * MOST_LAG_OF_A_WORKING_VOTER, cx.now)
         };
         let alive = self.alive(cx).filter(|peer| takes_entries(&self.followers[peer])).with(cx.config.me);
-        let live = voters.filter(|voter| alive.contains(voter) || self.has_caught_up(voter, cx)).len();
+        let keeps_up = voters.filter(|voter| alive.contains(voter) || self.has_caught_up(voter, cx));
+        let live = keeps_up.filter(|voter| voter == cx.config.me || !self.followers[voter].is_full()).len();
         if live >= voters.majority() {
             Ok(())
         } else {

@@ -14,6 +14,7 @@ const STEADY_AFTER: Duration = Duration::from_secs(5);
 pub struct Learner {
     pub own: Introduction,
     pub holds: Offset,
+    pub has_room: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -79,6 +80,11 @@ impl Progress {
 
     pub fn learner(&self) -> Option<&Learner> {
         self.learner.as_ref()
+    }
+
+    /// Whether it has said in this round that its disk is full.
+    pub fn is_full(&self) -> bool {
+        self.ack().is_some_and(|ack| !ack.fitness.has_room) || self.learner().is_some_and(|it| !it.has_room)
     }
 
     pub fn marked_since(&self) -> Option<Time> {
@@ -223,8 +229,8 @@ impl Progress {
     }
 
     /// It holds the log up to `holds`, and has been taught up to `taught`, if at all.
-    pub fn on_learner(&mut self, own: Introduction, holds: Offset, taught: Option<Offset>, now: Time) {
-        self.learner = Some(Learner { own, holds });
+    pub fn on_learner(&mut self, learner: Learner, taught: Option<Offset>, now: Time) {
+        let holds = self.learner.insert(learner).holds;
         if let Some(taught) = taught.filter(|_| holds > 0) {
             self.goal.0 = self.goal.0.min(taught);
             self.pursue(holds, taught, now);
