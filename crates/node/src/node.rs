@@ -45,6 +45,11 @@ impl Node {
         self.replica.handle_caller(caller);
     }
 
+    /// A peer has called this node as a member of `cluster`, and was refused only because that is not this node's.
+    pub fn handle_foreign_peer(&mut self, peer: Member, cluster: u64) {
+        self.replica.handle_foreign_peer(peer, cluster);
+    }
+
     /// What to show a peer that refuses this node as no member. It goes to that peer's [`Node::handle_card`].
     pub fn card(&self) -> Option<SealedCard> {
         self.replica.card()

@@ -8,7 +8,7 @@ use crate::failure::{Failure, sync_file, sync_names};
 use caulk_consensus::Index;
 use serde::{Deserialize, Serialize};
 
-const MARKER: &str = "authentication";
+pub const MARKER: &str = "authentication";
 
 /// What a node knows of authentication, without its state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

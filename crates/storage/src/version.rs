@@ -12,7 +12,7 @@ use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk, checkpoint};
 use caulk_consensus::{Version, Versions};
 
-const MARKER_PREFIX: &str = "version-";
+pub const MARKER_PREFIX: &str = "version-";
 /// Stands for the formats from before the first release, whose metadata is intact and yet cannot be decoded.
 const UNRELEASED: Version = Version(0);
 

@@ -89,7 +89,10 @@ impl fmt::Display for Advice {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Advice::StartNodes => write!(f, "Check the endpoints and any TLS flags, and start the nodes."),
-            Advice::CheckDataDirectories => write!(f, "Check the endpoints, and each node's --data-dir."),
+            Advice::CheckDataDirectories => write!(
+                f,
+                "Check the endpoints, and each node's --data-dir. A member that was added after a restore must start on an empty one."
+            ),
             Advice::AskLeader { leader } => write!(f, "Ask again, with {leader} among the endpoints."),
             Advice::Init { absent } if absent.is_empty() => write!(
                 f,

@@ -23,6 +23,7 @@ mod report;
 mod restore;
 mod roster;
 mod scrub;
+mod successor;
 mod unread;
 mod version;
 mod words;
@@ -95,6 +96,8 @@ pub struct Replica {
     /// When each peer last sent a message of the protocol.
     heard_at: PerMember<Time>,
     peer_guards: PerMember<PeerGuard>,
+    /// If the directory was empty, and took its cluster from the memo: the other cluster that each peer last called from.
+    foreign_peers: Option<PerMember<Option<u64>>>,
 }
 
 /// What outlasts a failure of the disk.
@@ -225,6 +228,7 @@ impl Replica {
             read_only: ReadOnly::No,
             heard_at: PerMember::default(),
             peer_guards: PerMember::default(),
+            foreign_peers: None,
         };
         match replica.open_disk(Occasion::Start) {
             Err(storage::OpenError::Refused(refusal)) if !refusal.may_be_damage() => return Err(refusal),
@@ -459,6 +463,10 @@ impl Replica {
                     && boot.storage.cluster() == cluster
                 {
                     boot.found = boot.found.founding(configuration.clone());
+                }
+                if !matches!(occasion, Occasion::SecondLook(_)) {
+                    let is_the_memos = boot.was_empty && matches!(occasion, Occasion::Start);
+                    self.foreign_peers = is_the_memos.then(PerMember::default);
                 }
                 let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));
                 if let Some((_, bound)) =

@@ -3,7 +3,7 @@
 use super::handshake::Claim;
 use super::{Event, Links};
 use crate::tls::Credentials;
-use caulk_node::Caller;
+use caulk_node::{Caller, Member};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -25,8 +25,12 @@ impl Links {
         let listed = &self.handshaker.roster.members;
         match claim {
             // A founding or a restore asks each of these itself, and so finds out if an old member is still there.
-            Claim::Cluster { address, .. } if listed.iter().any(|(_, url)| *url == address) => {}
-            Claim::Cluster { address, has_our_settings } => {
+            Claim::Cluster { address, foreign, .. } if listed.iter().any(|(_, url)| *url == address) => {
+                if let Some(cluster) = foreign {
+                    self.events.post(Event::ForeignPeer(Member::at(&address.to_string()), cluster));
+                }
+            }
+            Claim::Cluster { address, has_our_settings, .. } => {
                 let is_credible = has_our_settings && self.handshaker.trusts_its_callers();
                 self.events.post(Event::Caller(Caller { address: address.to_string(), is_credible }));
                 self.last_call.replace(Some((address, Instant::now())));

@@ -36,7 +36,7 @@ pub(super) enum Lane {
 
 /// It is sent before any version is known, so no version may change it, nor the answer to it. Fields may be added at
 /// the end, where an older program ignores them.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Hello {
     versions: Versions,
     /// The public id, or zero from a node that is blank.
@@ -67,7 +67,12 @@ pub(super) struct Caller {
 /// What a caller says for itself. It has a certificate for `address`.
 pub(super) enum Claim {
     /// It is of a cluster, and that has a member where this node listens.
-    Cluster { address: Url, has_our_settings: bool },
+    Cluster {
+        address: Url,
+        has_our_settings: bool,
+        /// That cluster, if it is not this node's and nothing else differs.
+        foreign: Option<u64>,
+    },
     /// Its answer to being told that it is no member. In plain text it has `shown` nothing.
     Card { address: String, shown: Option<Credentials>, card: Vec<u8> },
 }
@@ -201,8 +206,11 @@ impl Handshaker {
     fn claim_of(&self, hello: &Hello) -> Option<Claim> {
         let address: Url = hello.address.parse().ok().filter(|url: &Url| url.to_string() == hello.address)?;
         let is_printable = hello.address.len() <= 255 && !hello.address.contains(char::is_control);
-        (hello.cluster != 0 && is_printable)
-            .then(|| Claim::Cluster { address, has_our_settings: self.check_settings(hello).is_ok() })
+        let has_our_settings = self.check_settings(hello).is_ok();
+        let is_foreign =
+            !has_our_settings && self.check_settings(&Hello { cluster: 0, ..hello.clone() }).is_ok();
+        let foreign = is_foreign.then_some(hello.cluster);
+        (hello.cluster != 0 && is_printable).then_some(Claim::Cluster { address, has_our_settings, foreign })
     }
 
     /// Whether the operator has said which certificates are members', or else lets anybody pose as one.

@@ -50,6 +50,8 @@ pub(crate) enum Event {
     Message(Member, Bytes),
     Link(Member, Link),
     Caller(Caller),
+    /// For [`caulk_node::Node::handle_foreign_peer`].
+    ForeignPeer(Member, u64),
     /// For [`caulk_node::Node::handle_card`].
     Card {
         address: String,

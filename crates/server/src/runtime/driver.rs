@@ -127,6 +127,7 @@ impl Driver {
                 Event::Message(from, message) => self.node.handle_message(from, message),
                 Event::Link(peer, link) => self.node.handle_link(peer, link),
                 Event::Caller(caller) => self.node.handle_caller(caller),
+                Event::ForeignPeer(peer, cluster) => self.node.handle_foreign_peer(peer, cluster),
                 Event::Card { address, could_pose, card } => {
                     self.node.handle_card(&address, could_pose, &card)
                 }

@@ -60,6 +60,8 @@ pub struct Boot {
     pub bytes_read: u64,
     /// Every entry that is held from here on was read.
     pub checked_from: Offset,
+    /// No file had any bytes.
+    pub was_empty: bool,
 }
 
 impl Storage {
@@ -143,6 +145,7 @@ impl Storage {
         copies: Vec<Copy>,
         memo: Option<StoredMemo>,
     ) -> Result<Boot, Failure> {
+        let was_empty = files.iter().all(|(_, length)| *length == 0);
         if segments.adopt(&files)? {
             sync_names(&*segments.disk)?;
             files = segments.disk.list()?;
@@ -202,6 +205,7 @@ impl Storage {
         };
         let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
         Ok(Boot {
+            was_empty,
             storage,
             found,
             local_damage: bad_copies + scan.findings.bad_padding.len(),

@@ -2,6 +2,7 @@
 //! them while the node runs.
 
 mod boot;
+mod discard;
 mod examine;
 mod salvage;
 

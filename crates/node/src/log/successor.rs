@@ -1,0 +1,43 @@
+//! What a node on an empty directory does if its machine remembers one cluster, and its peers are of another (R7).
+//!
+//! An empty directory takes its cluster from the memo, which may be the last evidence of a write. But once most of its
+//! peers' addresses belong to a cluster that has taken the old one's place, as after a restore, the old one cannot go on,
+//! and nobody will ask for that evidence. The node then does what it would have done after a reboot.
+
+use super::{Life, Occasion, Replica};
+use crate::api::Level;
+use caulk_consensus::Member;
+
+impl Replica {
+    pub fn handle_foreign_peer(&mut self, peer: Member, cluster: u64) {
+        let peers = self.context.roster.peers();
+        let (Life::Open(open), Some(foreign)) = (&self.life, &mut self.foreign_peers) else { return };
+        if !peers.contains(peer) || self.context.cluster == Some(cluster) {
+            return;
+        }
+        foreign.retain(peers);
+        foreign[peer] = Some(cluster);
+        let agreeing = foreign.values().filter(|&&theirs| theirs == Some(cluster)).count();
+        let log = open.consensus.log();
+        let has_no_log = log.holdings().ranges().is_empty() && log.unchained().ranges().is_empty();
+        if 2 * agreeing <= peers.len() || !has_no_log {
+            return;
+        }
+        let machine = &mut self.context.machine;
+        match open.storage.discard(&*machine.disk, &mut *machine.memory) {
+            Ok(false) => self.foreign_peers = None,
+            Ok(true) => {
+                let text = format!(
+                    "this disk is empty, and most of its peers are of cluster {cluster:x} now: forgetting cluster {:x}, which \
+                     this machine remembered",
+                    open.storage.cluster().public()
+                );
+                self.context.notice(Level::Warning, text);
+                let context = &mut self.context;
+                (context.term, context.era, context.commit, self.passed_on, self.lost) = Default::default();
+                _ = self.open_disk(Occasion::Start);
+            }
+            Err(failure) => self.fail(&failure),
+        }
+    }
+}
