@@ -3,6 +3,12 @@
 These come from reading the code, or from an earlier run that nobody has repeated. None has a test. One that proves real gets an id
 and a file of its own.
 
+**Wrong answers**
+
+- A leader that fails just as it answers a slow grant has yet to send out the renewal that makes up for that, while later entries have
+  logged the lease clock. The lease could then be short by the time that the commit took, less the failover. In five scripts with commits that take W, it never was.
+- A stream of renewals is answered in order. One whose age has been [judged](w43-a-paused-leader-promises-time-that-is-gone.md) can then wait behind an earlier one that is sent again.
+
 **Hangs**
 
 - Harsh seed 3076, with changes of members forced on, ends in a needless refusal at bbff0a6. It still replays there. One voter is wiped and one is
