@@ -11,6 +11,8 @@ use std::time::Duration;
 pub const MAX_REFUSALS: usize = 128;
 /// How far a peer's time limit may grow, as a multiple of the first.
 const MAX_PATIENCE: u32 = 16;
+/// The longest wait for the budget that is allowed for, as a multiple of the first time limit. A full disk can make one of any length.
+const MAX_BUDGET_WAIT: u32 = 128;
 
 #[derive(Debug)]
 pub struct Fetcher {
@@ -29,6 +31,12 @@ struct Source {
     /// The multiple of `patience` that it is allowed. It doubles whenever a reply is late, or a slow link would be
     /// asked for the same thing for ever.
     slowness: u32,
+    /// What the budget has been paid for its next reply. A refusal moves no bytes, so it leaves this for the next request.
+    paid_bytes: u64,
+    /// Since when its request has waited for the budget.
+    unpaid_since: Option<Time>,
+    /// How long the last such wait was.
+    budget_wait: Duration,
 }
 
 #[derive(Debug)]
@@ -125,9 +133,21 @@ impl Fetcher {
         self.sources[peer].request = Some(Request { request, due: None });
     }
 
+    /// The request reserved for `peer` may bring so many `bytes`. Returns how many of them the budget has yet to allow.
+    pub fn charge(&mut self, peer: Member, bytes: u64, now: Time) -> u64 {
+        let source = &mut self.sources[peer];
+        let unpaid = bytes.saturating_sub(source.paid_bytes);
+        source.paid_bytes += unpaid;
+        source.unpaid_since = (unpaid > 0).then_some(now);
+        unpaid
+    }
+
     /// The budget allows the request reserved for `peer`: returns it, to be sent.
     pub fn send(&mut self, peer: Member, now: Time) -> Option<FetchRequest> {
         let source = &mut self.sources[peer];
+        if let Some(since) = source.unpaid_since.take() {
+            source.budget_wait = now.saturating_sub(since).min(self.patience * MAX_BUDGET_WAIT);
+        }
         let request = source.request.as_mut()?;
         request.due = Some(now + self.patience * source.slowness.max(1));
         Some(request.request.clone())
@@ -141,24 +161,27 @@ impl Fetcher {
     }
 
     pub fn delivered(&mut self, peer: Member) {
-        self.sources[peer].request = None;
+        let source = &mut self.sources[peer];
+        (source.request, source.paid_bytes) = (None, 0);
     }
 
     /// Counts whatever was asked of `peer` as refused.
     pub fn refused(&mut self, peer: Member, now: Time) {
+        self.sources[peer].paid_bytes = 0;
         self.end_in_refusal(peer, false, now);
     }
 
     pub fn end_in_refusal(&mut self, peer: Member, is_lacking: bool, now: Time) {
-        // A refusal must outlast the wait for each other peer to be free and to reply, or "nobody has it" would
-        // never be seen.
-        let slowest = self.sources.values().map(|source| source.slowness).max().unwrap_or(0).max(1);
+        // A refusal must outlast the wait for each other peer to be free, for the budget, and for the reply. Otherwise
+        // "nobody has it" would never be seen.
+        let turn = |source: &Source| (self.patience * source.slowness).max(source.budget_wait);
+        let slowest = self.sources.values().map(turn).fold(self.patience, Duration::max);
         let source = &mut self.sources[peer];
         if let Some(request) = source.request.take() {
             if source.refusals.len() == MAX_REFUSALS {
                 source.refusals.remove(0);
             }
-            let forgotten_at = now + self.patience * slowest * 2 * MAX_VOTERS as u32;
+            let forgotten_at = now + slowest * 2 * MAX_VOTERS as u32;
             source.refusals.push(Refusal { request: request.request, forgotten_at, is_lacking });
         }
     }

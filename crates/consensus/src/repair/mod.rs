@@ -173,8 +173,9 @@ impl Repair {
             let idle = candidates.filter(|peer| !self.fetcher.is_busy(peer));
             if let Some(peer) = idle.iter().max_by_key(|&peer| (cx.heard_lately(peer), leader != Some(peer)))
             {
-                cx.out.start(Task::Allowance { peer, bytes: plan::size_of(&request, &cx.config) });
                 self.fetcher.reserve(peer, request.clone());
+                let bytes = self.fetcher.charge(peer, plan::size_of(&request, &cx.config), cx.now);
+                cx.out.start(Task::Allowance { peer, bytes });
             }
             if likely.is_empty()
                 && is_conclusive

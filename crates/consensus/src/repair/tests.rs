@@ -1,11 +1,58 @@
 //! What a damaged node asks its peers for. It is n1.
 
-use super::Repair;
+use super::{Outcome, Repair};
 use crate::context::Context;
 use crate::tests::{chain, config, e, founded, holdings, n};
 use crate::{
-    Batch, ChunkSet, EntryRange, FetchRequest, FetchResponse, HardState, Log, Members, Rng, Stage, Time,
+    Batch, ChunkSet, EntryRange, FetchRequest, FetchResponse, HardState, Link, Log, Members, Rng, Stage,
+    Task, Time,
 };
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The log is dozens of requests long, and the budget allows one in each `turn`. Four peers refuse what is before `lost_to`,
+/// and the rest never runs out. Returns how many turns it takes to see that.
+fn turns_until_stalled(lost_to: u64, turn: Duration) -> Option<u32> {
+    let mut log = Log::new(chain(0), holdings(&[]), Default::default(), e(0), e(0), Vec::new(), founded(5));
+    log.adopt(chain(5000), e(0), &founded(5));
+    let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+    cx.review_members();
+    (2..=5).for_each(|peer| cx.peers.on_link(n(peer), Link::Up));
+    let (mut repair, mut waiting) = (Repair::new(&cx.config, cx.now, Vec::new()), VecDeque::new());
+    repair.on_target(Members::default(), cx.now);
+    let mut turns = 0;
+    while repair.advance(None, None, &mut cx) != Outcome::Stalled {
+        while let Some(Task::Allowance { peer, bytes }) = cx.poll_task() {
+            if bytes == 0 { waiting.push_front((peer, bytes)) } else { waiting.push_back((peer, bytes)) }
+        }
+        let (peer, bytes) = waiting.pop_front().filter(|_| turns < 1000)?;
+        turns += u32::from(bytes > 0);
+        cx.now = Time::ZERO + turn * turns;
+        repair.on_allowance(peer, false, &mut cx);
+        let request = repair.fetcher.was_sent(peer).expect("it was allowed").clone();
+        match &request {
+            FetchRequest::Entries { span, .. } if span.start >= lost_to => repair.fetcher.delivered(peer),
+            _ => repair.on_refused(peer, &request, e(0), cx.now),
+        }
+    }
+    Some(turns)
+}
+
+#[test]
+fn however_small_the_budget_one_turn_for_each_peer_shows_that_nobody_has_the_log() {
+    for millis in [8000, 2000, 700, 10] {
+        let turns = turns_until_stalled(u64::MAX, Duration::from_millis(millis));
+        assert_eq!(turns, Some(4), "with turns of {millis} ms");
+    }
+}
+
+#[test]
+fn however_small_the_budget_other_fetches_hide_no_loss() {
+    for millis in [8000, 2000, 700, 10] {
+        let turns = turns_until_stalled(1, Duration::from_millis(millis));
+        assert!(turns.is_some_and(|turns| turns <= 40), "{turns:?} turns of {millis} ms");
+    }
+}
 
 /// Entries 2 and 4 are holes. The peer has the same ones, so it replies with entry 3, and would for ever.
 #[test]
