@@ -86,7 +86,7 @@ pub use log::{
 pub use member::{MAX_PEERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};
 pub use quorum::{Exposure, Outage};
-pub use raft::RoleName;
+pub use raft::{Backlog, MOST_HELD_BYTES, RoleName};
 pub use records::Records;
 pub use revision::{PLAUSIBLE_CLOCK, revision_after};
 pub use rng::Rng;

@@ -200,10 +200,10 @@ impl Consensus {
         self.health.leader().filter(|leader| leader.may_propose(&self.cx)).map(Leader::id)
     }
 
-    /// R9: the oldest write that is yet to be proposed has `waited` this long.
-    pub fn handle_queue(&mut self, waited: Duration) {
+    /// R9: these writes are yet to be proposed.
+    pub fn handle_queue(&mut self, backlog: crate::Backlog) {
         if let Some(leader) = self.health.leader_mut() {
-            leader.on_queue(waited, &self.cx);
+            leader.on_queue(backlog, &self.cx);
         }
     }
 

@@ -10,6 +10,7 @@ mod leader;
 
 pub(crate) use follower::{Follower, accept_append, is_stuck};
 pub(crate) use leader::Leader;
+pub use leader::{Backlog, MOST_HELD_BYTES};
 
 use crate::context::Context;
 use crate::hard_state::Vote;

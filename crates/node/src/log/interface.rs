@@ -131,9 +131,9 @@ impl Replica {
         Some(open.storage.draft(end, leader_id, open.consensus.configuration().clone()))
     }
 
-    /// The oldest write that is yet to be proposed has `waited` this long.
-    pub fn handle_queue(&mut self, waited: std::time::Duration) {
-        self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_queue(waited));
+    /// These writes are yet to be proposed.
+    pub fn handle_queue(&mut self, backlog: caulk_consensus::Backlog) {
+        self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_queue(backlog));
     }
 
     /// Takes the draft just made. The next `step` (due at once) syncs and sends it. Returns `None`, with

@@ -24,6 +24,8 @@ const LEAST_REQUEST_BYTES: usize = 2 << 10;
 const LEAST_AGEING_REQUEST_BYTES: usize = 512;
 /// This much is never withheld.
 const LEAST_ROOM_BYTES: usize = 256 * LEAST_REQUEST_BYTES;
+// Otherwise a leader that slows writes for one member (R9) could have them refused here.
+const _: () = assert!(2 * caulk_node::MOST_HELD_BYTES <= LEAST_ROOM_BYTES);
 
 /// What slow commits may add to a request just now, as the node last said.
 #[derive(Default)]

@@ -2,6 +2,7 @@
 //!
 //! That slows clients who wait for their replies. The writes of others would queue until they failed, and promise 5 does not
 //! let one member cause that. So the brake gives way to a write that has waited for longer than any one pause.
+//! It also gives way to a long queue. A server lets only so much in from one address, and what waits outside is not seen here.
 
 use crate::context::Context;
 use crate::{Event, Member, Time};
@@ -9,6 +10,21 @@ use std::time::Duration;
 
 /// How long a request lasts, in election timeouts. The member repeats it in each.
 const TIMEOUTS: u32 = 3;
+/// The most that it holds back, if each write counts for `WRITE_BYTES` more than its size. That is half of the least room that a
+/// server leaves one address.
+pub const MOST_HELD_BYTES: usize = 256 << 10;
+const WRITE_BYTES: usize = 2 << 10;
+
+/// The writes that are yet to be proposed.
+#[derive(Clone, Copy)]
+pub struct Backlog {
+    /// How many they are.
+    pub writes: usize,
+    /// Their size.
+    pub bytes: usize,
+    /// How long the next one has waited.
+    pub waited: Duration,
+}
 
 #[derive(Default)]
 pub struct Brake {
@@ -36,9 +52,8 @@ impl Brake {
         }
     }
 
-    /// The oldest write that is yet to be proposed has `waited` this long.
-    pub fn on_queue(&mut self, waited: Duration, cx: &Context) {
-        if waited > cx.config.election_timeout * 3 / 2 {
+    pub fn on_queue(&mut self, Backlog { writes, bytes, waited }: Backlog, cx: &Context) {
+        if waited > cx.config.election_timeout * 3 / 2 || bytes + writes * WRITE_BYTES > MOST_HELD_BYTES {
             self.next_batch_at = Time::ZERO;
         }
     }

@@ -18,6 +18,7 @@ use crate::{
 };
 use attendance::RackStalls;
 use brake::Brake;
+pub use brake::{Backlog, MOST_HELD_BYTES};
 use progress::Progress;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -167,8 +168,8 @@ impl Leader {
         }
     }
 
-    pub fn on_queue(&mut self, waited: Duration, cx: &Context) {
-        self.brake.on_queue(waited, cx);
+    pub fn on_queue(&mut self, backlog: Backlog, cx: &Context) {
+        self.brake.on_queue(backlog, cx);
     }
 
     /// The oldest entries that live followers still need.

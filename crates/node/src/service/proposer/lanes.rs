@@ -68,6 +68,11 @@ impl Lanes {
         lane.writes.len() >= MAX_CALLS || lane.bytes >= MAX_BYTES
     }
 
+    /// The number and the weight of the writes in both.
+    pub fn size(&self) -> (usize, usize) {
+        (self.large.writes.len() + self.costly.writes.len(), self.large.bytes + self.costly.bytes)
+    }
+
     pub fn push(&mut self, work: QueuedWrite) {
         let lane = self.lane(work.kind);
         lane.bytes += work.write.weight();

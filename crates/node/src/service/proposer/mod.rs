@@ -23,7 +23,7 @@ use super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::lease_clock::LeaseClock;
 use super::write_request::WriteRequest;
 use crate::api::Error;
-use caulk_consensus::{EntryId, Index, LeaderId, Time};
+use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time};
 use caulk_kv::{Effects, HistoricalView, Keys, Revision, Store};
 use distance::FollowerDistance;
 use gap::BatchGap;
@@ -218,7 +218,12 @@ impl Proposer {
         }
         self.feed_from_lanes(cx);
         if let Some(oldest) = self.queue.ready.front() {
-            cx.replica.handle_queue(cx.now.saturating_sub(oldest.arrived));
+            let (writes, bytes) = self.lanes.size();
+            cx.replica.handle_queue(Backlog {
+                writes: writes + self.queue.len(),
+                bytes: bytes + self.queue.bytes,
+                waited: cx.now.saturating_sub(oldest.arrived),
+            });
         }
         let starts = !gives_way && cx.now >= self.batch_due(cx);
         let held_back = !starts && !self.queue.ready.is_empty();
