@@ -173,10 +173,7 @@ impl Storage {
         let remembered = memo.as_ref().filter(|it| it.is_same_directory).and_then(|it| it.file.memo.as_ref());
         let chains = [remembered.map(|memo| &memo.chain), metadata.map(|metadata| &metadata.synced_to)];
         let scan = storage.scan_log(&segments, &files, metadata, chains, term_may_be_old)?;
-        // Only these two take blank space as proof that nothing follows it.
-        let known = metadata.and_then(|metadata| metadata.configurations.newest());
-        let is_lone = known.into_iter().chain(&scan.configurations).any(|it| it.configuration.is_lone());
-        if (!storage.settings.may_lie || is_lone) && !storage.settings.only_reads {
+        if !storage.settings.only_reads {
             storage.empty_old_spares(&files)?;
         }
         let listed = metadata.map_or(&[][..], |metadata| &metadata.checkpoints);

@@ -7,7 +7,7 @@ use super::{
 use crate::cursor::Cursor;
 use crate::entry::Header;
 use crate::metadata::{self, COPIES};
-use crate::{Disk, Effort, OpenError, Origin, Owner, Refusal, Settings, Storage, verify};
+use crate::{Disk, Effort, OpenError, Origin, Owner, Refusal, Settings, Spare, Storage, verify};
 use caulk_consensus::{AckBound, Batch, EntryId, EntryRange, MemoFile, Metadata, Records, Write};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
@@ -276,6 +276,25 @@ fn where_fill_is_trusted_a_start_empties_the_spare_that_the_last_one_left() {
     let honest = crate::Settings { may_lie: false, ..settings() };
     Storage::open(Arc::new(node.disk.clone()), &mut node.memory, honest, 2, FALLBACK).unwrap();
     assert!(node.disk.list().unwrap().iter().all(|(name, length)| !name.starts_with("tmp-") || *length == 0));
+}
+
+/// R5, row 2a: blank space below `synced_to` says that the write was dropped, and so was never committed.
+#[test]
+fn no_block_of_a_spare_that_the_last_start_left_can_deny_an_entry() {
+    let mut node = filled(1);
+    let spare = node.storage.spare_wanted(true).expect("less than a segment is left");
+    let Spare { name, span, .. } = spare.prepare(&mut |_| {}).unwrap();
+    node.storage = reopen(&node.disk).storage;
+    while node.append(&[900]).range.last.end < span.start + 2 * BLOCK {}
+    node.save();
+
+    // The disk misplaces the spare's first block, if it has one.
+    let mut block = vec![0; BLOCK as usize];
+    node.disk.open(&name).unwrap().read(0, &mut block).unwrap();
+    node.harm(span.start..span.start + BLOCK, |bytes| bytes.copy_from_slice(&block));
+    let boot = reopen(&node.disk);
+    assert!(!boot.damage.is_empty());
+    assert_eq!(boot.found.dropped_after, None);
 }
 
 #[test]
