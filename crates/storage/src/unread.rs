@@ -5,11 +5,11 @@
 
 use crate::failure::{Failure, sync_file};
 use crate::memo::StoredMemo;
-use crate::metadata::{self, COPIES, Copy};
+use crate::metadata::{self, BUSY, COPIES, Copy};
 use crate::scan::file_length;
 use crate::segments::TEMPORARY;
 use crate::{Disk, File, Memory, Settings, Storage};
-use caulk_consensus::Metadata;
+use caulk_consensus::{Metadata, Skipped};
 
 /// Files of the metadata that could not be read, and have lost their names.
 pub struct UnreadMetadata {
@@ -45,8 +45,13 @@ impl UnreadMetadata {
                     == (storage.cluster(), Some(storage.directory()))
         };
         let is_believed = copies.len() >= 2 && copies.iter().all(is_own);
-        let newest =
+        let has_last_save = copies.iter().any(|copy| copy.number == BUSY);
+        let mut newest =
             copies.into_iter().max_by_key(|copy| copy.stored.sequence).filter(|_| is_believed)?.stored;
+        // R9: what older metadata calls skipped may have been fetched since, and lost.
+        if !has_last_save {
+            newest.metadata.skipped = Skipped::default();
+        }
         let is_of_last_run = self
             .memo
             .as_ref()
