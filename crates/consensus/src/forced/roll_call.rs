@@ -93,7 +93,10 @@ pub fn call_roll(
     let may_be_outdated =
         known.voter_sets().iter().any(|voters| voters.except(remembering).len() >= voters.majority());
     // Then the learners may be voters by now, and any node's flags may list the present voters.
-    let with_learners = (answered.len(), known.everyone().majority());
+    let with_learners = (
+        answered.len() + count_moved_learners(&known, answered, present, seeds),
+        known.everyone().majority(),
+    );
     let by_flags = seeds.iter().filter_map(|list| count_listed(list, &known, present));
     let later = by_flags.chain([with_learners]).filter(|_| may_be_outdated);
     let (answered, needed) = later
@@ -130,6 +133,26 @@ pub fn call_roll(
         Ok(configuration) => RollCall { configuration: configuration.replacing(&known), ..call },
         Err(_) => RollCall { answered: 0, ..call },
     }
+}
+
+/// A learner that had not started has no name to be found by. If no flag lists its address any more, a node of which `known` has
+/// never heard stands for it.
+fn count_moved_learners(
+    known: &Configuration,
+    answered: Members,
+    present: &[(Introduction, Option<MemberReport>)],
+    seeds: &[&[(String, String)]],
+) -> usize {
+    let is_listed =
+        |info: &MemberInfo| seeds.iter().copied().flatten().any(|(_, address)| *address == info.address);
+    let unanswered =
+        known.members().iter().filter(|info| known.learners().except(answered).contains(info.member()));
+    let nameless = unanswered.filter(|info| info.name.is_empty() && !is_listed(info));
+    let is_unknown = |own: &Introduction| {
+        !known.was_removed(own.member())
+            && known.members().iter().all(|info| info.name != own.name && info.address != own.address)
+    };
+    nameless.count().min(present.iter().filter(|(own, _)| is_unknown(own)).count())
 }
 
 /// How many of `list` answered, and a majority of it. It may have more members than `known`, or fewer.

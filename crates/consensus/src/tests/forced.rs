@@ -186,6 +186,24 @@ fn a_known_commit_counts_though_a_later_one_is_lost() {
     assert_eq!([kept(chain(2)), kept(Chain::at(lost))], [(e(4), None); 2]);
 }
 
+/// The lone voter is on an old copy, which knows its learner only by an address. That machine has another now.
+#[test]
+fn a_learner_with_no_name_may_answer_from_a_new_address() {
+    let grown = Configuration::founding(&[node(1)]).unwrap().with_learner(node(2).address, true).unwrap();
+    let is_enough = |others: &[Introduction], listed: &[Introduction]| {
+        let configurations = Configurations::starting_with(logged(0, grown.clone()));
+        let knowing = report(Answer { configurations, ..whole(4) }, chain(4));
+        let copy = Introduction { directory: node(9).directory, ..node(1) };
+        let present = Vec::from_iter(others.iter().map(|own| (own.clone(), None)).chain([(copy, knowing)]));
+        let list = Vec::from_iter(listed.iter().map(|own| (own.name.clone(), own.address.clone())));
+        let plan = plan_recovery(&present, &[&list], LeaderId::default(), None);
+        plan.answered >= plan.needed
+    };
+    assert!(is_enough(&[node(3)], &[node(1), node(3)]));
+    assert!(!is_enough(&[], &[node(1)]));
+    assert!(!is_enough(&[node(3)], &[node(1), node(2), node(3)]), "the flags say that it has not moved");
+}
+
 /// n1 was down while the cluster grew to five. A blank n2 cannot say that it has not, and n3, n4 and n5 may be serving.
 #[test]
 fn voters_that_may_have_joined_unseen_count_as_absent() {
