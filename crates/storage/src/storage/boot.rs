@@ -263,11 +263,19 @@ impl Storage {
 
     /// A spare that an earlier run left has the same fill as a segment to come. If the disk misplaced a block of it
     /// there, an entry would look as if it had never been written.
-    fn empty_old_spares(&self, files: &[(String, u64)]) -> Result<(), Failure> {
+    fn empty_old_spares(&mut self, files: &[(String, u64)]) -> Result<(), Failure> {
         let sizes = 1..=self.settings.segment_bytes;
         let mut spares =
             files.iter().filter(|(name, length)| name.starts_with(TEMPORARY) && sizes.contains(length));
-        spares.try_for_each(|(name, _)| self.log.empty(name))
+        spares.try_for_each(|(name, _)| {
+            // It may be a checkpoint that a job is still writing, which must then fail to give it its name.
+            let other = format!("{name}-old");
+            if self.log.segments.disk.rename(name, &other).is_err() {
+                return self.log.empty(name);
+            }
+            self.retired.push(other.clone());
+            self.log.empty(&other)
+        })
     }
 
     /// Finishes what a crash interrupted, finds the entries, and makes what it found durable.

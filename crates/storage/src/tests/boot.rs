@@ -283,18 +283,34 @@ fn where_fill_is_trusted_a_start_empties_the_spare_that_the_last_one_left() {
 fn no_block_of_a_spare_that_the_last_start_left_can_deny_an_entry() {
     let mut node = filled(1);
     let spare = node.storage.spare_wanted(true).expect("less than a segment is left");
-    let Spare { name, span, .. } = spare.prepare(&mut |_| {}).unwrap();
+    let Spare { span, .. } = spare.prepare(&mut |_| {}).unwrap();
     node.storage = reopen(&node.disk).storage;
     while node.append(&[900]).range.last.end < span.start + 2 * BLOCK {}
     node.save();
 
     // The disk misplaces the spare's first block, if it has one.
     let mut block = vec![0; BLOCK as usize];
+    let (name, _) = node.disk.list().unwrap().into_iter().find(|(name, _)| name.starts_with("tmp-")).unwrap();
     node.disk.open(&name).unwrap().read(0, &mut block).unwrap();
     node.harm(span.start..span.start + BLOCK, |bytes| bytes.copy_from_slice(&block));
     let boot = reopen(&node.disk);
     assert!(!boot.damage.is_empty());
     assert_eq!(boot.found.dropped_after, None);
+}
+
+/// A running node opens its disk again for a second look, and its jobs go on meanwhile.
+#[test]
+fn a_checkpoint_that_a_start_takes_for_a_spare_never_gets_its_name() {
+    let node = filled(1);
+    let (at, mut steps) = (node.metadata.synced_to.end(), 0);
+    let chunks = std::iter::repeat_n(vec![1; 100_000], 4);
+    let written = node.storage.checkpoints().write(at, "tmp-checkpoint", chunks, &mut |_| {
+        steps += 1;
+        if steps == 2 {
+            open(node.disk.clone(), Settings { segment_bytes: 1 << 20, ..settings() }).unwrap();
+        }
+    });
+    assert!(written.is_err() && !node.storage.has_checkpoint_file(at));
 }
 
 #[test]
