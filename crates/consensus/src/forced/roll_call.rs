@@ -161,11 +161,14 @@ fn count_listed(
     known: &Configuration,
     present: &[(Introduction, Option<MemberReport>)],
 ) -> Option<(usize, usize)> {
-    let listed = || list.iter().filter(|(_, address)| !known.may_have_removed(Member::at(address)));
+    // A namesake stands in only for an address that `known` has heard of. Any other may be that of its successor.
+    let is_known =
+        |address: &str| known.get(Member::at(address)).is_some() || known.was_removed(Member::at(address));
     let has_answered = |(name, address): &&(String, String)| {
-        present.iter().any(|(own, _)| own.name == *name || own.address == *address)
+        present.iter().any(|(own, _)| own.address == *address || own.name == *name && is_known(address))
     };
-    listed().next().map(|_| (listed().filter(has_answered).count(), listed().count() / 2 + 1))
+    // One that was removed counts too, for it may have been added again.
+    (!list.is_empty()).then(|| (list.iter().filter(has_answered).count(), list.len() / 2 + 1))
 }
 
 /// Of the newest era, committed or not: the old history could go on under it.

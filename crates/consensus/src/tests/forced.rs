@@ -222,7 +222,9 @@ fn voters_that_may_have_joined_unseen_count_as_absent() {
 
     let learning = three.with_learner(node(4).address, true).unwrap();
     assert_eq!(count(&learning, true, &[&list(3)]), (2, 3), "n4 may be a voter by now");
-    assert_eq!(count(&learning.without_member(node(4).member()), true, &[&list(4)]), (2, 2));
+    let without = learning.without_member(node(4).member());
+    assert_eq!(count(&without, true, &[&list(3)]), (2, 2));
+    assert_eq!(count(&without, true, &[&list(4)]), (2, 3), "n4 may have been added again");
 }
 
 /// n1 and n2 were down when they were removed. Only the flags of a blank n3 say so, and n4 and n5 may be serving.
@@ -240,5 +242,8 @@ fn voters_that_may_have_been_removed_unseen_are_no_majority() {
     };
     assert_eq!(count(true, &[&list(1), &[]]), (3, 3));
     assert_eq!(count(true, &[&list(1), &list(3)]), (1, 2));
+    let mut with_heirs = list(1);
+    (with_heirs[0].1, with_heirs[1].1) = ("new1".into(), "new2".into());
+    assert_eq!(count(true, &[&list(1), &with_heirs]), (1, 3), "other machines have taken their names");
     assert_eq!(count(false, &[&list(1), &list(3)]), (3, 3), "one of three own disks would know of a change");
 }
