@@ -13,7 +13,9 @@ for number in range(5):
 lister = Connection(1, window=0, source=("127.0.0.1", 0))
 for _ in range(50):
     lister.call("/etcdserverpb.KV/Range", field(1, b"q") + field(2, b"r"))
-assert until(lambda: "dropped" in c.call(1, "/v3/kv/range", queue).get("error", "") and lister.ended)
+# First, or the answer below could take the place of one of the lister's, and leave it free.
+assert until(lambda: lister.ended)
+assert until(lambda: "dropped" in c.call(1, "/v3/kv/range", queue).get("error", ""))
 error = c.call(1, "/v3/kv/deleterange", {**queue, "prev_kv": True}).get("error")
 left = c.call(1, "/v3/kv/range", {**queue, "count_only": True}).get("count")
 judge(not left and error not in [None, "etcdserver: request timed out"], f"keys left: {left}; the error: {error}")
