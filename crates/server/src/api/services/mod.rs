@@ -32,6 +32,7 @@ use caulk_node::kv::{Command, Response, Revision};
 use caulk_node::{Reply, Request};
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The release of etcd whose API this is. Kubernetes and others choose what to use by it.
 pub const ETCD_VERSION: &str = "3.6.9";
@@ -87,6 +88,8 @@ impl Backend {
     }
 
     fn header(&self, revision: Revision) -> Option<ResponseHeader> {
+        // Not every revision comes from an answer of the node. That of a status does not.
+        self.seen.fetch_max(revision.0, Relaxed);
         let header_info = self.handle.header_info();
         Some(ResponseHeader {
             cluster_id: header_info.cluster_id,
