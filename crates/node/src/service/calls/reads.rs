@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, VecDeque};
 const MAX_JOBS: usize = 8;
 /// How many of them may be for reads of [`Effort::Long`].
 const MAX_LONG_JOBS: usize = 2;
+const STRETCHES_RETAINED: u64 = 4;
 
 /// The lists may name calls that have since moved on, so a call's own stage is what counts.
 #[derive(Default)]
@@ -51,6 +52,9 @@ pub(super) struct Reads {
     woken: bool,
     /// The state's `last_record`, as the blocked reads last saw it.
     last_record: Index,
+    /// The stretch of the log that the state is in, and when it came there. No tail waits on into the next stretch,
+    /// or the trim could pass its place.
+    stretch: (u64, Time),
     /// The state was too slow in reaching this entry. Until it has, reads go straight to the leader.
     lagging: Index,
     /// A new request for a read index, or a look at `applying`, is wanted without delay.
@@ -186,7 +190,12 @@ impl Calls {
     }
 
     pub fn serve_reads(&mut self, cx: &mut Context) {
-        let (state, woken) = (cx.visible_state(), std::mem::take(&mut self.reads.woken));
+        let (state, mut woken) = (cx.visible_state(), std::mem::take(&mut self.reads.woken));
+        let stretch =
+            state.map_or(0, |state| state.at.end / (cx.config.retain_bytes / STRETCHES_RETAINED).max(1));
+        if stretch != self.reads.stretch.0 {
+            (self.reads.stretch, woken) = ((stretch, cx.now), true);
+        }
         let last_record = state.map_or(Index(0), |state| state.last_record);
         self.reads.step_visits = 0;
         let mut numbers = std::mem::take(&mut self.reads.applying);
@@ -254,7 +263,8 @@ impl Calls {
             Request::ReadLog { from, after, wait, .. }
                 if from > state.last_record.max(cx.replica.trim().index) =>
             {
-                if wait && cx.now < call.arrived + cx.config.request_timeout / 3 {
+                let is_recent = call.arrived >= self.reads.stretch.1;
+                if wait && is_recent && cx.now < call.arrived + cx.config.request_timeout / 3 {
                     return self.block(number, cx);
                 }
                 let next = from.max(Index(state.at.index.0 + 1));
