@@ -74,6 +74,10 @@ struct Reader {
     // resumes by. Turn it on to pipe a record into a file. It has no journal entry.
     #[arg(long)]
     raw: bool,
+    /// The `from` and `after` that follow the last record printed, or else the first ones, if the reader has passed
+    /// other entries since. A recovery may give those up, and no record.
+    #[arg(skip)]
+    fallback: Option<(Option<u64>, Option<pb::Receipt>)>,
 }
 
 type Client = LogClient<Session>;
@@ -106,12 +110,17 @@ async fn append(
     mut after: Option<pb::Receipt>,
 ) -> Result<()> {
     // Each record names the one before it, so that none is added to a history that lost its predecessor.
+    let mut is_first = true;
     let mut append = async |data: Vec<u8>| {
         let request = pb::AppendRequest { data: data.into(), after: after.take() };
         let response = client.append(request).await.map_err(|status| match is_interruption(&status) {
             true => explain(status).context("the record may or may not have been appended"),
+            false if !is_first && status.code() == Code::FailedPrecondition => explain(status).context(
+                "each line is appended after the last receipt printed; to go on regardless, run this again without --after",
+            ),
             false => explain(status),
         })?;
+        is_first = false;
         after = response.into_inner().receipt;
         anyhow::Ok(writeln!(stdout(), "{}", show_receipt(&after))?)
     };
@@ -169,6 +178,12 @@ impl Reader {
                 }
             },
         };
+        if status.code() == Code::FailedPrecondition
+            && let Some(place) = self.fallback.take()
+        {
+            (self.from, self.after) = place;
+            return Ok(anyhow!("the history has changed; going back to the last record"));
+        }
         if is_interruption(&status) { Ok(explain(status)) } else { Err(explain(status)) }
     }
 
@@ -179,6 +194,12 @@ impl Reader {
                 true => out.write_all(&record.data)?,
                 false => writeln!(out, "{} {}", show_receipt(&record.receipt), escape(&record.data))?,
             }
+        }
+        match page.records.last() {
+            Some(record) => {
+                self.fallback = (record.receipt != page.last).then(|| (None, record.receipt.clone()))
+            }
+            None => drop(self.fallback.get_or_insert_with(|| (self.from, self.after.clone()))),
         }
         (self.from, self.after) = (Some(page.next), page.last.clone().or(self.after.take()));
         Ok(out.flush()?)
