@@ -7,7 +7,8 @@ and a file of its own.
 
 - A leader that fails just as it answers a slow grant has yet to send out the renewal that makes up for that, while later entries have
   logged the lease clock. The lease could then be short by the time that the commit took, less the failover. In five scripts with commits that take W, it never was.
-- A stream of renewals is answered in order. One whose age has been [judged](w43-a-paused-leader-promises-time-that-is-gone.md) can then wait behind an earlier one that is sent again.
+  Nor was it in twelve more, with other writes under way, commits slowed by W or by disks, and the leader killed or cut off at the reply. The likely reason is that
+  the first election after a grant restarts the lease in full.
 
 **Hangs**
 

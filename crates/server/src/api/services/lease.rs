@@ -8,12 +8,16 @@ use caulk_node::kv::{Command, LeaseId, Outcome};
 use futures_util::FutureExt;
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
 
 /// Clients renew all their leases on one stream. One at a time, thousands would not be renewed in time. While
 /// commits age, each takes W, and etcd's client sends it again twice a second meanwhile.
 const RENEWALS_AT_ONCE: usize = 4096;
 /// What one takes up from its request until its turn to be answered.
 const RENEWAL_BYTES: usize = 2 << 10;
+/// How long an answer waits for the one before it. Its lease runs down meanwhile, and the client counts from the reply.
+const LONGEST_TURN: Duration = Duration::from_millis(50);
 
 pub async fn grant(backend: Arc<Backend>, request: pb::LeaseGrantRequest) -> Answer<pb::LeaseGrantResponse> {
     let response =
@@ -39,9 +43,30 @@ pub fn keep_alive(
     let start = move |request: Answer<_>| {
         let claim = backend.account.claim(Resource::RequestBytes, RENEWAL_BYTES);
         let request = if claim.is_some() { request } else { Err(errors::status(Error::Overloaded)) };
-        renew(backend.clone(), request).map(|response| (response, claim))
+        renew(backend.clone(), request).map(|response| Ok((response?, claim)))
     };
-    requests.map(start).buffered(RENEWALS_AT_ONCE).map(|(response, _)| Ok((response?, Piece::Whole)))
+    in_turn(requests.map(start)).map(|answer| answer.map(|(response, _)| (response, Piece::Whole)))
+}
+
+/// Answers come in the order of their requests, as from etcd, unless that would make one stale. An error ends the
+/// stream, and promises nothing, so it waits for as long as it takes.
+fn in_turn<T>(
+    renewals: impl Stream<Item = impl Future<Output = Answer<T>>>,
+) -> impl Stream<Item = Answer<T>> {
+    let mut last = oneshot::channel::<()>().1;
+    let queue = move |renewal| {
+        let (unanswered, next) = oneshot::channel();
+        let earlier = std::mem::replace(&mut last, next);
+        FutureExt::then(renewal, |answer: Answer<T>| async move {
+            match answer {
+                Ok(_) => drop(tokio::time::timeout(LONGEST_TURN, earlier).await),
+                Err(_) => drop(earlier.await),
+            }
+            drop(unanswered);
+            answer
+        })
+    };
+    renewals.map(queue).buffer_unordered(RENEWALS_AT_ONCE)
 }
 
 async fn renew(
@@ -71,4 +96,33 @@ pub async fn list(backend: Arc<Backend>, _: pb::LeaseLeasesRequest) -> Answer<pb
     let Outcome::Leases(leases) = response.outcome else { return Err(mismatch()) };
     let leases = leases.into_iter().map(|lease| pb::LeaseStatus { id: lease.0 }).collect();
     Ok(pb::LeaseLeasesResponse { header: backend.header(response.revision), leases })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn three_renewals() -> ([oneshot::Sender<Answer<u8>>; 3], impl Stream<Item = Option<u8>> + Unpin) {
+        let [(a, first), (b, second), (c, third)] = [(); 3].map(|()| oneshot::channel());
+        let renewals = [first, second, third].map(|renewal| renewal.map(Result::unwrap));
+        ([a, b, c], Box::pin(in_turn(futures_util::stream::iter(renewals)).map(Result::ok)))
+    }
+
+    #[tokio::test]
+    async fn an_answer_does_not_go_stale_behind_a_slow_one() {
+        let ([_slow, second, _third], mut answers) = three_renewals();
+        second.send(Ok(2)).unwrap();
+        assert_eq!(tokio::time::timeout(Duration::from_secs(10), answers.next()).await, Ok(Some(Some(2))));
+    }
+
+    /// No timer fires, since nothing yields to the runtime.
+    #[tokio::test]
+    async fn other_answers_keep_their_order() {
+        let ([first, second, third], mut answers) = three_renewals();
+        for (renewal, answer) in [(third, Err(mismatch())), (second, Ok(2)), (first, Ok(1))] {
+            assert_eq!(answers.next().now_or_never(), None);
+            renewal.send(answer).unwrap();
+        }
+        assert_eq!(answers.collect().now_or_never(), Some(vec![Some(1), Some(2), None]));
+    }
 }
