@@ -10,8 +10,7 @@ outage its disk kept the cut and forgot the metadata, and the cluster reported t
 **Fix.** A node that starts unproven on a machine that has kept its power cuts nothing in its first W, unless it knows of a commit that is as high.
 After a power loss there is no need: what the disk shows then, it has not forgotten.
 
-A restart that loses the memo too is taken for a power loss, so the report may still come then, as in [K3](k03-a-loss-that-may-be-none.md). That was not staged.
-To wait after every power loss would close it, but would put W before any recovery that cuts an unacknowledged tail.
+A restart that loses the memo too is taken for a power loss, so the report can still come then ([H77](h77-a-restart-without-the-memo-cuts-at-once.md)).
 
 **Cost.** Such a node can recover up to W later, and not at all while it is restarted more often than that and no leader commits.
 

@@ -11,6 +11,9 @@ The same goes for three that ran alone, if one has recorded an entry of which no
 And it goes for a node that has cut an entry which was never committed, if the only copy of its metadata that is left still says that the entry was written
 ([H22](h22-a-cut-outlives-its-metadata.md)). Its disk looks as if it had lost that entry.
 
+So can a blackout in which only the leader's disk tears, if it tears entries that its metadata names and that nobody else has
+([seen once](../../docs/results/promises.md)).
+
 **Cause.** The three may have run alone, and acknowledged writes that the two never saw.
 
 **Why no fix can exist.** [The disks would look the same](../excuses.md) if they had. To go on would break promise 2 in that

@@ -15,7 +15,7 @@ until it drafted the entry, or asked for a confirmation that has since come. If 
 election timeout, the member renews the lease again before it answers.
 
 Where a round trip always takes longer than that, no answer would ever do. So each refusal allows the next attempt four times as long, and
-such a lease can be short by what that round trip takes beyond the grace. A reply can also be held up after the member has judged it, on its way
+such a lease can be short by what the way back takes beyond the grace ([W59](w59-a-far-member-promises-too-long.md)). A reply can also be held up after the member has judged it, on its way
 to the client. Only a client that counts from its request is safe from both.
 
 **Cost.** A grant or renewal whose answer is late takes another commit, and two more if it is always over an election timeout late. While one has waited
