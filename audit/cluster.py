@@ -497,6 +497,8 @@ class Cluster:
             if not done.returncode:
                 break
         if self.expect("P31", done.returncode == 0, f"recover --accept-loss failed: {done.stdout[-300:]}"):
+            shown, applied = ([*map(int, re.findall(r"^Kept .* entry (\d+)", it.stdout, re.M))] or [0] for it in (plan, done))
+            self.expect("P31", min(applied) >= shown[0], f"the dry run kept entry {shown}, and --accept-loss only {applied}")
             kept = until(lambda: (op := self.do(self.client.read(ALL, "final"))).views and op, 10)
             self.stage(self.expect("P31", kept, "no read succeeds after recover"), "recover did not work")
             self.recoveries.append((began, kept, plan.stdout + done.stdout, all_survive, "P31"))

@@ -5,13 +5,14 @@ Storms deal random faults, nearly all of which caulk's documents say it survives
 
 import os
 import random
+import re
 import shutil
 import signal
 import statistics
 import subprocess
 from time import monotonic as now, sleep
 
-from clients import ALL, REQUEST_TIMEOUT
+from clients import ALL, REQUEST_TIMEOUT, value_of
 from cluster import CAULK, LAB, LONG_LOG, SHORT_LOG, WINDOW, LoneVoterChangeRefused, patch, until
 
 SCENARIOS = {}
@@ -530,10 +531,28 @@ def slow_learner(c):
     return "forked or not"
 
 
-@scenario(quick=True)
-def forgotten_election(c):
+def last_before_election(c, three, doomed):
+    """Starts the three, which may wait before they cut `doomed` off. Returns the last images of all five that are from before
+    any cut and any new term, and a time before those were taken."""
+    def terms():
+        return {n.status().get("term") for n in c.others(three)}
+    before, value, last = terms(), value_of(doomed.id).encode(), c.images(c.nodes)
+    c.start(three)
+    deadline = now() + 30
+    while now() < deadline:
+        sleep(0.2)
+        moment, images = c.images(c.nodes)
+        if terms() != before or not all(any(value in data for _, _, data in images[n].values()) for n in three):
+            break
+        last = moment, images
+    return last
+
+
+@scenario(quick=[""], **{"": {}, "wiped": dict(wipe=True)})
+def forgotten_election(c, wipe=False):
     """Three cut off entries that were never committed, a new leader commits others, and all five lose power. Those three
-    disks forget all that. The other two forget only their metadata, and so have every acknowledged write between them."""
+    disks forget all that. The other two forget only their metadata, and so have every acknowledged write between them.
+    With `wipe`, one disk is left of each kind, and `caulk recover` must keep the right one's branch."""
     nodes, c.may_be_lost = c.found(flags=LONG_LOG), True
     for _ in range(5):
         c.quiet()
@@ -545,11 +564,9 @@ def forgotten_election(c):
         c.heal()
         sleep(0.5)
         c.note(f"{(holders := [n for n in nodes if n.find(doomed.id)])} hold an entry that is not committed")
-        images = c.images(three)[1]
-        moment, more = c.images(two)
+        moment, images = last_before_election(c, three, doomed) if {*holders} == {*three} else (0, c.start(three))
         c.board.hold = False
-        c.start(three)
-        if {*holders} == {*three} and c.writes_resume(moment + WINDOW - 0.3 - now()):
+        if c.writes_resume(moment + WINDOW - 0.3 - now()):
             sleep(0.03)
             c.pause(nodes)
             in_time = now() < moment + WINDOW - 0.1
@@ -561,9 +578,14 @@ def forgotten_election(c):
     else:
         c.stage(False, "no election could be staged within 2 s")
     for node in two:
-        images[node] = node.image() | {name: file for name, file in more[node].items() if name.startswith("meta-")}
+        images[node] = node.image() | {name: file for name, file in images[node].items() if name.startswith("meta-")}
     for node, image in images.items():
         node.put_back(image)
+    if wipe:
+        def last_entry(node):
+            return int(re.search(r"^entries .* to (\d+)", c.caulk("inspect", "--data-dir", node.data).stdout, re.M)[1])
+        for node in c.others([three[0], max(two, key=last_entry)]):
+            node.mount()
     c.start(nodes)
     if not c.writes_resume(10) and reports_loss(c):
         c.note(c.details())
