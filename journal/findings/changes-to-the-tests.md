@@ -258,4 +258,23 @@ The verdicts are from reading the difference, unless they say what was run.
 | The test of shedding fills the pool of requests and that of streams in turn, and not at once | Both together are now over an address's limit | Sound. No assertion has changed |
 | The audit notes every 10 s who is not ready | To show what a slow repair lacks | Sound. The limit and the verdict are as before |
 
+## With the fixes since f870d5fd
+
+| The change | Why | Verdict |
+|---|---|---|
+| The scripts that recover one voter and a blank node, while others go on, leave that node its `old-flags` | `caulk recover` now refuses if the flags name a newcomer ([L41](../bugs/l41-recover-went-on-with-two-of-five.md)) | Sound. The recovery still takes place, no output has changed, and the refusal has its own script |
+| `fill` writes values of 284 bytes, not 300. The fixtures of version 1 are written anew, with a trim at offset 240, not 224 | Each entry's header has 8 more bytes ([L40](../bugs/l40-a-power-loss-hid-an-old-era.md)) | Sound. A put's batch is as long as before. We hunted the 59 planted bugs again that the simulator's scripts and tests must catch, and 58 were caught. The next row has the other |
+| `an_outage_in_the_middle_of_a_change` looks again after 30 s more | It no longer caught `one-sided-recovery`, already at f870d5fd. A learner is waited for too, for as long as the script looked | **Tightened.** It catches that bug again |
+| The two scripts of a slow leader pause for 8 and 9 ms between calls, not 10 | The same. Their output has a delay in milliseconds, and the voters of an election | Sound. With each pause from 6 to 12 ms, only such details differ. They fail if a slow leader stays, if its successor makes way too, or if it tries again at once |
+| The planted bug `old-era-without-a-leader-gives-way` ignored an entry's time as well as the saved one | Either can now show that an old era went on | **Undone.** Two scripts catch it with the saved time alone ignored, which is harder to see |
+| The scripts of H47, H48 and K7's power loss are no longer expected to fail. H60's is H48's with 400 keys | Their bugs are fixed | Sound. No expected output has changed. H48's also delays every checkpoint |
+| After a revocation, the test of the log's permissions skips a tail's empty pages before it demands the denial | A tail now gets those ([W47](../bugs/w47-a-tail-that-missed-nothing-was-trimmed.md)) | **Tightened.** It would have waited for ever while a revoked reader got empty pages. Now none may pass the record that is appended afterwards |
+| Oracle: an append may be refused because its receipt may have been given up | That is [W45](../bugs/w45-an-append-followed-a-record-that-was-given-up.md)'s rule | Sound. Only if the receipt is trimmed, and there has been a forced recovery |
+| A unit test of `recover`'s count now expects a refusal where a flag lists a learner that was removed | That machine may have been added again ([L50](../bugs/l50-recover-misread-the-flags.md)) | Sound. The old expectation was the bug. Without that flag it must still go on |
+| W41's program waits until its lister has been cut off, and only then probes | The probe's answer could take the place of one of the lister's, so that nothing was staged | Sound. Both conditions of its set-up, and what it judges, are unchanged |
+| L42's program also tries `--without-memory`. Other tests pass a new argument or field | New code | Sound. No assertion is gone |
+| The four tightenings of d792c645, above | | Sound. Each only takes an excuse away, or adds a check |
+| The audit's `forgotten-election` puts the disks back to the last moment before the cut, and not to before the restart | A cut now waits for W ([H22](../bugs/h22-a-cut-outlives-its-metadata.md)), so the old moment was more than W before the power loss, and nothing was staged | Changed by the audit's keeper, and not read by another. What is judged is the same. It broke P1 and P32 on bbff0a6 in two runs of two, as the old one did ([L7](../bugs/l07-forgotten-terms-are-used-again.md)) |
+| The audit demands that `--accept-loss` keeps as much as the dry run, and has a scenario in which `recover` asks for a branch | [L42](../bugs/l42-recover-gave-up-more-than-the-dry-run.md). No scenario made it ask any more | Stricter |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

@@ -249,9 +249,10 @@ async fn not_by_the_log_service() {
     let records = next(&mut tail).await.unwrap().records;
     assert_eq!(records.iter().map(|record| &record.data[..]).collect::<Vec<_>>(), [b"record"; 2]);
     site.revoke_anns_role().await;
-    roots.append(record()).await.unwrap();
+    let hidden = roots.append(record()).await.unwrap().into_inner().receipt.unwrap().index;
+    // Empty pages from before the revocation may still be on their way.
     let mut page = next(&mut tail).await;
-    while page.as_ref().is_ok_and(|page| page.records.is_empty()) {
+    while page.as_ref().is_ok_and(|page| page.records.is_empty() && page.next <= hidden) {
         page = next(&mut tail).await;
     }
     denied(page);
