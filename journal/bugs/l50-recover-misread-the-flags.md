@@ -7,8 +7,11 @@ had taken the names of two that had missed their own removal. Once, two members 
 
 **Cause.** In counting an `--initial-cluster`, any node of the right name stood for a listed member, and an address that was on record as removed was left out.
 
-**Fix.** A namesake stands in only for an address that the disks have heard of, and every listed address counts.
+**Fix.** A namesake stands in only for a member's address, and every listed address counts. A process that has seen a leader commit offers no list, since its flags are older
+than what it knows. The first form of this fix lacked that, and a tester showed that it had an operator restart the only node whose memory had the writes. It also took a
+namesake for a successor at an address that was once removed.
 
-**Cost.** Where the voters' own disks are too few, a flag that still lists removed members can make it refuse. Correct the flag.
+**Cost.** Where the voters' own disks are too few, a node that was started in the outage with a flag that still lists removed members can make it refuse. Correct the flag.
 
-**Tests.** `voters_that_may_have_joined_unseen_count_as_absent` and `voters_that_may_have_been_removed_unseen_are_no_majority`, in `tests/forced.rs`.
+**Tests.** `voters_that_may_have_joined_unseen_count_as_absent` and `voters_that_may_have_been_removed_unseen_are_no_majority`, in `tests/forced.rs`, and script
+`forced_recovery/a_running_nodes_old_flags_count_for_nothing`.

@@ -199,6 +199,8 @@ impl Reader {
             Some(record) => {
                 self.fallback = (record.receipt != page.last).then(|| (None, record.receipt.clone()))
             }
+            // To go back to zero would be to go on from whatever is retained then, and pass over what is not.
+            None if self.after.is_none() && self.from.unwrap_or(0) == 0 => {}
             None => drop(self.fallback.get_or_insert_with(|| (self.from, self.after.clone()))),
         }
         (self.from, self.after) = (Some(page.next), page.last.clone().or(self.after.take()));
@@ -255,4 +257,16 @@ pub fn escape(record: &[u8]) -> String {
 #[test]
 fn a_record_prints_on_one_line_whatever_it_holds() {
     assert_eq!(escape(b"caf\xc3\xa9 \"x\"\n\\\xff"), r#"café "x"\n\\\xff"#);
+}
+
+#[test]
+fn a_reader_from_zero_does_not_go_back_there() {
+    let mut reader = Reader { from: None, after: None, raw: false, fallback: None };
+    let passed = |index| Some(pb::Receipt { index, ..pb::Receipt::default() });
+    for index in [5, 9] {
+        reader
+            .print(&pb::ReadResponse { next: index + 1, last: passed(index), ..Default::default() })
+            .unwrap();
+    }
+    assert_eq!(reader.fallback, Some((Some(6), passed(5))));
 }

@@ -161,14 +161,13 @@ fn count_listed(
     known: &Configuration,
     present: &[(Introduction, Option<MemberReport>)],
 ) -> Option<(usize, usize)> {
-    // A namesake stands in only for an address that `known` has heard of. Any other may be that of its successor.
-    let is_known =
-        |address: &str| known.get(Member::at(address)).is_some() || known.was_removed(Member::at(address));
-    let has_answered = |(name, address): &&(String, String)| {
-        present.iter().any(|(own, _)| own.address == *address || own.name == *name && is_known(address))
+    // A namesake stands in only for a member's address. Any other may be that of its successor, even one that was once removed.
+    let stands_for = |own: &Introduction, (name, address): &(String, String)| {
+        own.address == *address || own.name == *name && known.get(Member::at(address)).is_some()
     };
-    // One that was removed counts too, for it may have been added again.
-    (!list.is_empty()).then(|| (list.iter().filter(has_answered).count(), list.len() / 2 + 1))
+    let listed = list.iter().filter(|entry| present.iter().any(|(own, _)| stands_for(own, entry))).count();
+    let nodes = present.iter().filter(|(own, _)| list.iter().any(|entry| stands_for(own, entry))).count();
+    (!list.is_empty()).then(|| (listed.min(nodes), list.len() / 2 + 1))
 }
 
 /// Of the newest era, committed or not: the old history could go on under it.

@@ -245,5 +245,13 @@ fn voters_that_may_have_been_removed_unseen_are_no_majority() {
     let mut with_heirs = list(1);
     (with_heirs[0].1, with_heirs[1].1) = ("new1".into(), "new2".into());
     assert_eq!(count(true, &[&list(1), &with_heirs]), (1, 3), "other machines have taken their names");
+
+    let earlier = [1, 2].map(|number| Introduction { address: format!("new{number}"), ..node(number) });
+    let moved = five.clone().replacing(&Configuration::founding(&earlier).unwrap());
+    let configurations = Configurations::starting_with(logged(0, moved));
+    let knowing = report(Answer { configurations, ..whole(4) }, chain(4));
+    let present = [(node(1), knowing.clone()), (node(2), knowing), (node(3), None)];
+    let plan = plan_recovery(&present, &[&with_heirs], LeaderId::default(), None);
+    assert_eq!((plan.answered, plan.needed), (1, 3), "and have gone back to addresses that were removed");
     assert_eq!(count(false, &[&list(1), &list(3)]), (3, 3), "one of three own disks would know of a change");
 }

@@ -95,7 +95,7 @@ pub struct RecoverReply {
     pub own: Introduction,
     /// The version that it knows the cluster to be at.
     version: Version,
-    /// Its `--initial-cluster`, for when the disks cannot say who the members are.
+    /// Its `--initial-cluster`, for when the disks cannot say who the members are. It is empty if the node has learned of them since.
     seeds: Vec<(String, String)>,
     /// The member's wall clock, in microseconds since 1970.
     clock: u64,
@@ -528,10 +528,13 @@ impl Replica {
         }
         // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
         let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
+        // To correct an old flag would take a restart, and that would cost the state in memory.
+        let knows_better =
+            self.has_been_led && self.configuration().is_some_and(|it| !it.members().is_empty());
         Ok(RecoverReply {
             own: self.introduction(),
             version: self.version(),
-            seeds: self.context.config.initial_cluster.clone(),
+            seeds: if knows_better { Vec::new() } else { self.context.config.initial_cluster.clone() },
             clock: self.context.machine.clock.wall_clock(),
             preview,
             shown: self.shown.filter(|shown| shown.at > began_at),
