@@ -270,11 +270,12 @@ The verdicts are from reading the difference, unless they say what was run.
 | The scripts of H47, H48 and K7's power loss are no longer expected to fail. H60's is H48's with 400 keys | Their bugs are fixed | Sound. No expected output has changed. H48's also delays every checkpoint |
 | After a revocation, the test of the log's permissions skips a tail's empty pages before it demands the denial | A tail now gets those ([W47](../bugs/w47-a-tail-that-missed-nothing-was-trimmed.md)) | **Tightened.** It would have waited for ever while a revoked reader got empty pages. Now none may pass the record that is appended afterwards |
 | Oracle: an append may be refused because its receipt may have been given up | That is [W45](../bugs/w45-an-append-followed-a-record-that-was-given-up.md)'s rule | Sound. Only if the receipt is trimmed, and there has been a forced recovery |
-| A unit test of `recover`'s count now expects a refusal where a flag lists a learner that was removed | That machine may have been added again ([L50](../bugs/l50-recover-misread-the-flags.md)) | Sound. The old expectation was the bug. Without that flag it must still go on |
-| W41's program waits until its lister has been cut off, and only then probes | The probe's answer could take the place of one of the lister's, so that nothing was staged | Sound. Both conditions of its set-up, and what it judges, are unchanged |
+| A unit test of `recover`'s count now expects a refusal where a flag lists a learner that was removed | That machine may have been added again ([L50](../bugs/l50-recover-misread-the-flags.md)) | Sound. The old expectation was the bug. Without that flag it must still go on. A second reader agrees: the old input now demands a refusal, and the old result is still demanded of a current flag |
+| W41's program waits until its lister has been cut off, and only then probes | The probe's answer could take the place of one of the lister's, so that nothing was staged | Sound. Both conditions of its set-up, and what it judges, are unchanged. A second reader agrees: only their order is new, and each has its own wait |
 | L42's program also tries `--without-memory`. Other tests pass a new argument or field | New code | Sound. No assertion is gone |
+| The three tests that were tightened or undone above: the outage in a change, the planted bug, and the log's permissions | Whoever checks a change and then changes it needs a checker too | Sound. The script keeps its first look and adds one. The planted bug removes less of the rule. The permissions' loop skips fewer pages, and still demands the denial |
 | The four tightenings of d792c645, above | | Sound. Each only takes an excuse away, or adds a check |
-| The audit's `forgotten-election` puts the disks back to the last moment before the cut, and not to before the restart | A cut now waits for W ([H22](../bugs/h22-a-cut-outlives-its-metadata.md)), so the old moment was more than W before the power loss, and nothing was staged | Changed by the audit's keeper, and not read by another. What is judged is the same. It broke P1 and P32 on bbff0a6 in two runs of two, as the old one did ([L7](../bugs/l07-forgotten-terms-are-used-again.md)) |
-| The audit demands that `--accept-loss` keeps as much as the dry run, and has a scenario in which `recover` asks for a branch | [L42](../bugs/l42-recover-gave-up-more-than-the-dry-run.md). No scenario made it ask any more | Stricter |
+| The audit's `forgotten-election` puts the disks back to the last moment before the cut, and not to before the restart | A cut now waits for W ([H22](../bugs/h22-a-cut-outlives-its-metadata.md)), so the old moment was more than W before the power loss, and nothing was staged | Sound. The three still forget the cut and the election, the other two only their metadata, and the power still fails within W. What is judged is the same. In its author's runs it broke P1 and P32 on bbff0a6 in two runs of two, as the old one did ([L7](../bugs/l07-forgotten-terms-are-used-again.md)) |
+| The audit demands that `--accept-loss` keeps as much as the dry run, and has a scenario in which `recover` asks for a branch | [L42](../bugs/l42-recover-gave-up-more-than-the-dry-run.md). No scenario made it ask any more | Stricter. Both only add checks, and the pattern matches what the command prints |
 
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).
