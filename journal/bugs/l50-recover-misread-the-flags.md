@@ -7,11 +7,15 @@ had taken the names of two that had missed their own removal. Once, two members 
 
 **Cause.** In counting an `--initial-cluster`, any node of the right name stood for a listed member, and an address that was on record as removed was left out.
 
-**Fix.** A namesake stands in only for a member's address, and every listed address counts. A process that has seen a leader commit offers no list, since its flags are older
-than what it knows. The first form of this fix lacked that, and a tester showed that it had an operator restart the only node whose memory had the writes. It also took a
-namesake for a successor at an address that was once removed.
+**Fix.** A namesake stands in only for a member's address, and every listed address counts. A process that has kept up with a leader offers no list that names only members and
+removed members, since it knows better.
+
+Testers broke two earlier forms of this fix. The first had an operator restart the only node whose memory had the writes, and took a namesake for a successor at an address that was
+once removed. The second withheld the list of any process that had heard a leader, although a flag can be given ahead of a change.
 
 **Cost.** Where the voters' own disks are too few, a node that was started in the outage with a flag that still lists removed members can make it refuse. Correct the flag.
+So can a running one that has outlived over 16 removals. That need not be restarted, for a blank node at a listed address counts too.
 
 **Tests.** `voters_that_may_have_joined_unseen_count_as_absent` and `voters_that_may_have_been_removed_unseen_are_no_majority`, in `tests/forced.rs`, and script
-`forced_recovery/a_running_nodes_old_flags_count_for_nothing`.
+`forced_recovery/a_running_nodes_old_flags_count_for_nothing`, and
+[`l50_a_flag_is_given_ahead_of_the_change`](../../bug-tests/fixed/l50_a_flag_is_given_ahead_of_the_change.py).

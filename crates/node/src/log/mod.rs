@@ -70,8 +70,8 @@ pub struct Replica {
     reserved: Option<Reservation>,
     /// The last plan that `caulk recover` has printed.
     shown: Option<recover::Shown>,
-    /// This process has seen a leader commit. So it knows more of the members than its flags do, which are older.
-    has_been_led: bool,
+    /// This process has kept up with a leader, and so knows of every change of members that came before its flags.
+    has_been_current: bool,
     door: Door,
     /// The last news of the connection to each peer. Consensus is told again whenever it is
     /// booted.
@@ -217,7 +217,7 @@ impl Replica {
             life,
             reserved: None,
             shown: None,
-            has_been_led: false,
+            has_been_current: false,
             door,
             links: PerMember::default(),
             lost: None,
@@ -303,8 +303,7 @@ impl Replica {
         self.unreadable_since.take_if(|_| {
             matches!(&self.life, Life::Open(open) if open.consensus.is_proven() && open.consensus.log().is_whole())
         });
-        self.has_been_led =
-            self.has_been_led || self.leader().is_some_and(|(_, id)| self.last_commit().leader_id == id);
+        self.has_been_current |= self.consensus().is_some_and(|consensus| consensus.counts());
         self.follow_committed_version();
         self.step_door();
         self.save_guard();

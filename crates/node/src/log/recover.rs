@@ -8,7 +8,7 @@ use super::copies::{ChunkRun, Copies, CopyStep, next_copy};
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
     self as consensus, Chain, Condition, Consensus, EntryId, ForcedRecovery, Introduction, LeaderId,
-    MAX_PEERS, Manifest, MemberReport, Members, Offset, RecoveryPlan, Version,
+    MAX_PEERS, Manifest, Member, MemberReport, Members, Offset, RecoveryPlan, Version,
 };
 use caulk_kv::{Revision, Store};
 use caulk_storage::{ClusterId, Guard, Unsupported};
@@ -95,7 +95,7 @@ pub struct RecoverReply {
     pub own: Introduction,
     /// The version that it knows the cluster to be at.
     version: Version,
-    /// Its `--initial-cluster`, for when the disks cannot say who the members are. It is empty if the node has learned of them since.
+    /// Its `--initial-cluster`, for when the disks cannot say who the members are. It is empty if the node knows better.
     seeds: Vec<(String, String)>,
     /// The member's wall clock, in microseconds since 1970.
     clock: u64,
@@ -529,8 +529,12 @@ impl Replica {
         // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
         let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
         // To correct an old flag would take a restart, and that would cost the state in memory.
-        let knows_better =
-            self.has_been_led && self.configuration().is_some_and(|it| !it.members().is_empty());
+        let mut listed = self.context.config.seeds().map(|address| Member::at(address));
+        let knows_better = self.has_been_current
+            && self.configuration().is_some_and(|known| {
+                !known.members().is_empty()
+                    && listed.all(|it| known.get(it).is_some() || known.was_removed(it))
+            });
         Ok(RecoverReply {
             own: self.introduction(),
             version: self.version(),
