@@ -529,11 +529,11 @@ impl Replica {
         // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
         let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
         // To correct an old flag would take a restart, and that would cost the state in memory.
-        let mut listed = self.context.config.seeds().map(|address| Member::at(address));
+        let listed = || self.context.config.seeds().map(|address| Member::at(address));
         let knows_better = self.has_been_current
             && self.configuration().is_some_and(|known| {
-                !known.members().is_empty()
-                    && listed.all(|it| known.get(it).is_some() || known.was_removed(it))
+                listed().any(|it| known.was_removed(it))
+                    && listed().all(|it| known.get(it).is_some() || known.was_removed(it))
             });
         Ok(RecoverReply {
             own: self.introduction(),

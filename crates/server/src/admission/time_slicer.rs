@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -22,10 +22,21 @@ const SHARED_WEIGHT: u64 = 4;
 const ORDINARY_NANOS: u64 = 100_000;
 /// More would not fit in a slice, and to wake thousands only to make them wait again is costly too.
 const WOKEN_PER_SLICE: usize = 128;
+/// No slice can cut short the one run in which a connection begins thousands of calls. So after this many, from all sources,
+/// connections are read only a little until the sockets have been looked at.
+const BEGUN_AT_A_TIME: usize = 1024;
 
 /// Makes a [`TimeSlicer`] for each source, and so knows whether there are several.
 #[derive(Default)]
-pub(super) struct TimeSlicers(Arc<()>);
+pub(super) struct TimeSlicers(Arc<Crowd>);
+
+/// The calls that all the sources have just begun.
+#[derive(Default)]
+struct Crowd {
+    begun: AtomicUsize,
+    /// How often those have come to [`BEGUN_AT_A_TIME`], and the sockets been looked at since.
+    number: AtomicU64,
+}
 
 /// Spawns the tasks of one source.
 #[derive(Clone)]
@@ -33,7 +44,7 @@ pub(crate) struct TimeSlicer(Arc<TimeSlice>);
 
 struct TimeSlice {
     /// Held by each source's slice, and by their maker.
-    sources: Arc<()>,
+    sources: Arc<Crowd>,
     spent_nanos: AtomicU64,
     waiting: Mutex<Waiting>,
 }
@@ -58,6 +69,12 @@ impl TimeSlicers {
 impl TimeSlicer {
     pub fn spawn(&self, task: impl Future + Send + 'static) {
         tokio::spawn(self.slice(task).map(drop));
+    }
+
+    /// A number for this spell, if too many calls have just begun for much to be read from any connection.
+    pub fn crowd(&self) -> Option<u64> {
+        let Crowd { begun, number } = &*self.0.sources;
+        (begun.load(Relaxed) >= BEGUN_AT_A_TIME).then(|| number.load(Relaxed))
     }
 
     /// For the part of a task that is done for the source.
@@ -127,6 +144,14 @@ impl TimeSlice {
 impl<F: Future + Send + 'static> hyper::rt::Executor<F> for TimeSlicer {
     fn execute(&self, task: F) {
         self.spawn(task);
+        if self.0.sources.begun.fetch_add(1, Relaxed) + 1 == BEGUN_AT_A_TIME {
+            let slice = self.0.clone();
+            tokio::spawn(async move {
+                tokio::task::yield_now().await;
+                slice.sources.number.fetch_add(1, Relaxed);
+                slice.sources.begun.store(0, Relaxed);
+            });
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use crate::admission::Resource;
 use crate::net::Stream;
 use futures_util::future::{BoxFuture, FutureExt};
 use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
@@ -22,6 +22,8 @@ const LEAST_READ_BYTES: u64 = 64 << 10;
 
 /// How much is read from a connection before its calls get a turn.
 const READ_AT_A_TIME: usize = 64 << 10;
+/// The same while many calls have just begun. It is enough for an ordinary request, and too little for thousands.
+const READ_WHILE_CROWDED: usize = 1 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Deadlines {
@@ -88,12 +90,14 @@ pub(super) struct Counted {
     client: Arc<Client>,
     /// Since reading last had to wait.
     read_bytes: usize,
+    /// The last crowd in which it has had its [`READ_WHILE_CROWDED`].
+    read_in_crowd: Option<u64>,
     pause: Option<BoxFuture<'static, ()>>,
 }
 
 impl Counted {
     pub fn new(stream: Box<dyn Stream>, activity: Arc<Activity>, client: Arc<Client>) -> Counted {
-        Counted { stream, activity, client, read_bytes: 0, pause: None }
+        Counted { stream, activity, client, read_bytes: 0, read_in_crowd: None, pause: None }
     }
 
     fn count(&self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
@@ -116,6 +120,19 @@ impl AsyncRead for Counted {
         if self.read_bytes >= READ_AT_A_TIME {
             ready!(self.pause.get_or_insert_with(|| yield_now().boxed()).poll_unpin(context));
             (self.read_bytes, self.pause) = (0, None);
+        }
+        if let crowd @ Some(_) = self.client.account.slicer.crowd() {
+            // HTTP/2 asks again after each call that it begins, so one yield would hold nothing back.
+            if self.read_in_crowd == crowd {
+                _ = pin!(yield_now()).poll(context);
+                return Poll::Pending;
+            }
+            let mut bytes = [0; READ_WHILE_CROWDED];
+            let mut few = ReadBuf::new(&mut bytes[..into.remaining().min(READ_WHILE_CROWDED)]);
+            ready!(Pin::new(&mut self.stream).poll_read(context, &mut few))?;
+            into.put_slice(few.filled());
+            self.read_in_crowd = crowd;
+            return Poll::Ready(Ok(()));
         }
         let before = into.filled().len();
         let poll = Pin::new(&mut self.stream).poll_read(context, into);
@@ -149,5 +166,31 @@ impl AsyncWrite for Counted {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admission::{Pools, Refusals};
+    use hyper::rt::Executor;
+    use std::net::SocketAddr;
+    use tokio::io::AsyncReadExt;
+
+    #[tokio::test]
+    async fn once_one_source_has_begun_many_calls_another_is_read_only_a_little_until_the_node_has_had_its_turn()
+     {
+        let pools = Pools::new(Arc::new(Refusals::new(Arc::default())), Arc::default());
+        let [first, second] = [1, 2].map(|host| SocketAddr::from(([10, 0, 0, host], 1)));
+        let client = Client::new(second, None, pools.account(second.into()));
+        let endless = tokio::io::join(tokio::io::repeat(1), tokio::io::sink());
+        let mut stream = Counted::new(Box::new(endless), Arc::default(), client);
+        let slicer = pools.account(first.into()).slicer.clone();
+        (0..2000).for_each(|_| slicer.execute(async {}));
+
+        let mut bytes = [0; 8192];
+        let at_once: usize = (0..100).filter_map(|_| stream.read(&mut bytes).now_or_never()).flatten().sum();
+        assert_eq!(at_once, READ_WHILE_CROWDED);
+        assert_eq!(stream.read(&mut bytes).await.unwrap(), bytes.len());
     }
 }
