@@ -10,7 +10,7 @@ outage its disk kept the cut and forgot the metadata, and the cluster reported t
 **Fix.** A node that starts unproven on a machine that has kept its power cuts nothing in its first W, unless it knows of a commit that is as high.
 After a power loss there is no need: what the disk shows then, it has not forgotten.
 
-A restart that loses the memo too is taken for a power loss, so the report can still come then ([H77](h77-a-restart-without-the-memo-cuts-at-once.md)).
+That missed a restart which loses the memo too. The fix of [H77](h77-a-restart-without-the-memo-cuts-at-once.md) has replaced this one.
 
 **Cost.** Such a node can recover up to W later, and not at all while it is restarted more often than that and no leader commits.
 

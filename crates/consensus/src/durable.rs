@@ -14,6 +14,8 @@ pub struct Metadata {
     pub hard_state: HardState,
     /// The history up to an entry whose sync had returned before this was written. Damage below it is never a torn write.
     pub synced_to: Chain,
+    /// `synced_to` has been lowered ahead of a cut, and that may not have aged (R5).
+    pub is_retracting: bool,
     /// The most that the node may have acknowledged. It is set from the moment that the node is unproven until its recovery
     /// ends, since refilling the log hides the evidence.
     pub acked_at_most: Option<AckBound>,
@@ -43,6 +45,7 @@ impl Metadata {
         Metadata {
             hard_state: HardState::default(),
             synced_to: Chain::at(EntryId::GENESIS),
+            is_retracting: false,
             acked_at_most: None,
             refilling: AckBound::default(),
             term_may_be_old: false,

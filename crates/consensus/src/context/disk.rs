@@ -64,10 +64,20 @@ impl Context {
             return true;
         }
         if self.retraction.is_none_or(|it| it.kept.end > kept.end) {
-            self.retraction = Some(Retraction { kept, aged_at: None });
-            self.out.save();
+            self.retract(kept);
         }
-        self.retraction.and_then(|it| it.aged_at).is_some_and(|at| at <= self.now)
+        !self.is_retracting()
+    }
+
+    /// Lowers `synced_to` to `kept`.
+    pub fn retract(&mut self, kept: EntryId) {
+        self.retraction = Some(Retraction { kept, aged_at: None });
+        self.out.save();
+    }
+
+    /// Whether a power loss could still bring back a higher `synced_to`.
+    pub fn is_retracting(&self) -> bool {
+        self.retraction.is_some_and(|it| it.aged_at.is_none_or(|at| self.now < at))
     }
 
     /// Answers for `chain` from now on. What the disk lacks of it is a hole, and what it has besides must then be `cut`.
@@ -186,11 +196,12 @@ impl Context {
     fn metadata(&self, evidence: Option<Evidence>) -> Box<Metadata> {
         let chain = self.log.chain();
         let written = evidence.map(|evidence| evidence.written_at_least);
-        let synced_to = match self.retraction.map(|it| it.kept).or(written) {
-            None => chain.clone(),
-            Some(written) if chain.contains(written) => chain.up_to(written),
-            Some(written) => Chain::at(written),
-        };
+        let synced_to =
+            match self.retraction.map(|it| it.kept).into_iter().chain(written).min_by_key(|it| it.end) {
+                None => chain.clone(),
+                Some(written) if chain.contains(written) => chain.up_to(written),
+                Some(written) => Chain::at(written),
+            };
         // Until a checkpoint has aged, a power loss could still take it, so the next boot must read it again.
         let durable = |checkpoint: &Checkpoint| match checkpoint.stage {
             Stage::Verified { .. } => Checkpoint { stage: Stage::Written, ..*checkpoint },
@@ -199,6 +210,7 @@ impl Context {
         Box::new(Metadata {
             hard_state: self.hard.to_saved(),
             synced_to,
+            is_retracting: self.is_retracting(),
             configurations: self.log.configurations().clone(),
             acked_at_most: evidence.map(|evidence| evidence.bound_to_save),
             refilling: evidence.map_or(AckBound::default(), |evidence| evidence.refilling),

@@ -55,8 +55,6 @@ pub(crate) struct Context {
     pub book: AddressBook,
     ageing: LogAgeing,
     retraction: Option<Retraction>,
-    /// R5: an earlier process on this machine may have lowered `synced_to`, and that has aged only by then.
-    pub inherited_aged_at: Time,
     /// The configuration that the operator was last told of.
     reported: Arc<Configuration>,
     pub lag: LocalLag,
@@ -100,7 +98,6 @@ impl Context {
             book,
             ageing,
             retraction: None,
-            inherited_aged_at: Time::ZERO,
             reported,
         }
     }

@@ -43,7 +43,7 @@ impl Consensus {
     /// Starts from what storage `found` on the disk and in the machine's memory. `seed` must be new each time.
     pub fn boot(config: Config, now: Time, seed: u64, found: Found) -> Consensus {
         let start = boot::weigh(&config, &found);
-        let has_kept_power = found.memo.is_some();
+        let was_retracting = found.metadata.as_ref().is_some_and(|metadata| metadata.is_retracting);
         let Found { holdings, unchained, checkpoints, searched_to, trim: proposed_trim, ruined_next, .. } =
             found;
         let log = Log::new(
@@ -58,8 +58,9 @@ impl Consensus {
         .with_skipped(start.skipped);
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
         cx.remembered = start.remembered;
-        if has_kept_power && start.proven.is_none() {
-            cx.inherited_aged_at = now + cx.config.fsync_window;
+        // Nothing tells how long ago that was, or whether the disk has lost power since.
+        if was_retracting && start.proven.is_none() {
+            cx.retract(start.evidence.written_at_least);
         }
         let mut health = Health::Unproven(start.evidence);
         if cx.is_halted() {
