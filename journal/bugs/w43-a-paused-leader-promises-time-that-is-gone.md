@@ -14,9 +14,9 @@ that had the client passed on an answer of any age.
 until it drafted the entry, or asked for a confirmation that has since come. If that moment is longer ago than a lease's grace, a quarter of an
 election timeout, the member renews the lease again before it answers.
 
-Where a round trip always takes longer than that, no answer would ever do. So each refusal allows the next attempt four times as long, and
-such a lease can be short by what the way back takes beyond the grace ([W59](w59-a-far-member-promises-too-long.md)). A reply can also be held up after the member has judged it, on its way
-to the client. Only a client that counts from its request is safe from both.
+Where a round trip always takes longer than that, no answer would ever do. So the next attempt asks for a margin
+([W59](w59-a-far-member-promises-too-long.md)). A reply can also be held up after the member has judged it, on its way
+to the client. Only a client that counts from its request is safe from that.
 
 **Cost.** A grant or renewal whose answer is late takes another commit, and two more if it is always over an election timeout late. While one has waited
 over a sixteenth of an election timeout for its commit, the leader asks for a confirmation that often. There is a new kind of forwarded response.

@@ -196,6 +196,15 @@ pub enum Op {
     Txn(Txn),
 }
 
+/// Milliseconds by which a lease outlasts its time to live, because the answer to its renewal has far to go.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Margin(pub u32);
+
+impl Margin {
+    /// What a client asks for.
+    pub const NONE: Margin = Margin(0);
+}
+
 /// Anything that a client can ask of the store, apart from a watch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -212,8 +221,8 @@ pub enum Command {
     },
     /// Ends a lease, and deletes its keys.
     Revoke(LeaseId),
-    /// Restarts a lease's countdown: etcd's `LeaseKeepAlive`.
-    Renew(LeaseId),
+    /// Restarts a lease's countdown: etcd's `LeaseKeepAlive`. The margin is added to it, this once.
+    Renew(LeaseId, Margin),
     /// Asks how long a lease has left.
     TimeToLive {
         /// The lease.

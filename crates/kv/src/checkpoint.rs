@@ -3,7 +3,7 @@
 //! ```text
 //! first chunk  1 revision compacted era clock leases keys auth_records auth_enabled? auth_revision trim_units
 //!              and, after a forced recovery or a restore: history_began log_began
-//! then         2 (lease ttl deadline fresh?)*      in order of id
+//! then         2 (lease ttl deadline fresh)*       in order of id; `fresh` is 0, or 1 + the margin
 //! then         3 (revision offset body)*            in order of key
 //! then         4 change*                           roles, users and tokens, as in `auth/change.rs`
 //! ```
@@ -11,7 +11,7 @@
 //! A chunk ends where the hash of an id or key says, so a stretch of keys that has not changed gives the same
 //! chunks in the next checkpoint, and a node that has them need not fetch them again.
 
-use crate::api::{LeaseId, Revision};
+use crate::api::{LeaseId, Margin, Revision};
 use crate::auth::{Auth, Change};
 use crate::codec::{Malformed, Sink, Source};
 use crate::leases::{Lease, MAX_TTL_SECONDS};
@@ -55,7 +55,7 @@ impl Store {
             out.signed(lease.id.0);
             out.signed(lease.ttl_seconds);
             out.number(lease.deadline);
-            out.number(lease.fresh.into());
+            out.number(lease.fresh.map_or(0, |margin| 1 + u64::from(margin.0)));
             xxh3_64(&lease.id.0.to_le_bytes())
         });
         let keys = cut(self.keys.clone().into_items(), KEYS, chunk_bytes, |record, out| {
@@ -128,7 +128,8 @@ impl Loader {
             (LEASES, Some(_)) if store.key_count() == 0 => {
                 while !from.is_empty() {
                     let (id, ttl_seconds) = (LeaseId(from.signed()?), from.natural()?.min(MAX_TTL_SECONDS));
-                    let (deadline, fresh) = (from.number()?, from.number()? != 0);
+                    let (deadline, fresh) = (from.number()?, from.number()?.checked_sub(1));
+                    let fresh = fresh.map(u32::try_from).transpose().or(Err(Malformed))?.map(Margin);
                     store.leases.insert(Lease::new(id, ttl_seconds, deadline, fresh));
                 }
             }

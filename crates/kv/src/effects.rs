@@ -5,7 +5,7 @@
 //! id       0 (none) | 1 process number | 1+step (the last id in the batch, with number + step)
 //! action   0 | 1 lease ttl | 2 lease (renew) | 3 lease (revoke) | 4 revision (compact)
 //!          | 5 checkpoint? anchor (trim unit) | 6 bytes (a record of the log service) | 7 era
-//!          | 9 change (to users, roles or tokens: see `auth/change.rs`)
+//!          | 8 lease margin (renew) | 9 change (to users, roles or tokens: see `auth/change.rs`)
 //! change   body prev | 0 0 shared rest prev (a deletion, whose key begins with `shared` bytes of the last change's)
 //! body     key 0 (a deletion) | key version created lease value
 //! prev     0 (none) | 1 offset | 2 revision place body | 3 (forgotten)
@@ -13,7 +13,7 @@
 //!
 //! The short form makes the deletion of a range less than half as long, and all writes wait while that is stored.
 
-use crate::api::{LeaseId, Revision};
+use crate::api::{LeaseId, Margin, Revision};
 use crate::auth;
 use crate::codec::{Malformed, Sink, Source};
 use crate::leases::MAX_TTL_SECONDS;
@@ -54,7 +54,7 @@ pub enum Action {
         ttl_seconds: i64,
     },
     /// Restarts a lease's countdown.
-    Renew(LeaseId),
+    Renew(LeaseId, Margin),
     /// Ends a lease. The entry's changes delete its keys.
     Revoke(LeaseId),
     /// Gives up the history before this revision.
@@ -256,7 +256,8 @@ impl Action {
         match self {
             Action::None => numbers(&[0]),
             Action::Grant { lease, ttl_seconds } => numbers(&[1, lease.0, *ttl_seconds]),
-            Action::Renew(lease) => numbers(&[2, lease.0]),
+            Action::Renew(lease, Margin::NONE) => numbers(&[2, lease.0]),
+            Action::Renew(lease, margin) => numbers(&[8, lease.0, margin.0.into()]),
             Action::Revoke(lease) => numbers(&[3, lease.0]),
             Action::Compact(revision) => numbers(&[4, revision.0]),
             Action::TrimUnit { checkpoint, anchor } => {
@@ -282,7 +283,10 @@ impl Action {
                 lease: LeaseId(from.signed()?),
                 ttl_seconds: from.natural()?.min(MAX_TTL_SECONDS),
             },
-            2 => Action::Renew(LeaseId(from.signed()?)),
+            2 => Action::Renew(LeaseId(from.signed()?), Margin::NONE),
+            8 => {
+                Action::Renew(LeaseId(from.signed()?), Margin(from.number()?.try_into().or(Err(Malformed))?))
+            }
             3 => Action::Revoke(LeaseId(from.signed()?)),
             4 => Action::Compact(Revision(from.natural()?)),
             5 => Action::TrimUnit {

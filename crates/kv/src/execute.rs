@@ -59,7 +59,7 @@ impl Store {
                 execution.grant(lease, ttl_seconds, context.salt)?
             }
             Command::Revoke(lease) => execution.revoke(lease, meter)?,
-            Command::Renew(lease) => execution.renew(lease),
+            Command::Renew(lease, margin) => execution.renew(lease, margin),
             Command::TimeToLive { lease, keys } => execution.time_to_live(lease, keys, meter)?,
             Command::AuthUpdate(_)
                 if command.may_grow() && execution.store.memory_bytes() >= meter.quota_bytes =>
@@ -343,9 +343,9 @@ impl<'a> Execution<'a> {
         revoked.inspect_err(|_| self.store.leases.insert(lease))
     }
 
-    fn renew(&mut self, lease: LeaseId) -> Outcome {
+    fn renew(&mut self, lease: LeaseId, margin: Margin) -> Outcome {
         let Some(found) = self.store.leases.get(lease) else { return Outcome::Renewed { ttl_seconds: 0 } };
-        self.effects.action = Action::Renew(lease);
+        self.effects.action = Action::Renew(lease, margin);
         Outcome::Renewed { ttl_seconds: found.ttl_seconds }
     }
 
@@ -357,8 +357,9 @@ impl<'a> Execution<'a> {
             meter.charge_answer(key.len())?;
             Ok(Bytes::copy_from_slice(key))
         });
+        let left = (lease.deadline.saturating_sub(self.effects.clock) / 1000).cast_signed();
         Ok(Outcome::TimeToLive {
-            ttl_seconds: (lease.deadline.saturating_sub(self.effects.clock) / 1000).cast_signed(),
+            ttl_seconds: left.min(lease.ttl_seconds),
             granted_seconds: lease.ttl_seconds,
             keys: keys.collect::<Result<_, Error>>()?,
         })

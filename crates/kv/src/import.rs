@@ -35,12 +35,10 @@ impl Store {
     /// Adds a lease, with its whole time to live before it. If it is known already, it keeps its keys.
     pub fn import_lease(&mut self, lease: LeaseId, ttl_seconds: i64) {
         let ttl_seconds = ttl_seconds.clamp(MIN_TTL_SECONDS, MAX_TTL_SECONDS);
-        match self.leases.by_id.get_mut(&lease) {
-            Some(known) => {
-                known.ttl_seconds = ttl_seconds;
-                self.leases.renew(lease, self.clock);
-            }
-            None => self.leases.grant(lease, ttl_seconds, self.clock),
+        let known = self.leases.get(lease).cloned();
+        self.leases.grant(lease, ttl_seconds, self.clock);
+        if let Some((known, new)) = known.zip(self.leases.by_id.get_mut(&lease)) {
+            (new.keys, new.key_bytes) = (known.keys, known.key_bytes);
         }
     }
 

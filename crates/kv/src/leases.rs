@@ -4,7 +4,7 @@
 //! therefore readings of the *lease clock*: milliseconds that are part of the replicated state, and pass only
 //! while the cluster has a working leader.
 
-use crate::api::LeaseId;
+use crate::api::{LeaseId, Margin};
 use crate::tree::{Item, Tree};
 use std::sync::Arc;
 
@@ -23,8 +23,8 @@ pub(crate) struct Lease {
     pub id: LeaseId,
     pub ttl_seconds: i64,
     pub deadline: u64,
-    /// Granted or renewed since the last change of leader.
-    pub fresh: bool,
+    /// If it was granted or renewed since the last change of leader: the largest margin since then.
+    pub fresh: Option<Margin>,
     pub keys: Tree<Arc<[u8]>>,
     /// The length of all of `keys`.
     pub key_bytes: usize,
@@ -32,7 +32,7 @@ pub(crate) struct Lease {
 
 impl Lease {
     /// A lease without keys.
-    pub fn new(id: LeaseId, ttl_seconds: i64, deadline: u64, fresh: bool) -> Lease {
+    pub fn new(id: LeaseId, ttl_seconds: i64, deadline: u64, fresh: Option<Margin>) -> Lease {
         Lease { id, ttl_seconds, deadline, fresh, keys: Tree::default(), key_bytes: 0 }
     }
 
@@ -65,29 +65,32 @@ impl Leases {
     }
 
     pub fn grant(&mut self, id: LeaseId, ttl_seconds: i64, clock: u64) {
-        self.insert(Lease::new(id, ttl_seconds, deadline(clock, ttl_seconds), true));
+        self.insert(Lease::new(id, ttl_seconds, deadline(clock, ttl_seconds), Some(Margin::NONE)));
     }
 
-    pub fn renew(&mut self, id: LeaseId, clock: u64) {
-        self.restart(id, clock, true);
+    pub fn renew(&mut self, id: LeaseId, margin: Margin, clock: u64) {
+        if let Some(lease) = self.restart(id, margin, clock) {
+            lease.fresh = lease.fresh.max(Some(margin));
+        }
     }
 
     /// A lease's holder may need a while to find the new leader, so its countdown restarts, as in etcd. Unlike
     /// in etcd that happens only once for each renewal, or a string of elections would keep a dead holder's
     /// lease alive.
     pub fn change_leader(&mut self, clock: u64) {
-        let fresh: Vec<LeaseId> =
-            self.by_id.iter().filter(|lease| lease.fresh).map(|lease| lease.id).collect();
-        fresh.into_iter().for_each(|id| self.restart(id, clock, false));
+        let fresh = Vec::from_iter(self.by_id.iter().filter_map(|lease| Some((lease.id, lease.fresh?))));
+        for (id, margin) in fresh {
+            self.restart(id, margin, clock).expect("it was just listed").fresh = None;
+        }
     }
 
-    fn restart(&mut self, id: LeaseId, clock: u64, fresh: bool) {
-        if let Some(lease) = self.by_id.get_mut(&id) {
-            self.by_deadline.remove(&(lease.deadline, id));
-            lease.deadline = deadline(clock, lease.ttl_seconds);
-            lease.fresh = fresh;
-            self.by_deadline.insert((lease.deadline, id));
-        }
+    /// It takes back nothing that an earlier margin gave.
+    fn restart(&mut self, id: LeaseId, margin: Margin, clock: u64) -> Option<&mut Lease> {
+        let lease = self.by_id.get_mut(&id)?;
+        self.by_deadline.remove(&(lease.deadline, id));
+        lease.deadline = lease.deadline.max(deadline(clock, lease.ttl_seconds) + u64::from(margin.0));
+        self.by_deadline.insert((lease.deadline, id));
+        Some(lease)
     }
 
     pub fn revoke(&mut self, id: LeaseId) {

@@ -126,7 +126,7 @@ impl Store {
         self.leases.deadlines().next().map(|(deadline, lease)| (Duration::from_millis(deadline), lease))
     }
 
-    /// When the countdown of a lease last began, by the lease clock.
+    /// When the countdown of a lease last began, by the lease clock. A margin puts that off.
     pub fn lease_began(&self, lease: LeaseId) -> Option<Duration> {
         let lease = self.leases.get(lease)?;
         let ttl = Duration::from_secs(lease.ttl_seconds.cast_unsigned());
@@ -282,7 +282,7 @@ impl Store {
             Action::Auth(change) => Arc::make_mut(&mut self.auth).apply(change),
             Action::None | Action::LogRecord(_) => {}
             Action::Grant { lease, ttl_seconds } => self.leases.grant(*lease, *ttl_seconds, self.clock),
-            Action::Renew(lease) => self.leases.renew(*lease, self.clock),
+            Action::Renew(lease, margin) => self.leases.renew(*lease, *margin, self.clock),
             Action::Revoke(lease) => self.leases.revoke(*lease),
             Action::Compact(revision) => self.compacted = *revision,
             Action::Era(era) => {

@@ -106,7 +106,7 @@ impl Grants<'_> {
             }),
             Command::Grant { .. } => self.require(|_| true),
             // A lease's end deletes its keys, and a renewal keeps them.
-            Command::Revoke(lease) | Command::Renew(lease) => {
+            Command::Revoke(lease) | Command::Renew(lease, _) => {
                 self.require(|user| user.covers_lease(WRITE, leases, *lease))
             }
             Command::TimeToLive { lease, keys } => {

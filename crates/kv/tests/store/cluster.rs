@@ -59,7 +59,7 @@ impl Cluster {
                     if let Some(effects) = effects {
                         self.commit(effects.clone());
                         // A renewal is simply sent again.
-                        if !matches!(command, Command::Renew(_)) {
+                        if !matches!(command, Command::Renew(..)) {
                             self.check_rebuild(command, &effects, &response);
                         }
                     }

@@ -61,7 +61,7 @@ impl Random {
             0 => Command::Compact(self.revision(1)),
             1..5 => Command::Grant { lease: self.lease(), ttl_seconds: self.rng.i64(-1..10) },
             5..7 => Command::Revoke(self.lease()),
-            7..9 => Command::Renew(self.lease()),
+            7..9 => Command::Renew(self.lease(), Margin::NONE),
             _ => Command::Op(self.op(2)),
         }
     }

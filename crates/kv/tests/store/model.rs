@@ -56,7 +56,7 @@ impl Model {
                 run.map.clone().into_values().filter(|kv| kv.lease == lease).for_each(|kv| run.delete(kv));
                 Outcome::Revoked
             }
-            Command::Renew(lease) => {
+            Command::Renew(lease, _) => {
                 Outcome::Renewed { ttl_seconds: leases.get(&lease).copied().unwrap_or(0) }
             }
             _ => unreachable!("not generated"),

@@ -68,7 +68,7 @@ fn needs(command: &Command, store: &Store) -> Option<Vec<(Access, Keys)>> {
     };
     let mut ops = match command {
         Command::Op(op) => vec![op],
-        Command::Revoke(id) | Command::Renew(id) => {
+        Command::Revoke(id) | Command::Renew(id, _) => {
             return Some(leased(Access::Write, &|lease| lease == *id));
         }
         Command::TimeToLive { lease: id, keys } => {
@@ -304,7 +304,7 @@ fn the_check_of_a_leases_keys_is_metered_and_made_once_for_a_transaction() {
     };
     let puts = Command::Op(txn((0..100).map(leased).collect(), Vec::new()));
     assert_eq!(cost(&puts, 1000), (Ok(()), 100 + 300));
-    for command in [puts, Command::Renew(lease), Command::Revoke(lease)] {
+    for command in [puts, Command::Renew(lease, Margin::NONE), Command::Revoke(lease)] {
         assert_eq!(cost(&command, 200), (Err(Error::TooCostly(Resource::Visits)), 201));
     }
 }

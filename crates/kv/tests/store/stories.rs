@@ -29,7 +29,7 @@ fn only_the_first_change_of_leader_after_a_renewal_restores_a_lease() {
     cluster.run(&Command::Grant { lease, ttl_seconds: 10 }).unwrap();
     let mut after_an_election = |renew| {
         if renew {
-            cluster.run(&Command::Renew(lease)).unwrap();
+            cluster.run(&Command::Renew(lease, Margin::NONE)).unwrap();
         }
         cluster.tick(3);
         cluster.both(Store::apply_leader_change);
@@ -38,6 +38,26 @@ fn only_the_first_change_of_leader_after_a_renewal_restores_a_lease() {
     };
     assert_eq!([false, false, false, true, false].map(&mut after_an_election), [10, 7, 4, 10, 7]);
     assert_eq!(time_to_live(&mut cluster, LeaseId(6)), -1);
+}
+
+#[test]
+fn neither_a_renewal_nor_a_change_of_leader_takes_a_margin_back() {
+    let (mut cluster, lease) = (Cluster::new(), LeaseId(5));
+    let deadline = |cluster: &Cluster| cluster.follower.next_deadline().unwrap().as_secs();
+    cluster.run(&Command::Grant { lease, ttl_seconds: 10 }).unwrap();
+    cluster.run(&Command::Renew(lease, Margin(2000))).unwrap();
+    assert_eq!((deadline(&cluster), time_to_live(&mut cluster, lease)), (12, 10));
+    cluster.tick(1);
+    cluster.run(&Command::Renew(lease, Margin::NONE)).unwrap();
+    assert_eq!(deadline(&cluster), 12);
+    // The answer with the margin may have left only now.
+    cluster.tick(2);
+    cluster.follower = load(cluster.follower.chunks(64)).unwrap();
+    cluster.both(Store::apply_leader_change);
+    assert_eq!(deadline(&cluster), 15);
+    cluster.tick(3);
+    cluster.run(&Command::Renew(lease, Margin::NONE)).unwrap();
+    assert_eq!(deadline(&cluster), 16);
 }
 
 #[test]

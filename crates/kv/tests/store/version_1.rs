@@ -23,7 +23,8 @@ fn sample() -> Cluster {
             Vec::from_iter((0..40).map(|key| put(&format!("key{key:02}"), "value"))),
             Vec::new(),
         )),
-        Command::Renew(lease),
+        Command::Renew(lease, Margin::NONE),
+        Command::Renew(lease, Margin(700)),
         Command::Revoke(LeaseId(8)),
         Command::Compact(Revision(3)),
     ];

@@ -279,7 +279,7 @@ impl Clients {
                     changes.iter().find(|kv| kv.version > 0).map(|kv| self.execute(&kv.value)).transpose()?
             }
             Action::Grant { lease, .. } => self.leases.handle_granted(*lease)?,
-            Action::Renew(_) | Action::Auth(_) => {}
+            Action::Renew(..) | Action::Auth(_) => {}
             Action::Era(_) => {
                 let (first, last) = (effects.revision(), self.model.latest().revision);
                 require!(first > last, "a forced recovery begins at {first:?}, after {last:?}");

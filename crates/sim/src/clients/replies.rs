@@ -20,7 +20,7 @@ impl Clients {
         judged.map_err(|why| Stop::Violation(format!("{why}: {id:?} {:?} got {result:?}", call.request)))?;
         self.tally.add(if result.is_ok() { "answers checked" } else { "errors checked" }, 1);
         let is_write = match &call.request {
-            Request::Kv { command, .. } => !command.is_read() && !matches!(command, Command::Renew(_)),
+            Request::Kv { command, .. } => !command.is_read() && !matches!(command, Command::Renew(..)),
             request => matches!(request, Request::Append { .. }),
         };
         match result {
@@ -198,7 +198,7 @@ fn expect(condition: bool, otherwise: &str) -> Result<(), String> {
 /// The lease that a command names, if any.
 fn lease_of(command: &Command) -> LeaseId {
     match command {
-        Command::Grant { lease, .. } | Command::Revoke(lease) | Command::Renew(lease) => *lease,
+        Command::Grant { lease, .. } | Command::Revoke(lease) | Command::Renew(lease, _) => *lease,
         Command::Op(Op::Put(put)) => put.lease,
         Command::Op(Op::Txn(txn)) => {
             txn.success.first().map_or(LeaseId(0), |op| lease_of(&Command::Op(op.clone())))

@@ -4,7 +4,7 @@ use super::Clients;
 use crate::dice::Dice;
 use bytes::Bytes;
 use caulk_node::kv::{
-    Command, Compare, Delete, Keys, LeaseId, Op, Operand, Put, Range, Relation, Revision, Txn,
+    Command, Compare, Delete, Keys, LeaseId, Margin, Op, Operand, Put, Range, Relation, Revision, Txn,
 };
 use caulk_node::{Index, Receipt, Request, RequestId};
 use std::time::Duration;
@@ -132,7 +132,7 @@ impl Clients {
                 let key = self.draw_key();
                 linearizable(self.draw_put(key, lease))
             }
-            _ => command(Command::Renew(lease)),
+            _ => command(Command::Renew(lease, Margin::NONE)),
         })
     }
 

@@ -5,7 +5,7 @@ use super::calls::refusal;
 use super::story::Story;
 use crate::dice::millis;
 use crate::nodes::NodeSet;
-use caulk_node::kv::{Command, LeaseId, Outcome};
+use caulk_node::kv::{Command, LeaseId, Margin, Outcome};
 use caulk_node::{Reply, Request};
 
 impl Story {
@@ -17,7 +17,9 @@ impl Story {
                 let lease = LeaseId(self.world.clients.next_id().0 as i64 + 1);
                 (lease, Command::Grant { lease, ttl_seconds: ttl.as_secs() as i64 })
             }
-            (None, last) => last.map(|(lease, _)| (lease, Command::Renew(lease))).ok_or("with what ttl?")?,
+            (None, last) => {
+                last.map(|(lease, _)| (lease, Command::Renew(lease, Margin::NONE))).ok_or("with what ttl?")?
+            }
         };
         let member = self.server(nodes)?;
         let id = self.send(member, Request::Kv { command, serializable: false });

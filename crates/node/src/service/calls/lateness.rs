@@ -4,45 +4,55 @@
 //! answer held up on the way here, and all that time the lease has been running down. So the leader says for how long
 //! after the request came it is known to have led. That gives a moment, by this node's clock, at which the promise
 //! held. If more than a lease's grace has passed since, the lease is renewed again before the client is answered.
+//!
+//! Where links are slow, every answer is that late. So the renewal asks for a *margin*, which the log adds to the lease,
+//! and its answer may be later by just so much.
 
 use super::super::Context;
 use super::super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::{Call, Calls, Stage};
 use crate::api::Request;
 use caulk_consensus::Time;
-use caulk_kv::{Command, Outcome, Response};
+use caulk_kv::{Command, Margin, Outcome, Response};
 use std::time::Duration;
 
-/// Where disks or links are slow, every answer is late. Each that is refused allows the next so many times as long.
-const BACKOFF: u32 = 4;
+/// One late answer may be due to a pause, and then a margin only keeps a dead holder's lease. So the first is at most so
+/// many graces.
+const FIRST_MARGIN: u32 = 2;
 
 /// Those of one grant or renewal. Any of them may be answered.
-#[derive(Default)]
-pub(super) struct LeaseAttempts {
-    sent: Vec<Attempt>,
-    /// How late an answer to the next may be, if that is more than the grace.
-    allowed: Duration,
-}
+pub(super) type LeaseAttempts = Vec<Attempt>;
 
-struct Attempt {
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
     number: u32,
     sent_at: Time,
-    allowed: Duration,
+    margin: Margin,
 }
 
 impl Call {
     /// Call it as each attempt is sent.
     pub(super) fn time_attempt(&mut self, cx: &Context) {
-        if matches!(*self.request, Request::Kv { command: Command::Grant { .. } | Command::Renew(_), .. }) {
-            let allowed = self.lease_attempts.allowed.max(cx.config.lease_grace());
-            self.lease_attempts.sent.push(Attempt { number: self.attempt, sent_at: cx.now, allowed });
+        let margin = match *self.request {
+            Request::Kv { command: Command::Grant { .. }, .. } => Margin::NONE,
+            Request::Kv { command: Command::Renew(_, margin), .. } => margin,
+            _ => return,
+        };
+        self.lease_attempts.push(Attempt { number: self.attempt, sent_at: cx.now, margin });
+    }
+
+    fn widen_margin(&mut self, to: Duration) {
+        if let Request::Kv { command: Command::Renew(lease, margin), serializable } = *self.request {
+            let margin = margin.max(Margin(to.as_millis().try_into().unwrap_or(u32::MAX)));
+            self.request = Request::Kv { command: Command::Renew(lease, margin), serializable }.into();
         }
     }
 
     /// The answer to a grant is kept until its lease has been renewed.
     pub(super) fn renew_if_granted(&mut self, response: &Response) -> bool {
         let Outcome::Granted { lease, .. } = response.outcome else { return false };
-        self.request = Request::Kv { command: Command::Renew(lease), serializable: false }.into();
+        self.request =
+            Request::Kv { command: Command::Renew(lease, Margin::NONE), serializable: false }.into();
         self.granted = Some(Box::new(response.clone()));
         true
     }
@@ -57,16 +67,19 @@ impl Calls {
         cx: &mut Context,
     ) {
         let Some(call) = self.calls.get_mut(&id.number) else { return };
-        let LeaseAttempts { sent, allowed } = &mut call.lease_attempts;
-        let Some(attempt) = sent.iter().find(|attempt| attempt.number == id.attempt) else { return };
-        if cx.replica.now().saturating_sub(attempt.sent_at).saturating_sub(led_for) <= attempt.allowed {
+        let Some(&attempt) = call.lease_attempts.iter().find(|it| it.number == id.attempt) else { return };
+        let age = cx.replica.now().saturating_sub(attempt.sent_at).saturating_sub(led_for);
+        let grace = cx.config.lease_grace();
+        if age <= grace + Duration::from_millis(attempt.margin.0.into()) {
             return self.handle_response(id, ForwardResponse::Done(Ok(WireReply::Kv(response))), cx);
         }
-        *allowed = attempt.allowed.saturating_mul(BACKOFF).max(*allowed);
         let is_awaited =
             id.attempt == call.attempt && matches!(call.stage, Stage::Sent(..) | Stage::Rebuilding);
         if is_awaited {
             call.renew_if_granted(&response);
+        }
+        call.widen_margin(if attempt.margin == Margin::NONE { age.min(FIRST_MARGIN * grace) } else { age });
+        if is_awaited {
             self.try_again(id.number, cx);
         }
     }

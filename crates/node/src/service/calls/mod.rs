@@ -144,7 +144,7 @@ impl Call {
             || matches!(
                 *self.request,
                 Request::Kv {
-                    command: Command::Renew(_)
+                    command: Command::Renew(..)
                         | Command::TimeToLive { .. }
                         | Command::AuthUpdate(AuthUpdate::IssueToken { .. } | AuthUpdate::RenewToken { .. }),
                     ..

@@ -15,8 +15,8 @@ use crate::api::{Error, Receipt, Request};
 use crate::veil::veil;
 use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time, Version};
 use caulk_kv::{
-    self as kv, Action, Command, Cost, Effects, ExecContext, HistoricalView, Keys, LeaseId, Meter, NotRun,
-    Revision, Store, WriteId, WriteTag,
+    self as kv, Action, Command, Cost, Effects, ExecContext, HistoricalView, Keys, LeaseId, Margin, Meter,
+    NotRun, Revision, Store, WriteId, WriteTag,
 };
 use caulk_storage::Draft;
 use std::collections::VecDeque;
@@ -109,10 +109,10 @@ impl BatchBuilder {
     }
 
     /// Starts the countdown of these leases again. Call it before the commands.
-    pub(super) fn renew(&mut self, leases: impl Iterator<Item = LeaseId>) {
-        for lease in leases {
+    pub(super) fn renew(&mut self, leases: impl Iterator<Item = (LeaseId, Margin)>) {
+        for (lease, margin) in leases {
             self.renewed += 1;
-            let executed = self.speculative.execute(&Command::Renew(lease), &[], self.exec_context());
+            let executed = self.speculative.execute(&Command::Renew(lease, margin), &[], self.exec_context());
             if let Ok((_, Some(effects))) = executed {
                 self.push(effects);
             }
@@ -199,17 +199,20 @@ impl BatchBuilder {
     /// The entry says which call it came from, so that its origin can find it if this leader fails before it answers.
     fn push_write(&mut self, work: &QueuedWrite, mut effects: Effects) -> Index {
         // A renewal is simply sent again.
-        if !matches!(effects.action(), Action::Renew(_)) {
+        if !matches!(effects.action(), Action::Renew(..)) {
             let id = work.id.write_id();
             effects.set_write_tag(WriteTag::new(id, self.last_write_id.replace(id)));
         }
-        let (Action::Grant { lease, .. } | Action::Renew(lease)) = *effects.action() else {
-            return self.push(effects);
+        let (lease, margin) = match *effects.action() {
+            Action::Grant { lease, .. } => (lease, Margin::NONE),
+            Action::Renew(lease, margin) => (lease, margin),
+            _ => return self.push(effects),
         };
         let index = self.push(effects);
         self.promises.push(Promise {
             index,
             lease,
+            margin,
             began: self.speculative.lease_clock(),
             arrived: work.arrived,
             drafted: self.began,

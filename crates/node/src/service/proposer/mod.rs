@@ -304,7 +304,7 @@ impl Proposer {
         }
         let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
         clock.advance(&state.store, cx.replica.confirmed(), cx.now);
-        self.promises.committed(cx.replica.commit().index, clock);
+        self.promises.committed(cx.replica.commit().index, |began| clock.is_prompt(began));
         clock.spares_from = self.promises.oldest();
         if let Some(speculative) = &self.speculative {
             clock.confirm_if_late(speculative, || cx.replica.request_confirmation());

@@ -8,9 +8,8 @@
 //! known to have led, for the origin to judge. While a reply waits, confirmations of the leadership keep that recent.
 
 use super::super::Context;
-use super::super::lease_clock::LeaseClock;
 use caulk_consensus::{Index, Time};
-use caulk_kv::LeaseId;
+use caulk_kv::{LeaseId, Margin};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -21,6 +20,7 @@ const RENEWALS_PER_BATCH: usize = 1024;
 pub(super) struct Promise {
     pub index: Index,
     pub lease: LeaseId,
+    pub margin: Margin,
     /// The reading of the lease clock that it counts from.
     pub began: Duration,
     pub arrived: Time,
@@ -48,9 +48,11 @@ impl Promises {
         self.uncommitted.extend(made);
     }
 
-    pub fn committed(&mut self, commit: Index, clock: &LeaseClock) {
+    /// A reply that tells of a later moment than its entry's is late however soon it leaves: the origin counts the whole
+    /// grace from that moment.
+    pub fn committed(&mut self, commit: Index, is_prompt: impl Fn(Duration) -> bool) {
         while let Some(promise) = self.uncommitted.pop_front_if(|promise| promise.index <= commit) {
-            if !clock.is_prompt(promise.began) {
+            if !is_prompt(promise.began) || self.led_at > promise.drafted {
                 self.late.push_back(promise);
             }
         }
@@ -82,12 +84,30 @@ impl Promises {
     }
 
     /// The leases that the next batch is to renew.
-    pub fn due(&self) -> impl ExactSizeIterator<Item = LeaseId> {
-        self.late.iter().take(RENEWALS_PER_BATCH).map(|promise| promise.lease)
+    pub fn due(&self) -> impl ExactSizeIterator<Item = (LeaseId, Margin)> {
+        self.late.iter().take(RENEWALS_PER_BATCH).map(|promise| (promise.lease, promise.margin))
     }
 
     /// When the oldest began that the log does not keep yet.
     pub fn oldest(&self) -> Option<Duration> {
         self.late.front().or(self.uncommitted.front()).map(|promise| promise.began)
     }
+}
+
+#[test]
+fn a_lease_is_renewed_again_if_its_reply_tells_of_a_later_moment_than_its_entry() {
+    let at = Duration::from_millis;
+    let promise = |index, drafted| Promise {
+        index: Index(index),
+        lease: LeaseId(index.cast_signed()),
+        margin: Margin(7),
+        began: drafted,
+        arrived: drafted,
+        drafted,
+    };
+    let mut promises = Promises { led_at: at(70), ..Promises::default() };
+    promises.proposed(0, vec![promise(1, at(0)), promise(2, at(80))]);
+    assert_eq!([1, 2].map(|index| promises.led_for(Index(index))), [Some(at(70)), Some(at(0))]);
+    promises.committed(Index(2), |_| true);
+    assert_eq!(Vec::from_iter(promises.due()), [(LeaseId(1), Margin(7))]);
 }

@@ -4,7 +4,7 @@ use super::{Answer, Backend, Piece, errors, mismatch};
 use crate::admission::Resource;
 use crate::proto::etcdserverpb as pb;
 use caulk_node::Error;
-use caulk_node::kv::{Command, LeaseId, Outcome};
+use caulk_node::kv::{Command, LeaseId, Margin, Outcome};
 use futures_util::FutureExt;
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use std::sync::Arc;
@@ -74,7 +74,7 @@ async fn renew(
     request: Answer<pb::LeaseKeepAliveRequest>,
 ) -> Answer<pb::LeaseKeepAliveResponse> {
     let id = request?.id;
-    let response = backend.run(Command::Renew(LeaseId(id))).await?;
+    let response = backend.run(Command::Renew(LeaseId(id), Margin::NONE)).await?;
     let Outcome::Renewed { ttl_seconds } = response.outcome else { return Err(mismatch()) };
     Ok(pb::LeaseKeepAliveResponse { header: backend.header(response.revision), id, ttl: ttl_seconds })
 }
