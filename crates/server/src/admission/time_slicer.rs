@@ -5,7 +5,7 @@
 //! peers for seconds. Instead, each source's tasks run for a slice of time, and then wait until the sockets have been
 //! looked at and everybody else has run.
 
-use futures_util::FutureExt;
+use futures_util::future::{FutureExt, lazy};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -25,6 +25,8 @@ const WOKEN_PER_SLICE: usize = 128;
 /// No slice can cut short the one run in which a connection begins thousands of calls. So after this many, from all sources,
 /// connections are read only a little until the sockets have been looked at.
 const BEGUN_AT_A_TIME: usize = 1024;
+/// A call is charged to its source only when it first runs. While so many have yet to, the source's connections are not read.
+const MOST_UNSTARTED: usize = 1024;
 
 /// Makes a [`TimeSlicer`] for each source, and so knows whether there are several.
 #[derive(Default)]
@@ -46,6 +48,8 @@ struct TimeSlice {
     /// Held by each source's slice, and by their maker.
     sources: Arc<Crowd>,
     spent_nanos: AtomicU64,
+    /// Its calls that have begun, and not yet run.
+    unstarted: AtomicUsize,
     waiting: Mutex<Waiting>,
 }
 
@@ -61,8 +65,8 @@ struct Waiting {
 
 impl TimeSlicers {
     pub fn for_new_source(&self) -> TimeSlicer {
-        let (spent_nanos, waiting) = Default::default();
-        TimeSlicer(Arc::new(TimeSlice { sources: self.0.clone(), spent_nanos, waiting }))
+        let (spent_nanos, unstarted, waiting) = Default::default();
+        TimeSlicer(Arc::new(TimeSlice { sources: self.0.clone(), spent_nanos, unstarted, waiting }))
     }
 }
 
@@ -77,10 +81,15 @@ impl TimeSlicer {
         (begun.load(Relaxed) >= BEGUN_AT_A_TIME).then(|| number.load(Relaxed))
     }
 
+    /// Whether the source's connections must wait for the calls that they have begun.
+    pub fn has_backlog(&self) -> bool {
+        self.0.unstarted.load(Relaxed) >= MOST_UNSTARTED
+    }
+
     /// For the part of a task that is done for the source.
     pub fn slice<F: Future>(&self, task: F) -> impl Future<Output = F::Output> + use<F> {
-        // Boxed, or the wrapping future would hold it twice.
-        let (slice, mut task, mut has_waited) = (self.0.clone(), Box::pin(task), false);
+        // Boxed, or the wrapping future would hold it twice. Fused, so that it is dropped in its last run, and pays for that.
+        let (slice, mut task, mut has_waited) = (self.0.clone(), Box::pin(task.fuse()), false);
         poll_fn(move |context| {
             has_waited = slice.is_over() && slice.wait(context.waker(), has_waited);
             if has_waited {
@@ -143,7 +152,9 @@ impl TimeSlice {
 
 impl<F: Future + Send + 'static> hyper::rt::Executor<F> for TimeSlicer {
     fn execute(&self, task: F) {
-        self.spawn(task);
+        let slice = self.0.clone();
+        slice.unstarted.fetch_add(1, Relaxed);
+        self.spawn(lazy(move |_| slice.unstarted.fetch_sub(1, Relaxed)).then(|_| task));
         if self.0.sources.begun.fetch_add(1, Relaxed) + 1 == BEGUN_AT_A_TIME {
             let slice = self.0.clone();
             tokio::spawn(async move {

@@ -3,6 +3,7 @@
 //! The body of a request has its own, in `transport::reader`. A client whose machine has gone, or that leaves its socket
 //! full, is noticed by the kernel (`net::tune`).
 
+use super::costly_frames::CostlyFrames;
 use super::transport::Client;
 use crate::admission::Resource;
 use crate::net::Stream;
@@ -93,11 +94,13 @@ pub(super) struct Counted {
     /// The last crowd in which it has had its [`READ_WHILE_CROWDED`].
     read_in_crowd: Option<u64>,
     pause: Option<BoxFuture<'static, ()>>,
+    frames: CostlyFrames,
 }
 
 impl Counted {
     pub fn new(stream: Box<dyn Stream>, activity: Arc<Activity>, client: Arc<Client>) -> Counted {
-        Counted { stream, activity, client, read_bytes: 0, read_in_crowd: None, pause: None }
+        let frames = CostlyFrames::default();
+        Counted { stream, activity, client, read_bytes: 0, read_in_crowd: None, pause: None, frames }
     }
 
     fn count(&self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
@@ -121,22 +124,24 @@ impl AsyncRead for Counted {
             ready!(self.pause.get_or_insert_with(|| yield_now().boxed()).poll_unpin(context));
             (self.read_bytes, self.pause) = (0, None);
         }
-        if let crowd @ Some(_) = self.client.account.slicer.crowd() {
-            // HTTP/2 asks again after each call that it begins, so one yield would hold nothing back.
-            if self.read_in_crowd == crowd {
-                _ = pin!(yield_now()).poll(context);
-                return Poll::Pending;
-            }
+        let Counted { stream, client, frames, read_bytes, read_in_crowd, .. } = &mut *self;
+        let crowd = client.account.slicer.crowd();
+        // HTTP/2 asks again after each call that it begins, so one yield would hold nothing back.
+        if client.account.slicer.has_backlog() || crowd.is_some() && *read_in_crowd == crowd {
+            _ = pin!(yield_now()).poll(context);
+            return Poll::Pending;
+        }
+        if crowd.is_some() {
             let mut bytes = [0; READ_WHILE_CROWDED];
             let mut few = ReadBuf::new(&mut bytes[..into.remaining().min(READ_WHILE_CROWDED)]);
-            ready!(Pin::new(&mut self.stream).poll_read(context, &mut few))?;
+            ready!(frames.poll_read(stream, context, &mut few))?;
             into.put_slice(few.filled());
-            self.read_in_crowd = crowd;
+            *read_in_crowd = crowd;
             return Poll::Ready(Ok(()));
         }
         let before = into.filled().len();
-        let poll = Pin::new(&mut self.stream).poll_read(context, into);
-        self.read_bytes = if poll.is_ready() { self.read_bytes + into.filled().len() - before } else { 0 };
+        let poll = frames.poll_read(stream, context, into);
+        *read_bytes = if poll.is_ready() { *read_bytes + into.filled().len() - before } else { 0 };
         poll
     }
 }
@@ -192,5 +197,40 @@ mod tests {
         let at_once: usize = (0..100).filter_map(|_| stream.read(&mut bytes).now_or_never()).flatten().sum();
         assert_eq!(at_once, READ_WHILE_CROWDED);
         assert_eq!(stream.read(&mut bytes).await.unwrap(), bytes.len());
+    }
+
+    #[tokio::test]
+    async fn a_source_is_not_read_while_many_of_its_calls_have_yet_to_run() {
+        let [account, _] = crate::admission::two_sources();
+        let client = Client::new(SocketAddr::from(([10, 0, 0, 1], 1)), None, account.clone());
+        let endless = tokio::io::join(tokio::io::repeat(1), tokio::io::sink());
+        let mut stream = Counted::new(Box::new(endless), Arc::default(), client);
+        let started = Arc::<AtomicU64>::default();
+        for started in vec![started.clone(); 10_000] {
+            account.slicer.execute(async move { started.fetch_add(1, Relaxed) });
+        }
+        stream.read_u8().await.unwrap();
+        assert!(started.load(Relaxed) > 8000);
+    }
+
+    #[tokio::test]
+    async fn only_a_few_settings_are_read_in_one_run_and_no_byte_is_lost() {
+        let frame = |kind, length| [vec![0, 0, length, kind, 0, 0, 0, 0, 0], vec![4; length.into()]].concat();
+        let (data, costly) = (frame(0, 200).repeat(20), [frame(4, 6), frame(7, 8)].concat());
+        let sent = [vec![0; 24], data.clone(), costly.repeat(50), data.clone()].concat();
+        for read_bytes in [1, 7, 100, 8192] {
+            let [account, _] = crate::admission::two_sources();
+            let client = Client::new(SocketAddr::from(([10, 0, 0, 1], 1)), None, account);
+            let socket = tokio::io::join(io::Cursor::new(sent.clone()), tokio::io::sink());
+            let mut stream = Counted::new(Box::new(socket), Arc::default(), client);
+            let (mut bytes, mut read) = (vec![0; read_bytes], Vec::new());
+            for _ in 0..sent.len() {
+                let length = stream.read(&mut bytes).now_or_never().map_or(0, Result::unwrap);
+                read.extend_from_slice(&bytes[..length]);
+            }
+            assert_eq!((read.len() - 24 - data.len()).div_ceil(costly.len()), 4);
+            stream.read_to_end(&mut read).await.unwrap();
+            assert_eq!(read, sent);
+        }
     }
 }

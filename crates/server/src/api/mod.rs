@@ -7,6 +7,7 @@
 
 mod browsers;
 pub(crate) mod calls;
+mod costly_frames;
 mod deadlines;
 pub(crate) mod listener;
 #[cfg(test)]

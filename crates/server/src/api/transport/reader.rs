@@ -99,7 +99,10 @@ pub(super) fn read_ahead(
                 let bytes = request.len() + MESSAGE_OVERHEAD_BYTES;
                 let claim = account.claim(Resource::RequestBytes, 2 * bytes).ok_or_else(too_many_requests)?;
                 let room = window.clone().acquire_many_owned(bytes.min(STREAM_WINDOW_BYTES) as u32).await;
-                let _ = queue.send(Ok((request, claim, room)));
+                // What nobody takes gives its room back at once, so the window would no longer end this run.
+                if queue.send(Ok((request, claim, room))).is_err() {
+                    break;
+                }
             }
             Ok(())
         };
@@ -112,4 +115,23 @@ pub(super) fn read_ahead(
     stream::poll_fn(move |context| queued.poll_recv(context))
         .map(|next| next.map(|(request, ..)| request))
         .boxed()
+}
+
+#[tokio::test]
+async fn no_more_is_read_ahead_once_the_call_has_ended() {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    let ([account, _], read) = (crate::admission::two_sources(), Arc::<AtomicUsize>::default());
+    let window = STREAM_WINDOW_BYTES / MESSAGE_OVERHEAD_BYTES;
+    // Several times, because `select!` begins with either branch.
+    for _ in 0..20 {
+        let counter = read.clone();
+        let count = move |_| Ok(Bytes::new()).inspect(|_| _ = counter.fetch_add(1, Relaxed));
+        let mut call = read_ahead(account.clone(), stream::iter(0..200_000).map(count).boxed());
+        call.next().await;
+        drop(call);
+        while Arc::strong_count(&read) > 1 {
+            tokio::task::yield_now().await;
+        }
+        assert!(read.swap(0, Relaxed) < 2 * window);
+    }
 }
