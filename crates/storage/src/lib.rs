@@ -53,5 +53,4 @@ pub use metadata::Owner;
 pub use reader::{ReadError, Reader, Suspect};
 pub use spare::Spare;
 pub use storage::{Boot, Effort, Fallback, OpenError, Settings, Storage};
-pub use unread::UnreadMetadata;
 pub use version::Unsupported;

@@ -1,48 +1,85 @@
-//! Keeps hold of metadata that a start has given up as unreadable, in case the errors pass after all.
+//! Keeps metadata that a start has given up as unreadable, in case the errors pass after all.
 //!
 //! Bad blocks are cured only by a write, so a node cannot wait for them for ever. But it need not write over these very files.
-//! New ones take their names, and the old stay open for as long as the process may have a use for them.
+//! They get other names, and new ones take theirs. They are true until the node has a target, and are removed before that is saved.
 
-use crate::failure::{Failure, sync_file};
+use crate::failure::{Failure, sync_file, sync_names};
 use crate::memo::StoredMemo;
 use crate::metadata::{self, BUSY, COPIES, Copy};
 use crate::scan::file_length;
-use crate::segments::TEMPORARY;
-use crate::{Disk, File, Memory, Settings, Storage};
-use caulk_consensus::{Metadata, Skipped};
+use crate::segments::{Segments, TEMPORARY};
+use crate::{Disk, identify};
+use caulk_consensus::{Metadata, Skipped, Version};
 
-/// Files of the metadata that could not be read, and have lost their names.
-pub struct UnreadMetadata {
-    files: Vec<(usize, Box<dyn File>)>,
-    /// As it was then. It may show that these were not the files of the last run.
-    memo: Option<StoredMemo>,
-    block_bytes: u64,
-}
+/// The name of such a file goes on with the number of the copy, and the run ids that the memo then allowed, if there was one.
+pub const PREFIX: &str = "unread-meta-";
+
+/// The names of the files that are kept.
+#[derive(Default)]
+pub struct UnreadMetadata(Vec<String>);
 
 impl UnreadMetadata {
-    /// Call this before a start that gives them up. It returns `None` if some copy can be read, or the disk has no room.
-    pub fn keep(disk: &dyn Disk, memory: &mut dyn Memory, settings: &Settings) -> Option<UnreadMetadata> {
-        let reads = Vec::from_iter((0..COPIES).map(|copy| metadata::try_read(disk, copy)));
-        if reads.iter().any(|read| matches!(read, Ok(Some(_)))) {
-            return None;
+    /// For a start that may write. It could read `copies`, and not those that `failed`. The `memo` is of this directory.
+    pub fn keep(
+        disk: &dyn Disk,
+        files: &[(String, u64)],
+        copies: &[Copy],
+        failed: &[usize],
+        memo: Option<&StoredMemo>,
+    ) -> Result<UnreadMetadata, Failure> {
+        let names = files.iter().map(|(name, _)| name.clone()).filter(|name| name.starts_with(PREFIX));
+        let (mut kept, runs) = (UnreadMetadata(names.collect()), memo.map(run_ids).unwrap_or_default());
+        // A disk may forget their removal, or be put back to a time before it.
+        let is_true = match copies.iter().map(|copy| &copy.stored).max_by_key(|stored| stored.sequence) {
+            Some(newest) => {
+                newest.metadata.term_may_be_old
+                    && !identify::is_copy(copies)
+                    && memo.is_none_or(|memo| memo.is_of(newest.run_id))
+            }
+            None => kept.0.iter().all(|name| name.ends_with(&runs)),
+        };
+        if !is_true {
+            kept.remove(disk)?;
         }
-        let unread = (0..COPIES).filter(|&copy| reads[copy].is_err());
-        let files = Vec::from_iter(unread.filter_map(|copy| Some((copy, replace(disk, copy).ok()?))));
-        let memo = StoredMemo::load(memory, &settings.owner, settings.versions);
-        (!files.is_empty()).then(|| UnreadMetadata { files, memo, block_bytes: disk.block_bytes() })
+        for &copy in failed.iter().filter(|_| copies.is_empty()) {
+            let name = format!("{PREFIX}{copy}");
+            if !kept.0.iter().any(|kept| kept.starts_with(&name)) {
+                match replace(disk, files, copy, &(name.clone() + &runs)) {
+                    Ok(()) => kept.0.push(name + &runs),
+                    // The first save then writes over it, which is the only way on if its blocks are bad.
+                    Err(failure) if failure.is_disk_full() => {}
+                    Err(failure) => return Err(failure),
+                }
+            }
+        }
+        Ok(kept)
     }
 
-    /// The newest metadata, once two copies can be read, if a start would have believed it of the directory that `storage` has open.
-    pub fn read(&self, storage: &Storage) -> Option<Metadata> {
-        let read = |(copy, file): &(usize, Box<dyn File>)| {
-            metadata::read_file(&**file, *copy, self.block_bytes).ok()?
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn remove(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        self.0.drain(..).try_for_each(|name| disk.remove(&name))?;
+        sync_names(disk)
+    }
+
+    /// The newest metadata, once two copies can be read, if a start would have believed it of this directory.
+    pub fn read(&self, segments: &Segments, version: Version) -> Option<Metadata> {
+        let disk = &*segments.disk;
+        let read = |name: &String| {
+            let copy = (0..COPIES).find(|copy| name.starts_with(&format!("{PREFIX}{copy}")))?;
+            metadata::read_file(&*disk.open(name).ok()?, copy, disk.block_bytes()).ok()?
         };
-        let copies = Vec::from_iter(self.files.iter().filter_map(read));
+        let copies = Vec::from_iter(self.0.iter().filter_map(read));
         let is_own = |copy: &Copy| {
             !copy.copied
-                && copy.version <= storage.version()
+                && copy.version <= version
                 && (copy.stored.cluster, copy.stored.directory)
-                    == (storage.cluster(), Some(storage.directory()))
+                    == (segments.cluster, Some(segments.directory))
         };
         let is_believed = copies.len() >= 2 && copies.iter().all(is_own);
         let has_last_save = copies.iter().any(|copy| copy.number == BUSY);
@@ -52,21 +89,28 @@ impl UnreadMetadata {
         if !has_last_save {
             newest.metadata.skipped = Skipped::default();
         }
-        let is_of_last_run = self
-            .memo
-            .as_ref()
-            .is_none_or(|memo| memo.directory != storage.directory() || memo.is_of(newest.run_id));
-        is_of_last_run.then_some(newest.metadata)
+        let is_of_last_run = |name: &String| !name.contains(RUN) || name.contains(&run_id(newest.run_id));
+        self.0.iter().all(is_of_last_run).then_some(newest.metadata)
     }
 }
 
-/// Returns the old file. The new one is as long, so that there is room for the metadata, and a start takes it for damaged.
-fn replace(disk: &dyn Disk, copy: usize) -> Result<Box<dyn File>, Failure> {
+const RUN: &str = "-run-";
+
+fn run_id(id: u64) -> String {
+    format!("{RUN}{id:016x}")
+}
+
+fn run_ids(memo: &StoredMemo) -> String {
+    [memo.run_id].into_iter().chain(memo.previous_run_id).map(run_id).collect()
+}
+
+/// The new file is as long as the old, so that there is room for the metadata, and a start takes it for damaged.
+fn replace(disk: &dyn Disk, files: &[(String, u64)], copy: usize, kept_as: &str) -> Result<(), Failure> {
     let (name, temporary) = (metadata::name(copy), format!("{TEMPORARY}metadata"));
-    let length = file_length(&disk.list()?, &name).unwrap_or(0).next_multiple_of(disk.block_bytes());
-    let (old, new) = (disk.open(&name)?, disk.create(&temporary)?);
+    let length = file_length(files, &name).unwrap_or(0).next_multiple_of(disk.block_bytes());
+    let new = disk.create(&temporary)?;
     new.write(0, &vec![0; length as usize])?;
     sync_file(&*new)?;
-    disk.rename(&temporary, &name)?;
-    Ok(old)
+    disk.rename(&name, kept_as)?;
+    Ok(disk.rename(&temporary, &name)?)
 }

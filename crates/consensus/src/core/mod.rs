@@ -45,8 +45,11 @@ pub struct Consensus {
     search: Search,
     /// R10: the highest entry that the boot found. It may be later than any time that the metadata has.
     newest_at_boot: DatedEntry,
-    /// No recovery ends before this, whatever begins it anew: the disk has moved to another machine (R6).
+    /// No recovery ends before this, whatever begins it anew: the disk has moved to another machine (R6), or could yet
+    /// bring back old metadata.
     quiet_until: Time,
+    /// See [`crate::Found::has_unread_metadata`].
+    has_unread_metadata: bool,
     /// When this node may next send a note that nobody has asked for: of a halt, of its labels, or of who it thinks the members are.
     remind_at: Time,
 }

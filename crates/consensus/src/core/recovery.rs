@@ -84,6 +84,7 @@ impl Consensus {
             newest_at_boot: found.newest,
             // Until the new run id has aged on the disk, the old machine's memo could pass for current.
             quiet_until: if found.moved { Time::MAX } else { now },
+            has_unread_metadata: found.has_unread_metadata,
             remind_at: now,
             cx,
         };
@@ -439,6 +440,10 @@ impl Consensus {
         }
         if let Some(evidence) = self.health.evidence() {
             self.health.doubt(evidence.retargeted(self.cx.log.chain(), &chain));
+        }
+        // Permits have been ageing since the boot. But until the removal has aged too, the old records could come back and deny them.
+        if std::mem::take(&mut self.has_unread_metadata) {
+            self.quiet_until = Time::MAX;
         }
         self.cx.answer_for(chain, trim, theirs, self.health.evidence());
         self.health.review(&self.cx.log);

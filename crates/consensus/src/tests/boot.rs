@@ -24,6 +24,7 @@ fn disk_of(size: usize) -> Found {
         moved: false,
         term_may_be_old: false,
         may_hide_a_copy: false,
+        has_unread_metadata: false,
         lacks_last_save: false,
         tail: AckBound::default(),
         dropped_after: None,

@@ -88,8 +88,6 @@ pub struct Replica {
     unreadable_since: Option<Time>,
     /// It was a second look that met it. A quick start may not read those blocks, and its success would end the wait.
     owes_second_look: bool,
-    /// The metadata that was given up for it, and when that is next tried.
-    unread: Option<(storage::UnreadMetadata, Time)>,
     /// The highest commit that this process may have told a client of, whatever state its disk was in (R6).
     passed_on: TermIndex,
     overheard: Option<Overheard>,
@@ -161,6 +159,8 @@ struct Open {
     prepared_at: Option<Time>,
     /// When to look again at how much of the disk is free.
     measure_at: Time,
+    /// When to try again the metadata that was given up as unreadable.
+    read_metadata_at: Time,
     /// Fetches that wait for room, at most one for each peer.
     held_tasks: Vec<consensus::Task>,
     /// How much of the log has been fetched since it was last whole.
@@ -225,7 +225,6 @@ impl Replica {
             displaced: None,
             unreadable_since: None,
             owes_second_look: false,
-            unread: None,
             passed_on: TermIndex::default(),
             overheard: None,
             read_only: ReadOnly::No,
@@ -400,7 +399,6 @@ impl Replica {
     }
 
     fn close(&mut self, storage: Storage, mut failure: Failure) {
-        self.unread = None;
         if failure.is_displacement() {
             self.displaced = Some(storage);
         } else {
@@ -430,7 +428,6 @@ impl Replica {
 
     /// On an error the replica is left failed, and tries again by itself.
     fn open_disk(&mut self, occasion: Occasion) -> Result<(), storage::OpenError> {
-        self.drop_outdated_metadata();
         let cluster = match occasion {
             Occasion::Start | Occasion::SecondLook(_) => None,
             Occasion::Wiped(cluster, version) => Some((cluster, version)),
@@ -446,10 +443,6 @@ impl Replica {
             settings.effort = Effort::SecondLook;
         }
         let mut open = |settings: storage::Settings| {
-            if settings.gives_up_unreadable && self.unread.is_none() {
-                let kept = storage::UnreadMetadata::keep(&*machine.disk, &mut *machine.memory, &settings);
-                self.unread = kept.map(|kept| (kept, Time::ZERO));
-            }
             Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), fallback)
         };
         let (mut opened, now) = (open(settings.clone()), machine.clock.now());

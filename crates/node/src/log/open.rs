@@ -34,6 +34,7 @@ impl Open {
             room_bytes: Arc::default(),
             prepared_at: None,
             measure_at: now,
+            read_metadata_at: now,
             held_tasks: Vec::new(),
             repaired_bytes: 0,
             checkpointer: Checkpointer::default(),

@@ -17,6 +17,7 @@ use crate::memo::StoredMemo;
 use crate::metadata::{self, BUSY, COPIES, Copy, MetadataFile, Owner};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
+use crate::unread::{self, UnreadMetadata};
 use crate::writer::{REPAIR_JOURNAL, Writer};
 use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, version};
 use caulk_consensus::{
@@ -98,7 +99,7 @@ impl Storage {
         if !settings.is_unpacking && scan::file_length(&files, identify::PACKED_BACKUP).is_some() {
             return Err(Refusal::Packed.into());
         }
-        let (copies, has_unread_copy) = read_metadata(&*disk, &settings)?;
+        let (copies, failed) = read_metadata(&*disk, &settings)?;
         let memo = StoredMemo::load(memory, &settings.owner, settings.versions);
         let cluster = identify::cluster(&files, &copies);
         version::refuse_later(&*disk, &files, &copies, cluster, settings.versions).map_err(Refusal::from)?;
@@ -114,10 +115,17 @@ impl Storage {
         let known = identify::directory(&files, cluster, &mut copies).filter(|_| !identify::is_copy(&copies));
         let directory = known.or(fallback.directory).unwrap_or(NO_DIRECTORY);
         let memo = memo.filter(|memo| memo.cluster == cluster);
+        let own_memo = memo.as_ref().filter(|memo| memo.directory == directory);
+        let unread = match settings.only_reads {
+            true => Ok(UnreadMetadata::default()),
+            false => UnreadMetadata::keep(&*disk, &files, &copies, &failed, own_memo),
+        };
         let segments = Segments::new(disk, cluster, directory, &files);
-        let opened = Storage::boot(segments, memory, settings.clone(), seed, files, copies, memo);
-        let opened = opened.and_then(|mut boot| {
-            boot.found.may_hide_a_copy |= has_unread_copy;
+        let opened = unread.and_then(|unread| {
+            let mut boot = Storage::boot(segments, memory, settings.clone(), seed, files, copies, memo)?;
+            boot.found.may_hide_a_copy |= !failed.is_empty();
+            boot.found.has_unread_metadata = !unread.is_empty();
+            boot.storage.unread = unread;
             boot.storage.raise_version(version).map(|()| boot)
         });
         Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory, &settings))?))
@@ -188,6 +196,7 @@ impl Storage {
             moved,
             term_may_be_old,
             may_hide_a_copy: copies.len() == 1,
+            has_unread_metadata: false,
             holdings: scan.holdings,
             unchained: scan.unchained,
             configurations: scan.configurations,
@@ -238,6 +247,7 @@ impl Storage {
         Storage {
             log: Writer::new(segments, settings.segment_bytes, rng.draw()),
             metadata: metadata::Writer::new(stored, copies, moved, settings.may_lie),
+            unread: UnreadMetadata::default(),
             checkpoints: Checkpoints::new(disk, cluster),
             marked: version::marked(files),
             guard: Guard::marked(files),
@@ -410,15 +420,15 @@ impl Storage {
 }
 
 /// The first save overwrites the copies that could not be read. Of any two that can, one has the newest term and vote.
-/// Also returns whether a read failed.
-fn read_metadata(disk: &dyn Disk, settings: &Settings) -> Result<(Vec<Copy>, bool), Failure> {
+/// Also returns those that could not.
+fn read_metadata(disk: &dyn Disk, settings: &Settings) -> Result<(Vec<Copy>, Vec<usize>), Failure> {
     let reads: Vec<_> = (0..COPIES).map(|copy| metadata::try_read(disk, copy)).collect();
-    let has_failed = reads.iter().any(Result::is_err);
+    let failed = Vec::from_iter((0..COPIES).filter(|&copy| reads[copy].is_err()));
     let copies: Vec<Copy> = reads.into_iter().flatten().flatten().collect();
-    if has_failed && (copies.len() < 2 && !settings.gives_up_unreadable || settings.only_reads) {
+    if !failed.is_empty() && (copies.len() < 2 && !settings.gives_up_unreadable || settings.only_reads) {
         return Err(Failure::Unreadable("the metadata"));
     }
-    Ok((copies, has_failed))
+    Ok((copies, failed))
 }
 
 /// Tells bad blocks, which only a write will cure, from a disk that can read nothing for the time being.
@@ -445,6 +455,8 @@ fn newest(copies: &[Copy]) -> Option<&Copy> {
 fn has_moved(files: &[(String, u64)], copies: &[Copy], memory: &dyn Memory) -> bool {
     match newest(copies) {
         Some(copy) => copy.stored.machine != memory.machine(),
-        None => (0..COPIES).any(|copy| scan::file_length(files, &metadata::name(copy)).is_some()),
+        None => files.iter().any(|(name, _)| {
+            name.starts_with(unread::PREFIX) || (0..COPIES).any(|copy| *name == metadata::name(copy))
+        }),
     }
 }

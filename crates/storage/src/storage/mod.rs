@@ -15,11 +15,12 @@ use crate::guard::Guard;
 use crate::memo::StoredMemo;
 use crate::metadata;
 use crate::spare::Spare;
+use crate::unread::UnreadMetadata;
 use crate::writer::Writer;
 use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Owner, Reader, version};
 use caulk_consensus::{
-    AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, TermIndex,
-    Version, Versions, Write,
+    AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Metadata, Offset,
+    TermIndex, Version, Versions, Write,
 };
 use std::ops::Range;
 use std::sync::Arc;
@@ -82,6 +83,7 @@ pub struct Storage {
     settings: Settings,
     log: Writer,
     metadata: metadata::Writer,
+    unread: UnreadMetadata,
     checkpoints: Checkpoints,
     memo_file: StoredMemo,
     memo_error: Option<String>,
@@ -259,6 +261,12 @@ impl Storage {
     /// Carries out one of consensus's writes. Entries are durable only after the next [`Storage::sync`].
     pub fn write(&mut self, write: Write, memory: &mut dyn Memory) -> Result<(), Failure> {
         let disk = self.log.segments.disk.clone();
+        // A target clears that flag, and is saved before the log changes.
+        if let Write::Save(metadata) | Write::SaveOneCopy { metadata, .. } = &write
+            && !metadata.term_may_be_old
+        {
+            self.unread.remove(&*disk)?;
+        }
         match write {
             Write::Put(batch) => self.log.put(batch.range.after.end, batch.bytes)?,
             Write::SetAside(ranges) => {
@@ -296,6 +304,25 @@ impl Storage {
             Write::DeleteCheckpoint(at) => self.delete_checkpoint(&checkpoint::name_at(at))?,
         }
         Ok(())
+    }
+
+    /// Whether metadata that was given up as unreadable is still kept.
+    pub fn has_unread_metadata(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// That metadata, if it can be read now.
+    pub fn unread_metadata(&self) -> Option<Metadata> {
+        self.unread.read(&self.log.segments, self.version())
+    }
+
+    /// Makes that the node's metadata again. The directory must then be opened afresh.
+    pub fn take_back(&mut self, old: Metadata, memory: &mut dyn Memory) -> Result<(), Failure> {
+        // It is saved as that of an unproven node, and under this run's id, so that no older memo vouches for it.
+        let unproven = Metadata { acked_at_most: Some(old.acked_at_most.unwrap_or_default()), ..old };
+        let mut files = std::mem::take(&mut self.unread);
+        self.write(Write::Save(Box::new(unproven)), memory)?;
+        files.remove(&*self.log.segments.disk)
     }
 
     /// Keeps a copy of entries that a forced recovery gives up, as far as there is room. Returns how many bytes that was.
