@@ -17,14 +17,15 @@ use http::{HeaderName, Method, Request, Response, StatusCode};
 use http_body::Frame;
 use prost::Message;
 use prost_reflect::{DynamicMessage, Kind, MessageDescriptor, MethodDescriptor};
-use serde::de::{Deserialize, IgnoredAny};
+use serde::de::Deserialize;
 use serde_json::{Value, json};
 use tonic::{Code, Status};
 
 static HAS_LEADER: HeaderName = HeaderName::from_static("grpc-metadata-hasleader");
 const PREFIXES: [&str; 2] = ["/v3/", "/v3beta/"];
-/// An unfinished object is parsed again whenever more of it arrives, so it must stay short.
+/// A stream's objects are translated on the node's thread, so each must be short, and a run must not take many.
 const MAX_STREAMED_OBJECT_BYTES: usize = 64 << 10;
+const TRANSLATED_AT_A_TIME: usize = 64 << 10;
 const MAX_ERROR_CHARACTERS: usize = 500;
 /// How many bytes of protobuf a byte that is translated counts for, in deciding what is done [`offload`].
 const JSON_COST: usize = 16;
@@ -111,29 +112,68 @@ fn objects<B>(reader: Reader<B>, input: Input) -> Messages
 where
     B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
 {
-    stream::try_unfold((reader, input), |(mut reader, input)| async move {
-        loop {
-            let mut values = serde_json::Deserializer::from_slice(&reader.buffer).into_iter::<IgnoredAny>();
-            let unfinished = match values.next() {
-                Some(Ok(_)) => {
-                    let json = reader.take(values.byte_offset());
-                    return Ok(Some((input.translate(&json)?, (reader, input))));
-                }
-                Some(Err(error)) if !error.is_eof() => return Err(malformed(error)),
-                Some(Err(unfinished)) => Some(unfinished),
-                // White space between two objects is not the start of one, and must not start its deadline.
-                None => {
-                    reader.take(reader.buffer.len());
-                    None
-                }
-            };
-            check_length(&reader.buffer, MAX_STREAMED_OBJECT_BYTES)?;
-            if !reader.fill_stream().await? {
-                return unfinished.map_or(Ok(None), |error| Err(malformed(error)));
-            }
+    stream::try_unfold((reader, input, 0), |(mut reader, input, mut translated_bytes)| async move {
+        if translated_bytes >= TRANSLATED_AT_A_TIME {
+            tokio::task::yield_now().await;
+            translated_bytes = 0;
         }
+        let Some(json) = next_object(&mut reader).await? else { return Ok(None) };
+        Ok(Some((input.translate(&json)?, (reader, input, translated_bytes + json.len()))))
     })
     .boxed()
+}
+
+/// If the body ends inside an object, that is returned as it is, and the parser will say what is wrong.
+async fn next_object<B>(reader: &mut Reader<B>) -> Answer<Option<Bytes>>
+where
+    B: http_body::Body<Data = Bytes> + Unpin,
+{
+    // White space between two objects is not the start of one, and must not start its deadline.
+    while reader.buffer.trim_ascii_start().is_empty() {
+        reader.take(reader.buffer.len());
+        if !reader.fill_stream().await? {
+            return Ok(None);
+        }
+    }
+    if !reader.buffer.trim_ascii_start().starts_with(b"{") {
+        return Err(Status::invalid_argument("expected a JSON object"));
+    }
+    let mut end = ObjectEnd::default();
+    loop {
+        if let Some(length) = end.find(&reader.buffer) {
+            return Ok(Some(reader.take(length)));
+        }
+        check_length(&reader.buffer, MAX_STREAMED_OBJECT_BYTES)?;
+        if !reader.fill_stream().await? {
+            return Ok(Some(reader.take(reader.buffer.len())));
+        }
+    }
+}
+
+/// Looks at each byte once, though an object may arrive a byte at a time.
+#[derive(Default)]
+struct ObjectEnd {
+    scanned: usize,
+    depth: usize,
+    in_string: bool,
+}
+
+impl ObjectEnd {
+    /// `json` begins with an object, and with all that it had the last time. Returns the object's length, if it is complete.
+    fn find(&mut self, json: &[u8]) -> Option<usize> {
+        loop {
+            let byte = json.get(self.scanned)?;
+            self.scanned += 1;
+            match (byte, self.in_string) {
+                (b'"', _) => self.in_string = !self.in_string,
+                (b'\\', true) => self.scanned += 1,
+                (b'{', false) => self.depth += 1,
+                (b'}', false) if self.depth == 1 => return Some(self.scanned),
+                (b'}', false) => self.depth -= 1,
+                _ => {}
+            }
+        }
+    }
 }
 
 /// Waits for the first response, so that a call that fails at once gets an HTTP status that says so.
@@ -316,5 +356,46 @@ mod tests {
             };
             assert_eq!(call.kind(), kind, "{}", call.name);
         }
+    }
+
+    fn watch_requests(frames: impl Iterator<Item = Bytes> + Send + 'static) -> Messages {
+        let body = stream::iter(frames.map(|data| Ok::<_, Status>(Frame::data(data))));
+        let [account, _] = crate::admission::two_sources();
+        let reader =
+            Reader::new(http_body_util::StreamBody::new(body), &account, std::time::Duration::from_secs(600));
+        let kind = DESCRIPTORS.get_message_by_name("etcdserverpb.WatchRequest").unwrap();
+        objects(reader, Input { kind, max_steps: 10_000 })
+    }
+
+    #[tokio::test]
+    async fn a_streams_objects_are_the_same_however_they_arrive() {
+        let json = br#" {"a":"}\"{\\","progress_request":{}}{} {"b":[{}]} {"c":"#;
+        for length in [1, 2, 3, json.len()] {
+            let requests = watch_requests(json.chunks(length).map(Bytes::from_static));
+            let lengths: Vec<_> = requests.map(|request| request.map(|it| it.len()).ok()).collect().await;
+            assert_eq!(lengths, [Some(2), Some(0), Some(0), None]);
+        }
+        assert!(watch_requests([Bytes::from("}")].into_iter()).next().await.unwrap().is_err());
+    }
+
+    /// To parse it again after each byte takes some seconds.
+    #[tokio::test]
+    async fn an_object_that_arrives_a_byte_at_a_time_is_not_parsed_again_and_again() {
+        let cpu = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).tv_sec;
+        let json = format!(r#"{{"a":[{}0]}}"#, "0,".repeat(32_000));
+        let frames = json.repeat(3).into_bytes().into_iter().map(|byte| Bytes::from(vec![byte]));
+        let began = cpu();
+        assert_eq!(
+            watch_requests(frames).filter(|request| std::future::ready(request.is_ok())).count().await,
+            3
+        );
+        assert!(cpu() - began < 3);
+    }
+
+    #[tokio::test]
+    async fn only_so_much_of_a_stream_is_translated_in_one_run() {
+        let object = Bytes::from(format!(r#"{{"a":"{}"}}"#, "x".repeat(16 << 10)));
+        let mut requests = watch_requests(std::iter::repeat_n(object, 60));
+        assert_eq!(std::iter::from_fn(|| futures_util::FutureExt::now_or_never(requests.next())?).count(), 4);
     }
 }
