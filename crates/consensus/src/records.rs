@@ -189,6 +189,11 @@ impl RecordKeeper {
         self.find(trio).is_some()
     }
 
+    /// Whether this node may act in some trio.
+    pub fn has_permits(&self) -> bool {
+        self.every_permit.is_some() || !self.permits.is_empty()
+    }
+
     pub fn is_aged(&self, trio: Members, now: Time) -> bool {
         self.find(trio).is_some_and(|permit| permit.recorded.is_done(now)) || self.is_every_permit_aged(now)
     }

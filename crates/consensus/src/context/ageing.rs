@@ -20,6 +20,8 @@ pub struct LogAgeing {
     aged: EntryId,
     /// Later ends of the chain, in order. Each has the time at which its span began, and at which it will have aged.
     ageing: VecDeque<(EntryId, Time, Time)>,
+    /// The `synced_to` of metadata that is about to be synced.
+    pub named: Option<EntryId>,
 }
 
 impl LogAgeing {

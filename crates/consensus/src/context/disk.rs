@@ -35,7 +35,11 @@ impl Context {
         self.log.append(batch.clone(), RECENT_UNITS * self.config.io_unit_bytes);
         self.out.write(Write::Put(batch));
         self.out.update_memo();
-        self.schedule.save_soon(self.now);
+        if self.hard.records().has_permits() {
+            self.schedule.save_early(self.now)
+        } else {
+            self.schedule.save_soon(self.now)
+        }
     }
 
     /// Puts entries into a hole. R9: the metadata first ceases to call them skipped, or damage to them could pass for that after a
@@ -155,7 +159,8 @@ impl Context {
         self.out.on_save_queued();
         self.hard.on_save_queued();
         self.write_memo(evidence);
-        self.out.write(Write::Save(self.metadata(evidence)));
+        let metadata = self.metadata_to_save(evidence);
+        self.out.write(Write::Save(metadata));
         self.schedule.on_saved(self.now, &self.config);
     }
 
@@ -165,7 +170,8 @@ impl Context {
         if self.out.take_stale_memo() || self.needs_save() {
             self.write_memo(evidence);
         }
-        self.out.write(Write::SaveOneCopy { metadata: self.metadata(evidence), refresh });
+        let metadata = self.metadata_to_save(evidence);
+        self.out.write(Write::SaveOneCopy { metadata, refresh });
     }
 
     /// R6: the mark is saved together with a `synced_to` that names the whole chain.
@@ -191,6 +197,12 @@ impl Context {
 
     fn needs_save(&self) -> bool {
         self.out.is_metadata_stale() || self.hard.is_unsaved()
+    }
+
+    fn metadata_to_save(&mut self, evidence: Option<Evidence>) -> Box<Metadata> {
+        let metadata = self.metadata(evidence);
+        self.ageing.named = Some(metadata.synced_to.end()).filter(|&end| end == self.log.end());
+        metadata
     }
 
     fn metadata(&self, evidence: Option<Evidence>) -> Box<Metadata> {
@@ -260,9 +272,12 @@ impl Context {
         self.schedule.on_synced(took);
         self.now = now;
         self.out.on_synced();
+        // R13: a trio's logs may have to deny a commit (R5, row 2a), and one that was misplaced shows only if `synced_to` names it.
+        let named = self.ageing.named.take();
+        let end = if self.hard.records().has_permits() { named } else { Some(self.log.end()) };
         // An unproven node's chain is only what it means to fetch.
-        if is_proven {
-            self.ageing.on_synced(self.log.end(), now, self.config.fsync_window);
+        if let Some(end) = end.filter(|_| is_proven) {
+            self.ageing.on_synced(end, now, self.config.fsync_window);
         }
         self.hard.on_synced(now + self.config.fsync_window);
         if let Some(retraction) = &mut self.retraction {

@@ -22,6 +22,8 @@ pub struct SaveSchedule {
     /// When to look for chores.
     due_at: Time,
     is_stale: bool,
+    /// One lag after the last lazy save.
+    next_save_at: Time,
     /// How long the last two syncs took. One slow sync does not make a slow disk.
     syncs: [Duration; 2],
     /// How many of the metadata's resting copies are behind, and when the next may be refreshed.
@@ -34,6 +36,7 @@ impl SaveSchedule {
         SaveSchedule {
             due_at: now,
             is_stale: false,
+            next_save_at: now,
             syncs: Default::default(),
             copies_behind: 0,
             refresh_at: now,
@@ -66,13 +69,26 @@ impl SaveSchedule {
         } else if self.copies_behind > 0 {
             self.look_at(self.refresh_at);
         }
+        if self.is_stale {
+            self.next_save_at = now + self.lag();
+        }
         (std::mem::take(&mut self.is_stale) || refresh).then_some(refresh)
     }
 
     /// Something that the metadata records has changed.
     pub fn save_soon(&mut self, now: Time) {
         (self.is_stale, self.copies_behind) = (true, RESTING_COPIES);
-        self.look_at(now + (SAVE_LAG + self.congestion() * LAG_PER_WAIT).min(LONGEST_SAVE_LAG));
+        self.look_at(now + self.lag());
+    }
+
+    /// As `save_soon`, when a commit waits for the save. It comes at once after a pause, and so no more often.
+    pub fn save_early(&mut self, now: Time) {
+        self.save_soon(now);
+        self.look_at(self.next_save_at.max(now));
+    }
+
+    fn lag(&self) -> Duration {
+        (SAVE_LAG + self.congestion() * LAG_PER_WAIT).min(LONGEST_SAVE_LAG)
     }
 
     /// The shorter of the last two syncs.
