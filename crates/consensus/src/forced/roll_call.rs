@@ -97,7 +97,13 @@ pub fn call_roll(
         answered.len() + count_moved_learners(&known, answered, present, seeds),
         known.everyone().majority(),
     );
-    let by_flags = seeds.iter().filter_map(|list| count_listed(list, &known, present));
+    // A namesake stands in only for a member's address. Any other may be that of its successor, even one that was once removed.
+    let stands_for = |own: &Introduction, (name, address): &(String, String)| {
+        let member =
+            known.get(Member::at(address)).map(|info| MemberInfo { name: name.clone(), ..info.clone() });
+        own.address == *address || member.and_then(|info| node_of(&info)).is_some_and(|node| node == own)
+    };
+    let by_flags = seeds.iter().filter_map(|list| count_listed(list, present, stands_for));
     let later = by_flags.chain([with_learners]).filter(|_| may_be_outdated);
     let (answered, needed) = later
         .chain(counts)
@@ -158,13 +164,9 @@ fn count_moved_learners(
 /// How many of `list` answered, and a majority of it. It may have more members than `known`, or fewer.
 fn count_listed(
     list: &[(String, String)],
-    known: &Configuration,
     present: &[(Introduction, Option<MemberReport>)],
+    stands_for: impl Fn(&Introduction, &(String, String)) -> bool,
 ) -> Option<(usize, usize)> {
-    // A namesake stands in only for a member's address. Any other may be that of its successor, even one that was once removed.
-    let stands_for = |own: &Introduction, (name, address): &(String, String)| {
-        own.address == *address || own.name == *name && known.get(Member::at(address)).is_some()
-    };
     let listed = list.iter().filter(|entry| present.iter().any(|(own, _)| stands_for(own, entry))).count();
     let nodes = present.iter().filter(|(own, _)| list.iter().any(|entry| stands_for(own, entry))).count();
     (!list.is_empty()).then(|| (listed.min(nodes), list.len() / 2 + 1))

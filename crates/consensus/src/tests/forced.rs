@@ -255,3 +255,17 @@ fn voters_that_may_have_been_removed_unseen_are_no_majority() {
     assert_eq!((plan.answered, plan.needed), (1, 3), "and have gone back to addresses that were removed");
     assert_eq!(count(false, &[&list(1), &list(3)]), (3, 3), "one of three own disks would know of a change");
 }
+
+/// n3 was replaced by a machine of its name, and still runs. The flag lists the voters that are left once n1 and n2 have gone too.
+#[test]
+fn a_removed_machine_stands_for_no_listed_namesake() {
+    let heir = Introduction { name: "n3".into(), ..node(6) };
+    let founders = Configuration::founding(&[1, 2, 3, 4, 5].map(node)).unwrap();
+    let voters = Configuration::founding(&[node(1), node(2), node(4), node(5), heir.clone()]).unwrap();
+    let configurations = Configurations::starting_with(logged(0, voters.replacing(&founders)));
+    let knowing = report(Answer { configurations, ..whole(4) }, chain(4));
+    let flag = [node(4), node(5), heir].map(|own| (own.name, own.address));
+    let present = [(node(1), knowing.clone()), (node(2), knowing), (node(3), None), (node(4), None)];
+    let plan = plan_recovery(&present, &[&flag], LeaderId::default(), None);
+    assert_eq!((plan.answered, plan.needed), (1, 2));
+}
