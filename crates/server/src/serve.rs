@@ -97,6 +97,7 @@ pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<d
     for (ports, routes) in ports_and_routes {
         ports.into_iter().for_each(|port| drop(runtime.spawn(listener.clone().listen(port, routes))));
     }
+    runtime.spawn(node_thread.handle.clone().end_waits_while_hung(node_thread.config.call_timeout()));
     all_tls.into_iter().for_each(|tls| drop(runtime.spawn(tls.follow_revocations())));
     if let Some(settings) = auto_compaction {
         runtime.spawn(crate::auto_compaction::run(node_thread.handle.clone(), settings));

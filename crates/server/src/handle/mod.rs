@@ -37,6 +37,8 @@ const MAX_WAITING: usize = 32_768;
 const MAX_WATCH_REQUESTS: usize = 2048;
 /// An idle node steps every second or so. One that has been silent this long is stuck, in its disk or in its work.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// How often a node that is stuck is looked at.
+const STUCK_CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A step that has waited this long for the disk is logged. It is half of the default election timeout.
 const LONG_DISK_WAIT: Duration = Duration::from_millis(500);
 /// How long a reader of the status waits for the step that is under way, before it makes do with an older status.
@@ -65,6 +67,8 @@ pub(crate) struct Shared {
     client_urls: Mutex<BTreeMap<Member, Vec<String>>>,
     published: Mutex<Published>,
     status_renewed: Notify,
+    /// Rings while the node [is hung](Published::is_hung), and ends all that waits for it.
+    hung: Arc<Notify>,
     pub has_listened: tokio::sync::watch::Sender<bool>,
     me: Member,
     room: Arc<Semaphore>,
@@ -89,6 +93,8 @@ struct Published {
     led_at: Option<Instant>,
     /// Until then the status is the server's, and a long silence is no sign of trouble.
     opened: bool,
+    /// It has been silent for as long as a call may wait. Its own timeouts cannot fire, since they are part of a step.
+    is_hung: bool,
 }
 
 /// The node has not finished a step for long.
@@ -181,8 +187,10 @@ impl Handle {
                 disk_wait: Duration::ZERO,
                 led_at: None,
                 opened: false,
+                is_hung: false,
             }),
             status_renewed: Notify::new(),
+            hung: Arc::default(),
             has_listened: Default::default(),
             me,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
@@ -225,7 +233,14 @@ impl Handle {
             }
             Pin::new(&mut answer).poll(context)
         });
-        answer.await.unwrap_or(Err(Error::TimedOut)).inspect_err(shed)
+        tokio::select! {
+            biased;
+            answer = answer => answer.unwrap_or(Err(Error::TimedOut)).inspect_err(shed),
+            () = self.0.hung.notified() => {
+                self.0.inbox.post_quietly(Input::Abandoned(id));
+                Err(Error::TimedOut)
+            }
+        }
     }
 
     /// Answers in every state, also while the node is opening or its disk hangs.
@@ -344,6 +359,7 @@ impl Handle {
             auth_enabled: headline.auth_enabled,
         };
         (published.headline, published.is_stale, published.at) = (headline, true, now);
+        published.is_hung = false;
         let total = self.0.metrics.disk_wait.total();
         let waited = total - std::mem::replace(&mut published.disk_wait, total);
         let was_open = std::mem::replace(&mut published.opened, true);
@@ -361,6 +377,21 @@ impl Handle {
             tokio::time::sleep(STUCK_AFTER).await;
             if let Some(stall) = self.stall() {
                 self.0.refusals.log("stall", format_args!("{stall}"));
+            }
+        }
+    }
+
+    /// Nor can it end the calls and streams that wait for it, so that their clients go to another node.
+    pub(crate) async fn end_waits_while_hung(self, call_timeout: Duration) {
+        loop {
+            let silence = self.0.published.lock().at.elapsed();
+            tokio::time::sleep(call_timeout.max(STUCK_AFTER).saturating_sub(silence)).await;
+            // If the whole process was paused, the node gets a chance to step first.
+            tokio::time::sleep(STUCK_CHECK_EVERY).await;
+            let mut published = self.0.published.lock();
+            if published.at.elapsed() >= call_timeout.max(STUCK_AFTER) {
+                published.is_hung = true;
+                self.0.hung.notify_waiters();
             }
         }
     }

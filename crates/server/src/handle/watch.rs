@@ -7,7 +7,7 @@ use caulk_node::{Error, StreamId};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
-use tokio::sync::mpsc;
+use tokio::sync::{futures::OwnedNotified, mpsc};
 
 /// Less than this of a stream's window is given back without waking the node.
 const QUIET_WEIGHT: u64 = 32 << 10;
@@ -18,8 +18,15 @@ impl Handle {
         let stream = StreamId(self.0.streams.fetch_add(1, Relaxed));
         // The node bounds this queue: it sends no more than a window beyond what was reported as sent.
         let (watcher, responses) = mpsc::unbounded_channel();
-        self.0.inbox.post_quietly(Input::WatchOpened(stream, watcher));
-        let receiver = WatchReceiver { handle: self.clone(), stream, responses, yielded: 0, quiet: 0 };
+        let hung = Some(Box::pin(self.0.hung.clone().notified_owned()));
+        // Nothing empties a hung node's inbox, and its clients may try again for ever.
+        let is_opened = !self.0.published.lock().is_hung;
+        match is_opened {
+            true => self.0.inbox.post_quietly(Input::WatchOpened(stream, watcher)),
+            false => drop(watcher.send((Err(Error::TimedOut), 0))),
+        }
+        let receiver =
+            WatchReceiver { handle: self.clone(), stream, is_opened, responses, hung, yielded: 0, quiet: 0 };
         (WatchSender { handle: self.clone(), stream }, receiver)
     }
 }
@@ -38,7 +45,17 @@ impl WatchSender {
         match room.clone().try_acquire_owned() {
             Ok(permit) => post(permit),
             // In a task of its own. A stream is polled only while its client reads, and would keep a permit meanwhile.
-            Err(_) => drop(tokio::spawn(async move { room.acquire_owned().await.map(post) }).await),
+            Err(_) => {
+                let hung = self.handle.0.hung.clone().notified_owned();
+                let post_in_turn = async move {
+                    tokio::select! {
+                        Ok(permit) = room.acquire_owned() => post(permit),
+                        // That ends the stream too.
+                        () = hung => {}
+                    }
+                };
+                drop(tokio::spawn(post_in_turn).await)
+            }
         }
     }
 }
@@ -47,7 +64,10 @@ impl WatchSender {
 pub struct WatchReceiver {
     handle: Handle,
     stream: StreamId,
+    is_opened: bool,
     responses: mpsc::UnboundedReceiver<(Result<WatchResponse, Error>, u64)>,
+    /// `None` once it has ended the stream.
+    hung: Option<Pin<Box<OwnedNotified>>>,
     /// The weight of the last response, not yet reported.
     yielded: u64,
     /// Reported since the node was last woken for it.
@@ -62,6 +82,11 @@ impl WatchReceiver {
 
     pub fn poll_recv(&mut self, context: &mut Context) -> Poll<Option<Result<WatchResponse, Error>>> {
         self.report();
+        let Some(hung) = &mut self.hung else { return Poll::Ready(None) };
+        if hung.as_mut().poll(context).is_ready() {
+            self.hung = None;
+            return Poll::Ready(Some(Err(Error::TimedOut)));
+        }
         Poll::Ready(ready!(self.responses.poll_recv(context)).map(|(response, weight)| {
             self.yielded = weight;
             response
@@ -90,6 +115,37 @@ impl futures_core::Stream for WatchReceiver {
 
 impl Drop for WatchReceiver {
     fn drop(&mut self) {
-        self.handle.0.inbox.post(Input::WatchClosed(self.stream));
+        if self.is_opened {
+            self.handle.0.inbox.post(Input::WatchClosed(self.stream));
+        }
     }
+}
+
+#[tokio::test]
+async fn calls_and_streams_end_while_the_node_hangs_and_not_once_it_steps_again() {
+    use futures_util::FutureExt;
+    use std::time::{Duration, Instant};
+    let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+    let step = |at| handle.publish_step(Default::default(), at);
+    step(Instant::now() + Duration::from_secs(3600));
+    let ((sender, mut receiver), credential) = (handle.watch(), caulk_node::kv::Credential::Node);
+    let mut call = Box::pin(handle.request(credential, caulk_node::Request::Snapshot));
+    let mut flood = Box::pin(async {
+        for _ in 0..=super::MAX_WATCH_REQUESTS {
+            sender.send(WatchRequest::Progress).await;
+        }
+    });
+    assert!((&mut call).now_or_never().is_none() && (&mut flood).now_or_never().is_none());
+
+    step(Instant::now() - super::STUCK_AFTER);
+    tokio::spawn(handle.clone().end_waits_while_hung(super::STUCK_AFTER));
+    let all = async { tokio::join!(call, receiver.recv(), flood) };
+    let ends = tokio::time::timeout(Duration::from_secs(30), all).await.unwrap();
+    assert!(matches!(ends, (Err(Error::TimedOut), Some(Err(Error::TimedOut)), ())));
+
+    handle.0.inbox.collect(&mut Vec::new());
+    assert!(matches!(handle.watch().1.recv().now_or_never(), Some(Some(Err(Error::TimedOut)))));
+    assert!(handle.0.inbox.arrival().now_or_never().is_none());
+    step(Instant::now());
+    assert!(handle.watch().1.recv().now_or_never().is_none());
 }
