@@ -32,7 +32,8 @@ five members that is 20 entries in five minutes.
 
 Random tokens in the replicated state. Only a token's SHA-256, cut to 128 bits, goes into the log or to a peer, so a disk
 holds nothing that can be presented. Deadlines are on the [lease clock](leases.md), which stops without a leader: an outage
-ends no token, and so is not followed by every client's password being hashed at once.
+ends no token, and so is not followed by every client's password being hashed at once. A use that a member could not log is
+[allowed for](bugs/w60-a-use-of-a-token-goes-uncounted.md).
 
 A password is verified outside the log, on two threads apart from the node's, and the entry that issues the token names the
 hash that it matched. If the password has changed meanwhile, that entry is refused.

@@ -7,8 +7,8 @@ was refused 17.5 s after its last use.
 
 **Cause.** A node renews a token that is in use four times in its time to live. Of the uses in between, only its memory knew.
 
-**Fix.** Each renewal is for a quarter longer, and so covers them beforehand. A call does not wait for a renewal, so a use can still go
-uncounted if its node dies while one is under way ([W60](w60-a-use-of-a-token-goes-uncounted.md)).
+**Fix.** Each renewal is for a quarter longer, and so covers them beforehand. A use whose node dies while its renewal is under way
+was left to [W60](w60-a-use-of-a-token-goes-uncounted.md).
 
 **Cost.** An unused token lasts a quarter of `--auth-token-ttl` longer.
 

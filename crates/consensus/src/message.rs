@@ -320,6 +320,11 @@ impl Message {
         }
     }
 
+    /// Whether it shows that the sender also hears the receiver.
+    pub fn is_reply(&self) -> bool {
+        matches!(self.body, Body::Reply { .. })
+    }
+
     /// The sender's leadership, if this is an append of `era`.
     pub fn leader_id(&self, era: LeaderId) -> Option<LeaderId> {
         match &self.body {

@@ -108,7 +108,7 @@ impl Effects {
             auth::Change::Disable => Some("auth disable".into()),
             auth::Change::PutUser(_) | auth::Change::DeleteUser(_) => Some(format!("user {name}")),
             auth::Change::PutRole(_) | auth::Change::DeleteRole(_) => Some(format!("role {name}")),
-            auth::Change::PutToken(_) => None,
+            auth::Change::PutToken(_) | auth::Change::Missed(_) => None,
         }
     }
 

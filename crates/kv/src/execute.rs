@@ -81,6 +81,11 @@ impl Store {
         self.note(Action::None, context)
     }
 
+    /// An entry that says that a member may have known of uses of tokens, `at` this reading, which the log will never hear of.
+    pub fn note_missed_member(&mut self, at: Duration, context: ExecContext) -> Effects {
+        self.note(Action::Auth(crate::auth::Change::Missed(at.as_millis() as u64)), context)
+    }
+
     /// An entry that carries a record of the log service.
     pub fn append(&mut self, record: Bytes, context: ExecContext) -> Effects {
         self.note(Action::LogRecord(record), context)

@@ -14,7 +14,7 @@ impl Store {
         self.revision = self.revision.max(revision);
         self.era = 0;
         // A token from one cluster must not open another.
-        Arc::make_mut(&mut self.auth).expire_tokens(u64::MAX);
+        Arc::make_mut(&mut self.auth).forget_tokens();
         self.end_history();
     }
 

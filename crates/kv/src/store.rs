@@ -139,6 +139,11 @@ impl Store {
         self.next_expiry().map(|(deadline, _)| deadline).into_iter().chain(token).min()
     }
 
+    /// The reading of the last [`Store::note_missed_member`]. `None` while there is no token that it could matter to.
+    pub fn member_missed_at(&self) -> Option<Duration> {
+        self.auth.missed_at().map(Duration::from_millis)
+    }
+
     /// Whether requests need permission.
     pub fn is_auth_enabled(&self) -> bool {
         self.auth.enabled
@@ -275,9 +280,6 @@ impl Store {
         if effects.changes.iter().any(|(_, prev)| matches!(prev, PrevVersion::Forgotten)) {
             self.trim_units.floor = self.revision;
         }
-        if self.auth.next_deadline().is_some_and(|deadline| deadline <= self.clock) {
-            Arc::make_mut(&mut self.auth).expire_tokens(self.clock);
-        }
         match &effects.action {
             Action::Auth(change) => Arc::make_mut(&mut self.auth).apply(change),
             Action::None | Action::LogRecord(_) => {}
@@ -294,6 +296,9 @@ impl Store {
                     TrimUnit { start: effects.offset, anchor: anchor.clone(), revision: self.revision };
                 self.trim_units.begin(unit, *checkpoint);
             }
+        }
+        if self.auth.next_deadline().is_some_and(|deadline| deadline <= self.clock) {
+            Arc::make_mut(&mut self.auth).expire_tokens(self.clock);
         }
     }
 }

@@ -5,7 +5,7 @@ use super::oracle::Observation;
 use crate::nodes::NodeId;
 use caulk_consensus::{EntryId, LeaderId, Link, Member, Members};
 use caulk_node::kv::WatchRequest;
-use caulk_node::{Done, Node, Output, Request, RequestId, Role, State, Status, StreamId};
+use caulk_node::{Done, Node, Output, Request, RequestId, Role, State, Status, StreamId, kv};
 use std::time::Duration;
 
 pub struct Process {
@@ -73,7 +73,9 @@ impl Process {
                     heard = Some(packet);
                 }
                 Input::Link(peer, link) => node.handle_link(peer, link),
-                Input::Request(id, request) => node.handle_request(id, Default::default(), None, request),
+                Input::Request(id, request) => {
+                    node.handle_request(id, credential_for(&request), None, request)
+                }
                 #[cfg(test)]
                 Input::Abandoned(id) => node.handle_abandoned(id),
                 Input::Watch(stream, request) => node.handle_watch(stream, request),
@@ -130,4 +132,12 @@ pub fn milestones(before: &Status, after: &Status, asker: Option<NodeId>, synced
 
 pub fn peers_of(node: &Node) -> Members {
     node.peers().iter().map(|(member, _)| *member).collect()
+}
+
+/// Clients are anonymous. Scripts issue tokens as the server does.
+fn credential_for(request: &Request) -> kv::Credential {
+    match request {
+        Request::Kv { command: kv::Command::AuthUpdate(_), .. } => kv::Credential::Node,
+        _ => kv::Credential::Anonymous,
+    }
 }

@@ -4,7 +4,8 @@
 //! change  0 (enable) | 1 (disable)
 //!         | 2 name has_password? hash count role*     (put a user)  | 3 name (delete a user)
 //!         | 4 name count (access key end)*            (put a role)  | 5 name (delete a role)
-//!         | 6 digest user deadline                    (issue or renew a token)
+//!         | 6 digest user deadline reprieve           (issue or renew a token)
+//!         | 7 clock                                   (a member was missed)
 //! access  0 (read) | 1 (write) | 2 (both)
 //! ```
 
@@ -27,13 +28,15 @@ pub enum Change {
     /// Takes the role from every user, too.
     DeleteRole(Name),
     PutToken(Token),
+    /// The reading of the lease clock at which a leader last missed a member.
+    Missed(u64),
 }
 
 impl Change {
     /// What tells it from the others of its kind.
     pub(crate) fn key(&self) -> &[u8] {
         match self {
-            Change::Enable | Change::Disable => &[],
+            Change::Enable | Change::Disable | Change::Missed(_) => &[],
             Change::PutUser(user) => user.name.as_bytes(),
             Change::PutRole(role) => role.name.as_bytes(),
             Change::DeleteUser(name) | Change::DeleteRole(name) => name.as_bytes(),
@@ -71,7 +74,9 @@ impl Change {
                 begin(6);
                 out.bytes(token.user.as_bytes());
                 out.number(token.deadline);
+                out.number(token.reprieve);
             }
+            Change::Missed(at) => [7, *at].into_iter().for_each(|number| out.number(number)),
         }
     }
 
@@ -94,8 +99,10 @@ impl Change {
             5 => Change::DeleteRole(read_name(from)?),
             6 => {
                 let digest = TokenDigest(from.bytes()?.try_into().map_err(|_| Malformed)?);
-                Change::PutToken(Token { digest, user: read_name(from)?, deadline: from.number()? })
+                let (user, deadline, reprieve) = (read_name(from)?, from.number()?, from.number()?);
+                Change::PutToken(Token { digest, user, deadline, reprieve })
             }
+            7 => Change::Missed(from.number()?),
             _ => return Err(Malformed),
         })
     }

@@ -22,7 +22,7 @@ impl Auth {
     /// The change that `update` makes when the lease clock reads `clock`, or `None` if all is as it asks already.
     pub fn plan(&self, update: &AuthUpdate, clock: u64) -> Result<Option<Change>, AuthError> {
         use AuthUpdate::*;
-        let deadline = |ttl: &Duration| clock + MAX_TOKEN_TTL.min(*ttl).as_millis() as u64;
+        let millis = |ttl: &Duration| MAX_TOKEN_TTL.min(*ttl).as_millis() as u64;
         let change = match update {
             Enable if self.enabled => return Ok(None),
             Enable if self.user(ROOT).or(Err(NoRootUser))?.roles.contains(ROOT) => Change::Enable,
@@ -63,11 +63,13 @@ impl Auth {
             }
             IssueToken { user, .. } if !self.has_room_for_a_token(user) => return Err(TooManyTokens),
             IssueToken { token, user, ttl, .. } => {
-                Change::PutToken(Token { digest: *token, user: user.clone(), deadline: deadline(ttl) })
+                let (deadline, reprieve) = (clock + millis(ttl), millis(ttl));
+                Change::PutToken(Token { digest: *token, user: user.clone(), deadline, reprieve })
             }
             RenewToken { token, ttl } => {
                 let token = self.tokens.get(token).ok_or(InvalidToken)?.clone();
-                Change::PutToken(Token { deadline: token.deadline.max(deadline(ttl)), ..token })
+                let (deadline, reprieve) = (token.deadline.max(clock + millis(ttl)), millis(ttl));
+                Change::PutToken(Token { deadline, reprieve, ..token })
             }
         };
         let mut bytes = Vec::new();

@@ -59,7 +59,8 @@ impl Auth {
     }
 
     pub fn apply(&mut self, change: &Change) {
-        self.revision += u64::from(!matches!(change, Change::Enable | Change::PutToken(_)));
+        self.revision +=
+            u64::from(!matches!(change, Change::Enable | Change::PutToken(_) | Change::Missed(_)));
         self.load(change);
     }
 
@@ -98,12 +99,22 @@ impl Auth {
                 }
             }
             Change::PutToken(token) => self.tokens.insert(token.clone()),
+            Change::Missed(at) => self.tokens.missed_at = *at,
         }
     }
 
     /// When the first token ends, by the lease clock.
     pub fn next_deadline(&self) -> Option<u64> {
         self.tokens.next_deadline()
+    }
+
+    /// When a member was last missed, if there is a token for which that matters.
+    pub fn missed_at(&self) -> Option<u64> {
+        self.next_deadline().map(|_| self.tokens.missed_at)
+    }
+
+    pub fn forget_tokens(&mut self) {
+        self.tokens = Tokens::default();
     }
 
     pub fn expire_tokens(&mut self, clock: u64) {
@@ -114,12 +125,17 @@ impl Auth {
     pub fn contents(&self) -> impl Iterator<Item = Change> + Send + use<> {
         let roles = Arc::unwrap_or_clone(self.roles.clone()).into_values().map(Change::PutRole);
         let users = Arc::unwrap_or_clone(self.users.clone()).into_values().map(Change::PutUser);
-        roles.chain(users).chain(self.tokens.clone().into_items().map(Change::PutToken))
+        let tokens = self.tokens.clone().into_items().map(Change::PutToken);
+        roles.chain(users).chain(tokens).chain(self.last_miss())
     }
 
     /// How many changes [`Auth::contents`] yields.
     pub fn count(&self) -> u64 {
-        (self.roles.len() + self.users.len() + self.tokens.len()) as u64
+        (self.roles.len() + self.users.len() + self.tokens.len() + self.last_miss().iter().len()) as u64
+    }
+
+    fn last_miss(&self) -> Option<Change> {
+        (self.tokens.missed_at > 0).then_some(Change::Missed(self.tokens.missed_at))
     }
 
     /// All that [`Auth::contents`] leaves out.

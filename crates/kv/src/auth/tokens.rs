@@ -1,4 +1,8 @@
 //! The tokens that are valid. Each ends at a reading of the lease clock, so an outage uses up none of its time.
+//!
+//! A member answers a call before it has logged that use of the token, and without a leader it cannot log it at all. So
+//! the log says when a leader last *missed* a member, who may have taken such a use with it. A token whose time is up gets
+//! one *reprieve*: its time counts again from then. Only one, or a dead member would keep every token alive.
 
 use crate::api::{Name, TokenDigest};
 use crate::tree::{Item, Tree};
@@ -9,6 +13,8 @@ pub struct Token {
     pub(super) digest: TokenDigest,
     pub(super) user: Name,
     pub(super) deadline: u64,
+    /// How long that would be. Zero if it has had it since it was last renewed.
+    pub(super) reprieve: u64,
 }
 
 #[derive(Clone, Default)]
@@ -19,6 +25,7 @@ pub(super) struct Tokens {
     by_user: Tree<(Name, TokenDigest)>,
     /// The first of `by_deadline`, which every entry is compared with.
     first: Option<(u64, TokenDigest)>,
+    pub missed_at: u64,
 }
 
 impl Tokens {
@@ -48,7 +55,11 @@ impl Tokens {
 
     pub fn expire(&mut self, clock: u64) {
         while let Some((_, digest)) = self.first.filter(|&(deadline, _)| deadline <= clock) {
-            self.remove(digest);
+            let token = self.get(&digest).expect("it has a deadline").clone();
+            match self.missed_at.min(token.deadline).saturating_add(token.reprieve) {
+                deadline if deadline > clock => self.insert(Token { deadline, reprieve: 0, ..token }),
+                _ => self.remove(digest),
+            }
         }
     }
 

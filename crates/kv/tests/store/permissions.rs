@@ -208,6 +208,28 @@ fn a_token_ends_by_the_lease_clock_unless_it_is_renewed() {
 }
 
 #[test]
+fn a_token_counts_again_from_when_a_member_was_missed_but_only_once() {
+    let lifetime = |misses: &[u64]| {
+        let mut cluster = Cluster::new();
+        enable(&mut cluster);
+        let token = issue(&mut cluster, 1, "first").unwrap();
+        (1..30).find(|second| {
+            if misses.contains(second) {
+                let at = Duration::from_secs(*second);
+                let context = ExecContext { lease_clock: at, ..cluster.exec_context() };
+                let missed = cluster.leader.note_missed_member(at, context);
+                cluster.commit(missed);
+            }
+            cluster.follower = load(cluster.follower.chunks(64)).unwrap();
+            cluster.tick(1);
+            !is_valid(&cluster, &token)
+        })
+    };
+    let always = Vec::from_iter(1..30);
+    assert_eq!([&[][..], &[2], &[2, 7], &[10], &always].map(lifetime), [10, 12, 17, 20, 20].map(Some));
+}
+
+#[test]
 fn a_new_password_ends_the_old_tokens_and_those_still_being_issued() {
     let mut cluster = Cluster::new();
     enable(&mut cluster);

@@ -31,6 +31,8 @@ fn sample() -> Cluster {
     for command in commands.into_iter().chain(changes_to_the_users().map(Command::AuthUpdate)) {
         cluster.run(&command).unwrap();
     }
+    let missed = cluster.leader.note_missed_member(Duration::from_millis(900), cluster.exec_context());
+    cluster.commit(missed);
     let mut record = cluster.leader.append("record".into(), cluster.exec_context());
     record.set_write_tag(WriteTag::Full(WriteId { process: u64::MAX - 1, number: 300 }));
     cluster.commit(record);

@@ -95,6 +95,9 @@ pub struct Replica {
     read_only: ReadOnly,
     /// When each peer last sent a message of the protocol.
     heard_at: PerMember<Time>,
+    /// When each last sent a reply, and when a link to any was last made or broken.
+    replied_at: PerMember<Time>,
+    link_changed_at: Time,
     peer_guards: PerMember<PeerGuard>,
     /// If the directory was empty, and took its cluster from the memo: the other cluster that each peer last called from.
     foreign_peers: Option<PerMember<Option<u64>>>,
@@ -229,6 +232,8 @@ impl Replica {
             overheard: None,
             read_only: ReadOnly::No,
             heard_at: PerMember::default(),
+            replied_at: PerMember::default(),
+            link_changed_at: Time::ZERO,
             peer_guards: PerMember::default(),
             foreign_peers: None,
         };
@@ -258,6 +263,9 @@ impl Replica {
             Packet::Welcome(cluster) => self.on_welcome(from, cluster, stamp.version),
             Packet::Consensus(message) if is_ours => {
                 self.heard_at[from] = self.now();
+                if message.is_reply() {
+                    self.replied_at[from] = self.heard_at[from];
+                }
                 if self.opened().is_none() {
                     self.overhear(from, &message);
                     self.answer_from_read_only_disk(from, &message);
@@ -281,7 +289,7 @@ impl Replica {
             return;
         }
         let now = self.now();
-        self.links[peer] = Some(link);
+        (self.links[peer], self.link_changed_at) = (Some(link), now);
         self.doubt_guard_of(peer);
         match &mut self.life {
             // Passed on even if the link was known to be down: a dead leader's last messages may have arrived after

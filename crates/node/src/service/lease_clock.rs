@@ -31,6 +31,8 @@ pub(super) struct LeaseClock {
     asked: Option<(u64, Duration)>,
     /// A lease whose countdown began at this reading or later does not end, since it may have to begin again.
     pub spares_from: Option<Duration>,
+    /// The reading when a member was last missed. Before this leadership, any may have been.
+    missed_at: Duration,
 }
 
 impl LeaseClock {
@@ -47,10 +49,11 @@ impl LeaseClock {
             confirmed_tick: Duration::ZERO,
             asked: None,
             spares_from: None,
+            missed_at: reading,
         }
     }
 
-    pub fn advance(&mut self, committed: &Store, confirmed: u64, now: Time) {
+    pub fn advance(&mut self, committed: &Store, confirmed: u64, missed_a_member_at: Time, now: Time) {
         if let Some((_, tick)) = self.asked.take_if(|(asked, _)| *asked <= confirmed) {
             self.confirmed_tick = tick;
         }
@@ -58,7 +61,17 @@ impl LeaseClock {
         let tick = self.confirmed_tick.clamp(committed_tick, committed_tick + self.fsync_window);
         self.limit = self.reading.max(tick + self.slack);
         self.reading = self.limit.min(self.reading + now.saturating_sub(self.read_at));
+        if missed_a_member_at >= self.read_at {
+            self.missed_at = self.reading;
+        }
         self.read_at = now;
+    }
+
+    /// When a member was missed, if tokens need that logged. One that stays away is logged no more often than a tick.
+    pub fn unlogged_miss(&self, speculative: &Store) -> Option<Duration> {
+        let logged = speculative.member_missed_at()?;
+        (self.missed_at.as_millis() > logged.as_millis() && self.reading >= logged + self.slack)
+            .then_some(self.missed_at)
     }
 
     /// If the clock is about to stop for want of a commit, has `request` ask for a confirmation of the leadership.

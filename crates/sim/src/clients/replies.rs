@@ -171,6 +171,8 @@ impl Clients {
             (Error::Kv(kv::Error::Compacted), _) => revision.0 > 0 && self.may_be_compacted(revision),
             (Error::Kv(kv::Error::FutureRevision), _) => serializable || revision > call.min_revision,
             (Error::Kv(kv::Error::LeaseNotFound), Request::Kv { command, .. }) => lease_of(command).0 != 0,
+            // Only scripts have tokens, and they say when one has ended.
+            (Error::Kv(kv::Error::Auth(_)), Request::Kv { command: Command::AuthUpdate(_), .. }) => true,
             (Error::Trimmed { .. }, Request::ReadLog { from, .. }) => *from <= self.trimmed,
             (Error::Contradicted, Request::Append { after: Some(after), .. }) => !self.is_genuine(*after),
             (Error::MayBeGivenUp, Request::Append { after: Some(after), .. }) => {

@@ -13,6 +13,7 @@ mod leases;
 mod open_bugs;
 mod records;
 mod story;
+mod tokens;
 mod upgrades;
 
 use super::outcome::Stop;
@@ -68,6 +69,9 @@ impl Story {
             "grant" | "renew" => return self.promise(args, nodes),
             "reply" => return self.reply(args),
             "expiry" => return self.expiry(args),
+            "enable-authentication" => return self.enable_authentication(),
+            "issue-token" => return self.issue_token(args),
+            "token" => return self.token(),
             "status" => return Ok(self.status()),
             "ready" => return Ok(format!("ready: {:?}", world.those(|status| status.counts))),
             "loaded" => return Ok(self.loaded()),

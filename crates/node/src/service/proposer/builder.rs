@@ -101,6 +101,10 @@ impl BatchBuilder {
             last_write_id: None,
         };
         builder.add_housekeeping(cx);
+        if let Some(at) = builder.clock.unlogged_miss(&builder.speculative) {
+            let effects = builder.speculative.note_missed_member(at, builder.exec_context());
+            builder.push(effects);
+        }
         builder
     }
 

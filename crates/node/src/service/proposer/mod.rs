@@ -303,7 +303,7 @@ impl Proposer {
             self.speculative = Some(state.store.clone());
         }
         let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
-        clock.advance(&state.store, cx.replica.confirmed(), cx.now);
+        clock.advance(&state.store, cx.replica.confirmed(), cx.replica.missed_a_member_at(), cx.now);
         self.promises.committed(cx.replica.commit().index, |began| clock.is_prompt(began));
         clock.spares_from = self.promises.oldest();
         if let Some(speculative) = &self.speculative {

@@ -43,7 +43,7 @@ pub async fn authenticate(
     if !backend.caller.hasher.verify(&backend.account, password, &hash).await? {
         return Err(failed);
     }
-    let (token, ttl) = (tokens::generate(), backend.caller.tokens.ttl);
+    let (token, ttl) = (tokens::generate(), backend.caller.tokens.logged_ttl());
     let issue = AuthUpdate::IssueToken { token: tokens::digest(token.as_bytes()), user, verified: hash, ttl };
     Ok(pb::AuthenticateResponse { header: update(&node, issue).await?, token })
 }

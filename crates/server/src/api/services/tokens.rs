@@ -3,7 +3,8 @@
 //! A token is 128 random bits. The replicated state maps its digest to a user and a deadline, so every node knows
 //! it. As with etcd's simple tokens, its time counts from its last use, which many clients rely on: they
 //! authenticate once and never again. Logging every use would double the writes, so a node renews each token that
-//! is in use a few times in its time to live.
+//! is in use a few times in its time to live. No call waits for that: the store allows for what a member that goes
+//! missing has not logged.
 
 use crate::Handle;
 use crate::admission::{Account, Claim, Resource};
@@ -18,6 +19,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 const RENEWALS_PER_TTL: u32 = 4;
+/// Before a renewal that failed is tried again.
+const PAUSE: Duration = Duration::from_millis(500);
 
 /// A new token, from a generator that is fit for secrets.
 pub fn generate() -> String {
@@ -33,13 +36,18 @@ pub type TokenUse = Arc<AtomicBool>;
 
 /// The tokens that this node has seen lately. Each has a task that renews it.
 pub struct TokensInUse {
-    pub ttl: Duration,
+    ttl: Duration,
     in_use: Mutex<HashMap<TokenDigest, TokenUse>>,
 }
 
 impl TokensInUse {
     pub fn new(ttl: Duration) -> TokensInUse {
         TokensInUse { ttl, in_use: Mutex::default() }
+    }
+
+    /// A token must end no sooner than `ttl` after its last use, which may be logged only with the next renewal.
+    pub fn logged_ttl(&self) -> Duration {
+        self.ttl.saturating_add(self.ttl / RENEWALS_PER_TTL)
     }
 
     /// Anybody can make up tokens, and each costs a request to the leader. So a token is charged to the source that
@@ -64,19 +72,22 @@ impl TokensInUse {
         Some(in_use.entry(token).or_default().clone())
     }
 
-    /// A token must end no sooner than `ttl` after its last use. This process may not live to make the next renewal, so each
-    /// covers the uses until then too.
     async fn keep_alive(self: Arc<Self>, token: TokenDigest, handle: Handle, mut unchecked: Option<Claim>) {
         let period = self.ttl / RENEWALS_PER_TTL;
-        let command =
-            Command::AuthUpdate(AuthUpdate::RenewToken { token, ttl: self.ttl.saturating_add(period) });
+        let command = Command::AuthUpdate(AuthUpdate::RenewToken { token, ttl: self.logged_ttl() });
         loop {
             let request = Request::Kv { command: command.clone(), serializable: false };
             match handle.request(Credential::Node, request).await {
                 Ok(_) => drop(unchecked.take()),
                 Err(Error::Kv(_)) => return drop(self.in_use.lock().remove(&token)),
-                // An outage, during which the token's time stands still.
-                Err(_) => {}
+                // The others may have a leader, and then the token's time is running.
+                Err(_) => {
+                    tokio::time::sleep(PAUSE).await;
+                    while !handle.header_info().has_leader {
+                        tokio::time::sleep(PAUSE).await;
+                    }
+                    continue;
+                }
             }
             // A call that ends during the wait was still a use.
             let was_held = Arc::strong_count(&self.in_use.lock()[&token]) > 1;
@@ -139,5 +150,25 @@ mod tests {
         };
         let renewal = AuthUpdate::RenewToken { token: digest(b"token"), ttl: Duration::from_secs(500) };
         assert_eq!(*command, Command::AuthUpdate(renewal));
+    }
+
+    #[tokio::test]
+    async fn a_renewal_that_fails_is_tried_again_without_another_use() {
+        let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+        let led = caulk_node::Headline { leader_silence: Some(Duration::ZERO), ..Default::default() };
+        handle.publish_step(led, std::time::Instant::now() + Duration::from_secs(3600));
+        let (tokens, mut inputs) = (Arc::new(TokensInUse::new(Duration::from_secs(3600))), Vec::new());
+        tokens.note_use(digest(b"token"), &handle, &two_sources()[0]);
+        let fail_twice = async {
+            for _ in 0..2 {
+                while inputs.is_empty() {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                    handle.0.inbox.collect(&mut inputs);
+                }
+                let Some(crate::handle::Input::Request(.., reply_to, _)) = inputs.pop() else { panic!() };
+                reply_to.send(Err(Error::NoLeader)).unwrap();
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), fail_twice).await.unwrap();
     }
 }

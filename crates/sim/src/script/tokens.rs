@@ -1,0 +1,38 @@
+//! The commands for a token. A story has one at a time, and the store knows of no use of it.
+
+use super::args::{Args, Result};
+use super::calls::refusal;
+use super::story::Story;
+use crate::nodes::NodeSet;
+use caulk_node::Request;
+use caulk_node::kv::{AuthUpdate, Command, PasswordHash, ROOT, TokenDigest};
+use std::time::Duration;
+
+const TOKEN: TokenDigest = TokenDigest([1; 16]);
+
+impl Story {
+    pub fn enable_authentication(&mut self) -> Result {
+        self.update(AuthUpdate::AddUser { user: ROOT.into(), password: Some(PasswordHash::default()) })?;
+        self.update(AuthUpdate::GrantRole { user: ROOT.into(), role: ROOT.into() })?;
+        let (began, answer) = (self.world.now, self.update(AuthUpdate::Enable)?);
+        let is_early = self.world.now < began + self.world.setup.config.fsync_window;
+        Ok(if is_early { format!("{answer}, in less than W") } else { answer })
+    }
+
+    pub fn issue_token(&mut self, args: &Args) -> Result {
+        let (verified, ttl) = (PasswordHash::default(), args.time("ttl")?.ok_or("with what ttl?")?);
+        self.update(AuthUpdate::IssueToken { token: TOKEN, user: ROOT.into(), verified, ttl })
+    }
+
+    /// Says whether the token is valid. To ask costs it its reprieve.
+    pub fn token(&mut self) -> Result {
+        self.update(AuthUpdate::RenewToken { token: TOKEN, ttl: Duration::ZERO })
+    }
+
+    fn update(&mut self, update: AuthUpdate) -> Result {
+        let request = Request::Kv { command: Command::AuthUpdate(update), serializable: false };
+        let id = self.call(self.server(NodeSet::default())?, request)?;
+        let answer = self.world.clients.answer(id).ok_or("no answer")?;
+        Ok(answer.as_ref().map_or_else(refusal, |_| "ok".into()))
+    }
+}
