@@ -11,7 +11,8 @@ use crate::proto::{
 };
 use bytes::Bytes;
 use caulk_node::kv::{
-    Command, Delete, ExecContext, Keys, LeaseId, Op, Store, WatchId, WatchNews, WatchResponse,
+    AuthError, Command, Credential, Delete, ExecContext, Keys, LeaseId, Op, Store, WatchId, WatchNews,
+    WatchResponse,
 };
 use caulk_node::{Error, Reply, Request};
 use futures_util::StreamExt;
@@ -28,6 +29,10 @@ struct Cluster {
     store: Store,
     nodes: [(Service, VecDeque<(Command, ReplySender)>); 2],
     watchers: Vec<Watcher>,
+    /// How many requests the nodes were told that nobody waits for.
+    abandoned: usize,
+    /// The callers' token has ended.
+    denies: bool,
     is_election: bool,
 }
 
@@ -39,7 +44,14 @@ impl Cluster {
             let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
             (Service::alone(handle, Settings::default()), VecDeque::new())
         };
-        Cluster { store, nodes: std::array::from_fn(node), watchers: Vec::new(), is_election }
+        Cluster {
+            store,
+            nodes: std::array::from_fn(node),
+            watchers: Vec::new(),
+            abandoned: 0,
+            denies: false,
+            is_election,
+        }
     }
 
     /// The call's answer is its key.
@@ -74,6 +86,12 @@ impl Cluster {
             service.0.backend.handle.0.inbox.collect(&mut inputs);
             for input in inputs {
                 match input {
+                    Input::Request(_, credential, .., to, _)
+                        if self.denies && credential != Credential::Node =>
+                    {
+                        drop(to.send(Err(Error::Kv(AuthError::InvalidToken.into()))))
+                    }
+                    Input::Abandoned(_) => self.abandoned += 1,
                     Input::Request(_, _, _, Request::Kv { command, .. }, to, _) => {
                         requests.push_back((command, to))
                     }
@@ -161,6 +179,35 @@ async fn a_client_that_gives_up_its_retry_too_leaves_the_queue() {
         calls[node].abort();
         cluster.settle(node).await;
         assert_eq!(cluster.store.key_count(), keys_left);
+    }
+}
+
+#[tokio::test]
+async fn the_node_is_told_not_to_send_the_write_of_a_call_that_was_given_up() {
+    for is_election in [false, true] {
+        let mut cluster = Cluster::new(is_election);
+        let call = cluster.call(SLOW, RETRIER);
+        cluster.serve(SLOW, 0, false).await;
+        call.abort();
+        cluster.serve(SLOW, 0, false).await;
+        assert_eq!((cluster.nodes[SLOW].1.len(), cluster.abandoned), (1, 1));
+    }
+}
+
+#[tokio::test]
+async fn a_waiter_that_is_denied_leaves_the_queue_or_else_times_out() {
+    for (released, error) in [("nothing", "invalid auth token"), ("q/1", "request timed out")] {
+        let mut cluster = Cluster::new(true);
+        cluster.hold(HOLDER).await;
+        let call = cluster.call(SLOW, RETRIER);
+        cluster.settle(SLOW).await;
+        cluster.denies = true;
+        cluster.release(released.into());
+        for _ in 0..2 {
+            cluster.settle(SLOW).await;
+        }
+        assert_eq!(call.await.unwrap().unwrap_err().message(), format!("etcdserver: {error}"));
+        assert_eq!(cluster.store.key_count(), 1);
     }
 }
 

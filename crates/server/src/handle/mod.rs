@@ -54,6 +54,10 @@ pub(crate) async fn abandoned<T>(call: impl Future<Output = T>) -> T {
     IS_ABANDONED.scope((), call).await
 }
 
+pub(crate) fn is_abandoned() -> bool {
+    IS_ABANDONED.try_get().is_ok()
+}
+
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
 
@@ -228,7 +232,7 @@ impl Handle {
         let ((reply_to, mut answer), mut news) = (oneshot::channel(), Some(Input::Abandoned(id)));
         self.0.inbox.post(Input::Request(id, credential, seen, request, reply_to, permit));
         let answer = poll_fn(|context| {
-            if let Some(news) = news.take_if(|_| IS_ABANDONED.try_get().is_ok()) {
+            if let Some(news) = news.take_if(|_| is_abandoned()) {
                 self.0.inbox.post_quietly(news);
             }
             Pin::new(&mut answer).poll(context)

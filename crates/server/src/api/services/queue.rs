@@ -11,6 +11,7 @@ use super::watch::receive;
 use super::{Answer, Backend, errors, mismatch};
 use crate::WatchReceiver;
 use crate::admission::{Claim, Resource};
+use crate::handle::{abandoned, is_abandoned};
 use bytes::Bytes;
 use caulk_node::Error;
 use caulk_node::kv::{
@@ -18,9 +19,10 @@ use caulk_node::kv::{
     Relation, Response, Revision, SortOrder, SortTarget, Txn, Watch, WatchNews,
 };
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use tokio::sync::oneshot;
-use tonic::Status;
+use tonic::{Code, Status};
 
 /// For a client that brings no lease.
 const DEFAULT_TTL_SECONDS: i64 = 60;
@@ -73,26 +75,32 @@ impl Queue {
         value: Option<Bytes>,
         caller: &mut Caller,
     ) -> Answer<(Place, Revision)> {
-        let (place, written) = self.join(lease, value, caller).await?;
+        // A write that the node still holds is then dropped. If it has been sent, its key may have to be withdrawn.
+        let mut joining = pin!(self.join(lease, value));
+        let (place, written) = tokio::select! {
+            biased;
+            () = caller.closed() => abandoned(joining).await,
+            joined = &mut joining => joined,
+        }?;
         let result = tokio::select! {
             result = self.wait(&place) => result,
             () = caller.closed() => Err(cancelled()),
         };
-        if result.is_err() {
-            // If this fails too, the key goes with its lease.
-            drop(self.withdraw(&place, written).await);
-        }
-        Ok((place, result.map_err(errors::after_a_write)?))
+        let failure = match result {
+            Ok(revision) => return Ok((place, revision)),
+            Err(failure) => failure,
+        };
+        Err(match self.withdraw(&place, written).await {
+            Ok(true) => errors::after_a_write(failure),
+            Err(_) if failure.code() == Code::DataLoss => failure,
+            // The key stays until its lease ends, and any other error would deny that.
+            Ok(false) | Err(_) => errors::status(Error::TimedOut),
+        })
     }
 
     /// Also returns the revision at which the key was last written. A lease that has a place already keeps it. If that is
     /// still waiting it is written again, which takes it over from the earlier call.
-    async fn join(
-        &self,
-        mut lease: LeaseId,
-        value: Option<Bytes>,
-        caller: &Caller,
-    ) -> Answer<(Place, Revision)> {
+    async fn join(&self, mut lease: LeaseId, value: Option<Bytes>) -> Answer<(Place, Revision)> {
         if lease == LeaseId(0) {
             let granted =
                 self.backend.run(Command::Grant { lease, ttl_seconds: DEFAULT_TTL_SECONDS }).await?;
@@ -102,7 +110,7 @@ impl Queue {
         let sign = if lease.0 < 0 { "-" } else { "" };
         let suffix = format!("/{sign}{:x}", lease.0.unsigned_abs());
         let key = Bytes::from([&self.name, suffix.as_bytes()].concat());
-        while !caller.is_closed() {
+        while !is_abandoned() {
             let vacancy = Place { key: key.clone(), created: Revision(0), lease };
             let own = Op::Range(Range { keys: one(&key), ..Range::default() });
             let put = vacancy.put(value.clone().unwrap_or_default());
@@ -118,7 +126,7 @@ impl Queue {
                 return Ok((place, existing.mod_revision));
             }
             // A call that has been given up may be the earlier one, and only have been slower.
-            if !caller.is_closed()
+            if !is_abandoned()
                 && let (true, response) = place.guarded(&self.backend, place.put(value), Vec::new()).await?
             {
                 return Ok((place, response.revision));
@@ -129,7 +137,9 @@ impl Queue {
 
     /// Deletes the key, unless it is at the front or has been written since `written`. That must be one transaction. Nobody
     /// ever gets ahead of a place, so one that still has somebody ahead has never been told that it is first.
-    async fn withdraw(&self, place: &Place, written: Revision) -> Answer<Response> {
+    ///
+    /// Returns whether the call leaves nothing behind. It may have failed because its user has lost the right to do this.
+    async fn withdraw(&self, place: &Place, written: Revision) -> Answer<bool> {
         let (keys, operand) = (self.oldest().keys, Operand::Create(Revision(place.created.0 - 1)));
         let is_first = Compare { keys, relation: Relation::Greater, operand };
         let unless_first =
@@ -137,7 +147,9 @@ impl Queue {
         let is_ours =
             Compare { keys: one(&place.key), relation: Relation::Equal, operand: Operand::Mod(written) };
         let txn = Txn { compares: vec![is_ours], success: vec![Op::Txn(unless_first)], failure: Vec::new() };
-        self.backend.urgently().run(Command::Op(Op::Txn(txn))).await
+        let response = self.backend.as_node().urgently().run(Command::Op(Op::Txn(txn))).await?;
+        let Outcome::Txn { responses, .. } = response.outcome else { return Err(mismatch()) };
+        Ok(!matches!(responses[..], [Response { outcome: Outcome::Txn { succeeded: true, .. }, .. }]))
     }
 
     /// Each waiter watches only the one before it, so that a release wakes one client.

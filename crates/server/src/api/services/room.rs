@@ -5,10 +5,11 @@
 
 use super::Backend;
 use crate::admission::{Account, Claim, Resource};
-use crate::handle::abandoned;
+use crate::handle::{abandoned, is_abandoned};
 use caulk_node::kv::{Outcome, Response, Revision};
 use caulk_node::{Error, Reply, Request, Snapshot};
-use std::pin::pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -61,7 +62,13 @@ impl Backend {
             Room::Urgent(timeout) => (timeout, true),
         };
         loop {
-            let answer = self.ask_apart(request.clone(), timeout, is_urgent);
+            let (wanted, demand) = oneshot::channel();
+            let (mut answer, mut demand) =
+                (self.ask_apart(request.clone(), wanted, timeout, is_urgent), Some(demand));
+            let answer = poll_fn(|context| {
+                demand.take_if(|_| is_abandoned());
+                Pin::new(&mut answer).poll(context)
+            });
             if let Some((reply, _)) = answer.await.unwrap_or(Err(Error::TimedOut))? {
                 return Ok(reply);
             }
@@ -73,20 +80,22 @@ impl Backend {
 
     /// In a task of its own. The room is then held exactly as long as the node has the request, even if the caller is
     /// dropped, or is a stream that nobody reads. Yields `None` for a page that the source has no room for.
+    /// Once it is no longer `wanted`, the node is told so, and the answer says what has become of the request.
     fn ask_apart(
         &self,
         request: Request,
+        mut wanted: oneshot::Sender<()>,
         timeout: Duration,
         is_urgent: bool,
     ) -> oneshot::Receiver<Result<Option<(Reply, Claim)>, Error>> {
         let (handle, account, credential) =
             (self.handle.clone(), self.account.clone(), self.caller.credential.clone());
-        let (seen, (mut caller, answer)) = (self.seen(), oneshot::channel());
+        let (seen, (caller, answer)) = (self.seen(), oneshot::channel());
         self.account.slicer.spawn(async move {
             let bytes = request.weight();
             let _room = tokio::select! {
                 biased;
-                () = caller.closed() => return,
+                () = wanted.closed() => return,
                 Some(reserve) = account.enter_reserve(bytes), if is_urgent => (Some(reserve), None),
                 room = account.enter_node(bytes, timeout) => match room {
                     Some(room) => (None, Some(room)),
@@ -96,7 +105,7 @@ impl Backend {
             let mut asked = pin!(handle.request_after(seen, credential, request));
             let result = tokio::select! {
                 result = &mut asked => result,
-                () = caller.closed() => abandoned(asked).await,
+                () = wanted.closed() => abandoned(asked).await,
             };
             // A stream may not come for its answer for as long as its earlier ones are unread.
             drop(caller.send(result.and_then(|reply| count_backup(reply, &account)).map(|reply| {
