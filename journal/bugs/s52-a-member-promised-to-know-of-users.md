@@ -11,4 +11,5 @@ succeeded. After a power loss that member took the steps of `caulk recover` from
 
 **Cost.** While a member cannot make that file, `auth enable` times out, and does not name it. Nor does that member tell a wiped peer what it has heard.
 
-**Test.** [`s52_a_member_forgets_that_it_knew_of_authentication.py`](../../bug-tests/fixed/s52_a_member_forgets_that_it_knew_of_authentication.py).
+**Tests.** [`s52_a_member_forgets_that_it_knew_of_authentication.py`](../../bug-tests/fixed/s52_a_member_forgets_that_it_knew_of_authentication.py), and for the leader's own record
+[`a_leader_enables_authentication_only_once_its_own_record_has_aged`](../../crates/sim/scripts/members/a_leader_enables_authentication_only_once_its_own_record_has_aged).

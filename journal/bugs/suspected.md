@@ -5,10 +5,6 @@ and a file of its own.
 
 **Wrong answers**
 
-- A leader that fails just as it answers a slow grant has yet to send out the renewal that makes up for that, while later entries have
-  logged the lease clock. The lease could then be short by the time that the commit took, less the failover. In five scripts with commits that take W, it never was.
-  Nor was it in twelve more, with other writes under way, commits slowed by W or by disks, and the leader killed or cut off at the reply. The likely reason is that
-  the first election after a grant restarts the lease in full.
 - Two repeated runs of `caulk replace` may still count one newcomer twice, if it has a name of its own ([W55](w55-one-newcomer-replaced-two-members.md)).
 - An import through a proxy may take a lagging etcd member's word that a lease is lost. etcd may also lose a lease between the import's snapshot and its last look.
 

@@ -16,5 +16,6 @@ And a leader answers nothing until it has committed an entry, for until then its
 call times out, and must be repeated. There is one more kind of forwarded request.
 
 **Tests.** [`a_removal_that_was_undone_is_not_made_again`](../../crates/sim/scripts/members/a_removal_that_was_undone_is_not_made_again),
-[`a_new_leader_does_not_repeat_an_addition_that_was_undone`](../../crates/sim/scripts/members/a_new_leader_does_not_repeat_an_addition_that_was_undone) and
+[`a_new_leader_does_not_repeat_an_addition_that_was_undone`](../../crates/sim/scripts/members/a_new_leader_does_not_repeat_an_addition_that_was_undone),
+[`a_new_leader_answers_no_change_from_an_old_configuration`](../../crates/sim/scripts/members/a_new_leader_answers_no_change_from_an_old_configuration) and
 [`a_leader_that_was_once_removed_can_be_removed_again`](../../crates/sim/scripts/members/a_leader_that_was_once_removed_can_be_removed_again).

@@ -14,6 +14,10 @@ that had the client passed on an answer of any age.
 until it drafted the entry, or asked for a confirmation that has since come. If that moment is longer ago than a lease's grace, a quarter of an
 election timeout, the member renews the lease again before it answers.
 
+That also covers a leader that fails as it answers a slow grant, before its further renewal is out. Its successor is elected after the moment that the answer
+tells of, since a quorum confirmed the old leader then. That is the first election since the entry, so it restarts the lease in full. Until then the old leader
+has spared it.
+
 Where a round trip always takes longer than that, no answer would ever do. So the next attempt asks for a margin
 ([W59](w59-a-far-member-promises-too-long.md)). A reply can also be held up after the member has judged it, on its way
 to the client. Only a client that counts from its request is safe from that.

@@ -17,6 +17,7 @@ const USUAL_DISK: Faults = Faults {
     sync_errors: 0.0,
     dropped_syncs: 0.9,
     capacity: None,
+    out_of_inodes: false,
     read_only: false,
     stalled: false,
     latency: Duration::ZERO,

@@ -18,6 +18,8 @@ pub struct Faults {
     pub dropped_syncs: f64,
     /// No file may grow once all together are this large. Zero is a disk that stays full.
     pub capacity: Option<u64>,
+    /// The file system has room for no more files.
+    pub out_of_inodes: bool,
     /// The file system is mounted read-only, and refuses every change.
     pub read_only: bool,
     /// Every call hangs for as long as this is set.
@@ -31,6 +33,9 @@ impl Faults {
     pub fn fate(&self, call: Call, files: &dyn Disk, rng: &mut Rng) -> Fate {
         if self.read_only && !call.is_read() {
             return Fate::Refused(io::ErrorKind::ReadOnlyFilesystem);
+        }
+        if self.out_of_inodes && matches!(call, Call::Create(_)) {
+            return Fate::Refused(io::ErrorKind::StorageFull);
         }
         let used = || files.list().unwrap_or_default().iter().map(|(_, len)| len).sum::<u64>();
         if call.growth() > 0 && self.capacity.is_some_and(|capacity| used() + call.growth() > capacity) {

@@ -82,6 +82,7 @@ impl Story {
                 world[member].host.state().clock_behind = args.time("by")?.ok_or("by how much?")?
             }
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
+            "out-of-inodes" => world.steer(member, |faults| Faults { out_of_inodes: true, ..faults }),
             "disk-holds" => {
                 let capacity = Some(args.number("bytes")?.ok_or("how many bytes?")?);
                 world.steer(member, |faults| Faults { capacity, ..faults })
