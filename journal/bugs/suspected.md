@@ -3,11 +3,6 @@
 These come from reading the code, or from an earlier run that nobody has repeated. None has a test. One that proves real gets an id
 and a file of its own.
 
-**Wrong answers**
-
-- Two repeated runs of `caulk replace` may still count one newcomer twice, if it has a name of its own ([W55](w55-one-newcomer-replaced-two-members.md)).
-- An import through a proxy may take a lagging etcd member's word that a lease is lost. etcd may also lose a lease between the import's snapshot and its last look.
-
 **Hangs**
 
 - Harsh seed 3076, with changes of members forced on, ends in a needless refusal at bbff0a6. It still replays there. One voter is wiped and one is

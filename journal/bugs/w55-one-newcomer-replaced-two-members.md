@@ -9,10 +9,11 @@ five voters became four. Also, a run after a killed one could end with "member n
 
 **Fix.** A run fails if the newcomer has another member's name, or if a voter has left since it began and nobody has come for it. The API has no
 conditional removal, so two runs must not count at the same moment. One that neither added the newcomer nor finds the old name on it
-waits 20 s. That leaves a race if the newcomer has a name of its own, and either both runs are repeats or a removal takes over 20 s.
+was made to wait 20 s, which left a race. It now [refuses](w67-two-repeated-runs-of-replace-took-one-newcomer.md).
 A member that is not found counts as removed.
 
-**Cost.** A repeated run takes 20 s longer if the newcomer was not given the name that was printed. A run fails if another voter is removed meanwhile, and
+**Cost.** A run fails if another voter is removed meanwhile, and
 can be repeated.
 
-**Tests.** `one_new_machine_replaces_only_one_member` and `a_run_gives_way_if_a_voter_has_left_and_nobody_has_come_for_it`. "Member not found" has none.
+**Tests.** `one_new_machine_replaces_only_one_member`, `a_run_gives_way_if_a_voter_has_left_and_nobody_has_come_for_it` and
+`a_member_that_is_not_found_counts_as_removed`.

@@ -5,7 +5,8 @@
 //! even promoted first; with five there is no room for that, and the cluster has four for a few seconds.
 //!
 //! Nothing in the cluster says whose place a newcomer is to take, and two runs may have been given the same address. So a
-//! run gives way if the newcomer has another member's name, or if another voter has gone and nobody has come for it.
+//! run takes only a newcomer that it has added itself, or that has the old member's name. And it gives way if the newcomer
+//! has another member's name, or if another voter has gone and nobody has come for it.
 
 use crate::grpc::connect_to_any;
 use crate::session::Session;
@@ -23,8 +24,6 @@ use tonic::Code;
 const PAUSE: Duration = Duration::from_millis(500);
 /// Longer than a node's own timeout for a request, so that this ends only a round whose node has gone silent.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a run with no claim to the newcomer leaves it to another run, whose removal shows only once it is complete.
-const HEAD_START: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Replace {
@@ -38,15 +37,16 @@ pub struct Replace {
     /// How long to wait for anything to happen, such as for the new machine to be started
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10m")]
     timeout: Duration,
+    /// Go on with a learner at that URL that this run did not add, and that does not have the old member's name
+    // Off because nothing shows whose place such a learner is to take. If two runs adopt the same one, two members go.
+    #[arg(long)]
+    adopt: bool,
     /// The members besides the old and the new, when this run saw that the one at `peer_url`, if any, is a newcomer.
     #[arg(skip)]
     others_at_first: Option<Vec<pb::Member>>,
     /// The cluster has said that this run added the newcomer.
     #[arg(skip)]
     has_added: bool,
-    /// When this run first found the newcomer ready for the old member to leave.
-    #[arg(skip)]
-    ready_since: Option<Instant>,
 }
 
 /// How a round ended, short of an error that another round would only repeat.
@@ -106,6 +106,14 @@ impl Replace {
         let at_first = self.others_at_first.get_or_insert_with(|| others.clone());
         if let (Some(old), Some(new)) = (old, new) {
             check_for_rival(old, new, at_first, &others)?;
+            ensure!(
+                self.has_added || self.adopt || new.name.is_empty() || new.name == old.name,
+                "the learner at {}, {}, was not added by this run, and may be taking another member's place. So {} was \
+                 not removed. If no other replacement was given that address, run this again with --adopt",
+                self.peer_url,
+                new.name,
+                old.name
+            );
         }
         self.learn_endpoints(&members, old);
         let Some(new) = new else {
@@ -135,11 +143,9 @@ impl Replace {
                     .iter()
                     .any(|&it| is_change_error(&error, it)) =>
             {
-                let ready_for = self.ready_since.get_or_insert_with(Instant::now).elapsed();
-                let has_claim = !new.name.is_empty() && (self.has_added || new.name == old.name);
-                match has_claim || ready_for >= HEAD_START {
-                    true => remove(cluster, old).await,
-                    false => Ok(Round::Waiting("Making sure that it takes no other member's place.".into())),
+                match new.name.is_empty() {
+                    true => Ok(Round::Waiting("Waiting for the new member to say its name.".into())),
+                    false => remove(cluster, old).await,
                 }
             }
             (Err(error), _) => Err(error.into()),
@@ -267,10 +273,14 @@ fn check_for_rival(
 }
 
 async fn remove(mut cluster: ClusterClient<Session>, old: &pb::Member) -> Result<Round> {
-    match cluster.member_remove(pb::MemberRemoveRequest { id: old.id }).await {
+    removed(old, cluster.member_remove(pb::MemberRemoveRequest { id: old.id }).await.map(drop))
+}
+
+fn removed(old: &pb::Member, answer: Result<(), tonic::Status>) -> Result<Round> {
+    match answer {
         // A removal that an interrupted run had asked for has finished meanwhile.
         Err(error) if is_change_error(&error, ChangeError::NotFound) => {}
-        answer => _ = answer?,
+        answer => answer?,
     }
     Ok(Round::Advanced(format!(
         "The new member has caught up. Removed {} at {}.",
@@ -289,4 +299,14 @@ fn a_run_gives_way_if_a_voter_has_left_and_nobody_has_come_for_it() {
     assert!(check_for_rival(&old, &new, &at_first, &at_first).is_ok());
     assert!(check_for_rival(&old, &new, &at_first[..3], &[stays.clone(), learner.clone()]).is_err());
     assert!(check_for_rival(&old, &new, &at_first, &[stays, learner, member(7, "n7", true)]).is_ok());
+}
+
+#[test]
+fn a_member_that_is_not_found_counts_as_removed() {
+    let after = |error| removed(&pb::Member::default(), Err(error));
+    assert!(matches!(
+        after(tonic::Status::not_found("etcdserver: member not found")),
+        Ok(Round::Advanced(_))
+    ));
+    assert!(after(tonic::Status::unavailable("etcdserver: no leader")).is_err());
 }

@@ -176,7 +176,9 @@ impl Mirror {
     /// to decide.
     fn check_for_lost_leases(&self, listed: &BTreeSet<LeaseId>) -> Result<()> {
         let leases = self.store.lease_ttls().map(|it| it.0);
-        let lost = BTreeSet::from_iter(leases.filter(|it| !listed.contains(it) && !self.put_on.contains(it)));
+        let mut lost =
+            BTreeSet::from_iter(leases.filter(|it| !listed.contains(it) && !self.put_on.contains(it)));
+        self.store.empty_leases().for_each(|lease| _ = lost.remove(&lease));
         if lost.is_empty() {
             return Ok(());
         }
@@ -241,7 +243,15 @@ impl Mirror {
             || !self.store.lease_ttls().eq(snapshot.lease_ttls())
             || listed.iter().any(is_new_or_in_use)
             || ended.iter().any(was_revoked);
-        Ok(if is_written { Since::Written } else { Since::Ended(ended) })
+        if is_written {
+            return Ok(Since::Written);
+        }
+        // A lease that has ended has taken its keys with it. One that etcd has lost since the snapshot has not.
+        if !ended.is_empty() {
+            self.catch_up().await?;
+            self.check_for_lost_leases(&listed)?;
+        }
+        Ok(Since::Ended(ended))
     }
 
     async fn catch_up(&mut self) -> Result<()> {

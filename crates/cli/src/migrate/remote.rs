@@ -1,7 +1,7 @@
 //! A cluster that speaks etcd's API, for work that takes minutes and must outlast the restart of a member.
 
 use crate::session::Session;
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use caulk_node::kv::{Keys, LeaseId, Revision};
 use caulk_server::dial::DialArgs;
 use caulk_server::proto::etcdserverpb::{
@@ -9,6 +9,7 @@ use caulk_server::proto::etcdserverpb::{
     watch_client::WatchClient,
 };
 use futures_util::{Stream, StreamExt, stream};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ pub const CONCURRENCY: usize = 256;
 /// How long a cluster may be unavailable before we give up.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const MOST_LISTINGS: usize = 16;
 
 /// What a cluster says of a lease.
 #[derive(Clone, Copy)]
@@ -62,10 +64,14 @@ impl Remote {
         retry(async || self.kv().range(request.clone()).await).await
     }
 
-    /// A linearizable read, so the member that answers has also applied every earlier grant of a lease.
     pub async fn revision(&self) -> Result<Revision> {
+        Ok(Revision(self.current_header().await?.revision))
+    }
+
+    /// Of a linearizable read, so the member that answers has also applied every earlier grant of a lease.
+    async fn current_header(&self) -> Result<pb::ResponseHeader> {
         let request = pb::RangeRequest { key: vec![0].into(), count_only: true, ..Default::default() };
-        revision_of(self.range(request).await.map_err(explain)?.header)
+        self.range(request).await.map_err(explain)?.header.context("an answer has no header")
     }
 
     /// At revision zero, the current count.
@@ -76,10 +82,10 @@ impl Remote {
     }
 
     pub async fn lease_ids(&self) -> Result<Vec<LeaseId>> {
-        // etcd lists leases from the member's own state, which might otherwise be behind.
-        self.revision().await?;
-        let listed = retry(async || self.leases().lease_leases(pb::LeaseLeasesRequest {}).await).await;
-        Ok(listed.map_err(explain)?.leases.iter().map(|lease| LeaseId(lease.id)).collect())
+        let list = async || {
+            retry(async || self.leases().lease_leases(pb::LeaseLeasesRequest {}).await).await.map_err(explain)
+        };
+        list_from_a_current_member(async || Ok(self.current_header().await?.member_id), list).await
     }
 
     /// In any order.
@@ -110,6 +116,27 @@ impl Remote {
         };
         retry(watch).await.map_err(explain)
     }
+}
+
+/// etcd lists leases from the member's own state, which may be behind unless that member has just answered a linearizable
+/// `read`. A proxy may give the two calls to different members. The number of reads grows, in case it takes them in turn.
+async fn list_from_a_current_member(
+    read: impl AsyncFn() -> Result<u64>,
+    list: impl AsyncFn() -> Result<pb::LeaseLeasesResponse>,
+) -> Result<Vec<LeaseId>> {
+    let mut current = BTreeSet::new();
+    for reads in 1..=MOST_LISTINGS {
+        for _ in 0..reads {
+            current.insert(read().await?);
+        }
+        let listed = list().await?;
+        if listed.header.is_some_and(|header| current.contains(&header.member_id)) {
+            return Ok(listed.leases.iter().map(|lease| LeaseId(lease.id)).collect());
+        }
+    }
+    bail!(
+        "the member that lists the leases answers no read, and so may be behind. Give a member's own endpoint"
+    )
 }
 
 /// etcd takes no empty key, and no key comes before a single zero byte.
@@ -146,4 +173,23 @@ pub fn explain(error: Status) -> anyhow::Error {
 
 pub fn revision_of(header: Option<pb::ResponseHeader>) -> Result<Revision> {
     Ok(Revision(header.context("an answer has no header")?.revision))
+}
+
+#[tokio::test]
+async fn leases_are_not_taken_from_a_lagging_member_behind_a_proxy() {
+    // The proxy takes two members in turn. Each has the lease once it has answered a read.
+    let (calls, has_caught_up) = (std::cell::Cell::new(0), [(); 2].map(|()| std::cell::Cell::new(false)));
+    let next = || calls.replace(calls.get() + 1) % 2;
+    let read = async || {
+        let member = next();
+        has_caught_up[member].set(true);
+        Ok(member as u64)
+    };
+    let list = async || {
+        let member = next();
+        let header = Some(pb::ResponseHeader { member_id: member as u64, ..Default::default() });
+        let leases = Vec::from_iter(has_caught_up[member].get().then_some(pb::LeaseStatus { id: 7 }));
+        Ok(pb::LeaseLeasesResponse { header, leases })
+    };
+    assert_eq!(list_from_a_current_member(read, list).await.unwrap(), [LeaseId(7)]);
 }

@@ -196,6 +196,28 @@ fn an_import_leaves_out_every_lease_that_ends_while_it_writes() {
     assert!(kept <= left && line.contains(&format!("and {kept} lease")), "{left} were left: {line}");
 }
 
+/// Its time is so short that it might have run out meanwhile.
+#[test]
+fn an_import_does_not_leave_out_the_keys_of_a_lease_that_etcd_loses_while_it_writes() {
+    let mut source = large_etcd();
+    let mut import = follow(&source);
+    grant(&source, i64::MAX as u64, 2);
+    post(&source[0].endpoint(), "kv/put", &format!(r#"{{"key":"bG9zdA==","lease":"{}"}}"#, i64::MAX));
+    import.signal(Signal::USR1);
+    let (file, began) = (source.dir().join("backup"), std::time::Instant::now());
+    while !is_writing(&source) && !file.exists() && began.elapsed() < PATIENCE {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    import.signal(Signal::STOP);
+    source[0].stop();
+    start_etcd(&mut source);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    import.signal(Signal::CONT);
+    if import.exit().success() && etcdctl(&source, "get lost").contains("lost") {
+        assert_eq!(caulk_server::backup::load(&file).unwrap().store.key_count(), 31);
+    }
+}
+
 #[test]
 fn an_import_does_not_finish_while_the_users_are_changed() {
     let source = large_etcd();

@@ -194,6 +194,24 @@ fn one_new_machine_replaces_only_one_member() -> Result<()> {
     Ok(())
 }
 
+/// Both runs are repeats, and the newcomer has a name of its own. So nothing says whose place it is to take.
+#[test]
+fn replace_takes_a_learner_of_unknown_purpose_only_when_told_to() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let (at, new) = (endpoints(&cluster), cluster.add_machine()?);
+    let url = peer_url(&cluster[new]);
+    let printed = expect(&cluster[0], &format!("member add own --learner --peer-urls {url}"), true, "added")?;
+    let _running = start_with(&cluster[new], &printed_flags(&printed))?;
+    let replace = |old: usize| format!("replace {} --peer-url {url} {at}", cluster[old].name);
+    for old in [1, 2] {
+        fails(&replace(old), "--adopt")?;
+    }
+    ensure!(succeeds(&format!("{} --adopt", replace(2)))?.contains("Replaced."));
+    let list = expect(&cluster[0], "member list", true, &peer_url(&cluster[1]))?;
+    ensure!(list.lines().count() == 3, "{list}");
+    Ok(())
+}
+
 #[test]
 fn replace_moves_one_of_five() -> Result<()> {
     replace_the_leader_of(5)
