@@ -11,8 +11,8 @@ no write was taken.
 It never gives its blocks up, so whatever filled the disk cannot take them.
 
 **What still needs room.** A segment that is missing, metadata that has grown by over 2 KiB since the disk filled (dozens of holes or
-elections), and any write to a file system that copies on write. `caulk status` then says to make room. That is open as
-[H54](h54-a-full-disk-cannot-replace-a-segment.md).
+elections), and any write to a file system that copies on write. `caulk status` then says to make room. The first was
+[H54](h54-a-full-disk-cannot-replace-a-segment.md), and the rest is [K11](k11-no-room-for-a-repair.md).
 
 **Cost.** 12 KiB, and one more file in the format. On a full disk each hole takes four syncs of its own.
 

@@ -25,7 +25,7 @@ A first fix only kept the files open, so a restart lost them. To keep them by na
 The model has no unreadable files, so these rules are tested in the simulator alone.
 
 **Cost.** A node that goes on without its metadata, after read errors, is proven W later. A full disk has no room for both the old files and the new, and
-still writes over them, since nothing else cures bad sectors ([H54](h54-a-full-disk-cannot-replace-a-segment.md)).
+still writes over them, since nothing else cures bad sectors ([K11](k11-no-room-for-a-repair.md)).
 
 **Test.** Scripts `regressions/metadata_that_can_be_read_again_is_taken_back`, `unread_metadata_outlives_a_restart`, `unread_metadata_outlives_a_power_loss`,
 `long_read_errors_on_a_majority_end_in_no_lasting_loss`, `metadata_from_before_a_target_is_not_taken_back`, `no_promise_until_unread_metadata_is_gone_for_good` and

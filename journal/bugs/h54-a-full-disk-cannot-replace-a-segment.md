@@ -1,14 +1,18 @@
-# H54: a full disk cannot replace a missing segment
+# H54: a full disk could not replace a missing segment
 
-**Status: open.** Who found it was not recorded.
+**Status: fixed.** Who found it was not recorded.
 
-**How it shows.** This is what is left of [H17](h17-a-full-disk-cannot-repair.md). Three full disks return without a segment each, and the other two nodes have
-every write. No write is taken until a person makes room, as `caulk status` asks. Nothing is lost. A full disk cannot save metadata that has grown by over 2 KiB either, nor
-repair anything on a file system that copies on write. Those two cases have no test.
+**How it showed.** This is what was left of [H17](h17-a-full-disk-cannot-repair.md). Three full disks returned without a segment each, and the other two nodes had
+every write. No write was taken until a person made room. Nothing was lost.
 
-**Cause.** A new segment needs blocks, and whatever filled the disk has taken those of the old one.
+**Cause.** A new segment needs blocks, and whatever filled the disk had taken those of the old one.
 
-**Lead,** not tried. A node could keep a spare segment that is never given up. That would replace one missing segment, and no number of spares covers every case.
+**Fix.** With its first segment a node makes a file of that size, `segment-reserve`. If a repair or a cut finds no room for a segment, it gets that file. The log never
+grows into it. It is made again with the next segment, once there is room for four. A segment for a repair now takes all its blocks at once, so that a full disk shows while
+the reserve can still be used.
 
-**Test,** expected to fail:
-[`h54_full_disks_cannot_replace_a_missing_segment`](../../crates/sim/open-bugs/h54_full_disks_cannot_replace_a_missing_segment).
+No reserve is enough for every loss: that is [K11](k11-no-room-for-a-repair.md).
+
+**Cost.** One segment of space, 16 MiB by default, and one more file in the format. Its blocks are allocated and not written.
+
+**Test.** Script `regressions/full_disks_replace_a_missing_segment`, and `a_missing_segment_gets_the_reserve` in `crates/storage/src/tests/repair.rs`.

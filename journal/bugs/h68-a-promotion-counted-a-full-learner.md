@@ -8,8 +8,7 @@
 
 **Fix.** The reply says so, and a learner that is full does not count towards the working majority of the new voters.
 
-A node finds its disk full when it cannot prepare its next segment. One whose disk has filled since it last did still counts ([H79](h79-a-disk-that-filled-unnoticed.md)), as
-does one that fills just after the change. Writes then wait until it is given room.
+That still counted a disk that had filled since its node last prepared a segment ([H79](h79-a-disk-that-filled-unnoticed.md)).
 
 **Cost.** One more byte in a learner's reply.
 

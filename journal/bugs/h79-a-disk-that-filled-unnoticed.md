@@ -1,14 +1,17 @@
-# H79: a disk that filled unnoticed counts as working
+# H79: a disk that filled unnoticed counted as working
 
-**Status: open.** This is what is left of [H68](h68-a-promotion-counted-a-full-learner.md). Found by a tester of the fix of H62.
+**Status: fixed.** This is what was left of [H68](h68-a-promotion-counted-a-full-learner.md). Found by a tester of the fix of H62.
 
-**How it shows.** One of three voters' disks fills while the cluster is quiet. A healthy voter is removed, and that is allowed. Once the full one has used up the segments
-that it had prepared, no write is taken until a person makes room. Nothing is lost.
+**How it showed.** One of three voters' disks filled while the cluster was quiet. A healthy voter was removed, and that was allowed. Once the full one had used up the segments
+that it had prepared, no write was taken until a person made room. Nothing was lost.
 
-**Cause.** A node finds its disk full only when it cannot prepare its next segment.
+**Cause.** A node found its disk full only when it could not prepare its next segment. And the leader always counted itself.
 
-**Lead,** not tried. Before a change, the leader could have each voter that would be left show that it has room. That needs a new exchange, and
-no check covers a disk that fills just after the change.
+**Fix.** A node already asked its file system twice a second how much is free. It now says in each acknowledgement whether that is enough for another segment, or it has one to recycle.
+A change counts only on members that say so, the leader among them. Nothing else depends on it, so writes are taken for as long as before.
 
-**Test,** expected to fail:
-[`h79_a_disk_that_filled_unnoticed`](../../crates/sim/open-bugs/h79_a_disk_that_filled_unnoticed).
+A disk can still fill just after the change, or under a quota that the file system does not report. That is a new failure of a voter that was working, which no check can foresee.
+
+**Cost.** One more byte in an acknowledgement. A change that needs a voter with less than a segment free is refused until it has more.
+
+**Test.** Scripts `members/a_disk_that_filled_unnoticed_is_not_working` and `members/a_leader_that_filled_unnoticed_is_not_working`.

@@ -14,5 +14,5 @@ and a file of its own.
 - The gaps of up to 3 s [on a busy machine](../../docs/results/failover.md#a-busy-machine) were never traced. They are far within promise 5.
 - On a `--recovery-budget` of 12 MB, a node that had just restarted was once elected, and took no write for 26 s. It may have been replaying its log, and then a
   longer log could break promise 5.
-- A node that is being repaired on a full disk opens it again about twice a second. A follower that replays for minutes deletes no log meanwhile.
+- A follower that replays for minutes deletes no log meanwhile.
 - `caulk recover` was seen to wait for over 48 s after the cluster had recovered, when one endpoint was a blank node that is no member.

@@ -181,6 +181,8 @@ pub struct Ack {
     /// The follower's newest aged checkpoint.
     pub checkpoint: EntryId,
     pub fitness: Fitness,
+    /// Its disk could take another segment, so a change of members may count on it.
+    pub can_grow: bool,
     /// How long the follower has lately kept messages waiting, at worst (R14).
     pub usual_delay: Duration,
 }

@@ -33,6 +33,10 @@ pub trait File: Send + Sync {
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()>;
     /// Cuts the file, or extends it with zeros.
     fn set_len(&self, bytes: u64) -> io::Result<()>;
+    /// As `set_len`, and takes the blocks now where the file system can, so that a later write needs no room.
+    fn allocate(&self, bytes: u64) -> io::Result<()> {
+        self.set_len(bytes)
+    }
     /// Makes every earlier write durable. After a failure, what the file holds is unknown. It may fail if the file no
     /// longer has the name by which it was opened.
     fn sync(&self) -> io::Result<()>;

@@ -27,6 +27,7 @@ mod inspect;
 mod memo;
 mod metadata;
 mod reader;
+mod reserve;
 mod scan;
 mod segments;
 mod spare;

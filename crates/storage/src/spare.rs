@@ -31,6 +31,8 @@ pub struct Spare {
     /// Bytes before this are left as zeros. They are a hole that a repair is about to write, and fill there would
     /// claim that the log ended. A recycled file has no such bytes.
     pub(crate) fill_from: Offset,
+    /// The file was the reserve. A disk may have misplaced anything there, so the zeros have to be written.
+    pub(crate) is_reserve: bool,
     /// Set if the log could not wait, and the segment has been made on the node's own thread.
     pub(crate) cancelled: Arc<AtomicBool>,
 }
@@ -51,8 +53,12 @@ impl Spare {
         let file = self.open()?;
         let fill_from = self.fill_from.clamp(start, end);
         assert!(self.recycled_from.is_none() || fill_from == start, "old headers would show in a hole");
-        let mut unread_steps = 0;
-        for at in (fill_from / block * block..end).step_by(STEP_BYTES as usize) {
+        // If the hole took its blocks only as it was repaired, a full disk would be noticed too late for the reserve.
+        if fill_from > start || self.is_reserve {
+            file.allocate(end - start)?;
+        }
+        let (first, mut unread_steps) = (if self.is_reserve { start } else { fill_from / block * block }, 0);
+        for at in (first..end).step_by(STEP_BYTES as usize) {
             let step = at..end.min(at + STEP_BYTES);
             spend(step.end - step.start);
             let parts = if unread_steps > 0 {
@@ -65,16 +71,13 @@ impl Spare {
             };
             for span in parts.unwrap_or(vec![step]) {
                 let mut bytes = vec![0; (span.end - span.start) as usize];
-                let from = fill_from.max(span.start);
+                let from = fill_from.clamp(span.start, span.end);
                 self.segments.cluster.fill(from, &mut bytes[(from - span.start) as usize..]);
                 if self.cancelled.load(Relaxed) {
                     return Ok(());
                 }
                 file.write(span.start - start, &bytes)?;
             }
-        }
-        if fill_from == end {
-            file.set_len(end - start)?;
         }
         sync_file(&*file)
     }

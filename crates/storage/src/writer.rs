@@ -7,7 +7,6 @@
 //! A shared block that cannot be read is not written at all, since the error may pass, and the block may hold the
 //! last copy of an entry. Consensus first fetches those entries from peers, and then gives the block up.
 
-use crate::File;
 use crate::cluster::WORD;
 use crate::cursor::Cursor;
 use crate::disk::{READ_ATTEMPTS, rename_to_unused};
@@ -17,6 +16,7 @@ use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
 use crate::segments::{Name, Segments, TEMPORARY, UNREADABLE};
 use crate::spare::{STEP_BYTES, Spare};
+use crate::{File, reserve};
 use bytes::Bytes;
 use caulk_consensus::{Offset, Rng};
 use std::collections::{BTreeMap, VecDeque};
@@ -80,6 +80,8 @@ pub struct Writer {
     ordered: Option<Spare>,
     /// Trimmed segments that wait to be recycled, oldest first: each one's temporary name, and where it began.
     recyclable: VecDeque<(String, Offset)>,
+    /// There is no reserve, and one is made with the next segment.
+    pub wants_reserve: bool,
     rng: Rng,
 }
 
@@ -98,6 +100,7 @@ impl Writer {
             open,
             ordered: None,
             recyclable: VecDeque::new(),
+            wants_reserve: false,
             rng: Rng::new(seed),
         }
     }
@@ -235,8 +238,19 @@ impl Writer {
     }
 
     /// Creates the segments for the log to grow to `end`, and for the fill after it, which will prove where it ends.
-    pub fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
+    fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
         self.provide(self.end..end.max(self.end) + HEADER_BYTES as u64)
+    }
+
+    /// The same for entries that can still be refused, and so do not get the reserve.
+    pub fn grow(&mut self, end: Offset) -> Result<(), Failure> {
+        self.provide_with(self.end..end.max(self.end) + HEADER_BYTES as u64, false)
+    }
+
+    /// Whether the next segment could be made, as far as the disk can tell.
+    pub fn can_grow(&self) -> bool {
+        !self.recyclable.is_empty()
+            || self.segments.disk.free_bytes().is_none_or(|free| free >= self.segment_bytes)
     }
 
     /// How far the log can grow in the segments that there are.
@@ -269,6 +283,9 @@ impl Writer {
         let name = Name { span: spare.span, cluster, directory, recycled_from: spare.recycled_from };
         rename_to_unused(&*self.segments.disk, &spare.name, &name.to_string())?;
         self.segments.insert(name);
+        if self.wants_reserve {
+            self.wants_reserve = !reserve::make(&*self.segments.disk, self.segment_bytes)?;
+        }
         sync_names(&*self.segments.disk)
     }
 
@@ -419,6 +436,10 @@ impl Writer {
 
     /// Creates whichever segments `span` lacks, on this thread.
     fn provide(&mut self, span: Range<Offset>) -> Result<(), Failure> {
+        self.provide_with(span, true)
+    }
+
+    fn provide_with(&mut self, span: Range<Offset>, may_use_reserve: bool) -> Result<(), Failure> {
         loop {
             let missing = self.segments.unbroken_to(span.start);
             if missing >= span.end {
@@ -432,7 +453,17 @@ impl Writer {
             if let Some(late) = self.ordered.take_if(is_twin) {
                 self.cancel(late)?;
             }
-            let spare = spare.prepare(&mut |_| {})?;
+            let spare = match spare.clone().prepare(&mut |_| {}) {
+                Err(failure @ Failure::Write(_)) if failure.is_disk_full() && may_use_reserve => {
+                    let name = self.temporary_name();
+                    if !reserve::take(&*self.segments.disk, &name)? {
+                        return Err(failure);
+                    }
+                    self.wants_reserve = true;
+                    Spare { name, recycled_from: None, is_reserve: true, ..spare }.prepare(&mut |_| {})?
+                }
+                prepared => prepared?,
+            };
             self.install(spare)?;
         }
     }
@@ -468,6 +499,7 @@ impl Writer {
             span,
             recycled_from,
             fill_from,
+            is_reserve: false,
             cancelled: Default::default(),
         }
     }

@@ -334,7 +334,7 @@ impl Heard<'_> {
                 true => finding,
                 false => finding.advise(Advice::BringBack { members: absent_voters }),
             }
-        } else if !awaited.is_empty() && self.repairs().is_empty() {
+        } else if !awaited.is_empty() && self.repairs().is_empty() && full.is_empty() {
             let why = format!("members wait for {}, which can be reached from here", list(&awaited));
             no_writes(Condition::Waiting, why).advise(Advice::CheckNetwork)
         } else if !full.is_empty() {

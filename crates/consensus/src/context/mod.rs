@@ -70,6 +70,8 @@ pub(crate) struct Context {
     pub remembered: TermIndex,
     /// What the node around consensus says of itself. What depends on the log is filled in when it is sent.
     pub fitness: Fitness,
+    /// The disk is not full, and could take another segment.
+    pub can_grow: bool,
 }
 
 impl Context {
@@ -95,6 +97,7 @@ impl Context {
             made_way_in: None,
             remembered: TermIndex::default(),
             fitness,
+            can_grow: true,
             book,
             ageing,
             retraction: None,

@@ -124,7 +124,7 @@ impl Consensus {
         Reply::Learner {
             own: Box::new(self.cx.config.own.clone()),
             holds: if can_serve { holds } else { 0 },
-            has_room: self.cx.fitness.has_room,
+            has_room: self.cx.fitness.has_room && self.cx.can_grow,
         }
     }
 

@@ -136,6 +136,11 @@ impl Consensus {
         self.cx.fitness = Fitness { loaded, has_room, ..Fitness::default() };
     }
 
+    /// Whether the disk could take another segment. A change of members counts only on those that could.
+    pub fn set_can_grow(&mut self, can_grow: bool) {
+        self.cx.can_grow = can_grow;
+    }
+
     /// What the wall clock reads `now`, in microseconds since 1970. Only R10 uses it, and only as a reason to halt.
     pub fn set_wall_clock(&mut self, now: Time, wall_clock: u64) {
         self.cx.wall_clock_offset = wall_clock.wrapping_sub(now.as_micros() as u64);

@@ -261,6 +261,7 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
         further: Some(cx.log.end()).filter(|&end| end != upto),
         checkpoint: cx.log.aged_checkpoint(),
         fitness: cx.fitness.with(&cx.log),
+        can_grow: cx.can_grow,
         usual_delay: cx.lag.usual.at_worst(),
     }))))
 }

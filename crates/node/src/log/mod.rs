@@ -56,7 +56,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
-use work::{Checkpointer, Room};
+use work::{Checkpointer, RanOut, Room};
 
 /// The shortest pause between two searches of the disk, while a loss is reported.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -136,6 +136,8 @@ struct Context {
     followed: Option<(Term, Member)>,
     /// That log last said that the memo cannot be kept.
     lacks_memo: bool,
+    /// Until there may be room again.
+    ran_out: Option<RanOut>,
 }
 
 /// The state of the disk.
@@ -213,6 +215,7 @@ impl Replica {
             commit,
             followed: None,
             lacks_memo: false,
+            ran_out: None,
         };
         let (life, door) = (Life::Blank(Blank::default()), Door::new(context.now()));
         let mut replica = Replica {
@@ -407,6 +410,8 @@ impl Replica {
     }
 
     fn close(&mut self, storage: Storage, mut failure: Failure) {
+        self.context.ran_out =
+            failure.is_disk_full().then(|| RanOut { at: self.now(), free_bytes: storage.free_bytes() });
         if failure.is_displacement() {
             self.displaced = Some(storage);
         } else {

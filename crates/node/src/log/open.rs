@@ -56,6 +56,9 @@ impl Open {
         {
             return Ok(());
         }
+        if self.is_out_of_room(context) && !message.asks_what_is_held() {
+            return Ok(());
+        }
         if let Some(batch) = message.batch_mut() {
             if !storage::verify(self.storage.cluster(), batch) {
                 return Ok(());

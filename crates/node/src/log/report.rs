@@ -167,7 +167,7 @@ impl Open {
         status.away = consensus.away().map(|member| roster.name(member));
         status.proven = consensus.is_proven();
         status.permits = consensus.permits().into_iter().map(|trio| roster.names(trio)).collect();
-        status.disk_full = !self.room.is_left() || consensus.is_full();
+        status.disk_full = !self.room.is_left() || self.is_out_of_room(context) || consensus.is_full();
         (status.first_index, status.last_index) = (log.trim().index.0 + 1, log.end().index.0);
         status.commit_index = log.commit().index.0;
         status.checkpoint_index = log.rebuild_from().map_or(0, |at| at.index.0);

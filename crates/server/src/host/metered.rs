@@ -87,6 +87,10 @@ impl File for MeteredFile {
         self.metrics.disk_wait.during(|| self.file.set_len(bytes))
     }
 
+    fn allocate(&self, bytes: u64) -> io::Result<()> {
+        self.metrics.disk_wait.during(|| self.file.allocate(bytes))
+    }
+
     fn sync(&self) -> io::Result<()> {
         timed(&self.metrics, || self.file.sync())
     }

@@ -61,6 +61,17 @@ impl Story {
         nodes.iter().map(last).collect()
     }
 
+    /// Whether a node has opened its disk `under` so many times.
+    pub fn openings(&self, member: NodeId, args: &Args) -> Result {
+        let count =
+            notices(&self.world.trace.text, member).filter(|it| it.starts_with("starts ")).count() as u64;
+        let limit = args.number("under")?.ok_or("under how many?")?;
+        Ok(format!(
+            "{member:?} has opened its disk {} times",
+            if count < limit { format!("under {limit}") } else { count.to_string() }
+        ))
+    }
+
     /// As the leader has them.
     pub fn members(&self) -> Result {
         let configuration = self.world.configuration().ok_or("no leader")?;

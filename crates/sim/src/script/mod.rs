@@ -76,6 +76,7 @@ impl Story {
             "ready" => return Ok(format!("ready: {:?}", world.those(|status| status.counts))),
             "loaded" => return Ok(self.loaded()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
+            "openings" => return self.openings(args.node(everyone)?, args),
             "written" => return Ok(self.written()),
             "sources" => return Ok(self.sources()),
             "have-been-full" => return Ok(self.have_been_full()),

@@ -15,6 +15,7 @@ use crate::guard::Guard;
 use crate::identify::{self, NO_DIRECTORY, Refusal};
 use crate::memo::StoredMemo;
 use crate::metadata::{self, BUSY, COPIES, Copy, MetadataFile, Owner};
+use crate::reserve::SEGMENT_RESERVE;
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
 use crate::unread::{self, UnreadMetadata};
@@ -244,8 +245,11 @@ impl Storage {
             metadata: Metadata::blank(),
         };
         let names = files.iter().map(|(name, _)| name.clone());
+        let mut log = Writer::new(segments, settings.segment_bytes, rng.draw());
+        log.wants_reserve = settings.keeps_reserve
+            && scan::file_length(files, SEGMENT_RESERVE) != Some(settings.segment_bytes);
         Storage {
-            log: Writer::new(segments, settings.segment_bytes, rng.draw()),
+            log,
             metadata: metadata::Writer::new(stored, copies, moved, settings.may_lie),
             unread: UnreadMetadata::default(),
             checkpoints: Checkpoints::new(disk, cluster),

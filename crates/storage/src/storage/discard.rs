@@ -3,6 +3,7 @@
 use super::Storage;
 use crate::failure::{Failure, sync_names};
 use crate::metadata::{self, COPIES};
+use crate::reserve::SEGMENT_RESERVE;
 use crate::segments::{self, TEMPORARY};
 use crate::writer::{REPAIR_JOURNAL, REPAIR_RESERVE};
 use crate::{Disk, Memory, guard, unread, version};
@@ -19,8 +20,9 @@ impl Storage {
                 || name.starts_with(unread::PREFIX)
                 || name == REPAIR_JOURNAL
         };
-        let may_stay =
-            |name: &str| name.starts_with(TEMPORARY) || [REPAIR_RESERVE, guard::MARKER].contains(&name);
+        let may_stay = |name: &str| {
+            name.starts_with(TEMPORARY) || [REPAIR_RESERVE, SEGMENT_RESERVE, guard::MARKER].contains(&name)
+        };
         let files = disk.list()?;
         if !files.iter().all(|(name, length)| ties(name) || may_stay(name) || *length == 0) {
             return Ok(false);

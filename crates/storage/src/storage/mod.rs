@@ -39,6 +39,8 @@ pub struct Settings {
     pub segment_bytes: u64,
     /// How many bytes of trimmed segments may wait to be recycled.
     pub recyclable_bytes: u64,
+    /// Whether room for one segment is kept, to replace a missing one on a full disk.
+    pub keeps_reserve: bool,
     /// The unit of bulk work. A boot verifies the newest eight units of the log.
     pub io_unit_bytes: u64,
     /// Whether the disk may lose writes that it has reported as synced: `--fsync-window` is not zero.
@@ -255,7 +257,12 @@ impl Storage {
     /// Creates the segments for the log to grow to `end`. Call this before consensus is given the entries, so that a
     /// full disk refuses them while nothing is half done.
     pub fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
-        self.log.make_room(end)
+        self.log.grow(end)
+    }
+
+    /// Whether the next segment could be made, as far as the disk can tell.
+    pub fn can_grow(&self) -> bool {
+        self.log.can_grow()
     }
 
     /// Carries out one of consensus's writes. Entries are durable only after the next [`Storage::sync`].

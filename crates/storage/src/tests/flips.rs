@@ -91,8 +91,9 @@ fn inspect_notices_a_change_to_any_byte_of_any_file() {
     node.save();
     assert_eq!(inspect(Arc::new(node.disk.clone()), Default::default()).unwrap().damage, [""; 0]);
     let mut files = node.disk.state().files.clone();
-    // It only takes up room, and is written before it is ever read.
+    // These only take up room, and are written before they are ever read.
     files.remove(crate::writer::REPAIR_RESERVE);
+    files.remove(crate::reserve::SEGMENT_RESERVE);
     for (name, byte) in files.iter().flat_map(|(name, file)| (0..file.len()).map(move |byte| (name, byte))) {
         let disk = node.disk.copy();
         disk.change(name, |file| file[byte] ^= 1);

@@ -60,6 +60,7 @@ fn settings() -> Settings {
         is_unpacking: false,
         effort: Effort::Full,
         gives_up_unreadable: false,
+        keeps_reserve: true,
         only_reads: false,
     }
 }

@@ -1,7 +1,8 @@
 //! Repairs and cuts rewrite blocks that hold other entries, and must never cost them.
 
-use super::{BLOCK, CLUSTER, LEADER, Node, configuration, each, reopen};
+use super::{BLOCK, CLUSTER, LEADER, Node, SEGMENT, configuration, each, reopen};
 use crate::envelope::{self, Purpose};
+use crate::reserve::SEGMENT_RESERVE;
 use crate::{Disk, HEADER_BYTES, checkpoint};
 use bytes::Bytes;
 use caulk_consensus::{AckBound, EntryId, EntryRange, LeaderId, Term, Write};
@@ -256,4 +257,26 @@ fn a_segment_that_the_start_did_not_see_is_never_replaced() {
     assert!(node.write(Write::Cut(batch.range.last.end)).is_err());
     assert!(node.disk.state().files[&name] == bytes);
     assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
+}
+
+#[test]
+fn a_missing_segment_gets_the_reserve() {
+    let mut node = Node::new();
+    let batch = node.append(&[30, 300]);
+    node.save();
+    node.disk.remove(&node.segment(0)).unwrap();
+    // Whatever has been misplaced in the reserve must not show in the hole.
+    node.disk.change(SEGMENT_RESERVE, |file| CLUSTER.fill(0, file));
+    node.disk.state().is_full = true;
+    node.storage = reopen(&node.disk).storage;
+    node.write(Write::Cut(batch.range.last.end)).unwrap();
+    node.harm(0..batch.range.last.end, |hole| assert!(hole.iter().all(|&byte| byte == 0)));
+    node.write(Write::Put(batch)).unwrap();
+    assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
+
+    node.disk.state().is_full = false;
+    node.storage.make_room(SEGMENT).unwrap();
+    node.disk.state().is_full = true;
+    assert!(node.storage.make_room(2 * SEGMENT).unwrap_err().is_disk_full());
+    assert_eq!(node.disk.state().files[SEGMENT_RESERVE].len() as u64, SEGMENT);
 }

@@ -271,7 +271,9 @@ impl Leader {
         };
         let alive = self.alive(cx).filter(|peer| takes_entries(&self.followers[peer])).with(cx.config.me);
         let keeps_up = voters.filter(|voter| alive.contains(voter) || self.has_caught_up(voter, cx));
-        let live = keeps_up.filter(|voter| voter == cx.config.me || !self.followers[voter].is_full()).len();
+        let has_room =
+            |voter| if voter == cx.config.me { cx.can_grow } else { !self.followers[voter].is_full() };
+        let live = keeps_up.filter(has_room).len();
         if live >= voters.majority() {
             Ok(())
         } else {

@@ -82,9 +82,10 @@ impl Progress {
         self.learner.as_ref()
     }
 
-    /// Whether it has said in this round that its disk is full.
+    /// Whether it has said in this round that its disk is full, or has no room for another segment.
     pub fn is_full(&self) -> bool {
-        self.ack().is_some_and(|ack| !ack.fitness.has_room) || self.learner().is_some_and(|it| !it.has_room)
+        self.ack().is_some_and(|ack| !ack.fitness.has_room || !ack.can_grow)
+            || self.learner().is_some_and(|it| !it.has_room)
     }
 
     pub fn marked_since(&self) -> Option<Time> {

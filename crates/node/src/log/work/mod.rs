@@ -6,7 +6,7 @@ mod room;
 mod tasks;
 
 pub use checkpointer::Checkpointer;
-pub use room::Room;
+pub use room::{RanOut, Room};
 pub(super) use tasks::first_few;
 
 use super::read_only::ReadOnly;

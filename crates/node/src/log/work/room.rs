@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// A log that takes a segment in less than this leaves no time to prepare the next one gently.
 const BRISK: Duration = Duration::from_millis(800);
+/// A disk that has a quota may not show that it has room again.
+const TRY_FULL_DISK_EVERY: Duration = Duration::from_secs(5);
 /// About what the peers may be sending to a repair at one time, in I/O units.
 const UNITS_IN_FLIGHT: u64 = 8;
 
@@ -35,9 +37,32 @@ impl Room {
     }
 }
 
+/// A write that could not be refused has found the disk full, and so has closed it.
+#[derive(Clone, Copy)]
+pub struct RanOut {
+    pub at: Time,
+    pub free_bytes: Option<u64>,
+}
+
+impl RanOut {
+    fn may_be_over(self, now: Time, free_bytes: Option<u64>, segment_bytes: u64) -> bool {
+        let has_gained = match (self.free_bytes, free_bytes) {
+            (Some(then), Some(free)) => free.saturating_sub(then) >= segment_bytes,
+            (then, free) => then != free,
+        };
+        has_gained || self.at + TRY_FULL_DISK_EVERY <= now
+    }
+}
+
 impl Open {
+    /// Whether the repair must pause, since it would only close the disk again. The node then heeds nothing but questions about what it
+    /// holds. It may have the last copy of an entry, and could hand out none while it was opening its disk again and again.
+    pub(in crate::log) fn is_out_of_room(&self, context: &Context) -> bool {
+        context.ran_out.is_some() && !self.consensus.is_serving()
+    }
+
     /// Tells consensus how much of the disk is free. Others may fill it too, so that is looked up now and then.
-    pub(in crate::log) fn measure_disk(&mut self, context: &Context) {
+    pub(in crate::log) fn measure_disk(&mut self, context: &mut Context) {
         if self.measure_at <= context.now() {
             self.measure_at = context.now() + context.config.election_timeout / 2;
             // A disk that cannot tell, or has a quota, shows it only by being full.
@@ -46,6 +71,9 @@ impl Open {
             } else {
                 Some(0)
             });
+            self.consensus.set_can_grow(self.room.is_left() && self.storage.can_grow());
+            let (now, segment) = (context.now(), context.config.segment_bytes);
+            context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
         }
     }
 
@@ -53,8 +81,12 @@ impl Open {
     /// the deletion, which takes W, would begin again with each opening.
     pub(super) fn awaits_room(&self, context: &Context) -> bool {
         let margin = UNITS_IN_FLIGHT * context.config.io_unit_bytes + 4 * context.config.segment_bytes;
-        self.storage.is_deleting_old_log()
-            && self.storage.free_bytes().is_some_and(|free| free < self.consensus.lacking_bytes() + margin)
+        self.is_out_of_room(context)
+            || self.storage.is_deleting_old_log()
+                && self
+                    .storage
+                    .free_bytes()
+                    .is_some_and(|free| free < self.consensus.lacking_bytes() + margin)
     }
 
     pub(super) fn prepare_segment(&mut self, context: &mut Context) {
