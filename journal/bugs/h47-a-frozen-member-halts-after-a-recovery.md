@@ -15,9 +15,8 @@ News of a commit has no nonce, so only a node that has a leader dates it. Nor do
 To date an append by its leader's clock alone would have worked too. But one slow clock would then hide an old era from all its members
 ([K7](k07-slow-clocks-hide-an-old-era.md)).
 
-**Cost.** One more round trip after such a silence. If all members stood still for so long, they hold an election. A member that had heard from a peer within those ten
-timeouts still takes its messages for new, and halts: it cannot be told from one that was at work ([H78](h78-a-short-freeze-through-a-recovery.md)). So does a leader that
-writes such a batch, and is restarted before it hears of the new era, since the entries have their own time ([L40](l40-a-power-loss-hid-an-old-era.md)).
+**Cost.** One more round trip after such a silence. If all members stood still for so long, they hold an election. A shorter freeze was [H78](h78-a-short-freeze-through-a-recovery.md). A leader that
+writes such a batch, and is restarted before it hears of the new era, still halts, since the entries have their own time ([L40](l40-a-power-loss-hid-an-old-era.md)).
 
 **Test.** Scripts `forced_recovery/a_frozen_follower_takes_no_old_entry_for_new`, `…_no_old_commit_for_new` and `a_frozen_leader_takes_no_old_acknowledgement_for_new`, and
 `a_leader_that_was_frozen_with_a_batch_in_hand_does_not_date_it` in `crates/consensus`. Planted bug

@@ -1,14 +1,18 @@
-# H78: a member that is frozen briefly through a forced recovery halts needlessly
+# H78: a member that was frozen briefly through a forced recovery halted needlessly
 
-**Status: open.** This is what is left of [H47](h47-a-frozen-member-halts-after-a-recovery.md), whose fixer noted it.
+**Status: fixed.** This is what was left of [H47](h47-a-frozen-member-halts-after-a-recovery.md), whose fixer noted it.
 
-**How it shows.** A member is frozen while writes go on, `caulk recover` gives up entries that it holds or that wait in its sockets, and it is thawed, all within
-ten election timeouts. It halts, and needs an empty directory. The others serve, and nothing is lost beyond what `caulk recover` gave up.
+**How it showed.** A member was frozen while writes went on, `caulk recover` gave up entries that it held or that waited in its sockets, and it was thawed, all within
+ten election timeouts. It halted, and needed an empty directory. Nothing was lost beyond what `caulk recover` gave up.
 
-**Cause.** It dates the waiting messages by when it reads them, which looks like an old era at work. Only a longer silence voids them.
+**Cause.** It dated the waiting messages by when it read them, which looked like an old era at work. Only a longer silence voids them.
 
-**Leads,** not tried. A shorter silence would narrow the gap and not close it, and would cost round trips or elections after ordinary stalls. To go by
-the leader's clock alone would close it, but would let one slow clock hide writes that are really lost ([K7](k07-slow-clocks-hide-an-old-era.md)).
+**Fix.** The command makes its plan no sooner than ten election timeouts after any node that answers last had a leader, asked for votes, or started. A member that is thawed after
+that has been silent for long enough. There is no wait if every absent member's machine refuses connections.
 
-**Test,** expected to fail:
-[`h78_a_short_freeze_through_a_recovery`](../../crates/sim/open-bugs/h78_a_short_freeze_through_a_recovery).
+A shorter silence would have cost round trips or elections after ordinary stalls. To go by the leader's clock alone would have let one slow clock hide writes that are
+really lost ([K7](k07-slow-clocks-hide-an-old-era.md)).
+
+**Cost.** Right after an outage, `caulk recover` can take up to 10 s longer. Its replies changed format.
+
+**Test.** Script `forced_recovery/a_short_freeze_through_a_recovery`.

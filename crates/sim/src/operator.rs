@@ -235,7 +235,15 @@ impl World {
         mut steps: usize,
         patience: Duration,
     ) -> Check<Option<RecoverError>> {
-        let Some(statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
+        let Some(mut statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else {
+            return Ok(None);
+        };
+        let wait = Plan::new(&statements, 0).map(|plan| plan.too_early_by()).unwrap_or_default();
+        if !wait.is_zero() {
+            self.run_for(wait)?;
+            let Some(later) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
+            statements = later;
+        }
         let mut plan = match Plan::new(&statements, PLAUSIBLE_CLOCK.start + self.now.as_micros() as u64) {
             Ok(plan) => self.choose_branch(plan),
             Err(refusal) => return Ok(Some(self.note_refusal(refusal))),

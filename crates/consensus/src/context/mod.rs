@@ -35,7 +35,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// In election timeouts. No leader that is still at work is silent for so long.
-const LONG_SILENCE: u32 = 10;
+pub const LONG_SILENCE: u32 = 10;
 
 pub(crate) struct Context {
     pub config: Config,

@@ -1,6 +1,7 @@
 //! R10: inputs from `caulk recover`, and from peers that have been through one that this node missed.
 
 use super::Consensus;
+use crate::context::LONG_SILENCE;
 use crate::evidence::Evidence;
 use crate::forced::TERM_JUMP;
 use crate::hard_state::Halt;
@@ -8,9 +9,10 @@ use crate::health::Recovery;
 use crate::message::{Body, Note};
 use crate::{
     AckBound, ChunkSet, Configurations, DatedEntry, EntryId, Event, ForcedRecovery, Index, LeaderId,
-    Manifest, Member, MemberReport, Message, Records, Stage, Term, Time, Write,
+    Manifest, Member, MemberReport, Members, Message, Records, Stage, Term, Time, Write,
 };
 use bytes::Bytes;
+use std::time::Duration;
 
 impl Consensus {
     /// Names the history that this node is in. It is the default until there has been a forced recovery.
@@ -137,6 +139,12 @@ impl Consensus {
             }
             self.change_nonce();
         }
+    }
+
+    /// The members that could be frozen, and for how much longer they would take what waits in their sockets for new.
+    pub fn unvoided(&self, now: Time) -> (Members, Duration) {
+        let members = self.configuration().everyone().filter(|member| !self.cx.peers.has_closed(member));
+        (members, (self.at_work_at + self.cx.config.election_timeout * LONG_SILENCE).saturating_sub(now))
     }
 
     /// A boot may find on the disk some of what the last forced recovery gave up.

@@ -52,6 +52,8 @@ pub struct Consensus {
     has_unread_metadata: bool,
     /// When this node may next send a note that nobody has asked for: of a halt, of its labels, or of who it thinks the members are.
     remind_at: Time,
+    /// R10: when it last had a leader or asked for votes, or else started.
+    at_work_at: Time,
 }
 
 /// The clock and the outputs.
@@ -62,6 +64,9 @@ impl Consensus {
         self.cx.lag.woke(now, &self.cx.config);
         self.review_silence();
         let (has_leader, commit) = (self.leader().is_some(), self.cx.log.commit().end);
+        if has_leader || self.role() == RoleName::Candidate {
+            self.at_work_at = now;
+        }
         self.cx.long_write.take_if(|(write, _)| !has_leader || write.is_over(commit, now));
         self.advance_repair();
         self.advance_recovery();

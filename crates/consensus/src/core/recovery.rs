@@ -86,6 +86,7 @@ impl Consensus {
             quiet_until: if found.moved { Time::MAX } else { now },
             has_unread_metadata: found.has_unread_metadata,
             remind_at: now,
+            at_work_at: now,
             cx,
         };
         node.cx.out.tell(Event::Booted { proven: start.proven.is_some(), why: start.row.reason() });

@@ -14,6 +14,7 @@ use caulk_kv::{Revision, Store};
 use caulk_storage::{ClusterId, Guard, Unsupported};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 const MAX_REVISION: u64 = Revision::HIGHEST_START.0.cast_unsigned();
 
@@ -109,6 +110,8 @@ pub struct RecoverReply {
     guard: Guard,
     /// Those whose answers its survey waits for.
     awaited: Members,
+    /// See [`Consensus::unvoided`].
+    unvoided: (Members, Duration),
     /// `None` from a blank node.
     report: Option<(ClusterId, MemberReport)>,
 }
@@ -242,6 +245,18 @@ impl Plan {
         let stuck =
             count(Outlook::Lost) > 0 || lacks_someone && !can_elect && !replies.iter().any(gives_hope);
         if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Repairing) }
+    }
+
+    /// By how much this plan is too early, and should be made again. A member that did not answer may be frozen, with the last
+    /// messages of the old history in its sockets. If it were thawed soon, it would date those after this plan, and halt.
+    pub fn too_early_by(&self) -> Duration {
+        let present = Members::from_iter(self.replies.iter().map(|reply| reply.own.member()));
+        let waits = self.replies.iter().map(|reply| reply.unvoided);
+        waits
+            .filter(|&(members, _)| !present.contains_all(members))
+            .map(|(_, wait)| wait)
+            .max()
+            .unwrap_or_default()
     }
 
     /// The plan that keeps `branch`, which must be one of this plan's.
@@ -552,6 +567,7 @@ impl Replica {
                 Some(Condition::Waiting(members)) => members,
                 _ => Members::default(),
             },
+            unvoided: self.consensus().map(|it| it.unvoided(self.now())).unwrap_or_default(),
             report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
         })
     }

@@ -78,8 +78,8 @@ impl Inquiry {
     }
 
     async fn look_twice(dialer: Dialer, endpoints: &[Url]) -> Result<Inquiry> {
-        Inquiry::look(dialer.clone(), endpoints).await?;
-        tokio::time::sleep(SECOND_LOOK).await;
+        let first = Inquiry::look(dialer.clone(), endpoints).await?;
+        tokio::time::sleep(SECOND_LOOK.max(first.plan.too_early_by())).await;
         Inquiry::look(dialer, endpoints).await
     }
 
