@@ -34,10 +34,20 @@ const TASKS_PER_POLL: u32 = 256;
 ///
 /// It takes over the process: the logger, the signals, the umask, and what a panic does. If the data directory's path
 /// comes to lead elsewhere, it runs the program afresh in this process, with the same command line.
-pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
+pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
     take_over_process(&args)?;
+    let began_in = std::env::current_dir().ok();
+    let end = start_and_run(args, wrap_disk);
+    crate::logging::flush();
+    match end? {
+        End::Stopped => Ok(()),
+        End::DirectoryReplaced => Err(process::start_afresh(began_in)).context("cannot start afresh"),
+    }
+}
+
+fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<End> {
     let limits = connection_limits(&args)?;
-    let (data_dir, began_in) = (args.data_dir(), std::env::current_dir().ok());
+    let data_dir = args.data_dir();
     // The lock is taken before the ports. A second start of one node would find both in use, and the lock's error is
     // the clearer.
     let existing = data_dir.exists().then(|| open_data_dir(&data_dir)).transpose()?;
@@ -105,10 +115,7 @@ pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<d
     let result = run(node_thread, listener, &runtime, replaced);
     // Dropping the runtime would wait for its jobs, and one may hang in the disk.
     std::mem::forget(runtime);
-    match result.with_context(|| format!("cannot run on {}", data_dir.display()))? {
-        End::Stopped => Ok(()),
-        End::DirectoryReplaced => Err(process::start_afresh(began_in)).context("cannot start afresh"),
-    }
+    result.with_context(|| format!("cannot run on {}", data_dir.display()))
 }
 
 enum End {
@@ -120,7 +127,7 @@ fn take_over_process(args: &ServeArgs) -> Result<()> {
     process::abort_on_panic();
     process::return_memory_in_background().context("cannot start a thread")?;
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
-    crate::logging::start(&args.logging);
+    crate::logging::start(&args.logging).context("cannot start a thread")?;
     args.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     args.auth.warning().inspect(|warning| tracing::warn!("{warning}"));
     args.window_warning().inspect(|warning| tracing::warn!("{warning}"));

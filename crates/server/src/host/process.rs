@@ -42,6 +42,11 @@ pub(crate) fn return_memory_in_background() -> io::Result<()> {
 pub(crate) fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // The report may block, if nobody reads it.
+        _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(crate::logging::LAST_PATIENCE);
+            std::process::abort()
+        });
         report(panic);
         std::process::abort();
     }));
