@@ -17,6 +17,24 @@ pub struct RequestId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u64);
 
+/// What the driver knows of the client that a request comes from.
+#[derive(Clone, Default)]
+pub struct Origin {
+    /// The highest revision in any answer on its connection.
+    pub seen: Option<kv::Revision>,
+    /// Without this, only the node's own pools limit what is held for the request.
+    pub share: Option<Arc<dyn MemoryShare>>,
+}
+
+/// One limit on the memory of a client, both for what the driver holds for it and for the old revisions that it reads.
+pub trait MemoryShare: Send + Sync {
+    /// How much more it may have.
+    fn free_bytes(&self) -> u64;
+
+    /// Counts `bytes` against it, until the result is dropped.
+    fn hold(self: Arc<Self>, bytes: u64) -> Box<dyn Send + Sync>;
+}
+
 /// What a client can ask. Any node takes any request, and gives it exactly one [`Output::Reply`]: a node that
 /// cannot answer by itself forwards the request to the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The node as its driver sees it.
 
-use crate::api::{Founding, FoundingError, Output, Request, RequestId, StreamId};
+use crate::api::{Founding, FoundingError, Origin, Output, Request, RequestId, StreamId};
 use crate::config::{Config, Machine};
 use crate::job::{Done, Pace};
 use crate::log::{Caller, RecoverError, RecoverReply, RecoverStep, Replica, SealedCard};
@@ -8,7 +8,7 @@ use crate::service::Service;
 use crate::status::{Headline, Status};
 use bytes::Bytes;
 use caulk_consensus::{Configuration, EntryId, Introduction, LeaderId, Link, Member, Time};
-use caulk_kv::{Credential, Revision, WatchRequest};
+use caulk_kv::{Credential, WatchRequest};
 use caulk_storage::Refusal;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,16 +62,14 @@ impl Node {
     }
 
     /// Takes a client's request. It gets exactly one [`Output::Reply`].
-    ///
-    /// `seen` is the highest revision in any answer on the client's connection, if that is known.
     pub fn handle_request(
         &mut self,
         id: RequestId,
         credential: Credential,
-        seen: Option<Revision>,
+        origin: Origin,
         request: Request,
     ) {
-        self.service.handle_request(id, credential, seen, request, &mut self.replica);
+        self.service.handle_request(id, credential, origin, request, &mut self.replica);
     }
 
     /// The client has stopped waiting for this request. If it is waiting for a leader, or later has to, it is refused.

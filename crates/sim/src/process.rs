@@ -74,7 +74,7 @@ impl Process {
                 }
                 Input::Link(peer, link) => node.handle_link(peer, link),
                 Input::Request(id, request) => {
-                    node.handle_request(id, credential_for(&request), None, request)
+                    node.handle_request(id, credential_for(&request), Default::default(), request)
                 }
                 #[cfg(test)]
                 Input::Abandoned(id) => node.handle_abandoned(id),

@@ -28,7 +28,7 @@ mod views;
 mod watches;
 mod write_request;
 
-use crate::api::{Error, Output, Request, RequestId, StreamId};
+use crate::api::{Error, Origin, Output, Request, RequestId, StreamId};
 use crate::config::Config;
 use crate::job::Done;
 use crate::log::{Era, Replica};
@@ -124,15 +124,13 @@ impl Service {
         &mut self,
         id: RequestId,
         credential: Credential,
-        seen: Option<Revision>,
+        origin: Origin,
         request: Request,
         replica: &mut Replica,
     ) {
         let (handlers, mut cx) = self.enter(replica);
-        if let Some(number) = handlers.calls.admit(Caller::Client(id), credential, request.into(), &mut cx)
-            && let Some(seen) = seen
-        {
-            handlers.calls.note_seen(number, seen);
+        if let Some(number) = handlers.calls.admit(Caller::Client(id), credential, request.into(), &mut cx) {
+            handlers.calls.note_origin(number, origin);
         }
     }
 

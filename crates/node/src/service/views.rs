@@ -6,11 +6,13 @@
 //! is run again once there is more. A read that outgrows the whole pool is refused. But most want only a page of
 //! their range. So if a first try shows the view to be large, a read is given a listing of its keys, and comes back for those
 //! that it looks at.
+//!
+//! A view also counts against the [`MemoryShare`] of the client for which it is made, and is allowed no more than is free there.
 
 use super::history::History;
 use super::outbox::Outbox;
 use super::{Context, Finished};
-use crate::api::Error;
+use crate::api::{Error, MemoryShare};
 use crate::config::Config;
 use crate::job::Priority;
 use crate::log::Replica;
@@ -18,7 +20,7 @@ use caulk_consensus::Time;
 use caulk_kv::{self as kv, HistoricalView, Keys, Revision, Rewind, Search};
 use caulk_storage::ReadError;
 use std::collections::VecDeque;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 /// A view keeps alive the versions in its range that have been replaced since it was made, at worst all of them. So
@@ -48,6 +50,10 @@ const IDLE_SMALL_BYTES: u64 = 64 << 20;
 const TRIFLE_BYTES: u64 = 16 << 10;
 /// A larger view is made only for a read that has had a listing, and still wants it.
 const FIRST_TRY_BYTES: u64 = 32 << 20;
+/// What is free of a client's share counts in these steps, so that a job is not run again for each few bytes more.
+const SHARE_STEP_BYTES: u64 = 16 << 20;
+
+type Share = Arc<dyn MemoryShare>;
 
 #[derive(Default)]
 pub(super) struct ViewCache {
@@ -71,6 +77,8 @@ struct Kept {
     used: Time,
     /// It was made for a call that has yet to come for it.
     is_awaited: bool,
+    /// In the share of that call's client.
+    charge: Option<Box<dyn Send + Sync>>,
 }
 
 /// The view that a job makes.
@@ -87,6 +95,8 @@ pub(super) struct Rewound {
     wanted: Wanted,
     /// With the view's bytes. `None` if it has outgrown its allowance.
     result: Result<Option<(HistoricalView, u64)>, ReadError>,
+    /// With the charge for the whole allowance.
+    share: Option<(Share, Box<dyn Send + Sync>)>,
 }
 
 pub(super) enum Found {
@@ -106,6 +116,17 @@ pub(super) fn find(
     held: Option<&[HistoricalView]>,
     cx: &mut Context,
 ) -> Found {
+    find_within(keys, revision, held, None, cx)
+}
+
+/// The same for a client of this node.
+pub(super) fn find_within(
+    keys: &Keys,
+    revision: Revision,
+    held: Option<&[HistoricalView]>,
+    share: Option<&Share>,
+    cx: &mut Context,
+) -> Found {
     let Some(state) = cx.applier.state().filter(|state| state.store.revision() >= revision) else {
         return Found::Later;
     };
@@ -115,17 +136,17 @@ pub(super) fn find(
     let known = cache.kept.iter().position(|kept| kept.view.covers(keys, revision));
     let listed = || cache.kept.iter().position(|kept| may_list && kept.view.lists(keys, revision));
     let known = known.or_else(listed);
-    let known = known.map(|at| cache.kept.remove(at)).map(|kept| (kept.view, kept.bytes));
+    let known = known.map(|at| cache.kept.remove(at)).map(|kept| (kept.view, kept.bytes, kept.charge));
     let from_memory = || {
         let (recent, measured) = (cx.applier.recent(), if is_wide { 0 } else { store.count(keys) });
         let visits = cache.visits_in_this_step + VISITS_PER_VIEW + recent.count_after(revision) + measured;
         let view = (visits <= VISITS_PER_STEP).then(|| recent.rewind(store, keys, revision))??;
         cache.visits_in_this_step = visits;
         let bytes = if is_wide { store.bytes() } else { view.bytes() };
-        Some((view, bytes))
+        Some((view, bytes, None))
     };
-    if let Some((view, bytes)) = known.or_else(from_memory) {
-        cache.kept.push(Kept { view: view.clone(), bytes, used: cx.now, is_awaited: false });
+    if let Some((view, bytes, charge)) = known.or_else(from_memory) {
+        cache.kept.push(Kept { view: view.clone(), bytes, used: cx.now, is_awaited: false, charge });
         return Found::Ready(view);
     }
     let holds = held.unwrap_or_default().iter().map(small_bytes).sum::<u64>();
@@ -144,7 +165,7 @@ pub(super) fn find(
     let mut wanted = Wanted { keys: keys.clone(), revision, is_wide, is_listing: false, allowance: u64::MAX };
     if let Some(held) = held {
         wanted.is_listing = may_list && cx.views.too_little_for(&wanted).is_some();
-        wanted.allowance = match cx.views.allowance(&wanted, held, pool, cx.out) {
+        wanted.allowance = match cx.views.allowance(&wanted, held, pool, share, cx.out) {
             Ok(Some(allowance)) if may_list && !wanted.is_listing => allowance.min(FIRST_TRY_BYTES),
             Ok(Some(allowance)) => allowance,
             Ok(None) => return Found::Later,
@@ -155,10 +176,11 @@ pub(super) fn find(
     let (rewind, deletions) = (Rewind::new(store, keys, revision), state.deletions.clone());
     let rewind = if wanted.is_listing { rewind.into_listing() } else { rewind };
     cx.views.running.push(wanted.clone());
+    let share = share.map(|share| (share.clone(), share.clone().hold(wanted.allowance)));
     cx.out.spawn("rewind", Priority::Client, move |_| {
         let result = history.rewind(Search::new(rewind, &deletions, wanted.allowance));
         let result = result.map(|view| view.map(|view| (view.clone(), view.bytes())));
-        Finished::HistoricalView(Rewound { wanted, result })
+        Finished::HistoricalView(Rewound { wanted, result, share })
     });
     Found::Later
 }
@@ -186,12 +208,17 @@ impl ViewCache {
         wanted: &Wanted,
         held: &[HistoricalView],
         pool: u64,
+        share: Option<&Share>,
         out: &mut Outbox,
     ) -> Result<Option<u64>, Error> {
-        let free = |cache: &ViewCache| {
+        let free_in_pool = |cache: &ViewCache| {
             let kept = cache.kept.iter().map(|kept| pooled_bytes(&kept.view));
             let running = cache.running.iter().map(|job| job.allowance).filter(|&bytes| bytes > SMALL_BYTES);
             kept.chain(running).fold(pool, u64::saturating_sub)
+        };
+        let free = |cache: &ViewCache| {
+            let in_share = share.map_or(u64::MAX, |share| share.free_bytes());
+            free_in_pool(cache).min(in_share - in_share % SHARE_STEP_BYTES)
         };
         let Some(too_little) = self.too_little_for(wanted) else {
             return Ok(Some(free(self).max(SMALL_BYTES)));
@@ -206,24 +233,33 @@ impl ViewCache {
         if free(self) <= too_little {
             let is_idle =
                 |kept: &mut Kept| pooled_bytes(&kept.view) > 0 && !kept.is_awaited && !kept.view.is_shared();
-            Vec::from_iter(self.kept.extract_if(.., is_idle)).into_iter().for_each(|kept| out.discard(kept));
+            // Their charges end at once.
+            self.kept.extract_if(.., is_idle).for_each(|kept| out.discard(kept.view));
         }
         match free(self) {
             free if free > too_little => Ok(Some(free)),
             // Two that each held a part of the pool could wait for each other.
             _ if held > 0 => Err(Error::Overloaded),
+            // Its client's share is taken up by other things than views, and those may last.
+            _ if free_in_pool(self) == pool => Err(Error::Overloaded),
             _ => Ok(None),
         }
     }
 
-    pub fn finish(&mut self, Rewound { wanted, result }: Rewound, config: &Config, replica: &mut Replica) {
+    pub fn finish(
+        &mut self,
+        Rewound { wanted, result, share }: Rewound,
+        config: &Config,
+        replica: &mut Replica,
+    ) {
         if let Some(at) = self.running.iter().position(|job| *job == wanted) {
             self.running.remove(at);
         }
         match result {
             Ok(Some((view, bytes))) => {
                 self.small.extend((small_bytes(&view) > 0).then(|| view.own_bytes_while_alive()));
-                self.kept.push(Kept { view, bytes, used: replica.now(), is_awaited: true })
+                let charge = share.map(|(share, _)| share.hold(view.own_bytes()));
+                self.kept.push(Kept { view, bytes, used: replica.now(), is_awaited: true, charge })
             }
             Ok(None) => {
                 self.outgrown.truncate(MAX_OUTGROWN - 1);
@@ -274,4 +310,30 @@ impl ViewCache {
     pub fn deadline(&self) -> Time {
         self.kept.iter().map(|kept| kept.used + KEPT_UNUSED).fold(Time::MAX, Time::min)
     }
+}
+
+#[test]
+fn a_view_is_allowed_no_more_than_is_free_in_its_clients_share() {
+    struct Free(u64);
+    impl MemoryShare for Free {
+        fn free_bytes(&self) -> u64 {
+            self.0
+        }
+
+        fn hold(self: Arc<Self>, _: u64) -> Box<dyn Send + Sync> {
+            Box::new(())
+        }
+    }
+    let (keys, revision) = (Keys::default(), Revision(1));
+    let wanted = Wanted { keys, revision, is_wide: false, is_listing: false, allowance: 64 << 20 };
+    let mut cache = ViewCache::default();
+    let allowance = |cache: &mut ViewCache, free| {
+        let share: Share = Arc::new(Free(free));
+        cache.allowance(&wanted, &[], POOL_BYTES, Some(&share), &mut Outbox::default())
+    };
+    assert_eq!(allowance(&mut cache, 0), Ok(Some(SMALL_BYTES)));
+    cache.outgrown.push_back(wanted.clone());
+    assert_eq!(allowance(&mut cache, u64::MAX), Ok(Some(POOL_BYTES)));
+    assert_eq!(allowance(&mut cache, 100 << 20), Ok(Some(96 << 20)));
+    assert_eq!(allowance(&mut cache, 70 << 20), Err(Error::Overloaded));
 }

@@ -8,12 +8,12 @@
 //! pool that is full. With `n` sources, that overdraws it by at most a quarter of ln `n`.
 //!
 //! One source's shares of all the pools would add up to over a gigabyte. So once they come to [`SOURCE_BYTES`], it is left
-//! only a little of each.
+//! only a little of each. Its connections count in that sum too, and so do the old revisions that the node holds for it.
 
 use super::node_room::{Admitted, Ageing, NodeRoom};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
-use caulk_node::OverloadCause;
+use caulk_node::{MemoryShare, OverloadCause};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -32,6 +32,9 @@ const RESERVE_REQUEST_BYTES: usize = 2 << 10;
 const SOURCE_BYTES: usize = 384 << 20;
 /// And so much more with claims that [deserve it](Account::may_overdraw).
 const OVERDRAFT_BYTES: usize = 32 << 20;
+/// One list, or one view of an old revision, may be of any size, and must not stop its source's writes. So each of these two
+/// kinds counts for no more than this.
+const MOST_COUNTED_BYTES: usize = 192 << 20;
 /// Whatever else it holds, it may have this part of each pool. So its calls can go on, and make room.
 const LEAST_PART: usize = 64;
 
@@ -57,6 +60,10 @@ pub(crate) enum Resource {
     Backups,
     /// TLS handshakes that have begun and not ended. Each may buffer a message of 64 KiB.
     Handshakes,
+    /// Open connections. [`Allowance`](super::Allowance) shares those out, and they are here only for their buffers.
+    Connections,
+    /// Of the node's views of old revisions. It has a pool of its own for them.
+    ViewBytes,
     /// Passwords that wait to be hashed or verified.
     Passwords,
     /// Tokens that this node renews.
@@ -78,14 +85,15 @@ impl Resource {
             Resource::LargeAnswerBytes => 384 << 20,
             Resource::StreamedBytes => 128 << 20,
             Resource::Backups => 4,
-            Resource::Handshakes => 2048,
+            Resource::Handshakes | Resource::Connections => 2048,
+            Resource::ViewBytes => MOST_COUNTED_BYTES,
             Resource::Passwords | Resource::UncheckedTokens => 2048,
             Resource::Tokens => 131_072,
         }
     }
 
     /// Those that take up memory worth counting, and about how much for each unit.
-    const BYTES_EACH: [(Resource, usize); 8] = [
+    const BYTES_EACH: [(Resource, usize); 10] = [
         (Resource::RequestBytes, 1),
         (Resource::Calls, 4 << 10),
         (Resource::Streams, 18 << 10),
@@ -94,11 +102,24 @@ impl Resource {
         (Resource::LargeAnswerBytes, 1),
         (Resource::StreamedBytes, 1),
         (Resource::Handshakes, 75 << 10),
+        (Resource::Connections, 48 << 10),
+        (Resource::ViewBytes, 1),
     ];
+
+    /// The most that counts towards [`SOURCE_BYTES`].
+    fn most_counted(self) -> usize {
+        match self {
+            Resource::LargeAnswerBytes | Resource::ViewBytes => MOST_COUNTED_BYTES,
+            // An operator who allows one source more has chosen to pay for them.
+            Resource::Connections => self.limit(),
+            _ => usize::MAX,
+        }
+    }
 
     fn cause(self) -> OverloadCause {
         match self {
-            Resource::Handshakes => OverloadCause::Connections,
+            Resource::Handshakes | Resource::Connections => OverloadCause::Connections,
+            Resource::ViewBytes => OverloadCause::Requests,
             Resource::RequestBytes | Resource::Calls | Resource::Streams | Resource::WatchBytes => {
                 OverloadCause::Requests
             }
@@ -205,17 +226,36 @@ impl Account {
         let sources = pool.holders.load(Relaxed).max(1).saturating_add(usize::from(own == 0));
         let is_in_share = own + pool.used.load(Relaxed) < limit || own + amount <= limit / sources / 4;
         let is_memory = || Resource::BYTES_EACH.iter().any(|&(each, _)| each == resource);
-        is_in_share
-            && (own + amount <= limit / LEAST_PART || self.memory_bytes() < SOURCE_BYTES || !is_memory())
+        let fits = || self.memory_bytes() < SOURCE_BYTES && self.fits_overdraft(resource, amount);
+        is_in_share && (own + amount <= limit / LEAST_PART || fits() || !is_memory())
     }
 
-    /// One list may be of any size, and must not stop its source's writes. So lists count for no more than a share.
     fn memory_bytes(&self) -> usize {
+        self.memory_bytes_with(Resource::Calls, 0)
+    }
+
+    fn memory_bytes_with(&self, added: Resource, amount: usize) -> usize {
         let bytes = Resource::BYTES_EACH.map(|(resource, bytes_each)| {
-            let most = if resource == Resource::LargeAnswerBytes { resource.limit() / 2 } else { usize::MAX };
-            self.held[resource as usize].load(Relaxed).min(most) * bytes_each
+            let held =
+                self.held[resource as usize].load(Relaxed) + if resource == added { amount } else { 0 };
+            held.min(resource.most_counted()) * bytes_each
         });
         bytes.iter().sum()
+    }
+
+    fn fits_overdraft(&self, resource: Resource, amount: usize) -> bool {
+        self.memory_bytes_with(resource, amount.min(MOST_COUNTED_BYTES)) <= SOURCE_BYTES + OVERDRAFT_BYTES
+    }
+
+    /// `None` if the source has no memory left for the buffers of one more. That is reported as overload.
+    pub fn connect(self: &Arc<Self>) -> Option<Claim> {
+        let resource = Resource::Connections;
+        let has_few = self.held[resource as usize].load(Relaxed) < resource.limit() / LEAST_PART;
+        if has_few || self.fits_overdraft(resource, 1) {
+            return Some(self.charge(resource, 1));
+        }
+        self.report_shortage(resource);
+        None
     }
 
     /// Whether a claim that deserves it may go beyond the source's share: up to three quarters of a pool that has room.
@@ -266,6 +306,19 @@ impl Account {
     /// Room besides that, for small requests that must not wait behind a flood. `None` for a larger one.
     pub async fn enter_reserve(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
         (bytes <= RESERVE_REQUEST_BYTES).then(|| self.reserve.acquire())?.await.ok()
+    }
+}
+
+impl MemoryShare for Account {
+    fn free_bytes(&self) -> u64 {
+        match self.fits_overdraft(Resource::ViewBytes, MOST_COUNTED_BYTES) {
+            true => u64::MAX,
+            false => SOURCE_BYTES.saturating_sub(self.memory_bytes()) as u64,
+        }
+    }
+
+    fn hold(self: Arc<Self>, bytes: u64) -> Box<dyn Send + Sync> {
+        Box::new(self.charge(Resource::ViewBytes, (bytes as usize).min(MOST_COUNTED_BYTES)))
     }
 }
 
@@ -382,6 +435,26 @@ mod tests {
         assert!(waiter.as_mut().now_or_never().is_none());
         drop(streams);
         assert!(waiter.now_or_never().is_some());
+    }
+
+    #[test]
+    fn connections_old_revisions_and_a_list_must_fit_beside_all_else_that_their_source_holds() {
+        let account = account(&pools(), 0);
+        let connect = || Vec::from_iter(std::iter::from_fn(|| account.connect()).take(5000));
+        assert_eq!((connect().len(), account.free_bytes()), (5000, u64::MAX));
+        let view = account.clone().hold(1000 << 20);
+        assert!(account.has_room(Resource::LargeAnswerBytes, 1000 * MIB));
+        assert!(!account.has_room(Resource::Streams, 16_384));
+        drop(view);
+
+        let _streams = account.claim(Resource::Streams, 16_384).unwrap();
+        assert_eq!(account.free_bytes(), 96 << 20);
+        assert_eq!(
+            [100, 190].map(|size| account.has_room(Resource::LargeAnswerBytes, size * MIB)),
+            [true, false]
+        );
+        let _requests = account.claim(BYTES, 96 * MIB).unwrap();
+        assert_eq!((connect().len(), account.free_bytes()), (682, 0));
     }
 
     #[test]

@@ -145,9 +145,13 @@ impl Listener {
         let accepting = port.accept(&self.ports[routes as usize].connections, |stream, from, slot| {
             let (listener, tls) = (self.clone(), tls.clone());
             let account = self.ports[routes as usize].pools.account(from.into());
-            account.slicer.clone().spawn(async move {
+            let Some(buffers) = account.connect() else {
+                let line = format_args!("refused a client at {from}: its address has had its share of memory");
+                return self.handle.refusals().connection("memory", line);
+            };
+            account.slicer.spawn(async move {
                 // It counts as a source from now on, and its handshake takes from the same slices as its requests.
-                let _account = account;
+                let _buffers = buffers;
                 if let Some(Err(error)) = slot.until_evicted(listener.serve(stream, from, tls, routes, &slot)).await
                     // Load balancers connect and leave all the time.
                     && error.kind() != io::ErrorKind::UnexpectedEof

@@ -14,9 +14,9 @@ pub use watch::{WatchReceiver, WatchSender};
 use crate::admission::{Ageing, Refusals};
 use crate::metrics::Metrics;
 use crate::settings::Roster;
-use caulk_node::kv::{Credential, Revision, WatchRequest, WatchResponse};
+use caulk_node::kv::{Credential, WatchRequest, WatchResponse};
 use caulk_node::{
-    Done, Error, Founding, FoundingError, Headline, Introduction, Member, MemberStatus, Overload,
+    Done, Error, Founding, FoundingError, Headline, Introduction, Member, MemberStatus, Origin, Overload,
     OverloadCause, RecoverError, RecoverReply, RecoverStep, Reply, Request, RequestId, State, Status,
     StreamId,
 };
@@ -139,7 +139,7 @@ pub(crate) type Watcher = mpsc::UnboundedSender<(Result<WatchResponse, Error>, u
 
 /// For the node's thread.
 pub(crate) enum Input {
-    Request(RequestId, Credential, Option<Revision>, Request, ReplySender, OwnedSemaphorePermit),
+    Request(RequestId, Credential, Origin, Request, ReplySender, OwnedSemaphorePermit),
     Abandoned(RequestId),
     WatchOpened(StreamId, Watcher),
     Watch(StreamId, WatchRequest, OwnedSemaphorePermit),
@@ -206,13 +206,13 @@ impl Handle {
 
     /// Dropping the future does not withdraw the request. Finishing it within [`abandoned`] may.
     pub async fn request(&self, credential: Credential, request: Request) -> Result<Reply, Error> {
-        self.request_after(None, credential, request).await
+        self.request_from(Origin::default(), credential, request).await
     }
 
-    /// The same, for a connection that has `seen` no higher revision in an answer, if that is known.
-    pub async fn request_after(
+    /// The same, for a client's connection.
+    pub async fn request_from(
         &self,
-        seen: Option<Revision>,
+        origin: Origin,
         credential: Credential,
         request: Request,
     ) -> Result<Reply, Error> {
@@ -230,7 +230,7 @@ impl Handle {
             self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded).inspect_err(shed)?;
         let id = RequestId(self.0.requests.fetch_add(1, Relaxed));
         let ((reply_to, mut answer), mut news) = (oneshot::channel(), Some(Input::Abandoned(id)));
-        self.0.inbox.post(Input::Request(id, credential, seen, request, reply_to, permit));
+        self.0.inbox.post(Input::Request(id, credential, origin, request, reply_to, permit));
         let answer = poll_fn(|context| {
             if let Some(news) = news.take_if(|_| is_abandoned()) {
                 self.0.inbox.post_quietly(news);

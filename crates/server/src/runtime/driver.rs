@@ -184,10 +184,10 @@ impl Driver {
 
     fn take_in(&mut self, input: Input, now: Time) {
         match input {
-            Input::Request(id, credential, seen, request, reply_to, _permit) => {
+            Input::Request(id, credential, origin, request, reply_to, _permit) => {
                 self.nap_length.note_request(now);
                 self.reply_senders.insert(id, reply_to);
-                self.node.handle_request(id, credential, seen, request);
+                self.node.handle_request(id, credential, origin, request);
             }
             Input::Abandoned(id) => self.node.handle_abandoned(id),
             Input::WatchOpened(stream, watcher) => drop(self.watchers.insert(stream, watcher)),

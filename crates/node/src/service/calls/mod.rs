@@ -17,7 +17,7 @@ use super::Context;
 use super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
 use super::history::Committed;
 use super::write_request::WriteRequest;
-use crate::api::{Error, Reply, Request, RequestId, Verdict};
+use crate::api::{Error, MemoryShare, Reply, Request, RequestId, Verdict};
 use crate::log::Era;
 use caulk_consensus::{EntryId, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Outcome, Response, Revision};
@@ -93,6 +93,8 @@ struct Call {
     /// Its entry, while it is `Rebuilding`.
     committed: Option<Box<Committed>>,
     views: Vec<HistoricalView>,
+    /// What the views that are made for it count against.
+    share: Option<Arc<dyn MemoryShare>>,
     /// The least that this read is known to need.
     effort: Effort,
     /// This node has tried the read and failed, so the leader should.
@@ -219,6 +221,7 @@ impl Calls {
             link_broke_at: None,
             committed: None,
             views: Vec::new(),
+            share: None,
             effort: Effort::default(),
             failed_here: false,
             too_large: false,

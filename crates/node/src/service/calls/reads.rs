@@ -16,10 +16,10 @@ use super::super::views::{self, Found};
 use super::super::{Context, Finished};
 use super::effort::{Effort, ReadResult};
 use super::{Call, Caller, Calls, Stage};
-use crate::api::{Error, Reply, Request, Snapshot};
+use crate::api::{Error, Origin, Reply, Request, Snapshot};
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{AuthQuery, Command, Cost, Meter, Revision};
+use caulk_kv::{AuthQuery, Command, Cost, Meter};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -108,8 +108,9 @@ impl Calls {
         (self.reads.is_wanted, self.reads.due) = (true, true);
     }
 
-    pub fn note_seen(&mut self, number: u64, seen: Revision) {
-        self.calls.get_mut(&number).expect("it was just admitted").seen = seen;
+    pub fn note_origin(&mut self, number: u64, Origin { seen, share }: Origin) {
+        let call = self.calls.get_mut(&number).expect("it was just admitted");
+        (call.seen, call.share) = (seen.unwrap_or(call.seen), share);
     }
 
     pub(super) fn route_read(&mut self, number: u64, leading: bool, cx: &mut Context) {
@@ -350,7 +351,8 @@ impl Calls {
                 self.unblock();
             }
             ReadResult::Needs(keys, revision) => {
-                match views::find(&keys, revision, Some(&self.calls[&number].views), cx) {
+                let call = &self.calls[&number];
+                match views::find_within(&keys, revision, Some(&call.views), call.share.as_ref(), cx) {
                     Found::Ready(view) => {
                         self.calls.get_mut(&number).expect("it is being served").views.push(view);
                         self.block(number, cx);

@@ -7,7 +7,7 @@ use super::Backend;
 use crate::admission::{Account, Claim, Resource};
 use crate::handle::{abandoned, is_abandoned};
 use caulk_node::kv::{Outcome, Response, Revision};
-use caulk_node::{Error, Reply, Request, Snapshot};
+use caulk_node::{Error, Origin, Reply, Request, Snapshot};
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -49,14 +49,17 @@ impl Backend {
         Ok(reply)
     }
 
-    fn seen(&self) -> Option<Revision> {
-        Some(Revision(self.seen.load(Relaxed)))
+    fn origin(&self) -> Origin {
+        Origin { seen: Some(Revision(self.seen.load(Relaxed))), share: Some(self.account.clone()) }
     }
 
     async fn ask_with_room(&self, request: Request) -> Result<Reply, Error> {
         let (timeout, is_urgent) = match self.room {
             Room::Held => {
-                return self.handle.request_after(self.seen(), self.caller.credential.clone(), request).await;
+                return self
+                    .handle
+                    .request_from(self.origin(), self.caller.credential.clone(), request)
+                    .await;
             }
             Room::Each(timeout) => (timeout, false),
             Room::Urgent(timeout) => (timeout, true),
@@ -90,7 +93,7 @@ impl Backend {
     ) -> oneshot::Receiver<Result<Option<(Reply, Claim)>, Error>> {
         let (handle, account, credential) =
             (self.handle.clone(), self.account.clone(), self.caller.credential.clone());
-        let (seen, (caller, answer)) = (self.seen(), oneshot::channel());
+        let (origin, (caller, answer)) = (self.origin(), oneshot::channel());
         self.account.slicer.spawn(async move {
             let bytes = request.weight();
             let _room = tokio::select! {
@@ -102,7 +105,7 @@ impl Backend {
                     None => return drop(caller.send(Err(Error::Overloaded))),
                 },
             };
-            let mut asked = pin!(handle.request_after(seen, credential, request));
+            let mut asked = pin!(handle.request_from(origin, credential, request));
             let result = tokio::select! {
                 result = &mut asked => result,
                 () = wanted.closed() => abandoned(asked).await,
