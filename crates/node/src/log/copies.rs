@@ -25,15 +25,38 @@ pub struct ChunkRun {
 mod as_text {
     use base64::prelude::{BASE64_STANDARD, Engine};
     use bytes::Bytes;
-    use serde::{Deserialize, Deserializer, Serializer, de};
+    use serde::{Deserializer, Serializer, de};
 
     pub fn serialize<S: Serializer>(chunks: &[Bytes], to: S) -> Result<S::Ok, S::Error> {
         to.collect_seq(chunks.iter().map(|chunk| BASE64_STANDARD.encode(chunk)))
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Bytes>, D::Error> {
-        let decode = |text| BASE64_STANDARD.decode(text).map(Bytes::from).map_err(de::Error::custom);
-        Vec::<String>::deserialize(from)?.into_iter().map(decode).collect()
+        from.deserialize_seq(Chunks)
+    }
+
+    /// Far more than a step moves. An empty chunk takes twenty times its text, so a request of millions would take a gigabyte.
+    const MAX_CHUNKS: usize = 1 << 16;
+
+    struct Chunks;
+
+    impl<'de> de::Visitor<'de> for Chunks {
+        type Value = Vec<Bytes>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(f, "at most {MAX_CHUNKS} chunks")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut texts: A) -> Result<Vec<Bytes>, A::Error> {
+            let mut chunks = Vec::new();
+            while let Some(text) = texts.next_element::<String>()? {
+                if chunks.len() == MAX_CHUNKS {
+                    return Err(de::Error::invalid_length(MAX_CHUNKS + 1, &self));
+                }
+                chunks.push(BASE64_STANDARD.decode(text).map_err(de::Error::custom)?.into());
+            }
+            Ok(chunks)
+        }
     }
 }
 

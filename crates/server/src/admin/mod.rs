@@ -7,6 +7,7 @@ mod waiting;
 pub use init::init;
 pub use recover::{GivenUp, Inquiry};
 
+use crate::admission::{Account, Claim, Resource};
 use crate::dial::{Dialer, SECRET_HEADER, secret_header};
 use crate::handle::Handle;
 use crate::host::RunDir;
@@ -20,7 +21,9 @@ use hyper::{Method, Request, Response, StatusCode, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::Semaphore;
 
 pub(crate) const PREFIX: &str = "/admin/";
 const FOUNDING: &str = "/admin/founding";
@@ -34,6 +37,9 @@ const MAX_ANSWER_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const SECRET_FILE: &str = "admin-secret";
 const MIN_SECRET_BYTES: usize = 16;
+
+/// A request can swell to several times its size, so one is decoded at a time.
+static DECODING: Semaphore = Semaphore::const_new(1);
 
 type Refusal = (StatusCode, String);
 
@@ -55,8 +61,13 @@ pub(crate) fn shows_secret<B>(request: &Request<B>, run_dir: &RunDir) -> bool {
 
 /// For a connection that has [`AdminAccess`]. Once authentication has been on, the address that a caller comes from no
 /// longer makes it an administrator: it must be proven one, by its certificate or the secret.
-pub(crate) async fn answer(handle: &Handle, request: Request<Incoming>, is_proven: bool) -> Response<Bytes> {
-    let (status, body) = match route(handle, request, is_proven).await {
+pub(crate) async fn answer(
+    handle: &Handle,
+    account: &Arc<Account>,
+    request: Request<Incoming>,
+    is_proven: bool,
+) -> Response<Bytes> {
+    let (status, body) = match route(handle, account, request, is_proven).await {
         Ok(json) => (StatusCode::OK, json),
         Err(refusal) => refusal,
     };
@@ -65,39 +76,66 @@ pub(crate) async fn answer(handle: &Handle, request: Request<Incoming>, is_prove
     response
 }
 
-async fn route(handle: &Handle, request: Request<Incoming>, is_proven: bool) -> Result<String, Refusal> {
+async fn route(
+    handle: &Handle,
+    account: &Arc<Account>,
+    request: Request<Incoming>,
+    is_proven: bool,
+) -> Result<String, Refusal> {
     // The node has the last word. But where this is known already, a stranger's request is not even read.
     if !is_proven && handle.header_info().auth_enabled {
         return Err((StatusCode::FORBIDDEN, caulk_node::RecoverError::Guarded.to_string()));
     }
     match (request.method(), request.uri().path()) {
         (&Method::POST, FOUNDING) => {
-            Ok(encode(&handle.found(decode(request, MAX_FOUNDING_BYTES).await?).await))
+            let (founding, _claim) = decode(account, request, MAX_FOUNDING_BYTES).await?;
+            Ok(encode(&handle.found(founding).await))
         }
         // Nor this large one by a node that waits or is lost, and so has no state to know it from.
         (&Method::POST, RECOVER) if !is_proven && handle.is_guarded() => {
             Err((StatusCode::FORBIDDEN, RecoverError::Guarded.to_string()))
         }
         (&Method::POST, RECOVER) => {
-            let reply = handle.recover(decode(request, MAX_REQUEST_BYTES).await?, is_proven).await;
-            Ok(encode(&reply))
+            let (step, _claim) = decode(account, request, MAX_REQUEST_BYTES).await?;
+            Ok(encode(&handle.recover(step, is_proven).await))
         }
         _ => Err((StatusCode::NOT_FOUND, "no such route".into())),
     }
 }
 
-async fn decode<T: DeserializeOwned>(request: Request<Incoming>, limit: usize) -> Result<T, Refusal> {
+/// The body is charged to its source as it arrives, like any other request's.
+async fn decode<T: DeserializeOwned + Send + 'static>(
+    account: &Arc<Account>,
+    request: Request<Incoming>,
+    limit: usize,
+) -> Result<(T, Claim), Refusal> {
     let bad = |reason: String| (StatusCode::BAD_REQUEST, format!("{reason:.300}"));
     // A web page can make a browser post to loopback, but not with this type.
     if request.headers().get(header::CONTENT_TYPE).is_none_or(|kind| kind != "application/json") {
         return Err(bad("expected application/json".into()));
     }
-    let body = Limited::new(request.into_body(), limit).collect();
+    let (mut frames, mut body) = (Limited::new(request.into_body(), limit), Vec::new());
+    let mut claim = account.charge(Resource::RequestBytes, 0);
+    let read = async {
+        while let Some(frame) = frames.frame().await {
+            body.extend_from_slice(
+                frame.map_err(|error| bad(error.to_string()))?.data_ref().map_or(&[], |data| data),
+            );
+            if !claim.resize(body.capacity()) {
+                return Err((StatusCode::TOO_MANY_REQUESTS, "too many requests".into()));
+            }
+        }
+        Ok(DECODING.acquire().await.expect("it is never closed"))
+    };
     let late =
         |_| (StatusCode::REQUEST_TIMEOUT, format!("the request did not arrive within {BODY_TIMEOUT:?}"));
-    let body = tokio::time::timeout(BODY_TIMEOUT, body).await.map_err(late)?;
-    let body = body.map_err(|error| bad(error.to_string()))?.to_bytes();
-    serde_json::from_slice(&body).map_err(|error| bad(error.to_string()))
+    let turn = tokio::time::timeout(BODY_TIMEOUT, read).await.map_err(late)??;
+    // On the node's own thread, this could take long enough to depose a leader.
+    let decoded = tokio::task::spawn_blocking(move || {
+        let _turn = turn;
+        serde_json::from_slice(&body).map(|value| (value, claim)).map_err(|error| bad(error.to_string()))
+    });
+    decoded.await.map_err(|error| bad(error.to_string()))?
 }
 
 fn encode(value: &impl Serialize) -> String {

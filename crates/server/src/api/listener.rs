@@ -328,7 +328,7 @@ impl Listener {
         } else {
             let is_proven = connection.service.has_administrators_certificate()
                 || self.run_dir.as_ref().is_some_and(|run_dir| admin::shows_secret(&request, run_dir));
-            Box::pin(admin::answer(&self.handle, request, is_proven))
+            Box::pin(admin::answer(&self.handle, &client.account, request, is_proven))
                 .await
                 .map(|body| client.carry(body).into())
         }

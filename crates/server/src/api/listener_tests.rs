@@ -61,6 +61,32 @@ async fn a_body_that_never_ends_is_refused() {
     }
 }
 
+/// A source's share of the pool is 128 MiB. None of these bodies ends.
+#[tokio::test]
+async fn an_administrators_bodies_are_charged() {
+    let (url, mut open) = (listen("", Deadlines { greeting: NEVER, ..LENIENT }), Vec::new());
+    let head =
+        "POST /admin/recover HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 60000001\r\n\r\n";
+    let body = vec![b' '; 60_000_000];
+    for _ in 0..4 {
+        let mut socket = net::connect(&url).await.unwrap();
+        socket.write_all(head.as_bytes()).await.unwrap();
+        if in_time(socket.write_all(&body)).await.is_err() {
+            break;
+        }
+        open.push(socket);
+    }
+    assert!((1..4).contains(&open.len()));
+}
+
+#[test]
+fn a_request_for_recovery_cannot_have_millions_of_chunks() {
+    let at = caulk_node::EntryId::GENESIS;
+    let store = |chunks| serde_json::json!({"Store": {"at": at, "first": 1, "bytes": vec![""; chunks]}});
+    let is_read = |chunks| serde_json::from_value::<caulk_node::RecoverStep>(store(chunks)).is_ok();
+    assert_eq!([1000, 100_000].map(is_read), [true, false]);
+}
+
 #[tokio::test]
 async fn an_idle_connection_is_closed_and_one_with_a_quiet_stream_is_not() {
     let url = listen("", Deadlines { period: SHORT, ..LENIENT });

@@ -91,7 +91,10 @@ pub(super) enum Refusal {
         name_is_at: Option<String>,
     },
     #[error("the caller has been removed from the cluster")]
-    Removed,
+    Removed {
+        /// The log of the node that says so reaches at least this far.
+        last_index: u64,
+    },
 }
 
 impl Refusal {
@@ -101,7 +104,7 @@ impl Refusal {
             Refusal::Settings(_) => "a peer's settings",
             Refusal::Certificate(_) => "a peer's certificate",
             Refusal::NotAMember { .. } => "not a member",
-            Refusal::Removed => "a removed member",
+            Refusal::Removed { .. } => "a removed member",
         }
     }
 }
@@ -151,7 +154,7 @@ impl Handshaker {
         };
         send(&mut stream, &self.hello(url.to_string(), lane)).await?;
         let answer: Result<Welcome, Refusal> = receive(&mut stream).await?;
-        if let Err(Refusal::NotAMember { .. } | Refusal::Removed) = answer {
+        if let Err(Refusal::NotAMember { .. } | Refusal::Removed { .. }) = answer {
             let card = self.card.borrow().clone().filter(|card| card.readers.contains(&url.to_string()));
             _ = send(&mut stream, &card.map(|card| card.bytes)).await;
         }
@@ -188,7 +191,7 @@ impl Handshaker {
                     format_args!("refused a peer at {from}, which claims to be {address:?}: {refusal}");
                 self.handle.refusals().connection(refusal.kind(), line);
                 send(&mut stream, &Err::<Welcome, _>(&refusal)).await?;
-                if let Refusal::NotAMember { .. } | Refusal::Removed = refusal
+                if let Refusal::NotAMember { .. } | Refusal::Removed { .. } = refusal
                     && let Ok(Some(card)) = receive(&mut stream).await
                 {
                     hear(Claim::Card {

@@ -14,6 +14,7 @@ mod handshake;
 mod inbound;
 mod outbound;
 mod queue;
+mod removal;
 mod restoring;
 mod state;
 #[cfg(test)]
@@ -32,8 +33,9 @@ use crate::settings::Url;
 use bytes::Bytes;
 use caulk_node::{Caller, Configuration, Link, Member, Outgoing, SealedCard, State, Status};
 use handshake::{Lane, Refusal};
+use removal::Removal;
 use state::Peer;
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -72,6 +74,9 @@ pub(crate) struct Links {
     last_call: RefCell<Option<(Url, Instant)>>,
     /// The node's. It only words the refusal of a caller that is not among `peers`.
     pub configuration: RefCell<Option<Arc<Configuration>>>,
+    /// The same, as of its last status.
+    last_index: Cell<u64>,
+    removal: Removal,
 }
 
 impl Links {
@@ -92,6 +97,8 @@ impl Links {
             restoring: OnceCell::new(),
             last_call: RefCell::new(None),
             configuration,
+            last_index: Cell::new(0),
+            removal: Removal::default(),
         });
         inbound::listen(&links, ports, limits);
         spawn_local(door::listen(links.clone()));
@@ -148,7 +155,9 @@ impl Links {
         let (member, configuration) = (Member::at(address), self.configuration.borrow());
         match (self.peers.borrow().get(&member), &*configuration) {
             (Some(peer), _) if peer.url.to_string() == address => Ok(peer.clone()),
-            (_, Some(known)) if known.was_removed(member) => Err(Refusal::Removed),
+            (_, Some(known)) if known.was_removed(member) => {
+                Err(Refusal::Removed { last_index: self.last_index.get() })
+            }
             (_, known) => {
                 let namesake = known.iter().flat_map(|known| known.members()).find(|info| info.name == name);
                 Err(Refusal::NotAMember { name_is_at: namesake.map(|info| info.address.clone()) })
@@ -158,6 +167,11 @@ impl Links {
 
     /// A node whose peers do not talk to it only knows that it waits. This adds why, from what the handshakes showed.
     pub fn explain_silence(&self, status: &mut Status) {
+        self.last_index.set(status.last_index);
+        let me = Member::at(&status.address);
+        let is_taken_back =
+            self.configuration.borrow().as_ref().is_some_and(|known| known.has_taken_back(me));
+        let is_removed = self.removal.review(status, is_taken_back);
         if self.restoring.get().is_some_and(|restoring| restoring.explain(status)) {
             return;
         }
@@ -167,7 +181,7 @@ impl Links {
         let peers = self.peers.borrow();
         let refusals = || peers.values().filter_map(|peer| peer.refusal.borrow().clone());
         let (name, address) = (&status.name, &status.address);
-        if refusals().any(|refusal| refusal == Refusal::Removed) {
+        if is_removed {
             (status.removed, status.misplaced) = (true, None);
             status.detail = "it has been removed from the cluster, and can be stopped".into();
         } else if peers.values().any(|peer| peer.is_heard()) {

@@ -1,6 +1,6 @@
 //! Connections that this node dials and sends on.
 
-use super::handshake::Lane;
+use super::handshake::{Lane, Refusal};
 use super::state::{Outbound, Peer};
 use super::{Links, TIMEOUT, frame};
 use crate::net::{self, Stream};
@@ -125,7 +125,10 @@ async fn dial(links: &Links, peer: &Peer, outbound: &Outbound, lane: Lane) -> io
     };
     net::tune(&stream, TIMEOUT)?;
     let answer = net::within(TIMEOUT, links.handshaker.call(stream, &peer.url, lane)).await?;
-    peer.note_answer(answer.as_ref().err());
+    peer.refusal.replace(answer.as_ref().err().cloned());
+    if let Err(Refusal::Removed { last_index }) = answer {
+        links.removal.hear(last_index);
+    }
     let (stream, welcome) = answer?;
     links.handle.set_client_urls(peer.member, welcome.client_urls);
     outbound.process.set(Some(welcome.process));

@@ -47,13 +47,6 @@ impl Peer {
         }
     }
 
-    /// A peer forgets a removal in time, and then refuses this node as a stranger. Only a welcome undoes the removal.
-    pub fn note_answer(&self, refusal: Option<&Refusal>) {
-        if refusal.is_none() || *self.refusal.borrow() != Some(Refusal::Removed) {
-            self.refusal.replace(refusal.cloned());
-        }
-    }
-
     pub fn is_heard(&self) -> bool {
         self.inbound.get() > 0
     }
@@ -150,18 +143,6 @@ impl Outbound {
             self.queued.notified().await;
         }
     }
-}
-
-#[test]
-fn a_removal_holds_until_the_peer_welcomes_this_node() {
-    let peer = Peer::new(Member::default(), "http://a:1".parse().unwrap());
-    let is_removed_after = |refusal: Option<Refusal>| {
-        peer.note_answer(refusal.as_ref());
-        *peer.refusal.borrow() == Some(Refusal::Removed)
-    };
-    let forgotten = || Some(Refusal::NotAMember { name_is_at: None });
-    let answers = [forgotten(), Some(Refusal::Removed), forgotten(), None];
-    assert_eq!(answers.map(is_removed_after), [false, true, true, false]);
 }
 
 #[test]

@@ -177,6 +177,39 @@ fn a_peer_is_cut_off_once_it_is_left_out_and_linked_again_once_it_is_listed() {
 }
 
 #[test]
+fn a_removal_outlasts_whatever_the_peer_says_next_and_ends_with_a_leader() {
+    let network = Network::new();
+    let (mut a, mut b) = linked(&network);
+    let founder = caulk_node::Introduction {
+        name: "a".into(),
+        address: network.0[A].url().to_string(),
+        rack: None,
+        directory: Default::default(),
+        versions: Default::default(),
+    };
+    let mut known = serde_json::json!(Configuration::founding(&[founder]).unwrap());
+    known["removed"] = serde_json::json!([network.member(B)]);
+    let known: Arc<Configuration> = serde_json::from_value(known).unwrap();
+    let is_removed = |b: &Process, leader: Option<&str>| {
+        let mut status = Status { leader: leader.map(String::from), ..Status::default() };
+        b.links.explain_silence(&mut status);
+        status.removed
+    };
+    let answer = |b: &Process| b.peer(network.member(A)).refusal.borrow().clone();
+
+    a.links.configuration.replace(Some(known));
+    a.set_peers([]);
+    run_until(&mut a, &mut b, |_, b| is_removed(b, None));
+    // It forgets the removal. Then it is wiped, and goes by its flags.
+    a.links.configuration.replace(None);
+    run_until(&mut a, &mut b, |_, b| matches!(answer(b), Some(Refusal::NotAMember { .. })));
+    assert!(is_removed(&b, None));
+    a.set_peers([network.0[B].url()]);
+    run_until(&mut a, &mut b, |_, b| answer(b).is_none());
+    assert_eq!([None, Some("c"), None].map(|leader| is_removed(&b, leader)), [true, false, false]);
+}
+
+#[test]
 fn only_an_answer_from_the_peers_machine_counts_as_closed() {
     use io::ErrorKind::*;
     for kind in [TimedOut, HostUnreachable, NetworkUnreachable, BrokenPipe, Other] {
