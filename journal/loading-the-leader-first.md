@@ -35,4 +35,7 @@ What is left is the reading itself, the nodes' starts, and the 5% that repair an
 ## Decision
 
 Short jobs while there is no leader. `/status` has `loading`, with the bytes read and the total, `caulk status` prints that
-for a leader, and `caulk_loading_bytes` is what is left. A cluster that must start sooner needs a larger budget or fewer keys.
+for a leader, and `caulk_loading_bytes` is what is left.
+
+That still left a wait that grew with the log, and broke promise 5 on a small budget. Since [H83](bugs/h83-a-leader-waited-for-the-budget.md), a leader's loading does not wait for the budget, and a job's priority
+can rise while it runs.

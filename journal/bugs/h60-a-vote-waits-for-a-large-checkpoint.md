@@ -10,7 +10,7 @@ budget. So the wait passes 30 s at a state of roughly four seconds of that budge
 whole of the default. These figures are reckoned from the audit's run, and were not measured.
 
 It also waits for the log, as in H48, while no peer has its state in memory. If they have all just restarted, they must first replay their own logs from the same
-budget, and so must the new leader. That is the likely reason why one run of the audit's `storm-laggards`, at 4 MB/s and with no checkpoint fetched, took
+budget, as the new leader had to until [H83](h83-a-leader-waited-for-the-budget.md). That is the likely reason why one run of the audit's `storm-laggards`, at 4 MB/s and with no checkpoint fetched, took
 14 s to a vote and no write in 30 s.
 
 **Lead,** not tried. A proven node that has only skipped commits could vote, though not lead, with no checkpoint at all: an election compares only where logs end.

@@ -12,7 +12,5 @@ and a file of its own.
 - With `--fsync-window 5s` and no labels, writes once stopped for 54 s at bbff0a6 while two members misbehaved. That run was not kept. In 600 seeds of
   `--climate unruly` with those settings, the longest wait was 24 s before [H10](h10-a-slow-node-outside-a-rack.md) was fixed, and 23 s after.
 - The gaps of up to 3 s [on a busy machine](../../docs/results/failover.md#a-busy-machine) were never traced. They are far within promise 5.
-- On a `--recovery-budget` of 12 MB, a node that had just restarted was once elected, and took no write for 26 s. It may have been replaying its log, and then a
-  longer log could break promise 5.
 - A follower that replays for minutes deletes no log meanwhile.
 - `caulk recover` was seen to wait for over 48 s after the cluster had recovered, when one endpoint was a blank node that is no member.

@@ -1,6 +1,8 @@
 //! Work that is too slow for the node's own thread.
 
 use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 /// Who goes first when the nodes of a machine compete for its disk and link. Lower is sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,8 +38,8 @@ pub trait Pace {
     /// disk busy with it. A job loses a few seconds at most that way.
     fn make_way(&mut self);
 
-    /// The rest of the work has become more urgent than the job was when it began.
-    fn raise_to(&mut self, _priority: Priority) {}
+    /// Once `flag` is set, the rest of the work has `priority`, even if it is waiting for its turn then.
+    fn raise_when(&mut self, _flag: Arc<AtomicBool>, _priority: Priority) {}
 
     /// For work that is optional: whether `bytes` could be moved before the claim runs out.
     fn allows(&mut self, _bytes: u64) -> bool {

@@ -2,7 +2,8 @@
 
 use crate::monitoring::metric;
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
+use caulk_lab::disk::Faults;
 use caulk_server::proto::etcdserverpb::PutRequest;
 use std::time::Duration;
 
@@ -43,9 +44,13 @@ fn a_large_entry_costs_a_pass_no_more_than_small_ones() -> Result<()> {
 }
 
 #[test]
-fn with_too_small_a_budget_a_node_says_how_far_it_has_loaded_and_that_its_scrub_is_overdue() -> Result<()> {
+fn with_a_slow_disk_and_a_small_budget_a_node_says_how_far_it_has_loaded_and_that_its_scrub_is_overdue()
+-> Result<()> {
     let mut cluster = stopped_with(&[MEGABYTE; 20])?;
     cluster[0].args.extend(["--scrub-interval=2s", "--recovery-budget=4MB"].map(String::from));
+    // A leader's loading waits for no budget.
+    cluster[0].program = Program::Lab;
+    cluster[0].steer(Faults { latency: Duration::from_millis(100), ..Faults::default() })?;
     cluster.start(&[0])?;
     let read =
         || cluster[0].status().ok()?.loading.filter(|it| it.total_bytes > 19 << 20).map(|it| it.read_bytes);
@@ -61,6 +66,7 @@ fn with_too_small_a_budget_a_node_says_how_far_it_has_loaded_and_that_its_scrub_
 
     cluster[0].stop();
     cluster[0].args.truncate(2);
+    cluster[0].steer(Faults::default())?;
     cluster.start(&[0])?;
     cluster.wait_for(&[0], "a pass", Duration::from_secs(60), |status| status.verified)?;
     ensure!(metric(&cluster[0], "caulk_scrub_overdue")? == 0.0);

@@ -2,7 +2,8 @@
 //!
 //! Entries that are still in memory are applied on the node's own thread. Loading a checkpoint and replaying
 //! the log from disk are jobs. They run one at a time and each is of bounded size, so that the next can take
-//! the priority that the node has by then. A single entry that is much work, such as the deletion of a million
+//! the priority that the node has by then. Every write waits for a leader's, so those are its clients' work, from
+//! the moment of its election. A single entry that is much work, such as the deletion of a million
 //! keys, is also applied by a job, so that the node goes on with heartbeats and replication meanwhile.
 //!
 //! A job usually changes a copy of the state, so that the node can go on reading the original. That costs time, and
@@ -31,6 +32,8 @@ use bytes::Bytes;
 use caulk_consensus::{EntryId, Time};
 use caulk_kv::{Effects, Loader, Malformed, Recent, Revision, Store};
 use caulk_storage::{Content, Entry, ReadError, Reader, entries};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The most that is applied in one step on the node's thread, and in one job.
 const IO_UNITS_PER_STEP: u64 = 4;
@@ -39,8 +42,8 @@ const IO_UNITS_PER_JOB: u64 = 32;
 const IO_UNITS_OF_A_BULK_ENTRY: u64 = 2;
 const LEASES_OF_A_BULK_ENTRY: u64 = 16_384;
 const CHANGES_OF_A_BULK_ENTRY: usize = 2048;
-/// A job keeps the priority that it began with. So while there is no leader it is short, or the node that is elected
-/// would go on at a low priority, and all the others at too high a one.
+/// A job's priority never falls. So while there is no leader it is short, or those that are not elected would go on at too
+/// high a one.
 const IO_UNITS_PER_LEADERLESS_JOB: u64 = 2;
 /// About a second of changes at the usual rate.
 const IO_UNITS_OF_RECENT_CHANGES: u64 = 8;
@@ -71,6 +74,8 @@ pub(super) struct Applier {
     /// While a follower replays: the end of the last commit for whose sake it has gone ahead of the budget. It may replay as
     /// much as arrives, like any follower. So the budget pays only for gaining ground, and cannot be too small for that.
     kept_pace_to: Option<u64>,
+    /// For the job to see.
+    leads: Arc<AtomicBool>,
 }
 
 pub(super) struct Loading {
@@ -119,6 +124,7 @@ impl Applier {
             steps_deferred: 0,
             checkpoint_points_passed: 0,
             kept_pace_to: None,
+            leads: Arc::default(),
         }
     }
 
@@ -178,6 +184,7 @@ impl Applier {
         known: impl FnMut(EntryId) -> Option<Effects>,
     ) {
         (self.wake, self.steps_deferred) = (Time::MAX, 0);
+        self.leads.store(leads(replica), Relaxed);
         if self.working {
             return;
         }
@@ -269,7 +276,7 @@ impl Applier {
             return;
         }
         let priority = match replica.leader() {
-            Some((leader, _)) if leader == replica.me() => Priority::Quorum { lacking_bytes: 0 },
+            Some((leader, _)) if leader == replica.me() => Priority::Client,
             Some(_) => {
                 let at = self.state.as_ref().map(|state| state.at).or(replica.rebuild_from());
                 Priority::Loading {
@@ -292,19 +299,34 @@ impl Applier {
             let work = self.meter.measure(log_after(state.at), move |pace| {
                 Finished::Applying(replay(state, &reader, commit, units, io_unit, pace))
             });
-            out.spawn("replay", priority, work);
+            self.spawn("replay", priority, out, work);
         } else if let Some(loading) =
             self.loading.take().or_else(|| self.begin_loading(&reader, replica, out))
         {
             let bytes_left = loading.bytes_left + log_after(loading.at);
             let work = move |pace: &mut dyn Pace| Finished::Applying(loading.go_on(units, io_unit, pace));
-            out.spawn("load", priority, self.meter.measure(bytes_left, work));
+            let work = self.meter.measure(bytes_left, work);
+            self.spawn("load", priority, out, work);
         } else {
             // What is still to be fetched is repair, and not the clients' doing.
             self.kept_pace_to = None;
             return;
         }
         self.working = true;
+    }
+
+    fn spawn(
+        &self,
+        name: &'static str,
+        priority: Priority,
+        out: &mut Outbox,
+        work: impl FnOnce(&mut dyn Pace) -> Finished + Send + 'static,
+    ) {
+        let leads = self.leads.clone();
+        out.spawn(name, priority, move |pace| {
+            pace.raise_when(leads, Priority::Client);
+            work(pace)
+        });
     }
 
     /// A job that replays as many I/O units as have been committed meanwhile, if there are any.

@@ -24,6 +24,8 @@ const FILE_NAME: &str = "budget-3";
 const FILE_BYTES: usize = 512;
 /// A waiting job reads the schedule again this often, in case the run directory was emptied.
 const LONGEST_SLEEP: Duration = Duration::from_secs(2);
+/// And it looks this often whether it has become more urgent.
+const RAISE_WITHIN: Duration = Duration::from_millis(50);
 /// A job that makes way pauses this many times as long as it has worked, within these bounds.
 const PAUSE_PER_WORK: u32 = 15;
 const LONGEST_PAUSE: Duration = Duration::from_millis(10);
@@ -75,7 +77,7 @@ impl Budget {
             self.note_moved(bytes);
         } else if self.add_unpaid(bytes) {
             // However low the budget, a start charges no more than the time for which it is itself willing to wait.
-            self.wait_for_turn(STARTING, self.take_unpaid().min(patience), give_up);
+            self.wait_for_turn(STARTING, self.take_unpaid().min(patience), give_up, || false);
         }
     }
 
@@ -105,6 +107,7 @@ impl Budget {
         Claim {
             budget: self,
             priority,
+            raise: None,
             give_up: None,
             working_since: Instant::now(),
             pauses_left: PAUSES_PER_JOB,
@@ -116,9 +119,26 @@ impl Budget {
         Claim { give_up: Some(Instant::now() + patience), ..self.claim(Priority::Scrub) }
     }
 
-    fn wait_for_turn(&self, class: usize, cost: Duration, give_up: Option<Instant>) {
+    /// It also returns once the job `is_raised`. Its turn is then wasted, like that of one that dies.
+    fn wait_for_turn(
+        &self,
+        class: usize,
+        cost: Duration,
+        give_up: Option<Instant>,
+        is_raised: impl Fn() -> bool,
+    ) {
         let began = Instant::now();
-        let patience = || give_up.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
+        let patience = || match is_raised() {
+            true => Duration::ZERO,
+            false => give_up.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now())),
+        };
+        let rest = |time: Duration| {
+            let end = Instant::now() + time;
+            let left = || end.saturating_duration_since(Instant::now()).min(patience());
+            while !left().is_zero() {
+                sleep(left().min(RAISE_WITHIN));
+            }
+        };
         let entered = self.with_schedule(|schedule| {
             let position = schedule.next_position(class);
             let wait = schedule.wait(position);
@@ -129,10 +149,10 @@ impl Budget {
             (position, wait)
         });
         // If the schedule cannot be read, this job at least keeps to the rate by itself.
-        let Some((position, mut wait)) = entered else { return sleep(cost.min(patience())) };
+        let Some((position, mut wait)) = entered else { return rest(cost) };
         while !wait.is_zero() && !patience().is_zero() {
             // A job that is overtaken again and again looks less and less often.
-            sleep(wait.max(began.elapsed() / 16).min(LONGEST_SLEEP).min(patience()));
+            rest(wait.max(began.elapsed() / 16).min(LONGEST_SLEEP));
             wait = self.with_schedule(|schedule| schedule.wait(position)).unwrap_or_default();
         }
     }
@@ -175,23 +195,37 @@ fn lock(file: &File, attempts: u32) -> bool {
 pub(crate) struct Claim<'a> {
     budget: &'a Budget,
     priority: Priority,
+    raise: Option<(Arc<AtomicBool>, Priority)>,
     give_up: Option<Instant>,
     working_since: Instant,
     pauses_left: Duration,
 }
 
+impl Claim<'_> {
+    /// The priority that it has yet to change to.
+    fn raised(&self) -> Option<Priority> {
+        let (flag, priority) = self.raise.as_ref()?;
+        (*priority < self.priority && flag.load(Relaxed)).then_some(*priority)
+    }
+}
+
 impl Pace for Claim<'_> {
     fn spend(&mut self, bytes: u64) {
+        self.priority = self.raised().unwrap_or(self.priority);
         let Budget { bytes_per_second, metrics, unpaid, .. } = self.budget;
         let meter = priority_class(self.priority);
-        metrics.job_bytes[meter].add(bytes);
         if let Some(class) = class_of(self.priority).filter(|_| *bytes_per_second > 0 && bytes > 0) {
             let began = Instant::now();
-            self.budget.wait_for_turn(class, self.budget.cost(bytes), self.give_up);
+            self.budget
+                .wait_for_turn(class, self.budget.cost(bytes), self.give_up, || self.raised().is_some());
+            metrics.job_waited_micros[meter].add(began.elapsed().as_micros() as u64);
+            if self.raised().is_some() {
+                return self.spend(bytes);
+            }
             unpaid.fetch_sub(bytes as i64, Relaxed);
             unpaid.fetch_max(-MOST_CREDIT_BYTES, Relaxed);
-            metrics.job_waited_micros[meter].add(began.elapsed().as_micros() as u64);
         }
+        metrics.job_bytes[meter].add(bytes);
         self.working_since = Instant::now();
     }
 
@@ -201,8 +235,8 @@ impl Pace for Claim<'_> {
         sleep(pause);
     }
 
-    fn raise_to(&mut self, priority: Priority) {
-        self.priority = self.priority.min(priority);
+    fn raise_when(&mut self, flag: Arc<AtomicBool>, priority: Priority) {
+        self.raise = Some((flag, priority));
     }
 
     fn allows(&mut self, bytes: u64) -> bool {
@@ -272,12 +306,27 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let budget = budget(&folder, 1000);
         let mut claim = budget.claim(Priority::Checkpoint);
-        claim.raise_to(Priority::Repair);
-        claim.raise_to(Priority::Scrub);
+        claim.raise_when(Arc::new(true.into()), Priority::Repair);
         claim.spend(60_000);
         let repair = class_of(Priority::Repair).unwrap();
         let wait = budget.with_schedule(|schedule| schedule.wait(schedule.next_position(repair)));
         assert!(!wait.unwrap().is_zero());
+    }
+
+    /// Its turn would come in a minute.
+    #[test]
+    fn a_job_that_is_raised_while_it_waits_goes_on() {
+        let folder = tempfile::tempdir().unwrap();
+        let (budget, flag, began) = (budget(&folder, 1000), Arc::<AtomicBool>::default(), Instant::now());
+        let mut claim = budget.claim(Priority::Repair);
+        claim.raise_when(flag.clone(), Priority::Client);
+        claim.spend(60_000);
+        std::thread::scope(|scope| {
+            scope.spawn(|| claim.spend(1));
+            sleep(2 * RAISE_WITHIN);
+            flag.store(true, Relaxed);
+        });
+        assert!(began.elapsed() < Duration::from_secs(50));
     }
 
     #[test]

@@ -74,13 +74,9 @@ impl Open {
         let is_awaited = self.checkpointer.is_awaited.clone();
         let priority = if is_awaited.load(Relaxed) { AWAITED } else { self.checkpoint_priority() };
         self.start(context, "checkpoint", priority, move |pace| {
-            let spend = &mut |bytes| {
-                let is_awaited = is_awaited.load(Relaxed);
-                if is_awaited {
-                    pace.raise_to(AWAITED);
-                }
-                pay(pace, bytes, is_urgent || is_awaited || keeps_too_much())
-            };
+            pace.raise_when(is_awaited.clone(), AWAITED);
+            let spend =
+                &mut |bytes| pay(pace, bytes, is_urgent || is_awaited.load(Relaxed) || keeps_too_much());
             let written = checkpoints.write(at, &temporary, chunks, spend);
             Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
         });
