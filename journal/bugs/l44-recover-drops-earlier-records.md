@@ -1,14 +1,25 @@
-# L44: `recover` drops the intact records before a lost entry
+# L44: `recover` dropped the intact records before a lost entry
 
-**Status: open.** Found by a tester of the operator's tools.
+**Status: fixed.** Found by a tester of the operator's tools.
 
-**How it shows.** One entry is lost on every disk, and `caulk recover` goes on from a state in memory or a checkpoint that is past it. Keys and leases
-lose nothing. But the log is trimmed up to that entry, so the log service's records before it can no longer be read, and their receipts are `trimmed`.
-The intact ones are set aside, and `caulk aside` prints them. The plan used to say that no entry was given up. It now names those records.
+**How it showed.** One entry was lost on every disk, and `caulk recover` went on from a state in memory or a checkpoint that was past it. Keys and leases
+lost nothing. But the log was trimmed up to that entry, so the log service's records before it could no longer be read, and their receipts were `trimmed`.
 
-**Cause.** A node serves only with a log that has no gap.
+**Cause.** A node served only with a log that was unbroken from the trim point on.
 
-**Lead,** not tried. The log could have a gap that is on record, which repair, the scrubber and readers would all have to pass over.
+**Fix.** A forced recovery leaves the trim point where it is, and lists the entries that are gone as its *gaps*. Every member of the era has that list in its
+metadata. A gap is no hole, a survey's chain leads across it, and only a checkpoint from after the last gap can rebuild the state. The entries between the gaps are
+repaired, scrubbed and trimmed like any others. A member that brings a gap's entries later sets them aside, so that all read the same records.
 
-**Test,** expected to fail:
-[`l44_recover_drops_the_records_before_a_lost_entry`](../../bug-tests/open/l44_recover_drops_the_records_before_a_lost_entry.py).
+A page of the log ends at a gap. The next one names it in `lost`, which `caulk log` prints as a warning, and goes on after it. A receipt from a gap is contradicted.
+`--accept-loss` stops if more would be unreadable than the last plan showed.
+
+A filler entry in the gap's place was weighed, and not built. It would need the id of an entry whose bytes it lacks, so a peer with the real entries and one with the filler
+would offer different bytes under one name. And a gap can span many segments and leaderships.
+
+**Cost.** The metadata, answers to surveys and pages of the log have a field more each. The older log must be fetched by a member that lacks it before it votes, and if more damage
+is found there on every disk, that is a new loss. Giving up that log used to make room for the checkpoint on a full disk, so `--accept-few-copies` still does it, and the plan says so.
+So does a recovery in which no member's metadata or entries show that the older log leads to the state that is kept. It may then be of another history.
+
+**Tests.** Scripts `forced_recovery/records_before_a_lost_entry_are_kept` and `forced_recovery/a_gap_is_given_up_for_good`. The simulator fails a plan that
+makes an intact entry unreadable. Planted bug `recovery-drops-the-log-before-a-gap`.

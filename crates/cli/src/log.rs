@@ -188,6 +188,11 @@ impl Reader {
     }
 
     fn print(&mut self, page: &pb::ReadResponse) -> Result<()> {
+        if let Some(pb::Gap { first, last }) = page.lost {
+            eprintln!(
+                "warning: entries {first} to {last} were lost, with any records among them; going on after them"
+            );
+        }
         let mut out = stdout().lock();
         for record in &page.records {
             match self.raw {

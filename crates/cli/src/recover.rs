@@ -13,6 +13,7 @@ use std::time::Duration;
 
 /// Without `--all-keys`.
 const KEYS_SHOWN: usize = 20;
+const GAPS_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Recover {
@@ -38,6 +39,8 @@ pub struct Recover {
     #[arg(long)]
     accept_auth_off: bool,
     /// Go on although most members cannot store the checkpoint that is kept, until they have given up their log
+    ///
+    /// They then give up all the log before a lost entry, and the log service's records in it
     // Lets a recovery go on with full disks; there is no gain to measure. Off because one disk may then have the only
     // copy of the store. Turn it on only if the command has stopped for this, and no room can be made. See
     // journal/bugs/l30-one-disk-had-the-whole-store.md.
@@ -101,6 +104,9 @@ impl Recover {
         if self.without_memory {
             inquiry.plan = inquiry.plan.without_memory();
         }
+        if self.accept_few_copies {
+            inquiry.plan = inquiry.plan.without_gaps();
+        }
         let branches = &inquiry.plan.recovery.branches;
         match branches.iter().find(|&&branch| Some(name_of(branch)) == self.keep) {
             Some(&branch) => inquiry.plan = inquiry.plan.keeping(branch),
@@ -121,7 +127,7 @@ impl Recover {
 
         if let Some(kept) = inquiry.plan.falls_short_of() {
             bail!(
-                "this keeps less than the last plan that was shown, which kept entry {}. Nothing was changed. A member may \
+                "this keeps less than the last plan that was shown, which kept entry {} and what could be read before it. Nothing was changed. A member may \
                  be restarting or out of reach: bring it back. To accept the plan above, run this again.",
                 kept.index.0
             );
@@ -137,7 +143,7 @@ impl Recover {
             is_on_a_majority || self.accept_few_copies,
             "most members could not store the checkpoint that is kept, so one disk might be left with the only copy of the \
              store. They are halted, and have given up nothing. Free some space and run this again, or copy the data \
-             directories and add --accept-few-copies."
+             directories and add --accept-few-copies, which also gives up the log service's records before a lost entry."
         );
         inquiry.plan.recovery.partial_checkpoints.clear();
         let decided = describe(&inquiry.plan);
@@ -271,9 +277,15 @@ fn describe(plan: &Plan) -> String {
         ),
         _ => say("Kept", format!("Every write up to entry {kept}.")),
     }
-    if let Some((first, last)) = recovery.history_lost {
+    let unreadable = recovery.unreadable();
+    for (first, last) in unreadable.iter().take(GAPS_SHOWN) {
         let text = "can no longer be read from the log. Their effects on keys and leases are kept.";
         say("Unreadable", format!("{} {text}", entries(first.0, last.0)));
+    }
+    if let Some(rest @ [.., (_, last)]) = unreadable.get(GAPS_SHOWN..) {
+        say("Unreadable", format!("And {} more such stretches, up to entry {}.", rest.len(), last.0));
+    }
+    if !unreadable.is_empty() {
         let text =
             "Any records of the log service in those entries. `caulk aside` prints the ones that are intact.";
         say("Given up", text.into());
@@ -292,7 +304,7 @@ fn describe(plan: &Plan) -> String {
         }
         _ if recovery.supplanted.is_some() || recovery.branches.len() > 1 => {}
         Some(_) => say("Given up", "Some entries of an earlier leader, which a later one replaced.".into()),
-        None if recovery.history_lost.is_some() => {
+        None if !unreadable.is_empty() => {
             say("Given up", "No entry that any of these members knows of, after those.".into())
         }
         None => say("Given up", "No entry that any of these members knows of.".into()),

@@ -29,6 +29,8 @@ pub struct Answer {
     pub records: Records,
     pub holdings: Holdings,
     pub unchained: Unchained,
+    /// See [`crate::ForcedRecovery::gaps`].
+    pub gaps: Holdings,
     /// It has searched its log up to here. Further on it may hold intact entries that it does not know of.
     pub searched_to: Offset,
     pub checkpoints: Vec<Checkpoint>,

@@ -129,6 +129,8 @@ pub enum Reply {
         last: Option<Receipt>,
         /// If false, `next` is the end of what was committed.
         more: bool,
+        /// The first and last of the entries that were passed over ahead of `records`, because they were lost.
+        lost: Option<(Index, Index)>,
     },
     /// To [`Request::Check`].
     Checked(Verdict),

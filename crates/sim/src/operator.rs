@@ -267,6 +267,10 @@ impl World {
         note!(self, Story, "== FORCED RECOVERY {:?}", plan.recovery);
         self.tally.add("forced recoveries", 1);
         self.eras().kept.push(plan.recovery.forced_recovery.chain.end());
+        let (forced, mut gaps) = (&plan.recovery.forced_recovery, plan.recovery.unreadable());
+        gaps.retain(|&(_, last)| last > forced.trim.index);
+        self.tally.add("forced recoveries that left a gap", (!gaps.is_empty()).into());
+        self.eras().gaps.insert(forced.era, gaps);
         if self.eras().kept.len() == 1 {
             self.oracle.judge_plan(&plan)?;
         }

@@ -158,7 +158,9 @@ impl Inspection {
         let owed = metadata
             .filter(|metadata| metadata.synced_to.contains(trim))
             .map(|r| r.synced_to.starting_at(trim));
-        let mut holes = owed.map(|chain| scan.holdings.lacking(&chain)).unwrap_or_default();
+        let forced_recovery = metadata.and_then(|metadata| metadata.hard_state.forced_recovery.as_ref());
+        let gaps = forced_recovery.map(|it| it.gaps.clone()).unwrap_or_default();
+        let mut holes = owed.map(|chain| scan.holdings.with(&gaps).lacking(&chain)).unwrap_or_default();
         let is_skipped = |hole: &mut EntryRange| metadata.is_some_and(|it| it.skipped.covers(&hole.span()));
         for hole in holes.extract_if(.., is_skipped) {
             let (first, last) = (hole.after.index.0 + 1, hole.last.index.0);

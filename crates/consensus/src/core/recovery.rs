@@ -224,6 +224,7 @@ impl Consensus {
             records: hard.records().to_saved(),
             holdings: log.holdings().clone(),
             unchained: log.unchained().clone(),
+            gaps: log.gaps().clone(),
             searched_to: if log.is_anchored() { Offset::MAX } else { self.search.searched_to },
             checkpoints: log.checkpoints().to_vec(),
             loaded: self.cx.fitness.loaded,

@@ -28,6 +28,12 @@ impl Branch {
         self.parts.iter().any(|part| part.contains(entry))
     }
 
+    /// All that is known to lead to `entry`, which is in this history.
+    pub fn up_to(&self, entry: EntryId) -> Option<Chain> {
+        let parts = self.parts.iter().filter(|part| part.contains(entry));
+        parts.min_by_key(|part| part.start().end).map(|part| part.up_to(entry))
+    }
+
     /// The entries of `range` that are in this history. They may be given more than once.
     pub fn overlap(&self, range: &EntryRange) -> impl Iterator<Item = EntryRange> {
         self.parts.iter().filter_map(|part| part.overlap(range))

@@ -12,8 +12,8 @@ use super::roll_call::call_roll;
 use crate::answer::lacking_everywhere;
 use crate::revision::{highest_used, revision_after};
 use crate::{
-    AckBound, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Index, Introduction, LeaderId, Stage,
-    Term,
+    AckBound, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Introduction,
+    LeaderId, Stage, Term,
 };
 
 /// How far a new era's first term is above the reported ones. The members that did not report are too few to elect
@@ -52,13 +52,37 @@ pub struct RecoveryPlan {
     /// The plan must not be applied yet, because a disk could still forget its fence. A member that misses the forced
     /// recovery could then vouch for that node (R5), and go on with it in the old history.
     pub must_age: bool,
-    /// These entries' effects are kept, in a checkpoint, but they can no longer be read from the log.
+    /// These entries' effects are kept, in a checkpoint, but they are trimmed. Nor can [`ForcedRecovery::gaps`] be read.
     pub history_lost: Option<(Index, Index)>,
     /// The plan must not be applied yet, because it rests on a state that is only in a member's memory, or in a checkpoint that a
     /// power loss could still take. The members give up all that came before it.
     pub awaits_checkpoint: bool,
     /// Damaged checkpoints that would keep more, if a member found the rest of their chunks. The best is first.
     pub partial_checkpoints: Vec<EntryId>,
+}
+
+impl RecoveryPlan {
+    /// Trims the log up to the end of its last gap, for members that have no room for both that log and the checkpoint.
+    pub fn trim_past_gaps(&mut self) {
+        let forced = &mut self.forced_recovery;
+        if let Some(last) = std::mem::take(&mut forced.gaps).ranges().last().map(|gap| gap.last) {
+            let first = self.history_lost.map_or(Index(forced.trim.index.0 + 1), |(first, _)| first);
+            (forced.chain, forced.trim) = (forced.chain.starting_at(last), last);
+            self.history_lost = Some((first, last.index));
+        }
+    }
+
+    /// The first and last entry of each stretch whose effects are kept, and that cannot be read.
+    pub fn unreadable(&self) -> Vec<(Index, Index)> {
+        let mut all = Vec::from_iter(self.history_lost);
+        for gap in self.forced_recovery.gaps.ranges() {
+            match all.last_mut() {
+                Some((_, last)) if *last == gap.after.index => *last = gap.last.index,
+                _ => all.push((Index(gap.after.index.0 + 1), gap.last.index)),
+            }
+        }
+        all
+    }
 }
 
 /// The era of the next forced recovery. It is chosen before the members are fenced, so that they can remember it.
@@ -97,7 +121,9 @@ pub fn plan_recovery(
     let is_stranger = |own: &Introduction| call.non_voters.contains(own.member());
     let of_voters = present.iter().filter(|(own, _)| !is_stranger(own)).flat_map(|(_, report)| report);
     let of_voters = remains.held_by(of_voters.collect());
-    if of_voters.best_end() == remains.best_end() && partial_checkpoints.is_empty() {
+    let keep_as_much = of_voters.best_end() == remains.best_end()
+        && of_voters.kept(remains.trim()) == remains.kept(remains.trim());
+    if keep_as_much && partial_checkpoints.is_empty() {
         remains = &of_voters;
     } else {
         for (own, _) in present.iter().filter(|(own, report)| is_stranger(own) && report.is_some()) {
@@ -106,9 +132,8 @@ pub fn plan_recovery(
         }
     }
     let (base, is_on_disk) = remains.best_base();
-    let trims = remains.reports.iter().map(|report| report.answer.trim).filter(|trim| remains.admits(*trim));
-    let old_trim = trims.max_by_key(|trim| trim.end).unwrap_or(EntryId::GENESIS);
-    let chain = remains.longest_chain_through(base, old_trim);
+    let old_trim = remains.trim();
+    let (chain, gaps) = remains.kept(old_trim);
     let (end, trim) = (chain.end(), if chain.contains(old_trim) { old_trim } else { chain.start() });
 
     let named = all().flat_map(|report| {
@@ -157,6 +182,7 @@ pub fn plan_recovery(
             configuration: call.configuration.into(),
             chain,
             trim,
+            gaps,
             is_by_administrator: true,
         },
     }
@@ -217,8 +243,11 @@ impl<'a> Remains<'a> {
             .filter_map(|report| report.forced_recovery.as_ref())
             .max_by_key(|forced_recovery| forced_recovery.era);
         let held = reports.iter().flat_map(|report| report.answer.intact());
-        let ranges =
-            held.filter_map(|range| before.map_or(Some(*range), |r| r.admitted_part(range))).collect();
+        let mut ranges =
+            Vec::from_iter(held.filter_map(|range| before.map_or(Some(*range), |r| r.admitted_part(range))));
+        for gap in before.iter().flat_map(|forced_recovery| forced_recovery.gaps.ranges()) {
+            ranges = ranges.iter().flat_map(|range| range.without(gap)).collect();
+        }
         Remains { reports, before, branch: None, ranges }
     }
 
@@ -287,6 +316,33 @@ impl<'a> Remains<'a> {
                 (self.chain_from(base).end().term_index(), base.end, is_on_disk)
             })
             .expect("there is always the empty state")
+    }
+
+    fn trim(&self) -> EntryId {
+        let trims = self.reports.iter().map(|report| report.answer.trim).filter(|trim| self.admits(*trim));
+        trims.max_by_key(|trim| trim.end).unwrap_or(EntryId::GENESIS)
+    }
+
+    /// The chain to keep, and its gaps. It begins with the first intact entry after `trim` that is known to lead to the base.
+    fn kept(&self, trim: EntryId) -> (Chain, Holdings) {
+        let (mut chain, mut gaps) =
+            (self.longest_chain_through(self.best_base().0, trim), Holdings::default());
+        let Some(named) = self.branch.and_then(|branch| branch.up_to(chain.start())) else {
+            return (chain, gaps);
+        };
+        let named = match named.contains(trim) {
+            true => named.starting_at(trim),
+            false if named.start().end > trim.end => named,
+            false => return (chain, gaps),
+        };
+        let mut held = Holdings::default();
+        self.ranges.iter().filter_map(|range| named.overlap(range)).for_each(|range| held.insert(range));
+        if let Some(first) = held.ranges().first() {
+            let earlier = named.starting_at(first.after);
+            held.lacking(&earlier).into_iter().for_each(|gap| gaps.insert(gap));
+            earlier.ranges().rev().for_each(|range| chain.push_front(range));
+        }
+        (chain, gaps)
     }
 
     /// As much of the log before `base` is kept as leads to it without a gap, back to `trim`.

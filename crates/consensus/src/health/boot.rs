@@ -227,7 +227,8 @@ fn accounts_for(memo: &Memo, found: &Found) -> bool {
 /// With W = 0 a disk forgets nothing silently. So one that holds all that the node can have written is as good as a memo.
 fn honest_memo(config: &Config, found: &Found, metadata: &Metadata, bound: AckBound) -> Option<Memo> {
     let Metadata { hard_state, configurations, trim, .. } = metadata.clone();
-    let chain = Chain::piece_together(trim, found.holdings.ranges().iter().copied());
+    let gaps = hard_state.forced_recovery.iter().flat_map(|forced| forced.gaps.ranges());
+    let chain = Chain::piece_together(trim, found.holdings.ranges().iter().chain(gaps).copied());
     let is_whole = metadata.acked_at_most.is_none()
         && chain.contains(metadata.synced_to.end())
         && AckBound::of(chain.end()) >= bound;

@@ -15,8 +15,8 @@
 
 use crate::answer::{Answer, lacking_everywhere};
 use crate::{
-    AckBound, Chain, Checkpoint, Config, Configuration, Configurations, EntryId, Grounds, Index, Loss,
-    LossCause, Member, Members, Outage, PerMember, Step, TermIndex,
+    AckBound, Chain, Checkpoint, Config, Configuration, Configurations, EntryId, EntryRange, Grounds, Index,
+    Loss, LossCause, Member, Members, Outage, PerMember, Step, TermIndex,
 };
 
 /// The answers of one round, the asker's own among them.
@@ -49,7 +49,7 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
     }
 
     let trim = highest_trim(answers);
-    let best = Chain::piece_together(trim, all(answers).flat_map(Answer::intact).copied());
+    let best = best_chain(trim, answers);
     let configuration = configurations.at_end_of(&best).map(|logged| &*logged.configuration);
     let later = voters_beyond(&best, &configurations);
     let voters = configuration.map_or(known, |it| it.voters().union(it.other_voters()));
@@ -240,17 +240,21 @@ fn from_a_base(trim: EntryId, best: &Chain, answers: &Answers) -> Result<Chain, 
     let mut bases: Vec<EntryId> = checkpoints().map(|held| held.at).collect();
     bases.retain(|&at| may_be_completed(checkpoints(), at));
     bases.push(EntryId::GENESIS);
+    // R10: only a checkpoint has the effects of a gap.
+    let unbroken_from = gaps(answers).last().map_or(EntryId::GENESIS, |gap| gap.last);
+    bases.retain(|base| base.end >= unbroken_from.end);
     bases.sort_by_key(|base| std::cmp::Reverse(base.end));
     let from_base = |&base: &EntryId| {
         if best.contains(base) {
             return Some(best.clone());
         }
-        let chain = Chain::piece_together(base, all(answers).flat_map(Answer::intact).copied());
+        let chain = best_chain(base, answers);
         Some(chain).filter(|chain| chain.end() == best.end() && chain.contains(trim))
     };
     // A serving node's state comes from a base that is among those, and it may be far behind.
     let is_in_memory = all(answers).any(|answer| answer.loaded && answer.serving.is_none());
-    let loss = Loss { first: Index(1), last: Some(trim.index), certain: true, cause: LossCause::Checkpoints };
+    let last = Some(trim.index.max(unbroken_from.index));
+    let loss = Loss { first: Index(1), last, certain: true, cause: LossCause::Checkpoints };
     bases.iter().find_map(from_base).or_else(|| is_in_memory.then(|| best.clone())).ok_or(loss)
 }
 
@@ -280,6 +284,16 @@ fn loss_after(best: &Chain, answers: &Answers, cause: LossCause) -> Loss {
     Loss { first: Index(end.0.saturating_add(1)), last: resumes.or(finished), certain, cause }
 }
 
+/// The highest chain from `root` that can be pieced together from everyone's intact entries. R10: it leads across a gap.
+fn best_chain(root: EntryId, answers: &Answers) -> Chain {
+    Chain::piece_together(root, all(answers).flat_map(Answer::intact).chain(gaps(answers)).copied())
+}
+
+/// All who answer are of one era, and so have the same.
+fn gaps(answers: &Answers) -> &[EntryRange] {
+    all(answers).next().map_or(&[], |answer| answer.gaps.ranges())
+}
+
 fn all(answers: &Answers) -> impl Iterator<Item = &Answer> + Clone {
     answers.values().flatten()
 }
@@ -302,7 +316,7 @@ fn on_named_directories(configuration: &Configuration, answers: &Answers) -> Mem
 /// The learners of the best chain that have a directory on record, and have not answered. One that has never started holds nothing.
 pub fn silent_learners(answers: &Answers) -> Members {
     let configurations = configurations(answers);
-    let best = Chain::piece_together(highest_trim(answers), all(answers).flat_map(Answer::intact).copied());
+    let best = best_chain(highest_trim(answers), answers);
     let Some(logged) = configurations.at_end_of(&best) else { return Members::default() };
     let members = logged.configuration.members().iter();
     let started = members.filter(|info| info.directory.is_some()).map(|info| info.member());
@@ -331,8 +345,7 @@ pub fn highest_trim(answers: &Answers) -> EntryId {
     };
     let may_be_forgotten =
         all(answers).filter(was_wiped).any(|answer| answer.acked_at_most > AckBound::of(proposed));
-    let is_reached =
-        || Chain::piece_together(known, all(answers).flat_map(Answer::intact).copied()).contains(proposed);
+    let is_reached = || best_chain(known, answers).contains(proposed);
     if proposed.end > known.end && may_be_forgotten && !is_reached() { proposed } else { known }
 }
 

@@ -1,6 +1,6 @@
 //! R10: what a forced recovery keeps of a log. `crate::forced` works that out.
 
-use super::Chain;
+use super::{Chain, Holdings};
 use crate::{Configuration, EntryId, EntryRange, LeaderId};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,9 @@ pub struct ForcedRecovery {
     pub chain: Chain,
     /// The trim point of what is kept.
     pub trim: EntryId,
+    /// The *gaps*: entries of `chain` that had no copy left, and whose effects are in a checkpoint. Nobody holds them in this era,
+    /// and they are no holes. The entries before them are kept for the log service's readers, but lead to no state.
+    pub gaps: Holdings,
     /// Above every revision of every earlier era. `crate::revision` says how that is known.
     pub first_revision: u64,
     /// The members that the era begins with.
@@ -26,6 +29,11 @@ impl ForcedRecovery {
     /// Whether `entry` is in the new history: it was kept, or was written in the new era.
     pub fn admits(&self, entry: EntryId) -> bool {
         entry.leader_id.term >= self.era.term || self.chain.contains(entry)
+    }
+
+    /// The entry of `chain` after which it has no gap.
+    pub fn unbroken_from(&self) -> EntryId {
+        self.gaps.ranges().last().map_or(self.chain.start(), |gap| gap.last)
     }
 
     /// Whether this has the higher era, although `other` was made after it. That happens if `other`'s members had

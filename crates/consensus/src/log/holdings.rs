@@ -3,6 +3,7 @@
 use super::Chain;
 use crate::{EntryId, EntryRange, Offset};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 /// The entries that a disk has intact, as ranges in the order of their offsets. The ranges never overlap. They need not
 /// join up, nor be of one history.
@@ -68,6 +69,13 @@ impl Holdings {
             }
         }
         rest
+    }
+
+    /// These and the `others`.
+    pub fn with(&self, others: &Holdings) -> Cow<'_, Holdings> {
+        let mut all = Cow::Borrowed(self);
+        others.0.iter().for_each(|&range| all.to_mut().insert(range));
+        all
     }
 
     /// The entries of `chain` that are not held, in order.

@@ -41,6 +41,8 @@ pub struct Log {
     anchored: bool,
     holdings: Holdings,
     unchained: Unchained,
+    /// See [`ForcedRecovery::gaps`]. None of them is in `holdings`.
+    gaps: Holdings,
     /// None of it is in `holdings`.
     skipped: Skipped,
     unreadable: Unreadable,
@@ -82,6 +84,7 @@ impl Log {
             unreadable: Unreadable::default(),
             holdings,
             unchained,
+            gaps: Holdings::default(),
             skipped: Skipped::default(),
             trim,
             commit,
@@ -158,6 +161,16 @@ impl Log {
         &self.unchained
     }
 
+    /// See [`ForcedRecovery::gaps`].
+    pub fn gaps(&self) -> &Holdings {
+        &self.gaps
+    }
+
+    /// No state from before this offset is of any use, since the chain does not lead on from there without a gap.
+    pub(crate) fn unbroken_from(&self) -> Offset {
+        self.gaps.ranges().last().map_or(0, |gap| gap.last.end).max(self.chain.start().end)
+    }
+
     /// All that is on the disk and can be handed out.
     pub(crate) fn intact(&self) -> impl Iterator<Item = EntryRange> + '_ {
         self.holdings.ranges().iter().chain(self.unchained.ranges()).copied()
@@ -175,7 +188,7 @@ impl Log {
         &self.checkpoints
     }
 
-    /// The entries after the trim point that are not held.
+    /// The entries after the trim point that are not held, apart from the gaps.
     pub fn holes(&self) -> &[EntryRange] {
         &self.holes
     }
@@ -236,9 +249,9 @@ impl Log {
         holes.iter().filter_map(|hole| hole.overlap(&known)).collect()
     }
 
-    /// The entries after `entry` that are not held.
+    /// The entries after `entry` that are not held, apart from the gaps.
     pub(crate) fn lacking_after(&self, entry: EntryId) -> Vec<EntryRange> {
-        self.holdings.lacking(&self.chain.starting_at(entry))
+        self.holdings.with(&self.gaps).lacking(&self.chain.starting_at(entry))
     }
 
     /// The entries that follow `after`, up to the end of their batch, if they are still in memory.
@@ -356,10 +369,18 @@ impl Log {
     /// R10: forgets all that `forced_recovery` leaves out, and with it which history this node answers for. Returns
     /// the entries and the checkpoints that are given up.
     pub(crate) fn keep_only(&mut self, forced_recovery: &ForcedRecovery) -> (Vec<EntryRange>, Vec<EntryId>) {
-        let discarded = self.holdings.keep(|range| forced_recovery.admitted_part(range));
+        let mut discarded = self.holdings.keep(|range| forced_recovery.admitted_part(range));
         let admitted =
             self.unchained.take().into_iter().filter_map(|range| forced_recovery.admitted_part(&range));
         admitted.for_each(|range| self.unchained.insert(range));
+        self.gaps = forced_recovery.gaps.clone();
+        for gap in self.gaps.ranges() {
+            discarded.extend(
+                self.holdings.ranges().iter().chain(self.unchained.ranges()).filter_map(|it| it.overlap(gap)),
+            );
+            self.holdings.remove(gap);
+            self.unchained.remove(gap);
+        }
         let given_up = self.checkpoints.extract_if(.., |checkpoint| !forced_recovery.admits(checkpoint.at));
         let given_up = given_up.map(|checkpoint| checkpoint.at).collect();
         if !forced_recovery.admits(self.trim) || self.trim.end < forced_recovery.trim.end {
@@ -429,6 +450,7 @@ impl Log {
     /// Whether the state at `entry` and the held log together give the state at the trim point or later.
     pub(crate) fn leads_on_from(&self, entry: EntryId) -> bool {
         self.chain.contains(entry)
+            && entry.end >= self.unbroken_from()
             && (entry.end >= self.trim.end
                 || self.lacking_after(entry).first().is_none_or(|hole| hole.after.end >= self.trim.end))
     }

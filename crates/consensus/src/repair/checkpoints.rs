@@ -118,7 +118,7 @@ impl Repair {
         // No checkpoint of its own will do once the log between that and the peer's is gone.
         let is_cut_off = offer.history.chain.start().end > log.end().end;
         let is_new =
-            |&at: &EntryId| log.stage(at).is_none() && at.end >= log.chain().start().end && may_take(&at);
+            |&at: &EntryId| log.stage(at).is_none() && at.end >= log.unbroken_from() && may_take(&at);
         let is_shorter = |at| self.spared_by(at, log) > offer.checkpoint_bytes.max(config.far_bytes);
         let newest = offer.checkpoints.iter().copied().rfind(is_new);
         newest.filter(|&at| is_cut_off || self.lacks_a_base(log) || is_shorter(at))

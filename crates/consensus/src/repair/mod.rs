@@ -278,7 +278,7 @@ impl Repair {
     /// Whatever a peer's answer to a survey shows that it has, it is asked for again.
     pub fn reconsider_refusals(&mut self, peer: Member, answer: &Answer, cx: &Context) {
         let (log, checkpoints) = (&cx.log, || answer.checkpoints.iter());
-        let is_new = |at: EntryId| log.stage(at).is_none() && at.end >= log.chain().start().end;
+        let is_new = |at: EntryId| log.stage(at).is_none() && at.end >= log.unbroken_from();
         let has = |request: &FetchRequest| match request {
             FetchRequest::Entries { leader_id, span } => {
                 let mut in_chain = answer.intact().filter_map(|range| log.chain().overlap(range));

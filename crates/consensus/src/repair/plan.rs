@@ -145,7 +145,9 @@ pub(super) fn size_of(request: &FetchRequest, config: &Config) -> u64 {
 /// Where the state could be rebuilt from, once enough is fetched. Oldest first.
 fn bases(log: &Log) -> impl Iterator<Item = EntryId> {
     let checkpoints = log.checkpoints().iter().map(|checkpoint| checkpoint.at);
-    std::iter::once(EntryId::GENESIS).chain(checkpoints).filter(|&base| log.chain().contains(base))
+    std::iter::once(EntryId::GENESIS)
+        .chain(checkpoints)
+        .filter(|&base| log.chain().contains(base) && base.end >= log.unbroken_from())
 }
 
 /// Cuts `span` at the multiples of `size`, so that the parts stay the same while the span shrinks.

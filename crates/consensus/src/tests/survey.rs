@@ -28,6 +28,7 @@ fn holding(intact: &[u64]) -> Answer {
         records: Records::default(),
         holdings: holdings(intact),
         unchained: Default::default(),
+        gaps: Default::default(),
         searched_to: u64::MAX,
         checkpoints: Vec::new(),
         loaded: false,

@@ -42,7 +42,7 @@ impl Open {
         let log = self.consensus.log();
         let ranges = left_out(log.holdings().ranges().iter().chain(log.unchained().ranges()), recovery);
         // The effects of earlier entries are in the checkpoint that the kept history starts from.
-        self.page_of(context, &ranges, from.max(recovery.chain.start().end))
+        self.page_of(context, &ranges, from.max(recovery.unbroken_from().end))
     }
 
     /// The same, of the entries of `chain`.

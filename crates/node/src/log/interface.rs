@@ -5,7 +5,8 @@ use crate::api::Chunks;
 use crate::packet::Packet;
 use bytes::Bytes;
 use caulk_consensus::{
-    Batch, Change, ChangeError, Condition, Configuration, Consensus, EntryId, LeaderId, Log, Member, Time,
+    Batch, Change, ChangeError, Condition, Configuration, Consensus, EntryId, EntryRange, LeaderId, Log,
+    Member, Time,
 };
 use caulk_storage::{Draft, Failure, Reader, Suspect};
 use std::sync::Arc;
@@ -92,6 +93,11 @@ impl Replica {
     /// Entries up to this one may be gone.
     pub fn trim(&self) -> EntryId {
         self.log().map_or(EntryId::GENESIS, Log::trim)
+    }
+
+    /// The entries that a forced recovery has gone on without, though it kept their effects. Some may have been trimmed since.
+    pub fn gaps(&self) -> &[EntryRange] {
+        self.log().map_or(&[], |log| log.gaps().ranges())
     }
 
     /// The entry after which the disk has no hole.

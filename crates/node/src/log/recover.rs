@@ -7,7 +7,7 @@
 use super::copies::{ChunkRun, Copies, CopyStep, next_copy};
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
-    self as consensus, Chain, Condition, Consensus, EntryId, ForcedRecovery, Introduction, LeaderId,
+    self as consensus, Chain, Condition, Consensus, EntryId, ForcedRecovery, Index, Introduction, LeaderId,
     MAX_PEERS, Manifest, Member, MemberReport, Members, Offset, RecoveryPlan, Version,
 };
 use caulk_kv::{Revision, Store};
@@ -87,6 +87,8 @@ pub struct Shown {
     /// The same, had it gone by the disks alone.
     kept_on_disks: EntryId,
     keep: Option<EntryId>,
+    /// How many entries up to `kept` could not be read afterwards.
+    unreadable: u64,
 }
 
 /// What a member holds, after it has taken a [`RecoverStep`].
@@ -212,6 +214,8 @@ struct Wishes {
     keep: Option<EntryId>,
     /// To do without any state that is only in a member's memory.
     without_memory: bool,
+    /// To give up the log before a gap, which makes room.
+    without_gaps: bool,
     /// A revision that clients may have seen.
     min_revision: u64,
 }
@@ -270,6 +274,11 @@ impl Plan {
         self.wishing(Wishes { without_memory: true, keep: None, ..self.wishes })
     }
 
+    /// The plan that trims the log up to the end of its last gap.
+    pub fn without_gaps(&self) -> Plan {
+        self.wishing(Wishes { without_gaps: true, ..self.wishes })
+    }
+
     fn wishing(&self, wishes: Wishes) -> Plan {
         let era = self.recovery.forced_recovery.era;
         Plan::for_era(&self.replies, era, wishes).expect("no refusal depends on the wishes")
@@ -302,15 +311,24 @@ impl Plan {
             kept: chain.end(),
             kept_on_disks: on_disks.chain.end(),
             keep: self.wishes.keep,
+            unreadable: self.unreadable_up_to(chain.end()),
         })
     }
 
     /// The last entry that the last plan to be printed would keep, if this one gives it up though nobody has asked for that.
     pub fn falls_short_of(&self) -> Option<EntryId> {
-        let Shown { kept, kept_on_disks, keep, .. } = self.last_shown()?;
-        let kept = if self.wishes.without_memory { kept_on_disks } else { kept };
+        let Shown { kept, kept_on_disks, keep, unreadable, .. } = self.last_shown()?;
+        let Wishes { without_memory, without_gaps, .. } = self.wishes;
+        let is_less_readable = !without_memory && !without_gaps && self.unreadable_up_to(kept) > unreadable;
+        let kept = if without_memory { kept_on_disks } else { kept };
         let is_asked_for = self.wishes.keep.is_some_and(|branch| Some(branch) != keep);
-        (!is_asked_for && !self.recovery.forced_recovery.chain.allows(kept)).then_some(kept)
+        let is_less = is_less_readable || !self.recovery.forced_recovery.chain.allows(kept);
+        (!is_asked_for && is_less).then_some(kept)
+    }
+
+    fn unreadable_up_to(&self, end: EntryId) -> u64 {
+        let count = |&(first, last): &(Index, Index)| (last.min(end.index).0 + 1).saturating_sub(first.0);
+        self.recovery.unreadable().iter().map(count).sum()
     }
 
     fn last_shown(&self) -> Option<Shown> {
@@ -355,9 +373,13 @@ impl Plan {
     fn check_against(&self, shown: &RecoveryPlan) -> Result<(), RecoverError> {
         let (now, then) = (&self.recovery.forced_recovery, &shown.forced_recovery);
         // A person has been told that a damaged checkpoint may take the place of the log before it.
-        let is_less_readable = self.recovery.history_lost.is_some()
-            && now.trim.index > then.trim.index
-            && shown.partial_checkpoints.is_empty();
+        let foreseen = shown.unreadable();
+        let is_new = |&(first, last): &(Index, Index)| {
+            let (first, last) = (first.max(Index(then.trim.index.0 + 1)), last.min(then.chain.end().index));
+            first <= last && !foreseen.iter().any(|known| known.0 <= first && last <= known.1)
+        };
+        let is_less_readable =
+            self.recovery.unreadable().iter().any(is_new) && shown.partial_checkpoints.is_empty();
         let has_choice = self.recovery.branches.len().max(shown.branches.len()) > 1;
         match () {
             () if self.search.is_some() => Ok(()),
@@ -431,6 +453,9 @@ impl Plan {
         let mut recovery =
             consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), &seeds, era, wishes.keep);
         keep_version(&mut recovery.forced_recovery, replies)?;
+        if wishes.without_gaps {
+            recovery.trim_past_gaps();
+        }
         // The absent must be too few to carry the old history on.
         if recovery.answered < recovery.needed {
             return Err(RecoverError::TooFew { answered: recovery.answered, needed: recovery.needed });
@@ -438,10 +463,11 @@ impl Plan {
         let heard = Vec::from_iter(reported().map(|(_, report)| report));
         let copies = Vec::from_iter(replies.iter().map(|reply| &reply.copies));
         // The trim may be an old one, which some have missed, and of whose checkpoint the majority have lost their copies.
-        let ForcedRecovery { chain, trim, .. } = &recovery.forced_recovery;
-        let gives_up_log =
-            recovery.history_lost.is_some() || heard.iter().any(|report| report.holds_any_before(trim.index));
-        let copy = gives_up_log.then(|| next_copy(&copies, chain, recovery.needed)).flatten();
+        let forced @ ForcedRecovery { chain, trim, .. } = &recovery.forced_recovery;
+        let gives_up_log = !recovery.unreadable().is_empty()
+            || heard.iter().any(|report| report.holds_any_before(trim.index));
+        let unbroken = chain.starting_at(forced.unbroken_from());
+        let copy = gives_up_log.then(|| next_copy(&copies, &unbroken, recovery.needed)).flatten();
         let plan = Plan {
             copy,
             cluster: cluster.ok_or(RecoverError::AllBlank)?,

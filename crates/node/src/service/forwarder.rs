@@ -71,7 +71,13 @@ pub(super) enum ForwardResponse {
 pub(super) enum WireReply {
     Kv(kv::Response),
     Appended(Receipt),
-    Records { records: Vec<(Receipt, Bytes)>, next: Index, last: Option<Receipt>, more: bool },
+    Records {
+        records: Vec<(Receipt, Bytes)>,
+        next: Index,
+        last: Option<Receipt>,
+        more: bool,
+        lost: Option<(Index, Index)>,
+    },
     Checked(Verdict),
     Members(Arc<Configuration>),
 }
@@ -81,7 +87,9 @@ impl From<WireReply> for Reply {
         match reply {
             WireReply::Kv(response) => Reply::Kv(response),
             WireReply::Appended(receipt) => Reply::Appended(receipt),
-            WireReply::Records { records, next, last, more } => Reply::Records { records, next, last, more },
+            WireReply::Records { records, next, last, more, lost } => {
+                Reply::Records { records, next, last, more, lost }
+            }
             WireReply::Checked(verdict) => Reply::Checked(verdict),
             WireReply::Members(configuration) => Reply::Members(configuration),
         }

@@ -62,6 +62,8 @@ pub struct Clients {
     /// By a client's request, or by trimming.
     compacted: Revision,
     pub trimmed: Index,
+    /// The first and last of each run of entries that the operator was told would be lost from the middle of this history.
+    pub gaps: Vec<(Index, Index)>,
     /// The first revision after the last forced recovery.
     era_began: Revision,
     /// How long there has been no leader that could hear renewals. Leases are judged by a clock that leaves this out.
@@ -118,6 +120,7 @@ impl Clients {
             trim_units: Vec::new(),
             compacted: Revision(0),
             trimmed: Index(0),
+            gaps: Vec::new(),
             era_began: Revision(0),
             leaderless: Duration::ZERO,
             longest_ttl: workload::LONGEST_TTL,

@@ -94,9 +94,11 @@ impl Clients {
                     "it is not committed there",
                 )
             }
-            (Request::ReadLog { from, limit, .. }, Reply::Records { records, next, .. }) => {
+            (Request::ReadLog { from, limit, .. }, Reply::Records { records, next, lost, .. }) => {
                 expect(records.len() <= *limit, "there are too many")?;
-                self.judge_records(*from, records, *next)
+                let is_gap = |(first, last)| self.gaps.iter().any(|gap| gap.0 <= first && gap.1 == last);
+                expect(lost.is_none_or(is_gap), "it calls entries lost that are not")?;
+                self.judge_records(*from, records, *lost, *next)
             }
             (Request::Check(receipt), Reply::Checked(verdict)) => {
                 let is_right = match verdict {
@@ -142,13 +144,21 @@ impl Clients {
         if got == expected { Ok(()) } else { Err(format!("the model says {expected:?}")) }
     }
 
-    fn judge_records(&self, from: Index, records: &[(Receipt, Bytes)], next: Index) -> Result<(), String> {
+    fn judge_records(
+        &self,
+        from: Index,
+        records: &[(Receipt, Bytes)],
+        lost: Option<(Index, Index)>,
+        next: Index,
+    ) -> Result<(), String> {
         // A read from the oldest that is retained may begin anywhere up to the trim point.
         let first = records.first().map_or(next, |(receipt, _)| receipt.index);
         let from = if from.0 == 0 { first.min(Index(self.trimmed.0 + 1)) } else { from };
         expect(next.0 <= self.committed.0 + 1 || next == from, "it goes past the commit")?;
         let expected =
             self.records.iter().filter(|(receipt, _)| from <= receipt.index && receipt.index < next);
+        let is_named_lost = |index| lost.is_some_and(|(first, last)| first <= index && index <= last);
+        let expected = expected.filter(|(receipt, _)| !is_named_lost(receipt.index));
         expect(expected.eq(records), "those are not the records that were committed")
     }
 
@@ -189,6 +199,9 @@ impl Clients {
     }
 
     fn is_genuine(&self, receipt: Receipt) -> bool {
+        if self.gaps.iter().any(|&(first, last)| first <= receipt.index && receipt.index <= last) {
+            return false;
+        }
         self.records.iter().any(|(genuine, _)| *genuine == receipt)
     }
 }

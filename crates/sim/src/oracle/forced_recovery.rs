@@ -23,6 +23,18 @@ impl Oracle {
             "recover keeps {kept:?}, which a synced_to of {newest_synced:?} shows is not of the history"
         );
 
+        let owed = self.ledger.committed_after(self.highest_trim_heard);
+        for (first, last) in recovery.unreadable() {
+            let within = owed.iter().filter(|entry| (first..=last).contains(&entry.id.index));
+            let mut intact =
+                within.filter(|entry| !self.copies(entry).except(absent).except(learners).is_empty());
+            let dropped = intact.next().map(|entry| entry.id);
+            require!(
+                dropped.is_none() || fork.is_some(),
+                "recover makes {dropped:?} unreadable, which is intact"
+            );
+        }
+
         let first_lost = fork.unwrap_or(Index(kept.index.0 + 1));
         if first_lost > top.index {
             self.tally.add("forced recoveries that kept every commit", 1);
@@ -36,7 +48,6 @@ impl Oracle {
         if self.excusable.is_some_and(|(from, _)| from <= first_lost) {
             return Ok(());
         }
-        let owed = self.ledger.committed_after(self.highest_trim_heard);
         let gap = owed.iter().find(|entry| self.copies(entry).except(learners).is_empty());
         let reachable = gap.map_or(top, |entry| entry.parent);
         require!(

@@ -64,6 +64,7 @@ impl Story {
             "get" => return self.get(args, nodes),
             "append" => return self.append(args, nodes),
             "records" => return self.records(nodes),
+            "check" => return self.check(args, nodes),
             "watch" => self.watch(nodes),
             "watching" => return Ok(self.watching()),
             "grant" | "renew" => return self.promise(args, nodes),

@@ -32,14 +32,34 @@ impl Story {
         }
     }
 
-    /// The first page of the log.
+    /// The whole log, page by page.
     pub fn records(&mut self, nodes: NodeSet) -> Result {
-        let read = Request::ReadLog { from: Index(0), after: None, limit: 100, wait: false };
-        let id = self.call(self.server(nodes)?, read)?;
-        let Some(Ok(Reply::Records { records, .. })) = self.world.clients.answer(id) else {
-            return Err("the log cannot be read".into());
-        };
+        let (mut from, mut after, mut names) = (Index(0), None, Vec::new());
         let name = |record: &[u8]| String::from_utf8_lossy(record).rsplit('>').take(1).collect::<String>();
-        Ok(format!("records: {}", Vec::from_iter(records.iter().map(|(_, record)| name(record))).join(" ")))
+        loop {
+            let id =
+                self.call(self.server(nodes)?, Request::ReadLog { from, after, limit: 100, wait: false })?;
+            let Some(Ok(Reply::Records { records, next, last, more, lost })) = self.world.clients.answer(id)
+            else {
+                return Err("the log cannot be read".into());
+            };
+            names.extend(lost.map(|_| "(gap)".into()));
+            names.extend(records.iter().map(|(_, record)| name(record)));
+            if !more {
+                return Ok(format!("records: {}", names.join(" ")));
+            }
+            (from, after) = (*next, *last);
+        }
+    }
+
+    /// What the cluster says of a `record`'s receipt.
+    pub fn check(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let name = args.get("record").ok_or("which record?")?;
+        let receipt = *self.receipts.get(name).ok_or("that has no receipt")?;
+        let id = self.call(self.server(nodes)?, Request::Check(receipt))?;
+        match self.world.clients.answer(id) {
+            Some(Ok(Reply::Checked(verdict))) => Ok(format!("check {name}: {verdict:?}")),
+            _ => Err("the receipt cannot be checked".into()),
+        }
     }
 }

@@ -8,7 +8,7 @@ use super::World;
 use crate::nodes::NodeId;
 use crate::oracle::Observation;
 use crate::outcome::{Check, require};
-use caulk_consensus::{EntryId, LeaderId};
+use caulk_consensus::{EntryId, Index, LeaderId};
 use caulk_node::kv::Revision;
 use caulk_node::{Error, Reply, RequestId};
 use std::collections::BTreeMap;
@@ -27,6 +27,8 @@ pub struct Eras {
     pub judged: (LeaderId, EntryId),
     /// The last entry that each forced recovery keeps.
     pub kept: Vec<EntryId>,
+    /// What the plan for each era called unreadable, after its trim point.
+    pub gaps: BTreeMap<LeaderId, Vec<(Index, Index)>>,
 }
 
 impl World {
@@ -61,6 +63,7 @@ impl World {
     /// Hands the clients' judge what it lacks of the history up to `top`.
     fn judge_clients_by(&mut self, seen: &Observation, top: EntryId) -> Check {
         let (_, mut known) = std::mem::replace(&mut self.eras().judged, (seen.era, top));
+        self.clients.gaps = self.eras().gaps.get(&seen.era).cloned().unwrap_or_default();
         if !self.oracle.leads_to(known, top) {
             self.tally.add("histories by which clients were judged afresh", 1);
             let [old, new] = [known, top].map(|end| self.oracle.entries_between(EntryId::GENESIS, end));

@@ -270,7 +270,7 @@ impl Calls {
                 }
                 let next = from.max(Index(state.at.index.0 + 1));
                 let (records, last) = (Vec::new(), (next > from).then(|| state.at.into()));
-                let page = Ok(WireReply::Records { records, next, last, more: false });
+                let page = Ok(WireReply::Records { records, next, last, more: false, lost: None });
                 match after.filter(|&after| after != state.at.into()) {
                     None => self.finish(number, page, cx),
                     after => self.read_history(number, move |log| Ok(log.follows(after)?.and(page)), cx),

@@ -175,7 +175,10 @@ impl History {
         &self,
         first: Revision,
     ) -> Result<impl Iterator<Item = Result<(Offset, Effects), ReadError>>, ReadError> {
-        let start = self.seek(|entry| Ok(revision(&entry.content)?.map(|revision| revision < first)))?;
+        // A forced recovery compacts every revision, so none is sought before a gap.
+        let start = self.seek(self.stretch_at(self.end.index), |entry| {
+            Ok(revision(&entry.content)?.map(|revision| revision < first))
+        })?;
         let mut rest = self.entries_after(start);
         Ok((first.0..=self.revision.0).map(Revision).map(move |wanted| {
             loop {

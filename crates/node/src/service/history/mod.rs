@@ -28,6 +28,8 @@ pub(super) struct History {
     /// The log began after this, before any trimming.
     began: Index,
     trim: EntryId,
+    /// What a forced recovery has gone on without: the entry before each gap, and its last. No two adjoin.
+    gaps: Vec<(EntryId, EntryId)>,
     /// There is no hole after this.
     unbroken_from: EntryId,
     end: EntryId,
@@ -40,10 +42,14 @@ impl History {
     pub fn of(cx: &Context) -> Option<History> {
         let (state, trim) = (cx.applier.state()?, cx.replica.trim());
         let reader = cx.replica.reader().filter(|_| trim.index <= state.at.index)?;
+        let retained =
+            &cx.replica.gaps()[cx.replica.gaps().partition_point(|gap| gap.last.end <= trim.end)..];
+        let adjoining = retained.chunk_by(|a, b| a.last == b.after);
         Some(History {
             reader,
             began: Index(state.store.log_began()),
             trim,
+            gaps: adjoining.map(|gaps| (gaps[0].after, gaps[gaps.len() - 1].last)).collect(),
             unbroken_from: cx.replica.unbroken_from(),
             end: state.at,
             revision: state.store.revision(),
@@ -51,7 +57,7 @@ impl History {
         })
     }
 
-    /// The log service's records from entry `from` on.
+    /// The log service's records from entry `from` on. A page ends at a gap, and the next says that it has passed over that.
     pub fn records(
         &self,
         from: Index,
@@ -68,8 +74,10 @@ impl History {
         let (mut records, mut next, mut kept) = (Vec::new(), from.max(oldest), 0);
         // A reader from zero has moved even if no entry is retained.
         let mut last = (next > from && self.trim.index > self.began).then_some(self.trim);
-        let start = self.seek(|entry| Ok(Some(entry.id.index < from)))?;
-        for entry in self.entries_after(start) {
+        let stretch @ (before, end) = self.stretch_at(next);
+        let lost = (next <= before.index).then_some((next, before.index));
+        let start = self.seek(stretch, |entry| Ok(Some(entry.id.index < from)))?;
+        for entry in self.entries_between(start, end) {
             let Entry { id: identity, content, .. } = entry?;
             if identity.index < next {
                 continue;
@@ -88,6 +96,7 @@ impl History {
             next,
             last: last.map(Receipt::from),
             more: next <= self.end.index,
+            lost,
         }))
     }
 
@@ -104,9 +113,13 @@ impl History {
         if receipt.index < self.trim.index {
             return Ok(Verdict::Trimmed);
         }
-        let mut found = self.end;
+        if self.gaps.iter().any(|(before, last)| before.index < receipt.index && receipt.index <= last.index)
+        {
+            return Ok(Verdict::Contradicted);
+        }
+        let stretch @ (_, mut found) = self.stretch_at(receipt.index);
         if receipt.index < found.index {
-            found = self.seek(|entry| Ok(Some(entry.id.index <= receipt.index)))?;
+            found = self.seek(stretch, |entry| Ok(Some(entry.id.index <= receipt.index)))?;
             let mut rest = self.entries_after(found);
             while found.index < receipt.index {
                 found = rest.next().ok_or(ReadError::Absent)??.id;
@@ -120,9 +133,23 @@ impl History {
         scanned >= IO_UNITS_SCANNED * self.io_unit || kept >= IO_UNITS_KEPT * self.io_unit
     }
 
-    /// A point shortly before the first entry that is not `before`. That gives `None` where it cannot tell.
-    fn seek(&self, before: impl Fn(&Entry) -> Result<Option<bool>, ReadError>) -> Result<EntryId, ReadError> {
-        let (mut low, mut high) = (self.trim, self.end.end);
+    /// The log between two gaps that has the entry at `index`, or else follows it: the entry before that stretch, and its last.
+    fn stretch_at(&self, index: Index) -> (EntryId, EntryId) {
+        let (earlier, later) =
+            self.gaps.split_at(self.gaps.partition_point(|(before, _)| before.index < index));
+        (
+            earlier.last().map_or(self.trim, |&(_, last)| last),
+            later.first().map_or(self.end, |&(before, _)| before),
+        )
+    }
+
+    /// A point shortly before the first entry of `stretch` that is not `before`. That gives `None` where it cannot tell.
+    fn seek(
+        &self,
+        stretch: (EntryId, EntryId),
+        before: impl Fn(&Entry) -> Result<Option<bool>, ReadError>,
+    ) -> Result<EntryId, ReadError> {
+        let (mut low, mut high) = (stretch.0, stretch.1.end);
         // A node serves while it fetches old log that it skipped. Recent entries must be found without a look at that.
         if (low.end + 1..high).contains(&self.unbroken_from.end) {
             for entry in self.entries_after(self.unbroken_from) {
@@ -148,12 +175,20 @@ impl History {
         (self.io_unit / 16).max(1)
     }
 
+    fn entries_after(&self, after: EntryId) -> impl Iterator<Item = Result<Entry, ReadError>> {
+        self.entries_between(after, self.end)
+    }
+
     /// Reads grow as it goes on, since many callers want only the first few entries.
-    fn entries_after(&self, mut after: EntryId) -> impl Iterator<Item = Result<Entry, ReadError>> {
+    fn entries_between(
+        &self,
+        mut after: EntryId,
+        end: EntryId,
+    ) -> impl Iterator<Item = Result<Entry, ReadError>> {
         let mut bytes = self.short_read();
         let batches = std::iter::from_fn(move || {
-            let batch = (after.end < self.end.end).then(|| self.reader.batch(after, self.end.end, bytes))?;
-            after = batch.as_ref().map_or(self.end, |batch| batch.range.last);
+            let batch = (after.end < end.end).then(|| self.reader.batch(after, end.end, bytes))?;
+            after = batch.as_ref().map_or(end, |batch| batch.range.last);
             bytes = self.io_unit.min(2 * bytes);
             Some(batch)
         });

@@ -56,10 +56,11 @@ async fn page(
 ) -> Answer<pb::ReadResponse> {
     let after = after.map(Receipt::try_from).transpose()?;
     let reply = backend.request(Request::ReadLog { from: Index(from), after, limit, wait }).await?;
-    let Reply::Records { records, next, last, more } = reply else { return Err(mismatch()) };
+    let Reply::Records { records, next, last, more, lost } = reply else { return Err(mismatch()) };
     let records =
         records.into_iter().map(|(receipt, data)| pb::Record { receipt: Some(receipt.into()), data });
-    Ok(pb::ReadResponse { records: records.collect(), next: next.0, last: last.map(Into::into), more })
+    let lost = lost.map(|(first, last)| pb::Gap { first: first.0, last: last.0 });
+    Ok(pb::ReadResponse { records: records.collect(), next: next.0, last: last.map(Into::into), more, lost })
 }
 
 impl From<Receipt> for pb::Receipt {
