@@ -67,18 +67,26 @@ impl Export {
         let (mut mirror, store) = read.await.context("cannot read the cluster; nothing was changed")?;
 
         let target = Target { etcd, renewals: RefCell::default() };
-        let filled = tokio::select! {
-            filled = target.fill(&store) => filled,
-            failed = target.keep_leases_alive() => failed,
-        };
         let advice = "empty etcd with `etcdctl del --from-key ''`, and export again";
-        filled.with_context(|| format!("the export is incomplete; {advice}"))?;
-        let Since::Ended(ended) = mirror.since(&store).await? else {
-            bail!(
-                "the cluster was written to during the export, and etcd lacks those writes. Stop the writers, {advice}"
-            );
+        let incomplete = || format!("the export is incomplete; {advice}");
+        let export = async {
+            target.fill(&store).await.with_context(incomplete)?;
+            let Since::Ended(ended) = mirror.since(&store).await.with_context(incomplete)? else {
+                bail!(
+                    "the cluster was written to during the export, and etcd lacks those writes. Stop the writers, {advice}"
+                );
+            };
+            target.revoke(&ended).await.with_context(incomplete)?;
+            let has_users = !Users::read(mirror.source()).await.is_ok_and(|users| users.is_empty());
+            // This shows that none has run out, and leaves their holders all the time that there is.
+            let leases = Vec::from_iter(target.renewals.borrow().keys().copied());
+            target.renew(&leases).await.with_context(incomplete)?;
+            Ok((ended, has_users))
         };
-        target.revoke(&ended).await.with_context(|| format!("the export is incomplete; {advice}"))?;
+        let (ended, has_users) = tokio::select! {
+            exported = export => exported?,
+            error = target.keep_leases_alive() => return Err(error.context(incomplete())),
+        };
         writeln!(stdout(), "Exported and verified {}.", crate::contents(&store))?;
         if !ended.is_empty() {
             writeln!(
@@ -87,7 +95,7 @@ impl Export {
                 ended.len()
             )?;
         }
-        if !Users::read(mirror.source()).await.is_ok_and(|users| users.is_empty()) {
+        if has_users {
             writeln!(
                 stdout(),
                 "Users and roles were not exported. Add them to etcd before clients can reach it."
@@ -199,6 +207,7 @@ impl Target {
     }
 
     async fn revoke(&self, leases: &[LeaseId]) -> Result<()> {
+        leases.iter().for_each(|lease| _ = self.renewals.borrow_mut().remove(lease));
         let revoke = async |&LeaseId(id): &LeaseId| match retry(async || {
             self.etcd.leases().lease_revoke(pb::LeaseRevokeRequest { id }).await
         })
@@ -211,7 +220,7 @@ impl Target {
     }
 
     /// Returns only if it fails.
-    async fn keep_leases_alive(&self) -> Result<()> {
+    async fn keep_leases_alive(&self) -> anyhow::Error {
         loop {
             tokio::time::sleep(RENEWAL_CHECK).await;
             let (now, mut due) = (Instant::now(), Vec::new());
@@ -219,19 +228,35 @@ impl Target {
                 self.renewals.borrow_mut().iter_mut().filter(|(_, (at, _))| *at <= now)
             {
                 *at = now + *period;
-                due.push(pb::LeaseKeepAliveRequest { id: lease.0 });
+                due.push(*lease);
             }
-            let renew = async || {
-                let mut answers =
-                    self.etcd.leases().lease_keep_alive(stream::iter(due.clone())).await?.into_inner();
-                for _ in &due {
-                    answers.message().await?;
-                }
-                Ok(tonic::Response::new(()))
-            };
-            if !due.is_empty() {
-                retry(renew).await.map_err(explain).context("cannot keep the leases alive")?;
+            if let Err(error) = self.renew(&due).await {
+                return error;
             }
+        }
+    }
+
+    /// Fails if one of them has ended in etcd, unless it has in the cluster too.
+    async fn renew(&self, leases: &[LeaseId]) -> Result<()> {
+        if leases.is_empty() {
+            return Ok(());
+        }
+        let requests = Vec::from_iter(leases.iter().map(|&LeaseId(id)| pb::LeaseKeepAliveRequest { id }));
+        let renew = async || {
+            let mut answers =
+                self.etcd.leases().lease_keep_alive(stream::iter(requests.clone())).await?.into_inner();
+            let mut gone = Vec::new();
+            for _ in leases {
+                let answer =
+                    answers.message().await?.ok_or_else(|| tonic::Status::unavailable("the stream ended"))?;
+                gone.extend((answer.ttl <= 0).then_some(LeaseId(answer.id)));
+            }
+            Ok(tonic::Response::new(gone))
+        };
+        let gone = retry(renew).await.map_err(explain).context("cannot keep the leases alive")?;
+        match gone.iter().find(|lease| self.renewals.borrow().contains_key(lease)) {
+            Some(LeaseId(id)) => bail!("the lease {id:x} has ended in etcd, and its keys are gone"),
+            None => Ok(()),
         }
     }
 

@@ -295,6 +295,12 @@ fn export(source: &Cluster, target: &Cluster) -> Command {
     export
 }
 
+fn key_count(cluster: &Cluster) -> u64 {
+    let (_, answer) =
+        post(&cluster[0].endpoint(), "kv/range", r#"{"key":"AA==","range_end":"AA==","count_only":true}"#);
+    answer["count"].as_str().map_or(0, |count| count.parse().unwrap())
+}
+
 /// One field of each key, in the order that `words` ask for.
 fn column(cluster: &Cluster, words: &str, field: &str) -> Vec<Value> {
     json(cluster, words)["kvs"].as_array().unwrap().iter().map(|kv| kv[field].clone()).collect()
@@ -360,11 +366,7 @@ fn an_export_fails_if_a_lease_is_revoked_meanwhile() {
         let puts: String = (0..100).map(|n| format!("put --lease=2 lock-{batch}-{n}/2 waiting\n")).collect();
         succeed(&mut command(&source.endpoints(), "txn"), &format!("\n{puts}\n\n"));
     }
-    let exported = || {
-        let (_, answer) =
-            post(&target[0].endpoint(), "kv/range", r#"{"key":"AA==","range_end":"AA==","count_only":true}"#);
-        answer["count"].as_str().map_or(0, |count| count.parse().unwrap())
-    };
+    let exported = || key_count(&target);
     let export = export(&source, &target).stderr(std::process::Stdio::piped()).spawn().unwrap();
     let signal =
         |signal| rustix::process::kill_process(rustix::process::Pid::from_child(&export), signal).unwrap();
@@ -376,5 +378,29 @@ fn an_export_fails_if_a_lease_is_revoked_meanwhile() {
     let output = export.wait_with_output().unwrap();
     let has_failed =
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("was written to");
+    assert!(has_failed || !is_in_time, "{output:?}");
+}
+
+#[test]
+fn an_export_fails_if_etcd_loses_a_lease_while_it_waits_for_the_cluster() {
+    let (mut source, target) = (cluster(), etcd());
+    grant(&source, 1, 600);
+    // These are written one by one, which leaves time to come in between.
+    for batch in 0..3 {
+        let puts: String = (0..100).map(|n| format!("put --lease=1 lock-{batch}-{n} waiting\n")).collect();
+        succeed(&mut command(&source.endpoints(), "txn"), &format!("\n{puts}\n\n"));
+    }
+    let export = export(&source, &target).stderr(std::process::Stdio::piped()).spawn().unwrap();
+    poll(PATIENCE, || (key_count(&target) > 0).then_some(())).expect("nothing is exported");
+    source.all().into_iter().for_each(|node| source[node].pause());
+    let is_in_time = key_count(&target) < 300;
+    poll(PATIENCE, || (key_count(&target) == 300).then_some(())).expect("the export is stuck");
+    // If it is still verifying after this, it fails for that reason.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    etcdctl(&target, "lease revoke 1");
+    source.all().into_iter().for_each(|node| source[node].resume());
+    let output = export.wait_with_output().unwrap();
+    let has_failed =
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("is incomplete");
     assert!(has_failed || !is_in_time, "{output:?}");
 }
