@@ -1,13 +1,15 @@
-# H70: `recover` cannot go on from checkpoints alone
+# H70: `recover` could not go on from checkpoints alone
 
-**Status: open.** Found by a tester of the operator's tools, with [L43](l43-init-deleted-checkpoints.md).
+**Status: fixed.** Found by a tester of the operator's tools, with [L43](l43-init-deleted-checkpoints.md).
 
-**How it shows.** Every member has lost all its segments and all its metadata, and has rebooted. Their checkpoints are intact. The nodes say `blank`, and not
-`lost`. `caulk recover` finds nothing to keep, and `caulk init` refuses. Nothing is deleted, but only a backup brings the cluster back.
+**How it showed.** Every member had lost all its segments and all its metadata, and had rebooted. Their checkpoints were intact. The nodes said `blank`, and not
+`lost`. `caulk recover` found nothing to keep, and `caulk init` refused. Nothing was deleted, but only a backup brought the cluster back.
 
-**Cause.** A checkpoint does not name its cluster, and a node opens no directory without a cluster's id.
+**Cause.** A checkpoint did not name its cluster, and a node opens no directory without a cluster's id.
 
-**Lead,** not tried. A checkpoint's file name could have the id, as a segment's has.
+**Fix.** The last block of a checkpoint has that id. A node goes by it if no segment, metadata or memo names a cluster, and if the manifest's hash bears it out, so that a misplaced
+block cannot mislead it. The members then report a loss, and `caulk recover` keeps the newest checkpoint.
 
-**Test,** expected to fail:
-[`h70_recover_cannot_use_checkpoints_alone`](../../bug-tests/open/h70_recover_cannot_use_checkpoints_alone.py).
+**Cost.** Checkpoints changed format. A directory that has only another cluster's checkpoint is now of that cluster, and must be emptied before it joins a new one.
+
+**Test.** Script `forced_recovery/only_checkpoints_are_left`.

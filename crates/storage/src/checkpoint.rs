@@ -40,6 +40,14 @@ struct Manifest {
     chunks: Vec<Chunk>,
 }
 
+/// The file's last block.
+#[derive(Serialize, Deserialize)]
+struct Pointer {
+    manifest: u64,
+    /// For a directory that has lost all else that names it.
+    cluster: ClusterId,
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Chunk {
     offset: u64,
@@ -57,6 +65,20 @@ pub fn name_at(index: Index) -> String {
 
 pub fn parse_name(name: &str) -> Option<Index> {
     Some(Index(name.strip_prefix(PREFIX)?.parse().ok()?)).filter(|&index| name_at(index) == name)
+}
+
+/// The cluster of the newest checkpoint among `files` whose manifest bears its pointer out. That alone may be a misplaced block.
+pub fn cluster(disk: &Arc<dyn Disk>, files: &[(String, u64)]) -> Option<ClusterId> {
+    files.iter().rev().filter(|(name, _)| parse_name(name).is_some()).find_map(|(name, length)| {
+        let (file, block) = (open_with_retry(&**disk, name).ok()?, disk.block_bytes());
+        let Pointer { cluster, .. } =
+            envelope::peek(&envelope::read_exactly(&*file, pointer_at(*length, block)?, block)?)?;
+        Checkpoints::new(disk.clone(), cluster).identify(name, *length).map(|_| cluster)
+    })
+}
+
+fn pointer_at(length: u64, block: u64) -> Option<u64> {
+    length.checked_sub(block).filter(|at| at % block == 0)
 }
 
 impl Checkpoints {
@@ -279,9 +301,9 @@ impl Checkpoints {
 
     fn read_manifest(&self, name: &str, length: u64) -> Option<Manifest> {
         let (file, block) = (open_with_retry(&*self.disk, name).ok()?, self.disk.block_bytes());
-        let pointer_at = length.checked_sub(block).filter(|at| at % block == 0)?;
+        let pointer_at = pointer_at(length, block)?;
         let pointer = envelope::read_exactly(&*file, pointer_at, block)?;
-        let start: u64 = envelope::open(Purpose::Manifest(self.cluster), &pointer)?;
+        let Pointer { manifest: start, .. } = envelope::open(Purpose::Manifest(self.cluster), &pointer)?;
         let bytes = envelope::read_exactly(&*file, start, pointer_at.checked_sub(start)?)?;
         envelope::open(Purpose::Manifest(self.cluster), &bytes)
     }
@@ -289,8 +311,8 @@ impl Checkpoints {
     /// The manifest and the block that points to it.
     fn ending(&self, manifest: &Manifest) -> Vec<u8> {
         let (purpose, block) = (Purpose::Manifest(self.cluster), self.disk.block_bytes());
-        [envelope::seal(purpose, manifest, block), envelope::seal(purpose, &self.chunks_end(manifest), block)]
-            .concat()
+        let pointer = Pointer { manifest: self.chunks_end(manifest), cluster: self.cluster };
+        [envelope::seal(purpose, manifest, block), envelope::seal(purpose, &pointer, block)].concat()
     }
 
     fn chunks_end(&self, manifest: &Manifest) -> u64 {

@@ -111,7 +111,12 @@ pub fn open<T: DeserializeOwned>(purpose: Purpose, bytes: &[u8]) -> Option<T> {
     open_any(purpose, bytes).and_then(|(version, record)| (version == Version::FIRST).then_some(record))
 }
 
-/// The same for `seal_at`. The record means nothing unless the caller supports its version.
+/// The record that `bytes` appear to have, for one that says itself what its hash is seeded with. It must then be opened.
+pub fn peek<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes.get(RECORD_AT..)?).ok()
+}
+
+/// The same as `open`, for `seal_at`. The record means nothing unless the caller supports its version.
 pub fn open_any<T: DeserializeOwned>(purpose: Purpose, bytes: &[u8]) -> Option<(Version, T)> {
     let bytes = intact(purpose, bytes)?;
     Some((Version(bytes[VERSION_AT]), postcard::from_bytes(&bytes[RECORD_AT..]).ok()?))

@@ -79,7 +79,7 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
         let notes = vec!["it holds a backup from `caulk restore`, which the next start unpacks".into()];
         return Ok(Inspection { notes, ..Inspection::default() });
     }
-    let Some(cluster) = cluster else {
+    let Some(cluster) = cluster.or_else(|| checkpoint::cluster(&disk, &files)) else {
         report.damage = vec!["the directory holds no cluster's data".into()];
         return Ok(report);
     };

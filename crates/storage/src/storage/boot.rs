@@ -106,7 +106,8 @@ impl Storage {
         version::refuse_later(&*disk, &files, &copies, cluster, settings.versions).map_err(Refusal::from)?;
         let mut copies = identify::own_copies(copies, cluster, &settings.owner)?;
         let known = [memo.as_ref().map(|memo| (memo.cluster, memo.version)), fallback.cluster];
-        let Some(cluster) = cluster.or(known.iter().flatten().next().map(|&(cluster, _)| cluster)) else {
+        let cluster = cluster.or(known.iter().flatten().next().map(|&(cluster, _)| cluster));
+        let Some(cluster) = cluster.or_else(|| checkpoint::cluster(&disk, &files)) else {
             return Ok(None);
         };
         let told = known.into_iter().flatten().filter(|&(of, _)| of == cluster).map(|(_, version)| version);
@@ -139,7 +140,7 @@ impl Storage {
         identify::own_copies(copies, cluster, node).ok().and(cluster)
     }
 
-    /// Whether there are checkpoints, or writes that were set aside. Neither says which cluster it is of.
+    /// Whether there are checkpoints, or writes that were set aside, even if they do not say which cluster they are of.
     pub fn has_remains(disk: &dyn Disk) -> std::io::Result<bool> {
         let is_data = |name: &str| name.starts_with(checkpoint::PREFIX) || name.starts_with(ASIDE_PREFIX);
         Ok(disk.list()?.iter().any(|(name, length)| *length > 0 && is_data(name)))
