@@ -13,4 +13,3 @@ and a file of its own.
   `--climate unruly` with those settings, the longest wait was 24 s before [H10](h10-a-slow-node-outside-a-rack.md) was fixed, and 23 s after.
 - The gaps of up to 3 s [on a busy machine](../../docs/results/failover.md#a-busy-machine) were never traced. They are far within promise 5.
 - A follower that replays for minutes deletes no log meanwhile.
-- `caulk recover` was seen to wait for over 48 s after the cluster had recovered, when one endpoint was a blank node that is no member.

@@ -16,12 +16,17 @@ pub async fn wait_for_writes(dialer: &Dialer, endpoints: &[Url], timeout: Durati
     loop {
         let asked = join_all(endpoints.iter().map(|url| dialer.status(url, timeout))).await;
         let statuses: Vec<Status> = asked.into_iter().flatten().collect();
-        let settled = statuses.iter().all(|status| status.leader.is_some() && status.loaded);
-        let leader = statuses.into_iter().find(|status| status.takes_writes);
-        if leader.is_some() && settled || !retry.again().await {
-            return leader;
+        let leader = statuses.iter().find(|status| status.takes_writes);
+        if leader.is_some_and(|leader| all_follow(leader, &statuses)) || !retry.again().await {
+            return leader.cloned();
         }
     }
+}
+
+/// A node that is no member never will.
+fn all_follow(leader: &Status, statuses: &[Status]) -> bool {
+    let is_member = |status: &&Status| leader.members.iter().any(|member| member.address == status.address);
+    statuses.iter().filter(is_member).all(|status| status.leader.is_some() && status.loaded)
 }
 
 pub struct Retry {
@@ -39,4 +44,13 @@ impl Retry {
         self.pause = (2 * self.pause).min(LONGEST_PAUSE);
         Instant::now() < self.deadline
     }
+}
+
+#[test]
+fn only_members_are_waited_for() {
+    let node = |address: &str| Status { address: address.into(), ..Status::default() };
+    let member = caulk_node::MemberStatus { address: "member".into(), ..Default::default() };
+    let leader = Status { members: vec![member], ..node("leader") };
+    assert!(all_follow(&leader, &[node("stranger")]));
+    assert!(!all_follow(&leader, &[node("member")]));
 }
