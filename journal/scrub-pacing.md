@@ -40,7 +40,7 @@ that stays busy, a pass over 2 GB would have taken 13 hours. It now waits only w
 
 ## Decision
 
-A pass is planned to end after three quarters of `--scrub-interval`. The rest is for a state that grows meanwhile, and
+A pass is planned to end after 45% of `--scrub-interval`, since [two must fit in it](bugs/h86-the-scrubber-missed-its-interval.md). The rest is for a state that grows meanwhile, and
 for a busy budget. When reads would follow each other within half a second, each job reads more. Only the machine's
 budget can make a pass late, and then `caulk_scrub_overdue` says so.
 

@@ -102,7 +102,7 @@ pub struct Status {
     pub lacking_bytes: u64,
     /// Every byte has been read and checked since this process started, and no log is left to fetch.
     pub verified: bool,
-    /// The scrubber has not finished a pass within `--scrub-interval`.
+    /// The scrubber may have left some bytes unread for longer than `--scrub-interval`.
     pub scrub_overdue: bool,
     /// The key-value state is in memory and follows the log.
     pub loaded: bool,

@@ -66,7 +66,7 @@ fn condition(page: &mut Page, status: &Status) {
     page.flag("caulk_takes_writes", "Whether this node leads and could commit a write now.", status.takes_writes);
     page.flag("caulk_proven", "Whether the node is shown to hold all that it promised.", status.proven);
     page.flag("caulk_verified", "Whether every byte has been checked since the start.", status.verified);
-    page.flag("caulk_scrub_overdue", "Whether a pass has taken longer than --scrub-interval.", status.scrub_overdue);
+    page.flag("caulk_scrub_overdue", "Whether bytes have gone unread for over --scrub-interval.", status.scrub_overdue);
     let left = status.loading.map_or(0, |loading| loading.total_bytes - loading.read_bytes);
     page.one("caulk_loading_bytes", "What is left to read before the state is in memory.", left);
     page.flag("caulk_loaded", "Whether the key-value state is in memory.", status.loaded);

@@ -2,7 +2,7 @@
 //!
 //! The first pass covers what the boot had no time for, and goes as fast as the machine's budget lets it. Later passes
 //! are a trickle. Damage comes in bouts, so the trickle is fastest after a start or a find, and then slows. But it
-//! never slows so far that the pass would take longer than `--scrub-interval`: only the budget can make it late.
+//! never slows so far that two passes would take longer than `--scrub-interval`: only the budget can make them late.
 
 use caulk_consensus::Time;
 use std::time::Duration;
@@ -14,8 +14,9 @@ const REST: Pause = Pause { least: Duration::from_secs(5), most: Duration::from_
 /// On a slow disk the pause between two jobs grows towards this one, to be so many times as long as the read.
 const SLOW_TRICKLE: Pause = Pause { least: Duration::ZERO, most: Duration::from_secs(20), part: 16 };
 const PAUSE_PER_READ: u32 = 100;
-/// A pass is planned to end after this much of the interval. The rest is slack, for a busy disk or a state that grew.
-const PLANNED_PERCENT: u32 = 75;
+/// A pass is planned to end after this much of the interval. What is written as one begins is read as the next ends, so
+/// two must fit. The rest is slack, for a busy disk or a state that grew.
+const PLANNED_PERCENT: u32 = 45;
 
 /// Within its bounds, a pause is one `part`th of the time since the disk was opened or damage was last found.
 struct Pause {
@@ -31,6 +32,8 @@ pub struct Pacing {
     job_began_at: Time,
     /// When the last pass ended, or the disk was opened.
     pass_began_at: Time,
+    /// When the last pass began. Every byte has been read or written since.
+    checked_since: Time,
     passes: u64,
     /// About how many I/O units this pass has still to read. It is not kept up during the first.
     units_left: u64,
@@ -45,6 +48,7 @@ impl Pacing {
             due_at: now,
             job_began_at: now,
             pass_began_at: now,
+            checked_since: now,
             passes: 0,
             units_left: 0,
             calm_since: now,
@@ -68,9 +72,9 @@ impl Pacing {
         self.has_met_damage
     }
 
-    /// Whether more than the interval has gone by since a pass last ended.
+    /// Whether some byte may have gone unread for longer than the interval.
     pub fn is_overdue(&self, now: Time) -> bool {
-        now - self.pass_began_at > self.interval
+        now - self.checked_since > self.interval
     }
 
     pub fn put_off_until(&mut self, time: Time) {
@@ -104,8 +108,9 @@ impl Pacing {
 
     /// The next pass has about so many `units` to read.
     pub fn end_pass(&mut self, now: Time, units: u64) {
+        self.checked_since = self.pass_began_at;
         (self.passes, self.pass_began_at, self.units_left) = (self.passes + 1, now, units);
-        self.due_at = self.after(REST, now).min(now + self.interval / 8);
+        self.due_at = self.after(REST, now).min(now + self.interval / 16);
         self.job_began_at = self.due_at;
     }
 
@@ -142,6 +147,7 @@ mod tests {
     fn pass(units: u64, interval: Duration, per_unit: Duration, is_busy: bool) -> (Duration, u64) {
         let (mut pacing, start) = (Pacing::new(Time::ZERO, interval), 168 * HOUR);
         pacing.end_pass(start, units);
+        pacing.end_pass(start, units);
         let (mut now, mut left, mut largest) = (start, units, 0);
         while left > 0 {
             now = now.max(pacing.due_at());
@@ -158,19 +164,26 @@ mod tests {
     }
 
     #[test]
-    fn a_pass_ends_within_the_interval_however_much_there_is_and_even_on_a_busy_disk() {
+    fn two_passes_end_within_the_interval_however_much_there_is_and_even_on_a_busy_disk() {
         for (units, interval) in [(1, HOUR), (2400, HOUR), (100_000, HOUR), (2400, HOUR / 120)] {
             for is_busy in [false, true] {
                 let (took, _) = pass(units, interval, Duration::from_millis(2), is_busy);
-                assert!(took < interval, "{units} units took {took:?}");
+                assert!(2 * took < interval, "{units} units took {took:?}");
             }
         }
     }
 
     #[test]
-    fn the_usual_log_is_read_one_unit_at_a_time_over_most_of_the_interval() {
+    fn the_usual_log_is_read_one_unit_at_a_time_over_most_of_its_time() {
         let (took, largest) = pass(2400, HOUR, Duration::from_millis(2), false);
-        assert!(took > HOUR * 2 / 3 && largest == 1, "{took:?}, {largest}");
+        assert!(took > HOUR * 2 / 5 && largest == 1, "{took:?}, {largest}");
+    }
+
+    #[test]
+    fn what_a_pass_left_out_is_overdue_an_interval_after_it_began() {
+        let mut pacing = Pacing::new(Time::ZERO, HOUR);
+        pacing.end_pass(HOUR * 3 / 4, 1);
+        assert!(!pacing.is_overdue(HOUR) && pacing.is_overdue(HOUR * 5 / 4));
     }
 
     #[test]
