@@ -143,7 +143,7 @@ impl Cluster {
     }
 
     /// The ways through the log are mixed differently each time: only forwards, only backwards, or both.
-    fn view(&self, keys: &Keys, revision: Revision) -> HistoricalView {
+    pub fn view(&self, keys: &Keys, revision: Revision) -> HistoricalView {
         let mut rng = fastrand::Rng::with_seed(self.end);
         let backwards_share = rng.u8(..=4);
         let from_log = || self.search(keys, revision, || rng.u8(..4) < backwards_share).0;

@@ -61,6 +61,21 @@ fn neither_a_renewal_nor_a_change_of_leader_takes_a_margin_back() {
 }
 
 #[test]
+fn an_answer_is_rebuilt_from_the_past_of_just_the_keys_that_were_read() {
+    let mut cluster = Cluster::new();
+    ["a", "b", "c"].into_iter().for_each(|key| _ = cluster.op(put(key, "old")));
+    let command = Command::Op(txn(vec![delete("a", ""), put("b", "new"), delete("c", "")], Vec::new()));
+    cluster.run(&command).unwrap();
+    let effects = Effects::decode(cluster.log.values().last().unwrap()).unwrap();
+    let (mut views, mut needed) = (Vec::new(), Vec::new());
+    while let Err(NotRebuilt::Needs(keys, revision)) = effects.rebuild_response(&command, &views) {
+        views.push(cluster.view(&keys, revision));
+        needed.push(keys);
+    }
+    assert_eq!(needed, [keys("a", ""), keys("c", "")]);
+}
+
+#[test]
 fn a_few_writes_change_only_a_few_chunks_of_a_checkpoint() {
     let mut cluster = Cluster::new();
     (0..5000).for_each(|key| _ = cluster.op(put(&format!("key{key:04}"), vec![1; 100])));
