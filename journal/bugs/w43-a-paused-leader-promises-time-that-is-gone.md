@@ -19,7 +19,7 @@ tells of, since a quorum confirmed the old leader then. That is the first electi
 has spared it.
 
 Where a round trip always takes longer than that, no answer would ever do. So the next attempt asks for a margin
-([W59](w59-a-far-member-promises-too-long.md)). A reply can also be held up after the member has judged it, on its way
+([W59](w59-a-far-member-promises-too-long.md)). The client port [judges it once more](w69-a-sync-held-up-a-time-to-live.md). A reply can still be held up on its way
 to the client. Only a client that counts from its request is safe from that.
 
 **Cost.** A grant or renewal whose answer is late takes another commit, and two more if it is always over an election timeout late. While one has waited

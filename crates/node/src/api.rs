@@ -112,11 +112,36 @@ impl Request {
     }
 }
 
+/// How long the answer to a grant or renewal stays true. A time to live counts from when the client is told.
+#[derive(Clone, Copy, Debug)]
+pub struct Freshness {
+    /// By this node's clock, the lease had all its time and its margin then,
+    pub since: caulk_consensus::Time,
+    /// which was this.
+    pub margin: kv::Margin,
+    /// Every lease outlasts its time by this much.
+    pub grace: std::time::Duration,
+}
+
+impl Freshness {
+    /// If the answer is too old to pass on: the margin with which to renew the lease first.
+    ///
+    /// One late answer may be due to a pause, and then a margin only keeps a dead holder's lease. So the first is small.
+    pub fn margin_if_stale(self, now: caulk_consensus::Time) -> Option<kv::Margin> {
+        let age = now.saturating_sub(self.since);
+        let wanted = if self.margin == kv::Margin::NONE { age.min(2 * self.grace) } else { age };
+        let is_stale = age > self.grace + std::time::Duration::from_millis(self.margin.0.into());
+        is_stale.then(|| kv::Margin(wanted.as_millis().try_into().unwrap_or(u32::MAX)))
+    }
+}
+
 /// The answer to a [`Request`] that succeeded.
 #[derive(Debug)]
 pub enum Reply {
     /// To [`Request::Kv`].
     Kv(kv::Response),
+    /// To a grant or renewal. The time to live that it tells is true only while it is fresh.
+    Promised(kv::Response, Freshness),
     /// To [`Request::Append`].
     Appended(Receipt),
     /// To [`Request::ReadLog`].

@@ -34,7 +34,9 @@ impl Outbox {
 
     pub fn reply(&mut self, id: RequestId, result: Result<Reply, Error>) {
         match &result {
-            Ok(Reply::Kv(response)) => self.shown = self.shown.max(response.revision),
+            Ok(Reply::Kv(response) | Reply::Promised(response, _)) => {
+                self.shown = self.shown.max(response.revision)
+            }
             Ok(_) | Err(Error::Kv(_) | Error::Trimmed { .. } | Error::Contradicted | Error::MayBeGivenUp) => {
             }
             Err(_) => self.requests_failed += 1,

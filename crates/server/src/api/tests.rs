@@ -547,3 +547,41 @@ async fn a_lock_that_waits_counts_as_a_stream_and_leaves_room_to_unlock() {
     assert_eq!(requests_in_the_node(&service, "/v3lockpb.Lock/Lock", &framed(()), 20).await, 10);
     assert_eq!(requests_in_the_node(&service, "/v3lockpb.Lock/Unlock", &framed(()), 20).await, 20);
 }
+
+#[tokio::test]
+async fn a_time_to_live_that_has_gone_stale_since_the_node_judged_it_is_not_told() {
+    use caulk_node::kv::{Command, LeaseId, Margin, Outcome, Response, Revision};
+    use caulk_node::{Clock, Freshness, Reply};
+    let (lease, grace) = (LeaseId(7), Duration::from_millis(1));
+    for (call, first) in [
+        ("Lease/LeaseGrant", Outcome::Granted { lease, ttl_seconds: 5 }),
+        ("Lease/LeaseKeepAlive", Outcome::Renewed { ttl_seconds: 5 }),
+    ] {
+        let service = port(Settings::default());
+        let handle = service.0.backend.handle.clone();
+        handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+        let client = tokio::spawn(async move {
+            let request = grpc(call, framed(pb::LeaseKeepAliveRequest { id: 7 }));
+            drop(service.call(request).await.into_body().collect().await)
+        });
+        let (now, mut inputs, mut commands) = (crate::host::Monotonic.now(), Vec::new(), Vec::new());
+        let mut answers = vec![
+            (Outcome::Renewed { ttl_seconds: 5 }, now + Duration::from_secs(3600)),
+            (first, now - 9 * grace),
+        ];
+        while !client.is_finished() {
+            tokio::task::yield_now().await;
+            handle.0.inbox.collect(&mut inputs);
+            for input in inputs.drain(..) {
+                let Input::Request(_, _, _, caulk_node::Request::Kv { command, .. }, to, _) = input else {
+                    continue;
+                };
+                let (outcome, since) = answers.pop().unwrap();
+                let freshness = Freshness { since, margin: Margin::NONE, grace };
+                to.send(Ok(Reply::Promised(Response { revision: Revision(1), outcome }, freshness))).unwrap();
+                commands.push(command);
+            }
+        }
+        assert_eq!(commands[1..], [Command::Renew(lease, Margin(2))], "{call}");
+    }
+}

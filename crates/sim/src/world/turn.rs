@@ -228,6 +228,10 @@ impl World {
     fn carry_out(&mut self, member: NodeId, output: Output, at: Duration) -> Check {
         match output {
             Output::PeersChanged => {}
+            // It reaches its client at once.
+            Output::Reply { id, result: Ok(caulk_node::Reply::Promised(response, _)) } => {
+                self.carry_out(member, Output::Reply { id, result: Ok(caulk_node::Reply::Kv(response)) }, at)?
+            }
             Output::Exit(refusal) => self.handle_unsupported(member, &refusal)?,
             Output::Reply { id, result } if self.eras.is_some() => {
                 self.judge_reply_in_era(member, id, result)?

@@ -7,18 +7,16 @@
 //!
 //! Where links are slow, every answer is that late. So the renewal asks for a *margin*, which the log adds to the lease,
 //! and its answer may be later by just so much.
+//!
+//! A sync or a pause may still come between this and the client. So the reply has its [`Freshness`], for the port to judge again.
 
 use super::super::Context;
 use super::super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::{Call, Calls, Stage};
-use crate::api::Request;
+use crate::api::{Freshness, Request};
 use caulk_consensus::Time;
 use caulk_kv::{Command, Margin, Outcome, Response};
 use std::time::Duration;
-
-/// One late answer may be due to a pause, and then a margin only keeps a dead holder's lease. So the first is at most so
-/// many graces.
-const FIRST_MARGIN: u32 = 2;
 
 /// Those of one grant or renewal. Any of them may be answered.
 pub(super) type LeaseAttempts = Vec<Attempt>;
@@ -41,9 +39,9 @@ impl Call {
         self.lease_attempts.push(Attempt { number: self.attempt, sent_at: cx.now, margin });
     }
 
-    fn widen_margin(&mut self, to: Duration) {
+    fn widen_margin(&mut self, to: Margin) {
         if let Request::Kv { command: Command::Renew(lease, margin), serializable } = *self.request {
-            let margin = margin.max(Margin(to.as_millis().try_into().unwrap_or(u32::MAX)));
+            let margin = margin.max(to);
             self.request = Request::Kv { command: Command::Renew(lease, margin), serializable }.into();
         }
     }
@@ -68,17 +66,18 @@ impl Calls {
     ) {
         let Some(call) = self.calls.get_mut(&id.number) else { return };
         let Some(&attempt) = call.lease_attempts.iter().find(|it| it.number == id.attempt) else { return };
-        let age = cx.replica.now().saturating_sub(attempt.sent_at).saturating_sub(led_for);
-        let grace = cx.config.lease_grace();
-        if age <= grace + Duration::from_millis(attempt.margin.0.into()) {
+        let (since, grace) = (attempt.sent_at.saturating_add(led_for), cx.config.lease_grace());
+        let freshness = Freshness { since, margin: attempt.margin, grace };
+        let Some(margin) = freshness.margin_if_stale(cx.replica.now()) else {
+            call.freshness = Some(freshness);
             return self.handle_response(id, ForwardResponse::Done(Ok(WireReply::Kv(response))), cx);
-        }
+        };
         let is_awaited =
             id.attempt == call.attempt && matches!(call.stage, Stage::Sent(..) | Stage::Rebuilding);
         if is_awaited {
             call.renew_if_granted(&response);
         }
-        call.widen_margin(if attempt.margin == Margin::NONE { age.min(FIRST_MARGIN * grace) } else { age });
+        call.widen_margin(margin);
         if is_awaited {
             self.try_again(id.number, cx);
         }

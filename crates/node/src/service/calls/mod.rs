@@ -17,7 +17,7 @@ use super::Context;
 use super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
 use super::history::Committed;
 use super::write_request::WriteRequest;
-use crate::api::{Error, MemoryShare, Reply, Request, RequestId, Verdict};
+use crate::api::{Error, Freshness, MemoryShare, Reply, Request, RequestId, Verdict};
 use crate::log::Era;
 use caulk_consensus::{EntryId, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Outcome, Response, Revision};
@@ -77,6 +77,8 @@ struct Call {
     /// The answer to a grant that came late or was found in the log, while `request` renews its lease.
     granted: Option<Box<Response>>,
     lease_attempts: LeaseAttempts,
+    /// Of the last answer to one of them that was not too old.
+    freshness: Option<Freshness>,
     bytes: usize,
     arrived: Time,
     /// The highest revision that this node had shown by then.
@@ -210,6 +212,7 @@ impl Calls {
             then_append: None,
             granted: None,
             lease_attempts: LeaseAttempts::default(),
+            freshness: None,
             bytes,
             arrived: cx.now,
             shown: cx.out.shown,
@@ -532,7 +535,12 @@ impl Calls {
         if was_sent && matches!(result, Err(Error::NoLeader | Error::Lost | Error::Overloaded)) {
             result = Err(Error::OutcomeUnknown);
         }
-        call.caller.respond(result, cx);
+        match (call.caller, call.freshness, result) {
+            (Caller::Client(id), Some(freshness), Ok(WireReply::Kv(response))) => {
+                cx.out.reply(id, Ok(Reply::Promised(response, freshness)))
+            }
+            (caller, _, result) => caller.respond(result, cx),
+        }
     }
 }
 

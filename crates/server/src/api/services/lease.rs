@@ -2,9 +2,10 @@
 
 use super::{Answer, Backend, Piece, errors, mismatch};
 use crate::admission::Resource;
+use crate::host::Monotonic;
 use crate::proto::etcdserverpb as pb;
-use caulk_node::Error;
-use caulk_node::kv::{Command, LeaseId, Margin, Outcome};
+use caulk_node::kv::{Command, LeaseId, Margin, Outcome, Response};
+use caulk_node::{Clock, Error, Freshness, Reply, Request};
 use futures_util::FutureExt;
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use std::sync::Arc;
@@ -19,10 +20,33 @@ const RENEWAL_BYTES: usize = 2 << 10;
 /// How long an answer waits for the one before it. Its lease runs down meanwhile, and the client counts from the reply.
 const LONGEST_TURN: Duration = Duration::from_millis(50);
 
+/// The answer to a grant or renewal. One that says that the lease has ended never goes stale.
+type Promise = (Response, Option<Freshness>);
+
+async fn promise(backend: &Backend, command: Command) -> Answer<Promise> {
+    match backend.request(Request::Kv { command, serializable: false }).await? {
+        Reply::Promised(response, freshness) => Ok((response, Some(freshness))),
+        Reply::Kv(response) => Ok((response, None)),
+        _ => Err(mismatch()),
+    }
+}
+
+/// The last step before the client is answered. The node may have synced since it judged the answer, or been paused.
+async fn freshen(backend: &Backend, lease: LeaseId, mut answer: Promise) -> Answer<Response> {
+    while let Some(margin) = answer.1.and_then(|freshness| freshness.margin_if_stale(Monotonic.now())) {
+        answer = promise(backend, Command::Renew(lease, margin)).await?;
+    }
+    Ok(answer.0)
+}
+
 pub async fn grant(backend: Arc<Backend>, request: pb::LeaseGrantRequest) -> Answer<pb::LeaseGrantResponse> {
-    let response =
-        backend.run(Command::Grant { lease: LeaseId(request.id), ttl_seconds: request.ttl }).await?;
-    let Outcome::Granted { lease, ttl_seconds } = response.outcome else { return Err(mismatch()) };
+    let answer =
+        promise(&backend, Command::Grant { lease: LeaseId(request.id), ttl_seconds: request.ttl }).await?;
+    let Outcome::Granted { lease, ttl_seconds } = answer.0.outcome else { return Err(mismatch()) };
+    // It has been granted, which any other error would deny.
+    let response = freshen(&backend, lease, answer).await.ok();
+    let response = response.filter(|it| it.outcome != Outcome::Renewed { ttl_seconds: 0 });
+    let response = response.ok_or_else(|| errors::status(Error::TimedOut))?;
     let header = backend.header(response.revision);
     Ok(pb::LeaseGrantResponse { header, id: lease.0, ttl: ttl_seconds, error: String::new() })
 }
@@ -43,9 +67,20 @@ pub fn keep_alive(
     let start = move |request: Answer<_>| {
         let claim = backend.account.claim(Resource::RequestBytes, RENEWAL_BYTES);
         let request = if claim.is_some() { request } else { Err(errors::status(Error::Overloaded)) };
-        renew(backend.clone(), request).map(|response| Ok((response?, claim)))
+        let backend = backend.clone();
+        async move {
+            let pb::LeaseKeepAliveRequest { id } = request?;
+            let answer = promise(&backend, Command::Renew(LeaseId(id), Margin::NONE)).await?;
+            Ok((backend, id, answer, claim))
+        }
     };
-    in_turn(requests.map(start)).map(|answer| answer.map(|(response, _)| (response, Piece::Whole)))
+    let finish = |renewed: Answer<(Arc<Backend>, _, _, _)>| async move {
+        let (backend, id, answer, _claim) = renewed?;
+        let response = freshen(&backend, LeaseId(id), answer).await?;
+        let Outcome::Renewed { ttl_seconds: ttl } = response.outcome else { return Err(mismatch()) };
+        Ok((pb::LeaseKeepAliveResponse { header: backend.header(response.revision), id, ttl }, Piece::Whole))
+    };
+    in_turn(requests.map(start)).map(finish).buffer_unordered(RENEWALS_AT_ONCE)
 }
 
 /// Answers come in the order of their requests, as from etcd, unless that would make one stale. An error ends the
@@ -67,16 +102,6 @@ fn in_turn<T>(
         })
     };
     renewals.map(queue).buffer_unordered(RENEWALS_AT_ONCE)
-}
-
-async fn renew(
-    backend: Arc<Backend>,
-    request: Answer<pb::LeaseKeepAliveRequest>,
-) -> Answer<pb::LeaseKeepAliveResponse> {
-    let id = request?.id;
-    let response = backend.run(Command::Renew(LeaseId(id), Margin::NONE)).await?;
-    let Outcome::Renewed { ttl_seconds } = response.outcome else { return Err(mismatch()) };
-    Ok(pb::LeaseKeepAliveResponse { header: backend.header(response.revision), id, ttl: ttl_seconds })
 }
 
 pub async fn time_to_live(

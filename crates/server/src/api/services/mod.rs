@@ -114,7 +114,7 @@ impl Backend {
 
     pub async fn run_as(&self, command: Command, serializable: bool) -> Answer<Response> {
         match self.request(Request::Kv { command, serializable }).await? {
-            Reply::Kv(response) => Ok(response),
+            Reply::Kv(response) | Reply::Promised(response, _) => Ok(response),
             _ => Err(mismatch()),
         }
     }

@@ -43,7 +43,7 @@ impl Backend {
 
     pub(super) async fn ask(&self, request: Request) -> Result<Reply, Error> {
         let reply = self.ask_with_room(request).await?;
-        if let Reply::Kv(response) = &reply {
+        if let Reply::Kv(response) | Reply::Promised(response, _) = &reply {
             self.seen.fetch_max(response.revision.0, Relaxed);
         }
         Ok(reply)
