@@ -10,7 +10,7 @@ and 9.65 s if it took 600 ms.
 gave the lease that time.
 
 **Fix.** The next attempt is a renewal with a *margin*, which is logged and added to the lease. Its answer may be older by just so much. The margin is the age of
-the answer that was refused. The first is at most two graces, since one late answer may be due to a pause. No later renewal takes a margin back. The
+the answer that was refused. The first is at most two graces, since one late answer may be due to a pause, and none is over 16 election timeouts. No later renewal takes a margin back. The
 leader's own further renewal repeats it, and so does the restart at the next election, because the answer may still be on its way then.
 
 A smaller gap was found by reading. A reply that left within half a grace got no further renewal, although it could tell of a moment up to 125 ms after its

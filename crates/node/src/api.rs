@@ -127,9 +127,10 @@ impl Freshness {
     /// If the answer is too old to pass on: the margin with which to renew the lease first.
     ///
     /// One late answer may be due to a pause, and then a margin only keeps a dead holder's lease. So the first is small.
+    /// Later ones have a bound too, since an answer can wait for any time for a client that does not read.
     pub fn margin_if_stale(self, now: caulk_consensus::Time) -> Option<kv::Margin> {
         let age = now.saturating_sub(self.since);
-        let wanted = if self.margin == kv::Margin::NONE { age.min(2 * self.grace) } else { age };
+        let wanted = age.min(self.grace * if self.margin == kv::Margin::NONE { 2 } else { 64 });
         let is_stale = age > self.grace + std::time::Duration::from_millis(self.margin.0.into());
         is_stale.then(|| kv::Margin(wanted.as_millis().try_into().unwrap_or(u32::MAX)))
     }
@@ -386,4 +387,15 @@ pub enum Level {
     Warning,
     /// An operator may have to act.
     Error,
+}
+
+#[test]
+fn a_margin_follows_the_age_of_the_answer_within_bounds() {
+    let millis = std::time::Duration::from_millis;
+    let after = |(margin, age)| {
+        let freshness = Freshness { since: millis(0), margin: kv::Margin(margin), grace: millis(250) };
+        freshness.margin_if_stale(millis(age)).map(|margin| margin.0)
+    };
+    let margins = [(0, 250), (0, 300), (0, 9000), (500, 750), (500, 1200), (500, 3_600_000)].map(after);
+    assert_eq!(margins, [None, Some(300), Some(500), None, Some(1200), Some(16_000)]);
 }
