@@ -18,7 +18,7 @@ To jump whenever a follower is far behind would be simpler. But that takes its v
 **Cost.** The metadata, acknowledgements, requests for votes and offers changed format. Until a member has fetched what it skipped, it cannot read
 old revisions from there: it forwards such reads, and a watch from there waits or is ended. A leader in that state hands over if it can, and changes no voters.
 
-**What still takes time.** A vote waits for one checkpoint ([H60](h60-a-vote-waits-for-a-large-checkpoint.md)). At first it also waited for up to 0.7 GB of log after
+**What still took time.** A vote waited for one checkpoint ([H60](h60-a-vote-waits-for-a-large-checkpoint.md)). At first it also waited for up to 0.7 GB of log after
 that ([H48](h48-a-long-log-after-the-checkpoint.md)). A node that was wiped, or cannot tell where its log ended, fetches everything first, as before.
 
 **Tests.** [`a_lagging_member_holds_up_no_write`](../../crates/sim/scripts/catching_up/a_lagging_member_holds_up_no_write),

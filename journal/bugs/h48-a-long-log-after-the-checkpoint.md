@@ -19,8 +19,8 @@ of their state at once, with the priority of work for a quorum. The member chang
 urgently. [R9](../../docs/internals/protocol-history.md#a-member-that-is-far-behind) has the rule. What a node needs in order to vote has not changed. The audit's wait was 13 to 15 s in three runs.
 
 **Cost.** There is a new message between peers. In such an outage each peer writes one more checkpoint. It is not at a checkpoint point, so
-only peers that had applied as much have the same bytes, until the next point. The one before it is kept as usual. A vote still waits for one
-checkpoint, and for a peer that has loaded its state, which is [H60](h60-a-vote-waits-for-a-large-checkpoint.md).
+only peers that had applied as much have the same bytes, until the next point. The one before it is kept as usual. A vote still waited for one
+checkpoint, and for a peer that had loaded its state, which was [H60](h60-a-vote-waits-for-a-large-checkpoint.md).
 
 **Tests.** [`a_checkpoint_is_written_for_a_needed_member`](../../crates/sim/scripts/catching_up/a_checkpoint_is_written_for_a_needed_member),
 [`a_needed_member_changes_to_a_newer_checkpoint`](../../crates/sim/scripts/catching_up/a_needed_member_changes_to_a_newer_checkpoint), and

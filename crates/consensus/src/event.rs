@@ -155,6 +155,8 @@ pub enum Event {
     },
     /// This node has begun to fetch the checkpoint at this entry.
     Transferring(EntryId),
+    /// An election may be waiting for this node, which lacks only what it missed. So it votes before it has fetched the state.
+    ServesWithoutState,
     /// The result of [`crate::Consensus::peers`] has changed.
     PeersChanged,
     /// Another configuration is in force.

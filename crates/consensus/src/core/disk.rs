@@ -30,7 +30,7 @@ impl Consensus {
         if !self.cx.log.intact().any(|range| range.touches(&block)) {
             self.cx.log.unreadable_mut().insert(block);
             self.repair.give_up_blocks(self.health.evidence(), &mut self.cx);
-            self.health.review(&self.cx.log);
+            self.review_health();
         }
     }
 
@@ -55,10 +55,11 @@ impl Consensus {
             self.repair.on_checkpoint_whole(at, &mut self.cx);
         } else {
             self.cx.out.tell(Event::CheckpointDamaged { at, chunks: lacking.count() });
+            self.cx.log.demand_checkpoints(at.end);
             self.cx.log.set_stage(at, Some(Stage::Lacking(lacking)));
             self.on_damage();
         }
-        self.health.review(&self.cx.log);
+        self.review_health();
     }
 
     /// Whether the node should write a checkpoint of the state in memory, whatever entry that is at.
@@ -96,7 +97,7 @@ impl Consensus {
     pub fn handle_stored(&mut self, now: Time, peer: Member, at: EntryId, stored: Option<Vec<Range<u32>>>) {
         self.cx.now = now;
         self.repair.on_stored(peer, at, stored, &mut self.cx);
-        self.health.review(&self.cx.log);
+        self.review_health();
     }
 
     /// Answers `Task::Allowance`.
@@ -137,9 +138,9 @@ impl Consensus {
     fn review_damage(&mut self) {
         self.search.on_damage();
         self.cx.out.save();
-        if !self.cx.log.is_whole() {
+        if !self.cx.log.may_serve() {
             self.resign("it found damage");
         }
-        self.health.review(&self.cx.log);
+        self.review_health();
     }
 }

@@ -63,7 +63,7 @@ impl Consensus {
             Body::Stale(_) | Body::Reply { .. } => {}
             Body::Note(note) => self.on_note(from, message.term, note),
         }
-        self.health.review(&self.cx.log);
+        self.review_health();
         self.cx.review_members();
     }
 
@@ -164,7 +164,7 @@ impl Consensus {
         // Its successor may need the member that it calls away.
         append.attendance.away = None;
         let reply = self.on_append(from, term, append);
-        self.health.review(&self.cx.log);
+        self.review_health();
         self.follower.look_for_another(self.cx.now);
         if let (Some(role), Some(pre_vote)) = (self.health.role_mut(), pre_vote)
             && configuration == *self.cx.log.configuration()
@@ -206,7 +206,7 @@ impl Consensus {
             let history = History { chain: log.chain().clone(), ..self.cx.committed_history() };
             self.consider_offer(term, &Offer { history, checkpoints, checkpoint_bytes: u64::MAX });
         }
-        self.health.review(&self.cx.log);
+        self.review_health();
         let is_current = round == self.cx.nonces.round() && !self.cx.is_halted();
         if is_current && self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, term, answer))
         {
@@ -292,6 +292,7 @@ impl Consensus {
         if checkpoint.is_none() && trim.is_none() || self.cx.is_halted() {
             return;
         }
+        self.resign("it must fetch a checkpoint");
         // A node never knows of a commit from a later term than its own, so that no leader of its term lacks one.
         if !is_learner {
             self.raise_term_quietly(term);

@@ -182,7 +182,7 @@ impl Consensus {
         let followers = followers.map(|log_after| Pin { log_after, checkpoint: None });
         let pins: Vec<Pin> = self.source.pins(self.cx.now).map(clamp).chain(followers).collect();
         self.retention.do_chores(&pins, self.health.evidence(), &mut self.cx);
-        self.health.review(&self.cx.log);
+        self.review_health();
     }
 
     /// What holds between the parts. Each part checks its own.
@@ -192,10 +192,10 @@ impl Consensus {
         assert!(is_halted || self.fence.era().is_none(), "a fenced node is halted");
         match &self.health {
             Health::Serving(role) => {
-                assert!(log.is_anchored() && log.is_whole(), "promise 4: a damaged node has no role");
+                assert!(log.is_anchored() && log.may_serve(), "promise 4: a damaged node has no role");
                 assert!(role.name() == RoleName::Follower || self.follower.leader().is_none());
             }
-            Health::Damaged => assert!(log.is_anchored() && !log.is_whole()),
+            Health::Damaged => assert!(log.is_anchored() && !log.may_serve()),
             Health::Unproven(_) => assert!(self.recovery.is_some(), "only a recovery proves a node"),
             Health::Halted { .. } => {}
         }
@@ -399,6 +399,14 @@ impl Consensus {
         if let Some(role) = self.health.role_mut() {
             role.resign(why, &mut self.follower, &mut self.cx);
         }
+    }
+
+    /// Call it after anything that can change whether the log lets this node serve.
+    fn review_health(&mut self) {
+        if self.cx.log.lapse_excuse() {
+            self.resign("it lacks more than it skipped");
+        }
+        self.health.review(&self.cx.log);
     }
 
     fn raise_term(&mut self, term: Term) {

@@ -249,8 +249,8 @@ impl Consensus {
 
     pub(super) fn advance_repair(&mut self) {
         self.repair.give_up_blocks(self.health.evidence(), &mut self.cx);
-        self.health.review(&self.cx.log);
-        if self.is_serving() {
+        self.review_health();
+        if self.is_serving() && self.cx.log.is_whole() {
             self.repair.drop_unnamed_checkpoints(&mut self.cx);
         }
         let leader = self.follower.leader().map(|(leader, _)| leader);
@@ -263,13 +263,26 @@ impl Consensus {
             }
             // Its peers lack something that it had skipped, which is therefore damage after all.
             Outcome::Stalled if self.is_serving() => {
+                self.cx.log.demand_all();
                 self.on_damage();
                 self.on_repair_stalled();
             }
             Outcome::Stalled => self.on_repair_stalled(),
+            Outcome::Pending if self.repair.holds_up_election(&self.cx) => self.serve_if_only_behind(),
             Outcome::Over | Outcome::Pending => {}
         }
-        self.health.review(&self.cx.log);
+        self.review_health();
+    }
+
+    /// R9: an election compares only where logs end, so it need not wait for a state that this node has never had.
+    fn serve_if_only_behind(&mut self) {
+        if !self.is_surveying() && self.cx.log.excuse() {
+            self.cx.out.tell(Event::ServesWithoutState);
+            self.review_health();
+            if self.is_serving() {
+                self.on_serving();
+            }
+        }
     }
 
     /// Nobody has what this node lacks, so it is time to ask whether that is needed at all.
@@ -295,7 +308,7 @@ impl Consensus {
             // R2: it was proven all along, and its holes are filled.
             self.recovery = None;
             self.on_serving();
-        } else if recovery.has_target() && self.cx.log.is_whole() && self.quiet_until <= self.cx.now {
+        } else if recovery.has_target() && self.cx.log.may_serve() && self.quiet_until <= self.cx.now {
             self.finish_recovery();
         } else if recovery.advance(&mut self.cx) {
             self.decide();
@@ -367,7 +380,7 @@ impl Consensus {
 
     /// R5's step 4.
     fn finish_recovery(&mut self) {
-        assert!(self.cx.log.is_anchored() && self.cx.log.is_whole());
+        assert!(self.cx.log.is_anchored() && self.cx.log.may_serve());
         self.recovery = None;
         self.health.prove(&self.cx.log);
         self.cx.hard.owe_everything(self.cx.log.end());
@@ -419,7 +432,7 @@ impl Consensus {
         if is_allowed && is_known && log.end().end.saturating_sub(held_to) > least {
             self.cx.log.skip_from(held_to);
             self.cx.schedule.save_soon(self.cx.now);
-            self.health.review(&self.cx.log);
+            self.review_health();
         }
         is_allowed
     }
@@ -448,7 +461,7 @@ impl Consensus {
             self.quiet_until = Time::MAX;
         }
         self.cx.answer_for(chain, trim, theirs, self.health.evidence());
-        self.health.review(&self.cx.log);
+        self.review_health();
         true
     }
 

@@ -83,8 +83,8 @@ impl Health {
     /// Follows the log from whole to damaged, or back. Call it after anything that can change which it is.
     pub fn review(&mut self, log: &Log) {
         match self {
-            Health::Serving(_) if !log.is_whole() => self.leave_for(Health::Damaged),
-            Health::Damaged if log.is_whole() => *self = Health::Serving(Role::Follower),
+            Health::Serving(_) if !log.may_serve() => self.leave_for(Health::Damaged),
+            Health::Damaged if log.may_serve() => *self = Health::Serving(Role::Follower),
             _ => {}
         }
     }

@@ -45,6 +45,8 @@ pub struct Log {
     gaps: Holdings,
     /// None of it is in `holdings`.
     skipped: Skipped,
+    /// See [`Self::excuse`].
+    is_excused: bool,
     unreadable: Unreadable,
     /// Those of the chain, and of every intact entry, that can still matter.
     configurations: Configurations,
@@ -86,6 +88,7 @@ impl Log {
             unchained,
             gaps: Holdings::default(),
             skipped: Skipped::default(),
+            is_excused: false,
             trim,
             commit,
             checkpoints,
@@ -227,6 +230,56 @@ impl Log {
             && self.checkpoints.iter().all(|checkpoint| checkpoint.lacking().is_none())
     }
 
+    /// Whether a proven node with this log may vote and lead.
+    pub fn may_serve(&self) -> bool {
+        self.is_whole() || self.is_excused && self.is_only_behind()
+    }
+
+    /// R9: whether all that keeps the log from being whole is commits that it skipped, and checkpoints that it has never had.
+    fn is_only_behind(&self) -> bool {
+        let Some(had) = self.skipped.checkpoints_after.filter(|_| self.anchored) else { return false };
+        let mut unfinished = self.checkpoints.iter().filter(|held| held.lacking().is_some());
+        self.holes.iter().all(|hole| self.is_skipped_commit(hole)) && unfinished.all(|held| held.at.end > had)
+    }
+
+    fn is_skipped_commit(&self, hole: &EntryRange) -> bool {
+        hole.last.end <= self.commit.end && self.skipped.covers(&hole.span())
+    }
+
+    /// The holes that must be filled before the log can be [excused](Self::excuse), if it can be at all.
+    pub(crate) fn inexcusable(&self) -> Vec<EntryRange> {
+        let holes = self.holes.iter().filter(|_| self.skipped.checkpoints_after.is_some());
+        let parts = holes.flat_map(|hole| {
+            let split = if hole.contains(self.commit) { self.commit } else { hole.last };
+            [EntryRange::between(hole.after, split), EntryRange::between(split, hole.last)]
+        });
+        parts.flatten().filter(|part| !self.is_skipped_commit(part)).collect()
+    }
+
+    /// R9: lets a node that is only behind serve before it can rebuild the state. Returns whether that is news.
+    pub(crate) fn excuse(&mut self) -> bool {
+        let is_news = !self.may_serve() && self.is_only_behind();
+        self.is_excused |= is_news;
+        is_news
+    }
+
+    /// Ends an excuse that no longer applies. Returns whether there was one.
+    pub(crate) fn lapse_excuse(&mut self) -> bool {
+        let lapses = self.is_excused && !self.is_only_behind();
+        self.is_excused &= !lapses;
+        lapses
+    }
+
+    /// No checkpoint up to `end` is merely being fetched: the disk has had one there.
+    pub(crate) fn demand_checkpoints(&mut self, end: Offset) {
+        self.skipped.checkpoints_after = self.skipped.checkpoints_after.map(|had| had.max(end));
+    }
+
+    /// Whatever it lacks keeps the node from serving, until the log is whole.
+    pub(crate) fn demand_all(&mut self) {
+        (self.skipped.checkpoints_after, self.is_excused) = (None, false);
+    }
+
     /// The newest aged checkpoint from which the held log leads on, or else the empty state.
     pub(crate) fn aged_checkpoint(&self) -> EntryId {
         let aged = self.checkpoints.iter().rev().filter(|checkpoint| checkpoint.stage == Stage::Aged);
@@ -287,6 +340,7 @@ impl Log {
     /// This disk has never held what it lacks from `start` on.
     pub(crate) fn skip_from(&mut self, start: Offset) {
         self.skipped.remove(start..Offset::MAX);
+        self.skipped.checkpoints_after.get_or_insert(start);
         for hole in self.lacking_after(self.chain.start()) {
             self.skipped.push(hole.after.end.max(start)..hole.last.end);
         }
@@ -441,6 +495,9 @@ impl Log {
 
     /// Adds or changes a checkpoint, or with `None` forgets it.
     pub(crate) fn set_stage(&mut self, at: EntryId, stage: Option<Stage>) {
+        if matches!(stage, Some(Stage::Verified { .. } | Stage::Aged)) {
+            self.demand_checkpoints(at.end);
+        }
         self.checkpoints.retain(|checkpoint| checkpoint.at != at);
         self.checkpoints.extend(stage.map(|stage| Checkpoint { at, stage }));
         self.checkpoints.sort_by_key(|checkpoint| checkpoint.at.end);
@@ -479,5 +536,8 @@ impl Log {
         let whole = self.checkpoints.iter().rev().filter(|checkpoint| checkpoint.is_whole());
         let mut bases = whole.map(|checkpoint| checkpoint.at).chain([EntryId::GENESIS]);
         self.rebuild_from = bases.find(|&base| self.leads_on_from(base));
+        if self.anchored && self.is_whole() {
+            self.demand_all();
+        }
     }
 }

@@ -10,25 +10,30 @@ use std::ops::Range;
 /// Spans of the log that this disk has never held. A place leaves the set for good when an entry is put there, so one that is
 /// lost afterwards is damage. Adjoining spans are joined.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Skipped(Vec<Range<Offset>>);
+pub struct Skipped {
+    spans: Vec<Range<Offset>>,
+    /// Set from a skip until the log is whole again. The disk has had no checkpoint beyond this place, so one that lacks chunks
+    /// there is only being fetched.
+    pub(super) checkpoints_after: Option<Offset>,
+}
 
 impl Skipped {
     /// Whether all of `span` is in the set.
     pub fn covers(&self, span: &Range<Offset>) -> bool {
-        self.0.iter().any(|own| own.start <= span.start && span.end <= own.end)
+        self.spans.iter().any(|own| own.start <= span.start && span.end <= own.end)
     }
 
     /// How much of `span` is in the set.
     pub(crate) fn bytes_in(&self, span: Range<Offset>) -> u64 {
-        self.0.iter().map(|own| own.end.min(span.end).saturating_sub(own.start.max(span.start))).sum()
+        self.spans.iter().map(|own| own.end.min(span.end).saturating_sub(own.start.max(span.start))).sum()
     }
 
     /// Adds `span`, which follows all that is in the set.
     pub(super) fn push(&mut self, span: Range<Offset>) {
-        match self.0.last_mut() {
+        match self.spans.last_mut() {
             _ if span.is_empty() => {}
             Some(last) if last.end == span.start => last.end = span.end,
-            _ => self.0.push(span),
+            _ => self.spans.push(span),
         }
     }
 
@@ -36,7 +41,7 @@ impl Skipped {
         let rest =
             |own: &Range<Offset>| [own.start..own.end.min(gone.start), own.start.max(gone.end)..own.end];
         if !gone.is_empty() {
-            self.0 = self.0.iter().flat_map(rest).filter(|span| !span.is_empty()).collect();
+            self.spans = self.spans.iter().flat_map(rest).filter(|span| !span.is_empty()).collect();
         }
     }
 }

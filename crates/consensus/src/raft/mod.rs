@@ -212,7 +212,7 @@ impl Role {
         follower: &mut Follower,
         cx: &mut Context,
     ) {
-        assert!(cx.log.is_whole(), "promise 4: a damaged node never campaigns");
+        assert!(cx.log.may_serve(), "promise 4: a damaged node never campaigns");
         if ballot == Ballot::Vote || !follower.follows_stuck_leader(cx.now) {
             follower.stop();
         }

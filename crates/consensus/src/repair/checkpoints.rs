@@ -98,11 +98,12 @@ impl Repair {
     /// R9: asks for a newer checkpoint, if an election may be waiting for much log that this node skipped. It takes no peer's
     /// turn to be asked for entries, since none may come of it.
     pub(super) fn say_if_far_behind(&mut self, cx: &mut Context) {
-        if self.awaited.is_some_and(|at| at <= cx.now)
+        if self.awaited.is_some()
+            && self.far_behind_at <= cx.now
             && let bytes = self.spared_by(cx.log.end(), &cx.log)
             && bytes > cx.config.far_bytes
         {
-            self.awaited = Some(cx.now + cx.config.election_timeout);
+            self.far_behind_at = cx.now + cx.config.election_timeout;
             cx.note_to_all(Note::FarBehind(bytes));
         }
     }

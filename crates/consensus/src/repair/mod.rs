@@ -23,6 +23,10 @@ use crate::{
 };
 use fetcher::Fetcher;
 use pace::Pace;
+use std::time::Duration;
+
+/// R9: for how long an election waits for a node that is only behind. Most have their state by then, and so are one more copy of it.
+const ELECTION_WAITS: Duration = Duration::from_secs(5);
 
 pub struct Repair {
     fetcher: Fetcher,
@@ -37,8 +41,10 @@ pub struct Repair {
     is_active: bool,
     /// There was damage, too.
     was_damaged: bool,
-    /// While it is damaged and has no leader, so that an election may be waiting for it: when it may next say that it is far behind.
+    /// While it is damaged and has no leader, so that an election may be waiting for it: since when.
     awaited: Option<Time>,
+    /// When it may next say that it is far behind.
+    far_behind_at: Time,
     /// A damaged checkpoint was given up, and should be replaced from the state in memory.
     wants_rebuild: bool,
     /// See [`crate::Found::unnamed`]. They are kept until a peer names them, or this node serves without them.
@@ -69,6 +75,7 @@ impl Repair {
             is_active: false,
             was_damaged: false,
             awaited: None,
+            far_behind_at: now,
             wants_rebuild: false,
             unnamed,
         }
@@ -101,6 +108,11 @@ impl Repair {
 
     pub fn is_progressing(&self, cx: &Context) -> bool {
         cx.log.is_anchored() && cx.now < self.progress_at + cx.config.election_timeout / 2
+    }
+
+    /// R9: whether this repair is getting on, but is taking too long for an election to wait for it.
+    pub fn holds_up_election(&self, cx: &Context) -> bool {
+        self.awaited.is_some_and(|since| since + ELECTION_WAITS <= cx.now) && self.is_progressing(cx)
     }
 
     pub fn on_link(&mut self, peer: Member, up: bool, now: Time) {

@@ -16,7 +16,7 @@ const MAX_GAP_BYTES: u64 = 32 << 10;
 /// How many requests of each kind are considered at a time.
 const LOOKAHEAD: usize = 16;
 // Otherwise a peer's first refusal is forgotten before its last, and the requests after those are never made.
-const _: () = assert!((MAX_UNFINISHED + 3) * LOOKAHEAD < MAX_REFUSALS);
+const _: () = assert!((MAX_UNFINISHED + 4) * LOOKAHEAD < MAX_REFUSALS);
 
 impl Repair {
     /// What to fetch next: first the state, then the log, unless trimming is gaining on it. Last comes what was skipped
@@ -25,6 +25,10 @@ impl Repair {
         let seeks_one = self.lacks_a_base(log) || self.spared_by(log.end(), log) > config.far_bytes;
         let mut requests = Vec::from_iter(seeks_one.then_some(FetchRequest::AnyCheckpoint));
         let units = self.fetcher.window(config.io_unit_bytes);
+        if self.awaited.is_some() {
+            let holes = log.unreadable().yet_to_come(log.inexcusable());
+            requests.extend(entry_requests(&holes, units * config.io_unit_bytes, None));
+        }
         let in_chain = log.checkpoints().iter().rev().filter(|held| log.chain().contains(held.at));
         let mut unfinished = Vec::from_iter(in_chain.filter_map(|held| Some((held.at, held.lacking()?))));
         let base = self.likeliest_base(log).unwrap_or_default();

@@ -81,6 +81,7 @@ fn a_node_that_an_election_waits_for_asks_only_for_what_its_vote_needs() {
     let mut log = Log::new(chain(0), holdings(&[]), Default::default(), e(0), e(0), Vec::new(), founded(3));
     log.adopt(chain(5), e(0), &founded(3));
     log.skip_from(0);
+    log.learn_commit(e(5));
     [2, 4].into_iter().for_each(|at| log.set_stage(e(at), Some(Stage::Lacking(ChunkSet::all()))));
     let cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
     let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
@@ -90,4 +91,39 @@ fn a_node_that_an_election_waits_for_asks_only_for_what_its_vote_needs() {
 
     repair.awaited = Some(cx.now);
     assert_eq!(repair.requests(&cx), [manifest(4), entries(400..500)]);
+}
+
+/// It has skipped all five entries, and knows that three are committed.
+#[test]
+fn a_node_that_is_only_behind_votes_once_it_has_what_may_not_be_committed() {
+    let mut log = Log::new(chain(0), holdings(&[]), Default::default(), e(0), e(0), Vec::new(), founded(3));
+    log.adopt(chain(5), e(0), &founded(3));
+    log.skip_from(0);
+    log.learn_commit(e(3));
+    log.set_stage(e(2), Some(Stage::Lacking(ChunkSet::all())));
+    let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+    let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
+    repair.awaited = Some(cx.now);
+    let tail = EntryRange { after: e(3), last: e(5) };
+    assert_eq!(
+        repair.requests(&cx)[0],
+        FetchRequest::Entries { leader_id: tail.leader_id(), span: tail.span() }
+    );
+    assert!(!cx.log.excuse());
+
+    cx.log.demand(tail.span());
+    cx.log.fill(tail);
+    assert!(cx.log.excuse() && cx.log.may_serve() && !cx.log.is_whole());
+
+    cx.log.lose(&tail);
+    assert!(cx.log.lapse_excuse() && !cx.log.excuse(), "what it has held is damage");
+    cx.log.learn_commit(e(5));
+    assert!(!cx.log.excuse(), "committed or not");
+    cx.log.fill(tail);
+    assert!(cx.log.excuse());
+
+    // A checkpoint that it has had is damaged if it lacks a chunk, although the entries before it are still skipped.
+    cx.log.set_stage(e(2), Some(Stage::Verified { aged_at: cx.now }));
+    cx.log.set_stage(e(2), Some(Stage::Lacking(ChunkSet::all())));
+    assert!(cx.log.lapse_excuse() && !cx.log.excuse() && !cx.log.may_serve());
 }

@@ -173,13 +173,16 @@ impl Open {
         status.checkpoint_index = log.rebuild_from().map_or(0, |at| at.index.0);
         (status.log_bytes, status.lacking_bytes) = (log.holdings().bytes(), consensus.lacking_bytes());
         let unread = log.checkpoints().iter().any(|held| held.stage == Stage::Written);
-        let has_skipped = log.is_whole() && !log.is_complete();
+        let has_skipped = log.may_serve() && !log.is_complete();
         status.verified = self.scrubber.has_seen_everything() && !unread && !has_skipped;
         status.counters.bytes_set_aside = self.storage.bytes_set_aside();
         status.damage = self.damage();
         status.memo_error = self.storage.memo_error().map(String::from);
 
         (status.state, status.detail) = match consensus.condition() {
+            Condition::Serving if status.leader.is_some() && !log.is_whole() => {
+                (State::Serving, "it votes, and is still fetching the state that it missed".into())
+            }
             Condition::Serving if status.leader.is_some() && has_skipped => {
                 (State::Serving, "in service, and still fetching older log that it missed".into())
             }
@@ -215,6 +218,9 @@ impl Open {
 
     fn damage(&self) -> Vec<Damage> {
         let log = self.consensus.log();
+        if log.is_anchored() && log.may_serve() {
+            return Vec::new();
+        }
         let entries = |hole: &EntryRange| Damage::Entries {
             first: hole.after.index.0 + 1,
             last: hole.last.index.0,

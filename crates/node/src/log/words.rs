@@ -71,6 +71,10 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
             format!("slows writes: the log is trimmed faster than {} can fetch it", roster.name(member)),
         ),
         Event::Transferring(at) => (Info, format!("fetching checkpoint {}", at.index.0)),
+        Event::ServesWithoutState => (
+            Info,
+            "votes before it has fetched the state, since there is no leader and nothing is damaged".into(),
+        ),
         Event::PeersChanged => return None,
         Event::Configured(configuration) => (Info, describe(roster, &configuration)),
         Event::Suspects(leader) => (Info, format!("suspects that {} has failed", roster.name(leader))),

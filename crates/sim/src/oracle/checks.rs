@@ -63,7 +63,8 @@ impl Oracle {
     }
 
     /// Known damage stays known until it is repaired, also across a crash. R9 lets a node serve without what it never held,
-    /// if its checkpoint stands for that, but not without what was `ruined` on its disk.
+    /// if its checkpoint stands for that, or if it had no leader and knows that to be committed. It may never serve without what
+    /// was `ruined` on its disk.
     pub(super) fn check_repairs(
         &mut self,
         member: NodeId,
@@ -88,7 +89,8 @@ impl Oracle {
         {
             let was_damaged = reported_damage.iter().any(|entries| entries.contains(&entry.id.index.0));
             let may_be_skipped = || {
-                entry.id.index.0 <= status.checkpoint_index
+                let is_awaited = seen.before.leader.is_none();
+                entry.id.index.0 <= if is_awaited { status.commit_index } else { status.checkpoint_index }
                     && status.lacking_bytes > 0
                     && ruined.iter().all(|other| other.id != entry.id)
             };

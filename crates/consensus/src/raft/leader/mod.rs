@@ -86,7 +86,7 @@ pub struct MajorityLost;
 
 impl Leader {
     pub fn new(voters: Members, trio: Option<Members>, cx: &mut Context) -> Leader {
-        assert!(cx.log.is_whole(), "promise 4: a damaged node never leads");
+        assert!(cx.log.may_serve(), "promise 4: a damaged node never leads");
         assert!(cx.is_voter() && voters.len() >= cx.voters().majority() && voters.contains(cx.config.me));
         let (end, now) = (cx.log.end(), cx.now);
         let mut followers = PerMember::<Progress>::default();

@@ -32,8 +32,11 @@ impl Open {
             Task::Allowance { peer, bytes } => {
                 let io_unit = context.config.io_unit_bytes;
                 // A serving node fetches only what it skipped, which must not keep its state from loading.
-                let priority =
-                    if self.consensus.is_serving() { Priority::Checkpoint } else { self.repair_priority() };
+                let priority = if self.consensus.is_serving() && self.consensus.log().is_whole() {
+                    Priority::Checkpoint
+                } else {
+                    self.repair_priority()
+                };
                 self.start(context, "fetch", priority, move |pace| {
                     spend_by_units(pace, bytes, io_unit);
                     Outcome::Allowed(peer)
