@@ -15,7 +15,7 @@ A removed member knows that id too. So where each member has its own certificate
 ([S30](s30-a-removed-member-forges-a-card.md)). A member that was removed and added again shows its card as well.
 
 **Cost.** Such an outage lasts 5 s longer than it must. The lone voter serves until the first call reaches it, after each start. With
-certificates of their own, a node that has missed 16 removals still needs its operator ([H55](h55-a-member-that-missed-a-secret.md)).
+certificates of their own, a node that went down during a removal still needs its operator ([H55](h55-a-member-that-missed-a-secret.md)).
 
 **Test.** `a_member_that_was_down_while_others_joined_goes_on_with_them_alone` and
 `a_lone_voter_from_before_its_cluster_grew_stops_serving_when_it_is_called`, in `crates/lab/tests/operator/unknown_callers.rs`.

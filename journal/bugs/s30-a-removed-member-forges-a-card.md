@@ -23,8 +23,8 @@ has since been removed. And a recovery that has to wait for R, because the disks
 outlives damage to the metadata, and a chain of signatures that must be cut off somewhere too. Tying a card to the caller's certificate
 proves only its host. Refusing R altogether, as soon as a node held the next secret, hung 3 of 500 harsh seeds whose recoveries needed R. Asking for cards from two callers fails where one newcomer makes the majority.
 
-**Cost.** One more entry for each removal, and up to 258 bytes in a configuration. A member that joined and was removed while a node was away can now
-get into that node while it has no leader, as above. A node believes no card if it has missed 16 removals since the last that it knows of, or if its disk
+**Cost.** One more entry for each removal, and usually about 300 bytes in a configuration. A member that joined and was removed while a node was away can now
+get into that node while it has no leader, as above. A node believes no card if it runs on a copy from 16 removals ago, or if its disk
 has a removal and not the secret, which the leader appends as it learns of that commit. Such a node needs the present `--initial-cluster`, or, if it knows of 16 removals, one
 member that it knows or `caulk recover` ([H55](h55-a-member-that-missed-a-secret.md)). A lone voter on such an image no longer stops when it is called ([K5](k05-an-image-looks-like-a-power-loss.md)).
 

@@ -253,9 +253,9 @@ impl Configuration {
         &self.secrets
     }
 
-    pub(crate) fn with_secret(&self, secret: Secret) -> Configuration {
+    pub(crate) fn with_secret(&self, secret: Secret, behind: Members) -> Configuration {
         let mut next = self.clone();
-        next.secrets.renew(secret);
+        next.secrets.renew(secret, self.everyone(), behind);
         next
     }
 
@@ -356,7 +356,7 @@ impl Configuration {
     fn checked(self) -> Result<Configuration, ChangeError> {
         if self.members.len() > MAX_MEMBERS
             || self.removed.len() > MAX_REMOVED
-            || !self.secrets.is_well_formed()
+            || !self.secrets.is_well_formed(MAX_MEMBERS)
         {
             return Err(ChangeError::TooManyMembers);
         }

@@ -75,18 +75,37 @@ fn a_card_is_genuine_only_with_the_secret_that_followed_the_last_removal() {
     let is_genuine = |theirs: &Configuration, own: &Configuration| {
         card(9, theirs).is_genuine(&Configurations::starting_with(logged(5, own.clone())))
     };
-    let own = after_removing(10, &founders(3)).with_secret(Secret([10; 16]));
+    let own = after_removing(10, &founders(3)).with_secret(Secret([10; 16]), Members::default());
     let mut known = own.clone();
     for number in 11..40 {
         // All that the removed member may have read, and a secret of its own choice.
         let removal = after_removing(number, &known);
-        let forged = removal.with_secret(Secret([0; 16]));
-        known = removal.with_secret(Secret([number as u8; 16]));
+        let forged = removal.with_secret(Secret([0; 16]), Members::default());
+        known = removal.with_secret(Secret([number as u8; 16]), Members::default());
         assert!(!is_genuine(&forged, &known) && !is_genuine(&forged, &removal));
         assert!(is_genuine(&known, &founders(3)), "nobody had been removed");
         assert_eq!(is_genuine(&known, &own), number < 26);
         assert!(!is_genuine(&known, &founders(3).replacing(&founders(3))), "a recovery may forget a removal");
     }
+}
+
+#[test]
+fn the_secret_of_a_member_that_is_away_is_kept_until_it_has_caught_up() {
+    let mut history = vec![founders(3)];
+    for number in 1..=200 {
+        let away =
+            [(n(2), 20..180), (n(3), 90..200)].into_iter().filter(|(_, during)| during.contains(&number));
+        let removal = after_removing(number + 10, &history[number - 1]);
+        history
+            .push(removal.with_secret(Secret([number as u8; 16]), away.map(|(member, _)| member).collect()));
+    }
+    let believers = |card_at: usize| {
+        let own = |at: usize| Configurations::starting_with(logged(5, history[at].clone()));
+        Vec::from_iter((1..=200).filter(|&at| card(9, &history[card_at]).is_genuine(&own(at))))
+    };
+    assert_eq!(believers(179), Vec::from_iter((11..=27).chain(81..=97).chain(164..=179)));
+    assert_eq!(believers(180), Vec::from_iter((81..=97).chain(165..=180)));
+    assert_eq!(believers(200), Vec::from_iter(185..=200));
 }
 
 #[test]
@@ -102,7 +121,7 @@ fn the_next_secret_is_kept_from_a_removed_member_until_it_is_added_again() {
     let removal = founders(3).announce(members(&[1, 2])).unwrap().switch().finish();
     own.insert(logged(4, removal.clone()));
     assert!(!book.keeps_secret_from(n(3), &own), "the removal may not be committed");
-    let renewed = removal.with_secret(Secret([1; 16]));
+    let renewed = removal.with_secret(Secret([1; 16]), Members::default());
     own.insert(logged(5, renewed.clone()));
     assert!(book.keeps_secret_from(n(3), &own) && !book.keeps_secret_from(n(2), &own));
     assert!(!card(9, &removal).is_genuine(&own) && card(9, &renewed).is_genuine(&own));

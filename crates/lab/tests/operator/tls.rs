@@ -4,7 +4,7 @@ use crate::authority::{Authority, Kind, Pair};
 use crate::{Running, command, fails, outcome, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll, program};
-use caulk_lab::disk::damage::Files;
+use caulk_lab::disk::damage::{Backup, Files};
 use caulk_lab::usage::Usage;
 use socket2::{Domain, Socket, Type};
 use std::fs;
@@ -306,9 +306,9 @@ fn a_blank_node_joins_callers_whose_names_it_was_told_to_allow() -> Result<()> {
     wait_for_words(&secured.cluster[0].log, "joining it").map(drop)
 }
 
-/// While n3 is down, n4 is added. Then only those two run, and n3 has nothing but n4's card to go by. So many were removed
-/// meanwhile that the card no longer has n3's secret, and is just what a removed member can forge.
-fn a_newcomer_shows_its_card() -> Result<Secured> {
+/// While n3 is down, n4 is added. Then only those two run, and n3 has nothing but n4's card to go by. It has missed 17 removals.
+/// This also returns a copy of its disk from ten before those.
+fn a_newcomer_shows_its_card() -> Result<(Secured, Backup)> {
     let mut secured = Secured::start_all(HONEST_DISKS)?;
     let root = secured.client("root")?;
     succeeds(&format!("init {root}"))?;
@@ -339,7 +339,12 @@ fn a_newcomer_shows_its_card() -> Result<Secured> {
     poll(PROMISED_RECOVERY, is_healthy).context("n2 did not come back")?;
     secured.running.remove(1);
     etcdctl(&first, "put a c")?;
-    (0..16).try_for_each(|_| add_and_remove().map(drop))?;
+    let copy = secured.cluster[2].back_up()?;
+    secured.start(2, None, HONEST_DISKS)?;
+    (0..10).try_for_each(|_| add_and_remove().map(drop))?;
+    etcdctl(&only(&secured, 2), "get a")?;
+    secured.running.pop();
+    (0..17).try_for_each(|_| add_and_remove().map(drop))?;
     let new = secured.cluster.add_machine()?;
     let address = secured.cluster[new].peer_address;
     etcdctl(&first, &format!("member add n4 --learner --peer-urls https://{address}"))?;
@@ -351,12 +356,18 @@ fn a_newcomer_shows_its_card() -> Result<Secured> {
     poll(PROMISED_RECOVERY, has_caught_up).context("n4 did not catch up")?;
     secured.running.drain(..2);
     secured.start(2, None, HONEST_DISKS)?;
-    Ok(secured)
+    Ok((secured, copy))
 }
 
 #[test]
 fn a_card_that_a_removed_member_could_have_made_admits_nobody_until_the_operator_does() -> Result<()> {
-    let mut secured = a_newcomer_shows_its_card()?;
+    let (mut secured, copy) = a_newcomer_shows_its_card()?;
+    // The card still has the secret of a member that was away.
+    wait_for_words(&secured.cluster[2].log, " is up")?;
+    // It no longer has that of the copy, to which it is just what a removed member can forge.
+    secured.running.pop();
+    secured.cluster[2].restore(&copy)?;
+    secured.start(2, None, HONEST_DISKS)?;
     let log = wait_for_words(&secured.cluster[2].log, "says that it joined while n3 was away")?;
     ensure!(!log.contains(" is up"), "{log}");
     secured.running.pop();

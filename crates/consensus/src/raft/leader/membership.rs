@@ -121,7 +121,14 @@ impl Leader {
             && self.may_reconfigure(cx)
             && self.takes_writes(cx)
         {
-            self.next_configuration = Some(Arc::new(current.with_secret(draw())));
+            let last = std::mem::replace(&mut self.renewed_after, cx.log.end());
+            let has_kept_up = |follower: &Progress| {
+                follower.has_offered(last.index, false)
+                    || follower.learner().is_some_and(|it| it.holds >= last.end)
+            };
+            let behind =
+                current.everyone().without(cx.config.me).filter(|peer| !has_kept_up(&self.followers[peer]));
+            self.next_configuration = Some(Arc::new(current.with_secret(draw(), behind)));
         }
     }
 

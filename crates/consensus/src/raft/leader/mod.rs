@@ -68,6 +68,8 @@ pub struct Leader {
     loaded_until: Time,
     /// The entry with its first configuration, or with the last one that changed anything.
     configured_at: EntryId,
+    /// Where the log ended when it last drew a secret, or else when it was elected.
+    renewed_after: EntryId,
     /// The configuration that is to be appended next.
     next_configuration: Option<Arc<Configuration>>,
     /// When to give up the change that is announced, if its voters still lack a live majority.
@@ -120,6 +122,7 @@ impl Leader {
             stays_until: now + cx.config.heartbeat_interval,
             loaded_until: now,
             configured_at: end,
+            renewed_after: end,
             next_configuration: None,
             give_up_at: None,
             relabel: None,
