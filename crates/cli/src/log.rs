@@ -3,7 +3,7 @@
 //! A receipt is written `index:hash`. A record is printed on one line after its receipt, with control
 //! characters and stray bytes escaped, or else exactly as it came.
 
-use crate::session::Session;
+use crate::session::{Session, signed_in};
 use anyhow::{Context, Result, anyhow};
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Dialer, Login};
@@ -113,7 +113,7 @@ async fn append(
     let mut is_first = true;
     let mut append = async |data: Vec<u8>| {
         let request = pb::AppendRequest { data: data.into(), after: after.take() };
-        let response = client.append(request).await.map_err(|status| match is_interruption(&status) {
+        let response = signed_in(async || client.append(request.clone()).await).await.map_err(|status| match is_interruption(&status) {
             true => explain(status).context("the record may or may not have been appended"),
             false if !is_first && status.code() == Code::FailedPrecondition => explain(status).context(
                 "each line is appended after the last receipt printed; to go on regardless, run this again without --after",
@@ -158,7 +158,8 @@ impl Reader {
                 after: self.after.clone(),
                 limit: limit.try_into().unwrap_or(u32::MAX),
             };
-            let page = client.read(request).await.map_err(explain)?.into_inner();
+            let page =
+                signed_in(async || client.read(request.clone()).await).await.map_err(explain)?.into_inner();
             self.print(&page)?;
             limit = if page.more { limit.saturating_sub(page.records.len() as u64) } else { 0 };
         }

@@ -72,6 +72,14 @@ impl Session {
     }
 }
 
+/// For a call that may follow a long pause, in which the token has run out. A call that was refused for that had no effect.
+pub async fn signed_in<T>(mut call: impl AsyncFnMut() -> Result<T, Status>) -> Result<T, Status> {
+    match call().await {
+        Err(error) if error.code() == Code::Unauthenticated => call().await,
+        result => result,
+    }
+}
+
 impl Service<Request<Body>> for Session {
     type Response = Response<Body>;
     type Error = StdError;

@@ -4,6 +4,8 @@ use crate::backups::restored;
 use crate::etcdctl::{command, etcdctl};
 use crate::tools::{PATIENCE, Running, etcd, fail, post, post_as, start, succeed};
 use caulk_lab::cluster::{Cluster, Options, poll, program};
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 /// In base64, `YXBwL2E=` is "app/a".
@@ -95,6 +97,25 @@ fn a_token_ends_only_when_it_has_gone_unused() {
     etcdctl(&cluster, "--user root:secret role add another");
     etcdctl(&cluster, "--user app:hidden put app/w 1");
     assert_eq!(watcher.lines(), ["PUT", "app/w", "1"]);
+}
+
+/// Setting a password ends the user's tokens, as a quiet spell does.
+#[test]
+fn a_pipe_into_the_log_signs_in_again_when_its_token_has_ended() {
+    let args = vec!["--bcrypt-cost=4".into()];
+    let cluster = start(Cluster::new(&Options { nodes: 1, args, ..Options::default() }).unwrap());
+    add_users(&cluster);
+    let mut append = program("caulk").unwrap();
+    append.args(["log", "append", "--user=root:secret", "--endpoints", &cluster[0].endpoint()]);
+    let mut append = append.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut receipts = BufReader::new(append.stdout.take().unwrap()).lines();
+    for record in ["one", "two"] {
+        writeln!(append.stdin.as_ref().unwrap(), "{record}").unwrap();
+        assert!(receipts.next().is_some(), "there is no receipt for {record}");
+        let passwd = "--user root:secret user passwd root --interactive=false";
+        succeed(&mut command(&cluster.endpoints(), passwd), "secret\n");
+    }
+    assert!(append.wait().unwrap().success());
 }
 
 #[test]
