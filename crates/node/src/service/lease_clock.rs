@@ -98,6 +98,11 @@ impl LeaseClock {
             .map(|(_, lease)| lease)
     }
 
+    /// Whether a lease should have been ended some time ago.
+    pub fn is_overdue(&self, speculative: &Store) -> bool {
+        self.next_expiry(speculative).is_some_and(|(deadline, _)| self.reading >= deadline + 2 * self.grace)
+    }
+
     pub fn wants_tick(&self, speculative: &Store) -> bool {
         speculative.next_deadline().is_some() && self.reading >= self.tick_after(speculative)
     }

@@ -1,4 +1,4 @@
-//! The commands for a lease. A story has one at a time.
+//! The commands for a lease. A story follows one at a time.
 
 use super::args::{Args, Result};
 use super::calls::refusal;
@@ -11,6 +11,22 @@ use caulk_node::{Reply, Request};
 impl Story {
     /// `grant` a lease with a `ttl`, or `renew` it. With `unawaited`, the story goes on, until it asks for the `reply`.
     pub fn promise(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        self.ask_for_promise(args, nodes)?;
+        if args.has("unawaited") { Ok(String::new()) } else { self.reply(args) }
+    }
+
+    /// `grant-many`: a `count` of leases, of which the story follows the last.
+    pub fn grant_many(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        for sent in 1..=args.number("count")?.ok_or("how many?")? {
+            self.ask_for_promise(args, nodes)?;
+            if sent % 500 == 0 {
+                self.world.run_for(millis(5))?;
+            }
+        }
+        self.reply(args)
+    }
+
+    fn ask_for_promise(&mut self, args: &Args, nodes: NodeSet) -> Result<()> {
         let (lease, command) = match (args.time("ttl")?, self.lease) {
             (Some(ttl), _) => {
                 self.world.clients.longest_ttl = self.world.clients.longest_ttl.max(ttl);
@@ -24,7 +40,7 @@ impl Story {
         let member = self.server(nodes)?;
         let id = self.send(member, Request::Kv { command, serializable: false });
         self.promised = Some((lease, member, id));
-        if args.has("unawaited") { Ok(String::new()) } else { self.reply(args) }
+        Ok(())
     }
 
     /// Waits for the answer to the last `grant` or `renew`.

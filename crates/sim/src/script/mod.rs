@@ -67,6 +67,7 @@ impl Story {
             "check" => return self.check(args, nodes),
             "watch" => self.watch(nodes),
             "watching" => return Ok(self.watching()),
+            "grant-many" => return self.grant_many(args, nodes),
             "grant" | "renew" => return self.promise(args, nodes),
             "reply" => return self.reply(args),
             "expiry" => return self.expiry(args),

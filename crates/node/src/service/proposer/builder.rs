@@ -28,6 +28,8 @@ const MAX_COMMANDS: usize = 4096;
 const MAX_WORK: usize = 1 << 17;
 /// Bounds what a mass expiry adds to any one batch. A single lease's keys always go together.
 const MAX_EXPIRED_KEYS: usize = 64;
+/// The bound for leases that have had to wait, as they do if batches are far apart. Ending in time comes before latency.
+const MAX_OVERDUE_KEYS: usize = 2048;
 
 /// A draft of log entries, and the speculative store that is kept in step with it.
 pub(in crate::service) struct BatchBuilder {
@@ -154,7 +156,8 @@ impl BatchBuilder {
     /// It stops at a lease whose end costs more than `limit`.
     pub(super) fn expire_leases(&mut self, limit: Cost) -> Result<(), NotRun> {
         let mut expired = 0;
-        while let Some(lease) = self.clock.expired(&self.speculative).filter(|_| expired < MAX_EXPIRED_KEYS) {
+        let most = if self.clock.is_overdue(&self.speculative) { MAX_OVERDUE_KEYS } else { MAX_EXPIRED_KEYS };
+        while let Some(lease) = self.clock.expired(&self.speculative).filter(|_| expired < most) {
             let (revoke, meter) = (Command::Revoke(lease), &mut Meter::new(limit));
             let (_, effects) = self.speculative.execute_within(&revoke, &[], self.exec_context(), meter)?;
             let effects = effects.expect("a lease has ended");
