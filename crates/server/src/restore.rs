@@ -24,7 +24,7 @@ pub struct RestoreArgs {
     /// The member that it is for [default: whichever is first started on it]
     #[arg(long, env = "CAULK_NAME")]
     name: Option<String>,
-    /// The new cluster's members. The same for every one of them [default: those of `caulk serve`]
+    /// The new cluster's members. The same for every one of them [default: those that `caulk serve` is given]
     #[arg(long, env = "CAULK_INITIAL_CLUSTER", value_name = "NAME=URL")]
     #[arg(value_delimiter = ',', value_parser = parse_member)]
     initial_cluster: Vec<(String, Url)>,

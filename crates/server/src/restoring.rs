@@ -83,7 +83,7 @@ enum Standing {
     /// With the time, in microseconds since 1970.
     Open(Recipe, Share, u64),
     Agreed(Agreement),
-    /// It has yet to load its backup or to listen, or a running cluster calls it.
+    /// It has yet to load its backup or to listen, or somebody calls it who is not on its list.
     NotReady,
 }
 
@@ -120,8 +120,15 @@ impl Note {
         if let Some(name) = self.name.as_ref().filter(|&name| *name != args.name) {
             anyhow::bail!("this data directory belongs to member {name}; nothing was changed");
         }
-        if args.addresses.initial_cluster.is_empty() && !self.members.is_empty() {
+        if args.addresses.initial_cluster.is_empty() {
             let own = args.roster()?.address;
+            // The flag's default would make a cluster of each member.
+            ensure!(
+                !self.members.is_empty(),
+                "nothing says who the members of the restored cluster are; nothing was changed. Start each with an \
+                 --initial-cluster that names them all. If this is the only one, that is {}={own}",
+                args.name
+            );
             let parse = |(name, url): &(String, String)| {
                 Ok((name.clone(), url.parse::<Url>().map_err(anyhow::Error::msg)?))
             };
@@ -241,7 +248,7 @@ impl Restoring {
         Ok(note)
     }
 
-    /// `None` if this directory was not restored. `is_quiet` says that no running cluster calls this address.
+    /// `None` if this directory was not restored. `is_quiet` says that only those on its list call this address.
     pub fn offer(&self, is_quiet: bool) -> Option<Offer> {
         // A member that could not go through with it offers no share, so that it can simply be restored again.
         let is_ready = is_quiet && self.is_prepared.load(Ordering::SeqCst);

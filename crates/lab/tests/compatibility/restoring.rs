@@ -2,14 +2,21 @@
 
 use crate::backups::{populate, restore, restored, revision, save};
 use crate::etcdctl::{command, etcdctl, json};
-use crate::tools::{PATIENCE, Running, cluster, fail, succeed};
+use crate::tools::{PATIENCE, Running, cluster, fail, start, succeed};
 use caulk_lab::cluster::{Cluster, Node, Options, poll, status_at};
 use caulk_node::{State, Status};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 fn without_initial_cluster(node: &Node) -> Command {
     without("--initial-cluster", node.command().unwrap())
+}
+
+/// As a cluster of one at `url`.
+fn alone(node: &Node, url: &str) -> Command {
+    let mut command = without("--initial-advertise-peer-urls", without_initial_cluster(node));
+    command.arg(format!("--initial-cluster={}={url}", node.name));
+    command
 }
 
 fn without(flag: &str, usual: Command) -> Command {
@@ -47,6 +54,34 @@ fn members_that_were_named_to_restore_need_not_be_named_again() {
     let stray = Cluster::new(&Options { nodes: 1, ..Options::default() }).unwrap();
     succeed(&mut restore(&file, &stray[0].data_dir, &format!("--initial-cluster {}", members.join(","))), "");
     fail(&mut stray[0].command().unwrap(), "names other members");
+}
+
+#[test]
+fn no_restored_member_takes_itself_for_the_only_one_unless_it_is_told_so() {
+    let ((_source, file), copy) =
+        (save_one(), Cluster::new(&Options { nodes: 3, ..Options::default() }).unwrap());
+    succeed(&mut restore(&file, &copy[0].data_dir, "--name n1"), "");
+    fail(&mut without_initial_cluster(&copy[0]), "nothing says who the members");
+}
+
+/// A backup, and the cluster in whose folder it lies.
+fn save_one() -> (Cluster, PathBuf) {
+    let source = start(Cluster::new(&Options { nodes: 1, ..Options::default() }).unwrap());
+    let file = save(&source);
+    (source, file)
+}
+
+/// The founder's flags are from before the cluster grew.
+#[test]
+fn no_member_begins_without_another_that_was_restored_with_it() {
+    let ((_source, file), options) = (save_one(), Options { nodes: 2, ..Options::default() });
+    let mut copy = Cluster::new(&options).unwrap();
+    copy.all().into_iter().for_each(|i| drop(succeed(&mut restore(&file, &copy[i].data_dir, ""), "")));
+    copy.start(&[1]).unwrap();
+    settled(&copy[1], "the restored cluster has not begun");
+    let _founder = Running::new(&mut alone(&copy[0], &format!("http://{}", copy[0].peer_address)));
+    assert!(!settled(&copy[0], "was restored too").takes_writes);
+    settled(&copy[1], "it has no member at this address");
 }
 
 #[test]
@@ -134,7 +169,8 @@ fn no_cluster_is_restored_beside_one_that_still_calls() {
         old[0].power_loss().unwrap();
         old[0].wipe().unwrap();
         succeed(&mut restore(&file, &old[0].data_dir, flags), "");
-        let _alone = Running::new(without_initial_cluster(&old[0]).args(flags.split_whitespace()));
+        let url = format!("http://{}", old[0].peer_address);
+        let _alone = Running::new(alone(&old[0], &url).args(flags.split_whitespace()));
         assert!(!settled(&old[0], "a running cluster calls").takes_writes, "{flags}");
 
         old.crash(&old.all_but(&[0]));
@@ -149,10 +185,8 @@ fn no_cluster_is_restored_beside_one_that_calls_it_by_another_address() {
     let file = save(&old);
     old[0].power_loss().unwrap();
     old[0].wipe().unwrap();
-    let flags = "--initial-cluster-token=new --initial-advertise-peer-urls=http://localhost:1";
     succeed(&mut restore(&file, &old[0].data_dir, "--initial-cluster-token=new"), "");
-    let mut command = without("--initial-advertise-peer-urls", without_initial_cluster(&old[0]));
-    let _alone = Running::new(command.args(flags.split_whitespace()));
+    let _alone = Running::new(alone(&old[0], "http://localhost:1").arg("--initial-cluster-token=new"));
     assert!(!settled(&old[0], "a running cluster calls").takes_writes);
 }
 
@@ -213,4 +247,32 @@ fn a_copy_of_a_waiting_members_directory_gets_an_id_of_its_own() {
     copy.start(&copy.all()).unwrap();
     copy.wait_until_serving(&copy.all()).unwrap();
     assert_ne!(copy[0].status().unwrap().directory, copy[2].status().unwrap().directory);
+}
+
+/// The others are put back to where they had agreed and not yet unpacked, so its links come up before they have a cluster.
+#[test]
+fn a_member_that_loses_its_disk_during_the_unpacking_joins_though_it_remembers_the_old_cluster() {
+    let mut cluster = start(Cluster::new(&Options { nodes: 3, ..Options::default() }).unwrap());
+    let (file, old_memo) = (save(&cluster), cluster[2].run_dir.clone());
+    let restore_on = |node: &mut Node| {
+        node.wipe().unwrap();
+        succeed(&mut restore(&file, &node.data_dir, ""), "");
+    };
+    cluster.crash(&cluster.all());
+    cluster[2].run_dir = old_memo.with_extension("other");
+    (0..3).for_each(|i| restore_on(&mut cluster[i]));
+    cluster.start(&cluster.all()).unwrap();
+    cluster.wait_for(&[0, 1], "an agreement", PATIENCE, |status| status.cluster_id != 0).unwrap();
+    cluster.crash(&cluster.all());
+    for i in 0..2 {
+        let path = cluster[i].data_dir.join("restore-note");
+        let note = std::fs::read(&path).unwrap();
+        cluster[i].power_loss().unwrap();
+        restore_on(&mut cluster[i]);
+        std::fs::write(path, note).unwrap();
+    }
+    cluster[2].wipe().unwrap();
+    cluster[2].run_dir = old_memo;
+    cluster.start(&[2, 0, 1]).unwrap();
+    cluster.wait_until_serving(&cluster.all()).unwrap();
 }

@@ -257,6 +257,10 @@ impl Replica {
         if !self.accept_stamp(from, &stamp) {
             return None;
         }
+        // The link may have come up before the peer had a cluster, so that no handshake has named it.
+        if let Some(cluster) = stamp.cluster {
+            self.handle_foreign_peer(from, cluster);
+        }
         self.hear_of_guard(from, &stamp);
         let is_ours = stamp.cluster.is_some_and(|cluster| self.is_of(cluster));
         match Packet::decode(&packet)

@@ -10,8 +10,8 @@ use caulk_consensus::Member;
 
 impl Replica {
     pub fn handle_foreign_peer(&mut self, peer: Member, cluster: u64) {
-        let peers = self.context.roster.peers();
         let (Life::Open(open), Some(foreign)) = (&self.life, &mut self.foreign_peers) else { return };
+        let peers = self.context.roster.peers();
         if !peers.contains(peer) || self.context.cluster == Some(cluster) {
             return;
         }

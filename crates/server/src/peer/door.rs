@@ -2,6 +2,7 @@
 
 use super::handshake::Claim;
 use super::{Event, Links};
+use crate::settings::Url;
 use crate::tls::Credentials;
 use caulk_node::{Caller, Member};
 use std::rc::Rc;
@@ -10,6 +11,14 @@ use std::time::{Duration, Instant};
 /// A node founds nothing until it has listened for this long. Members call an absent one every second, and every two
 /// while their attempts go unanswered.
 pub(crate) const LISTENING: Duration = Duration::from_secs(3);
+
+/// A caller that takes this node for a member, and that `--initial-cluster` does not list.
+pub(super) enum Unlisted {
+    /// A member of a running cluster.
+    Running(Url),
+    /// A member of a restored cluster that has not begun.
+    Restored(Url),
+}
 
 /// The time is counted in steps, so that little of it passes while this thread is not running, and hears nobody.
 pub(super) async fn listen(links: Rc<Links>) {
@@ -22,10 +31,10 @@ pub(super) async fn listen(links: Rc<Links>) {
 
 impl Links {
     pub(super) fn hear_claim(&self, claim: Claim) {
-        let listed = &self.handshaker.roster.members;
+        let is_listed = |address: &Url| self.handshaker.roster.members.iter().any(|(_, url)| url == address);
         match claim {
             // A founding or a restore asks each of these itself, and so finds out if an old member is still there.
-            Claim::Cluster { address, foreign, .. } if listed.iter().any(|(_, url)| *url == address) => {
+            Claim::Cluster { address, foreign, .. } if is_listed(&address) => {
                 if let Some(cluster) = foreign {
                     self.events.post(Event::ForeignPeer(Member::at(&address.to_string()), cluster));
                 }
@@ -33,7 +42,11 @@ impl Links {
             Claim::Cluster { address, has_our_settings, .. } => {
                 let is_credible = has_our_settings && self.handshaker.trusts_its_callers();
                 self.events.post(Event::Caller(Caller { address: address.to_string(), is_credible }));
-                self.last_call.replace(Some((address, Instant::now())));
+                self.last_call.replace(Some((Unlisted::Running(address), Instant::now())));
+            }
+            Claim::Restoring { address } if is_listed(&address) => {}
+            Claim::Restoring { address } => {
+                self.last_call.replace(Some((Unlisted::Restored(address), Instant::now())));
             }
             Claim::Card { address, shown, card } => {
                 let could_pose = shown.is_none_or(|shown| self.is_a_members(&shown));

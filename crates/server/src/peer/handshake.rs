@@ -73,6 +73,8 @@ pub(super) enum Claim {
         /// That cluster, if it is not this node's and nothing else differs.
         foreign: Option<u64>,
     },
+    /// It was restored, and takes the node that listens here for a member of the cluster that is to begin.
+    Restoring { address: Url },
     /// Its answer to being told that it is no member. In plain text it has `shown` nothing.
     Card { address: String, shown: Option<Credentials>, card: Vec<u8> },
 }
@@ -213,7 +215,11 @@ impl Handshaker {
         let is_foreign =
             !has_our_settings && self.check_settings(&Hello { cluster: 0, ..hello.clone() }).is_ok();
         let foreign = is_foreign.then_some(hello.cluster);
-        (hello.cluster != 0 && is_printable).then_some(Claim::Cluster { address, has_our_settings, foreign })
+        match hello.cluster {
+            _ if !is_printable => None,
+            0 => (hello.lane == Lane::Restoring).then_some(Claim::Restoring { address }),
+            _ => Some(Claim::Cluster { address, has_our_settings, foreign }),
+        }
     }
 
     /// Whether the operator has said which certificates are members', or else lets anybody pose as one.

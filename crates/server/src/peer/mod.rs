@@ -70,8 +70,7 @@ pub(crate) struct Links {
     naps: Arc<Naps>,
     peers: RefCell<BTreeMap<Member, Rc<Peer>>>,
     restoring: OnceCell<Arc<Restoring>>,
-    /// The last member of a cluster to call, of those that `--initial-cluster` does not list.
-    last_call: RefCell<Option<(Url, Instant)>>,
+    last_call: RefCell<Option<(door::Unlisted, Instant)>>,
     /// The node's. It only words the refusal of a caller that is not among `peers`.
     pub configuration: RefCell<Option<Arc<Configuration>>>,
     /// The same, as of its last status.
