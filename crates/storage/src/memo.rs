@@ -32,6 +32,8 @@ pub struct StoredMemo {
     pub revoked: bool,
     /// Authentication has been on. A node whose disk is gone must still know that.
     pub is_guarded: bool,
+    /// Their names and addresses, when the node was last proven. One whose disk is gone may have no other list.
+    pub voters: Vec<(String, String)>,
 }
 
 impl StoredMemo {
@@ -39,6 +41,15 @@ impl StoredMemo {
     pub fn load(memory: &mut dyn Memory, node: &Owner, supported: Versions) -> Option<StoredMemo> {
         let (version, memo): (_, StoredMemo) = envelope::open_any(Purpose::Memo, &memory.load()?)?;
         (supported.contains(version) && memo.owner.admits(node)).then_some(StoredMemo { version, ..memo })
+    }
+
+    pub fn keep(&mut self, kept: MemoFile) {
+        if let Some(logged) = kept.memo.as_ref().and_then(|memo| memo.configurations.newest()) {
+            let (members, learners) = (logged.configuration.members(), logged.configuration.learners());
+            let voters = members.iter().filter(|info| !learners.contains(info.member()));
+            self.voters = voters.map(|info| (info.name.clone(), info.address.clone())).collect();
+        }
+        self.kept = kept;
     }
 
     pub fn store(&self, memory: &mut dyn Memory) -> io::Result<()> {
@@ -62,7 +73,7 @@ impl StoredMemo {
             remembered: self.kept.remembered,
             ..MemoFile::default()
         };
-        StoredMemo { kept, revoked: true, owner: self.owner.clone(), ..*self }
+        StoredMemo { kept, revoked: true, owner: self.owner.clone(), voters: self.voters.clone(), ..*self }
     }
 
     /// After a failed sync the memo cannot vouch for the disk, so this deletes all of it but `acked_at_most`. That is
@@ -100,6 +111,7 @@ impl StoredMemo {
             kept: MemoFile::default(),
             revoked: true,
             is_guarded: false,
+            voters: Vec::new(),
         });
         if memo.kept.remembered >= commit {
             return Ok(());

@@ -80,6 +80,7 @@ pub enum Advice {
     },
     FindOldDisks,
     ChooseHistory,
+    EndSplit,
     FinishRecover,
     /// A blank node cannot stand in for a member before a restored cluster has begun.
     FinishRestore,
@@ -194,6 +195,11 @@ impl fmt::Display for Advice {
             Advice::ChooseHistory => {
                 write!(f, "Copy every data directory. `caulk recover` then says which history it would keep.")
             }
+            Advice::EndSplit => write!(
+                f,
+                "Stop the clients, and copy every data directory: each side may have writes that the other lacks. \
+                 Then stop the side that you give up, and add its members to the other, on empty directories."
+            ),
             Advice::FinishRestore => {
                 write!(
                     f,

@@ -1,6 +1,7 @@
 //! From what each node says to what is wrong with the cluster, and what a person must do about it.
 
 use super::advice::Advice;
+use super::split::{leaves_out, rivals};
 use super::warning::{Warning, warnings};
 use super::{Answer, list};
 use caulk_node::{
@@ -17,7 +18,7 @@ use std::time::Duration;
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
     Lost,
-    /// The endpoints are not of one cluster.
+    /// The endpoints are not of one cluster, or not of one history.
     Mixed,
     Unreachable,
     /// It cannot go on until certain members return.
@@ -146,6 +147,12 @@ impl Heard<'_> {
         } else if clusters.len() > 1 {
             let summary = format!("These endpoints belong to {} different clusters.", clusters.len());
             Finding::new(Condition::Mixed, summary).advise(Advice::CheckDataDirectories)
+        } else if let Some((one, other)) = rivals(&self.0) {
+            let summary = format!(
+                "The cluster has split: {} and {} both take writes, and neither has the other for a member.",
+                one.name, other.name
+            );
+            Finding::new(Condition::Mixed, summary).advise(Advice::EndSplit)
         } else if let Some(leader) = leader {
             self.taking_writes(leader)
         } else if let Some(loss) = loss {
@@ -391,14 +398,9 @@ impl Heard<'_> {
 
     /// The leader knows that before the node does.
     fn is_removed(&self, node: &Status) -> bool {
-        let has_left_out = |leader: &&Status| {
-            let is_listed = leader.members.iter().any(|member| member.address == node.address);
-            leader.takes_writes
-                && leader.cluster_id == node.cluster_id
-                && leader.term >= node.term
-                && !is_listed
-        };
-        node.removed || (node.misplaced.is_none() && self.0.iter().any(has_left_out))
+        let has_left_out = |leader: &&Status| leaves_out(leader, node) && leader.term >= node.term;
+        rivals(&self.0).is_none()
+            && (node.removed || (node.misplaced.is_none() && self.0.iter().any(has_left_out)))
     }
 
     fn is_voter(&self, node: &Status) -> bool {
@@ -581,6 +583,17 @@ mod tests {
         };
         let report = report(5, |nodes| (nodes[4].state, nodes[4].loss) = (State::Lost, Some(loss)));
         assert_eq!(report.advice, [Advice::StartAfresh { members: vec!["n5".into()] }]);
+    }
+
+    #[test]
+    fn two_leaders_that_leave_each_other_out_are_not_healthy_and_nobody_is_to_be_stopped_as_removed() {
+        let report = report(5, |nodes| {
+            nodes[0].members.truncate(1);
+            (nodes[0].term, nodes[1].takes_writes) = (9, true);
+            nodes[1..].iter_mut().for_each(|node| drop(node.members.remove(0)));
+        });
+        assert_eq!((report.condition, report.advice), (Condition::Mixed, vec![Advice::EndSplit]));
+        assert!(report.warnings.iter().all(|warning| !warning.to_string().contains("removed")));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod advice;
 mod diagnosis;
 mod render;
+mod split;
 mod warning;
 
 use anyhow::{Context, Result, ensure};

@@ -3,7 +3,7 @@
 use crate::backups::{populate, restore, restored, revision, save};
 use crate::etcdctl::{command, etcdctl, json};
 use crate::tools::{PATIENCE, Running, cluster, fail, start, succeed};
-use caulk_lab::cluster::{Cluster, Node, Options, poll, status_at};
+use caulk_lab::cluster::{Cluster, Node, Options, poll, program, status_at};
 use caulk_node::{State, Status};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -82,6 +82,26 @@ fn no_member_begins_without_another_that_was_restored_with_it() {
     let _founder = Running::new(&mut alone(&copy[0], &format!("http://{}", copy[0].peer_address)));
     assert!(!settled(&copy[0], "was restored too").takes_writes);
     settled(&copy[1], "it has no member at this address");
+}
+
+/// It has no list but the default, as restored members may, or a founder from before the cluster grew.
+#[test]
+fn a_member_whose_flags_name_nobody_else_waits_for_the_voters_when_its_disk_is_replaced() {
+    let mut cluster = start(Cluster::new(&Options { nodes: 3, ..Options::default() }).unwrap());
+    cluster.crash(&cluster.all());
+    cluster[0].wipe().unwrap();
+    // The second time, the memo is one that it wrote on the empty disk.
+    for _ in 0..2 {
+        let _running = Running::new(&mut without_initial_cluster(&cluster[0]));
+        let has_verdict = |it: &Status| matches!(it.state, State::Waiting | State::Lost);
+        let status = poll(PATIENCE, || status_at(&cluster[0].endpoint()).ok().filter(has_verdict)).unwrap();
+        assert_eq!((status.state, status.waiting_for), (State::Waiting, vec!["n2".into(), "n3".into()]));
+        let mut recover = program("caulk").unwrap();
+        fail(
+            recover.args(["recover", "--accept-loss", "--endpoints", &cluster[0].endpoint()]),
+            "must answer",
+        );
+    }
 }
 
 #[test]

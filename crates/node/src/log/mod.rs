@@ -482,6 +482,7 @@ impl Replica {
                     let is_the_memos = boot.was_empty && matches!(occasion, Occasion::Start);
                     self.foreign_peers = is_the_memos.then(PerMember::default);
                 }
+                self.context.recall_voters(&boot);
                 let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));
                 if let Some((_, bound)) =
                     self.known_bound.take().filter(|(of, _)| *of == open.storage.directory())
@@ -551,6 +552,20 @@ impl Context {
 
     fn notice(&mut self, level: Level, text: String) {
         self.output.push_back(Output::Notice { level, text });
+    }
+
+    /// If a disk names no members, those of `--initial-cluster` stand in for the voters. But a list of this node alone may be
+    /// the default, or from before the cluster grew. The node would report a loss, and could be recovered by itself.
+    fn recall_voters(&mut self, storage::Boot { found, storage, .. }: &storage::Boot) {
+        let names_members = !found.configurations.is_empty()
+            || found.metadata.as_ref().is_some_and(|metadata| metadata.configurations.newest().is_some());
+        let Config { initial_cluster, name, address, .. } = &mut self.config;
+        if !names_members && initial_cluster.len() == 1 {
+            // A lone voter may have been moved to another address.
+            let others = storage.remembered_voters().iter().filter(|it| it.0 != *name && it.1 != *address);
+            initial_cluster.extend(others.cloned());
+            self.roster.note_names(initial_cluster);
+        }
     }
 
     fn consensus_config(&self, directory: DirectoryId) -> consensus::Config {

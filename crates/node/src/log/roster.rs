@@ -109,6 +109,14 @@ impl Roster {
         self.known_names.drain(..self.known_names.len().saturating_sub(2 * MAX_PEERS));
     }
 
+    /// Of members that have been added to `--initial-cluster`.
+    pub fn note_names(&mut self, listed: &[(String, String)]) {
+        for (name, address) in listed {
+            self.known_names.retain(|(member, _)| *member != Member::at(address));
+            self.known_names.push((Member::at(address), name.clone()));
+        }
+    }
+
     /// Returns whether the time of any departing peer was up.
     pub fn let_go(&mut self, now: Time) -> bool {
         self.departing.extract_if(.., |(.., until)| *until <= now).count() > 0

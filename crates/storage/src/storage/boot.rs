@@ -169,9 +169,11 @@ impl Storage {
             return Err(Failure::Write(io::ErrorKind::ReadOnlyFilesystem.into()));
         }
         let is_guarded = memo.as_ref().is_some_and(|memo| memo.is_guarded);
+        let voters = memo.as_ref().map(|memo| memo.voters.clone()).unwrap_or_default();
         let memo = memo.map(|memo| memo.compared_with(segments.directory, &copies, newest));
         let mut storage = Storage::new(segments.clone(), memory, settings, seed, &files, &copies, moved);
         storage.memo_file.is_guarded |= is_guarded;
+        storage.memo_file.voters = voters;
         // If the memo shows that these are not the files of the last run, the next one must go on showing that.
         let is_another_run =
             memo.as_ref().is_some_and(|it| it.is_same_directory && !it.is_revoked && !it.is_same_run);
@@ -267,6 +269,7 @@ impl Storage {
                 kept: Default::default(),
                 revoked: false,
                 is_guarded: Guard::marked(files) != Guard::Never,
+                voters: Vec::new(),
             },
             memo_error: None,
             retired: names.filter(|name| name.starts_with(TEMPORARY)).collect(),

@@ -159,6 +159,11 @@ impl Storage {
         self.memo_file.acked_at_most()
     }
 
+    /// The names and addresses of the voters, according to the memo. It outlasts the disk.
+    pub fn remembered_voters(&self) -> &[(String, String)] {
+        &self.memo_file.voters
+    }
+
     /// Why the last memo could not be kept. A crash would then count as a power loss.
     pub fn memo_error(&self) -> Option<&str> {
         self.memo_error.as_deref()
@@ -287,7 +292,7 @@ impl Storage {
             }
             Write::Memo(kept) => {
                 self.log.sync()?;
-                self.memo_file.kept = *kept;
+                self.memo_file.keep(*kept);
                 self.remember(memory)?;
             }
             Write::Save(metadata) => {
