@@ -1,14 +1,15 @@
-# H80: a rack can take over 30 s to go on without two slow outsiders
+# H80: a rack could take over 30 s to go on without two slow outsiders
 
-**Status: open.** Found by the simulator, in one of 2,000 seeds of `--climate unruly` (7700745, at cf1e064).
+**Status: fixed.** Found by the simulator, in one of 2,000 seeds of `--climate unruly` (7700745, at cf1e064).
 
-**How it shows.** Three healthy members share a labelled rack, and `--fsync-window` is 5 s. The other two, one of them the leader, have disks that take seconds
-for a sync. The three took no write for 30 s. Nothing is lost.
+**How it showed.** Three healthy members shared a labelled rack, and `--fsync-window` was 5 s. The other two, one of them the leader, had disks that took seconds
+for a sync. The three took no write for 30 s. Nothing was lost.
 
-**Cause.** The delays add up. In that seed the slow leader took 16 s to make way. Its late votes then failed three elections and cut a fourth short, which took 8 s, although the three had
-been asked for permits. The first commit then had to age for W.
+**Cause.** The slow leader took 16 s to make way, and the permits, the first entry and the write then had to age for 5 s each. It needed four syncs to see that it was slow. And it
+recorded the other outsider as away just then, so that its request to its successor waited for every copy of the metadata.
 
-**Leads,** not tried. A candidate could do without a fourth vote sooner if it already has permits. The followers could depose a slow leader sooner when W is long.
+**Fix.** A delay of two election timeouts or more counts twice towards being slow. A leader that is making way changes no records.
 
-**Test,** expected to fail:
-[`h80_a_rack_and_two_slow_outsiders_with_a_long_window`](../../crates/sim/open-bugs/h80_a_rack_and_two_slow_outsiders_with_a_long_window).
+**Cost.** A leader makes way after three very slow syncs in a row, where it took four. With such a window the margin stays small: three windows are half of promise 5's time.
+
+**Test.** Script `racks/a_rack_and_two_slow_outsiders_with_a_long_window`. That seed passes too.

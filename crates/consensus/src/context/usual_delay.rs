@@ -20,14 +20,16 @@ pub struct UsualDelay {
 }
 
 impl UsualDelay {
-    /// A delay has just ended. However long it was, it counts for one period only.
-    pub fn note(&mut self, delay: Duration, now: Time, config: &Config) {
+    /// A delay has just ended. However long it was, it counts for two periods at most, and for one if it `is_echo` of the last.
+    pub fn note(&mut self, delay: Duration, is_echo: bool, now: Time, config: &Config) {
         self.sum_of_squares += delay.as_micros().pow(2);
         let length = now.saturating_sub(self.began_at);
         if length >= config.election_timeout {
             let mean = std::mem::take(&mut self.sum_of_squares) / length.as_micros().max(1);
-            self.means.rotate_left(1);
-            (self.means[PERIODS - 1], self.began_at) = (Duration::from_micros(mean as u64), now);
+            let periods = if delay >= config.election_timeout * 2 && !is_echo { 2 } else { 1 };
+            self.means.rotate_left(periods);
+            self.means[PERIODS - periods..].fill(Duration::from_micros(mean as u64));
+            self.began_at = now;
         }
     }
 

@@ -276,12 +276,15 @@ impl Leader {
         if cx.fitness.loaded {
             self.loaded_until = now + cx.config.election_timeout;
         }
-        self.take_attendance(cx);
+        self.transfer_if_unfit(cx);
+        // New records would have to be saved first, and on a slow disk that takes longer than the whole transfer.
+        if !self.is_making_way() {
+            self.take_attendance(cx);
+        }
         self.count_acks(cx);
         self.shunned = self.find_shunned(cx);
         self.plan_members(cx);
         self.teach(cx);
-        self.transfer_if_unfit(cx);
 
         // A follower hears from a busy leader at least twice in the time after which it would suspect it.
         self.is_idle = self.busy_until <= now && self.has_nothing_to_do(cx);

@@ -27,6 +27,10 @@ impl Leader {
         }
     }
 
+    pub(super) fn is_making_way(&self) -> bool {
+        self.transfer.is_some_and(|transfer| transfer.is_slow)
+    }
+
     /// `peer` has every entry.
     pub(super) fn complete_transfer(&self, peer: Member, cx: &mut Context) {
         if let Some(Transfer { is_slow, .. }) = self.transfer.filter(|transfer| transfer.to == peer) {
