@@ -53,7 +53,8 @@ impl LocalLag {
     pub fn note(&mut self, delay: Duration, now: Time, config: &Config) {
         // A standstill that strikes a sync makes the next wake-up late too, and is still only one delay.
         let is_standstill = delay > config.election_timeout;
-        let is_echo = is_standstill && now.saturating_sub(delay) + config.election_timeout < self.stood_still_until;
+        let is_echo =
+            is_standstill && now.saturating_sub(delay) + config.election_timeout < self.stood_still_until;
         self.usual.note(delay, is_echo, now, config);
         if is_echo {
             return;

@@ -98,14 +98,12 @@ impl Tree {
 
     /// The entries that lead to `entry`, as far back as they are named.
     fn lineage(&self, entry: EntryId) -> Chain {
-        let mut chain = Chain::at(entry);
-        while let Some(range) = self
-            .leaderships
-            .get(&chain.start().leader_id)
-            .and_then(|known| EntryRange::between(known.after, chain.start()))
-        {
-            chain.push_front(range);
-        }
+        let leading_to =
+            |last: EntryId| EntryRange::between(self.leaderships.get(&last.leader_id)?.after, last);
+        let ranges =
+            Vec::from_iter(std::iter::successors(leading_to(entry), |range| leading_to(range.after)));
+        let mut chain = Chain::at(ranges.last().map_or(entry, |range| range.after));
+        ranges.into_iter().rev().for_each(|range| chain.push(range));
         chain
     }
 }

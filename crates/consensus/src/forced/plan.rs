@@ -15,6 +15,7 @@ use crate::{
     AckBound, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Introduction,
     LeaderId, Stage, Term,
 };
+use std::collections::BTreeMap;
 
 /// How far a new era's first term is above the reported ones. The members that did not report are too few to elect
 /// anyone, so their terms cannot get this far ahead.
@@ -275,9 +276,13 @@ impl<'a> Remains<'a> {
     /// The part of these remains that `reports` hold.
     fn held_by(&self, mut reports: Vec<&'a MemberReport>) -> Remains<'a> {
         reports.retain(|report| self.reports.iter().any(|known| std::ptr::eq(*known, *report)));
-        let held = || reports.iter().flat_map(|report| report.answer.intact());
-        let chains = self.ranges.iter().map(|range| Chain::piece_together(range.after, [*range]));
-        let ranges = chains.flat_map(|chain| Vec::from_iter(held().filter_map(|range| chain.overlap(range))));
+        let mut held = BTreeMap::<LeaderId, Vec<EntryRange>>::new();
+        for &range in reports.iter().flat_map(|report| report.answer.intact()) {
+            held.entry(range.leader_id()).or_default().push(range);
+        }
+        let ranges = self.ranges.iter().flat_map(|range| {
+            held.get(&range.leader_id()).into_iter().flatten().filter_map(|held| range.overlap(held))
+        });
         Remains { ranges: ranges.collect(), reports, ..*self }
     }
 
@@ -338,9 +343,10 @@ impl<'a> Remains<'a> {
         let mut held = Holdings::default();
         self.ranges.iter().filter_map(|range| named.overlap(range)).for_each(|range| held.insert(range));
         if let Some(first) = held.ranges().first() {
-            let earlier = named.starting_at(first.after);
+            let mut earlier = named.starting_at(first.after);
             held.lacking(&earlier).into_iter().for_each(|gap| gaps.insert(gap));
-            earlier.ranges().rev().for_each(|range| chain.push_front(range));
+            chain.ranges().for_each(|range| earlier.push(range));
+            chain = earlier;
         }
         (chain, gaps)
     }
@@ -352,7 +358,17 @@ impl<'a> Remains<'a> {
             self.ranges.iter().map(|range| range.after).filter(|s| s.end > trim.end).collect();
         starts.push(trim);
         starts.sort_by_key(|start| start.end);
-        let leads_there = |chain: &Chain| chain.end() == shortest.end() && chain.contains(base);
-        starts.into_iter().map(|start| self.chain_from(start)).find(leads_there).unwrap_or(shortest)
+        let mut broken: Option<Chain> = None;
+        for start in starts {
+            // In one branch, the log breaks off at the same place from any later start.
+            if broken.as_ref().is_none_or(|broken| !broken.contains(start)) {
+                let chain = self.chain_from(start);
+                if chain.end() == shortest.end() && chain.contains(base) {
+                    return chain;
+                }
+                broken = Some(chain);
+            }
+        }
+        shortest
     }
 }

@@ -5,6 +5,7 @@
 
 use crate::{AckBound, EntryId, EntryRange};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A stretch of history. It is stored as its *corners*: the entry that it starts after, and then the last entry of each
 /// leadership in it.
@@ -60,7 +61,10 @@ impl Chain {
 
     /// The entries of `range` that are in this chain.
     pub fn overlap(&self, range: &EntryRange) -> Option<EntryRange> {
-        self.ranges()
+        let before = self.0.partition_point(|corner| corner.end < range.last.end).min(self.0.len() - 1);
+        self.0[..=before]
+            .windows(2)
+            .map(|pair| EntryRange { after: pair[0], last: pair[1] })
             .rev()
             .take_while(|own| own.last.end > range.after.end)
             .find_map(|own| own.overlap(range))
@@ -102,16 +106,19 @@ impl Chain {
         ranges.sort_by_key(|range| range.after.end);
         // For each leadership that can be reached from the root, how far its entries lead.
         let mut reached = vec![EntryRange { after: root, last: root }];
+        let mut places = BTreeMap::from([(root.leader_id, 0)]);
         for range in ranges {
-            match reached.iter_mut().find(|known| known.leader_id() == range.leader_id()) {
+            match places.get(&range.leader_id()).map(|&place| &mut reached[place]) {
                 Some(known) if range.after.end <= known.last.end && known.last.end < range.last.end => {
                     known.last = range.last;
                 }
                 Some(_) => {}
                 None => {
-                    let joins =
-                        reached.iter().any(|known| known.contains(range.after) || root == range.after);
-                    reached.extend(joins.then_some(range));
+                    let parent = places.get(&range.after.leader_id).map(|&place| reached[place]);
+                    if root == range.after || parent.is_some_and(|known| known.contains(range.after)) {
+                        places.insert(range.leader_id(), reached.len());
+                        reached.push(range);
+                    }
                 }
             }
         }

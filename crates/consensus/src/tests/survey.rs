@@ -392,3 +392,33 @@ fn row_4_beside_another_directory_a_node_that_has_lost_its_term_denies_nothing()
         Verdict::Lost(Loss { first: Index(4), last: None, certain: false, cause })
     );
 }
+
+/// A cluster that writes little and changes its leader often. To look each range up among all the others would take minutes.
+#[test]
+#[expect(clippy::disallowed_types, reason = "it is about the time taken")]
+fn a_log_of_many_leaderships_is_recovered_in_time() {
+    let entry = |index| crate::EntryId {
+        leader_id: crate::LeaderId { term: crate::Term(index as u32), nonce: 0 },
+        ..e(index)
+    };
+    let (last, mut holdings, began) = (40_000, crate::Holdings::default(), std::time::Instant::now());
+    (0..last).for_each(|at| holdings.insert(crate::EntryRange { after: entry(at), last: entry(at + 1) }));
+    let answer = Answer { acked_at_most: AckBound::of(entry(last)), holdings: holdings.clone(), ..whole(0) };
+    let mut answers = Answers::default();
+    (1..=5).for_each(|number| {
+        answers[n(number)] = Some(Answer { directory: node(number).directory, ..answer.clone() })
+    });
+    let Verdict::Target { chain, .. } = decide(&config(), members(&[1, 2, 3, 4, 5]), &answers) else {
+        panic!()
+    };
+    let mut log =
+        crate::Log::new(chain.clone(), holdings, Default::default(), e(0), e(0), Vec::new(), founded(5));
+    log.adopt(chain.clone(), e(0), &founded(5));
+    assert!(log.is_complete() && log.end() == entry(last));
+    let plan = super::forced::plan(
+        [(); 5].map(|()| super::forced::report(answer.clone(), chain.clone())),
+        Default::default(),
+    );
+    assert_eq!(plan.forced_recovery.chain.end(), entry(last));
+    assert!(began.elapsed().as_secs() < 45);
+}
