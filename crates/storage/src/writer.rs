@@ -214,15 +214,25 @@ impl Writer {
         Ok(!spoiled.is_empty())
     }
 
-    pub fn restore_padding(&mut self, span: Range<Offset>) -> Result<(), Failure> {
-        // Until the log's end is known, a missing segment is evidence of lost entries. A new one's fill would destroy
-        // that evidence.
-        if span.end > self.end && self.segments.unbroken_to(span.start) < span.end {
-            return Ok(());
+    /// Spans that follow each other in the log share the journal's syncs.
+    pub fn restore_padding(&mut self, spans: &[Range<Offset>]) -> Result<(), Failure> {
+        for group in spans.chunk_by(|one, next| one.end <= next.start).flat_map(|run| run.chunks(MAX_PENDING))
+        {
+            let mut images = Vec::new();
+            for span in group {
+                // Until the log's end is known, a missing segment is evidence of lost entries. A new one's fill would destroy
+                // that evidence.
+                if span.end > self.end && self.segments.unbroken_to(span.start) < span.end {
+                    continue;
+                }
+                self.flush()?;
+                self.provide(span.clone())?;
+                let zeros = vec![0; (span.end - span.start) as usize];
+                images.extend(self.image(span.start, zeros.into(), Content::Blank, images.last())?);
+            }
+            self.write_images(&images)?;
         }
-        self.flush()?;
-        self.provide(span.clone())?;
-        self.write(span.start, &vec![0; (span.end - span.start) as usize], Content::Blank)
+        Ok(())
     }
 
     /// Writes what a read shows in place of `span`, which is past the end of its file.

@@ -13,6 +13,9 @@ use std::ops::Range;
 
 /// Fetching this much that is not needed takes less time than another round trip and three more syncs.
 const MAX_GAP_BYTES: u64 = 32 << 10;
+/// The same, once holes are found faster than they are filled. The syncs are then what a repair waits for.
+const MAX_GAP_AMONG_MANY_BYTES: u64 = 512 << 10;
+const MANY_HOLES: usize = 6;
 /// How many requests of each kind are considered at a time.
 const LOOKAHEAD: usize = 16;
 // Otherwise a peer's first refusal is forgotten before its last, and the requests after those are never made.
@@ -53,12 +56,13 @@ impl Repair {
             if hole.last.end <= log.trim().end { below_trim.push(hole) } else { owed.push(hole) }
         }
         for holes in [below_trim, owed, skipped] {
-            let max_gap =
-                if self.fetcher.may_span_gaps() { config.io_unit_bytes.min(MAX_GAP_BYTES) } else { 0 };
+            let are_many = holes.len() >= MANY_HOLES;
+            let max_gap = if are_many { MAX_GAP_AMONG_MANY_BYTES } else { MAX_GAP_BYTES };
+            let max_gap = if self.fetcher.may_span_gaps() { config.io_unit_bytes.min(max_gap) } else { 0 };
             requests.extend(entry_requests(
                 &holes,
                 units * config.io_unit_bytes,
-                (units > 1).then_some(max_gap),
+                (units > 1 || are_many).then_some(max_gap),
             ));
         }
         // A pin keeps a checkpoint for as long as it is wanted, but only so much of the log that leads on from it.

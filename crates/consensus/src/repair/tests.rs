@@ -4,8 +4,8 @@ use super::{Outcome, Repair};
 use crate::context::Context;
 use crate::tests::{chain, config, e, founded, holdings, n};
 use crate::{
-    Batch, ChunkSet, EntryRange, FetchRequest, FetchResponse, HardState, Link, Log, Members, Rng, Stage,
-    Task, Time,
+    Batch, ChunkSet, Config, EntryRange, FetchRequest, FetchResponse, HardState, Link, Log, Members, Rng,
+    Stage, Task, Time,
 };
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -126,4 +126,24 @@ fn a_node_that_is_only_behind_votes_once_it_has_what_may_not_be_committed() {
     cx.log.set_stage(e(2), Some(Stage::Verified { aged_at: cx.now }));
     cx.log.set_stage(e(2), Some(Stage::Lacking(ChunkSet::all())));
     assert!(cx.log.lapse_excuse() && !cx.log.excuse() && !cx.log.may_serve());
+}
+
+/// Every thousandth entry is a hole, so they are 100 kB apart. Each request would cost three syncs.
+#[test]
+fn many_scattered_holes_share_their_requests() {
+    let first_request = |holes: u64| {
+        let mut log =
+            Log::new(chain(0), holdings(&[]), Default::default(), e(0), e(0), Vec::new(), founded(3));
+        log.adopt(chain(holes * 1000), e(0), &founded(3));
+        (0..holes)
+            .for_each(|hole| log.fill(EntryRange { after: e(hole * 1000 + 1), last: e(hole * 1000 + 1000) }));
+        let config = Config { io_unit_bytes: 1 << 20, ..config() };
+        let cx = Context::new(config, Time::ZERO, Rng::new(0), HardState::default(), log);
+        let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
+        repair.on_target(Members::default(), cx.now);
+        repair.requests(&cx).remove(0)
+    };
+    let request = |span| FetchRequest::Entries { leader_id: e(1).leader_id, span };
+    assert_eq!(first_request(5), request(0..100));
+    assert_eq!(first_request(40), request(0..2_000_100));
 }

@@ -37,7 +37,7 @@ impl Storage {
     }
 
     pub(super) fn restore_padding(&mut self, findings: &Findings) -> Result<(), Failure> {
-        findings.bad_padding.iter().try_for_each(|bad| self.log.restore_padding(bad.padding.clone()))
+        self.log.restore_padding(&Vec::from_iter(findings.bad_padding.iter().map(|bad| bad.padding.clone())))
     }
 
     /// The block that a write which begins or ends at `edge` would share, if that cannot be read. No write may

@@ -98,3 +98,24 @@ fn holes_that_are_filled_out_of_order_cost_no_neighbour() {
 fn holes_in_a_recycled_segment_cost_no_neighbour() {
     assert_eq!(repair_together(Node::recycling(&[10, 20]), 2, SIZES, |_| {}), 1);
 }
+
+#[test]
+fn bad_padding_in_many_places_is_repaired_together_and_costs_no_entry() {
+    let mut node = Node::new();
+    let ends = [(); 3].map(|()| node.append(&[10]).range.last.end);
+    node.save();
+    ends.iter().for_each(|end| node.flip(end - 1));
+    let before = node.disk.copy();
+    node.disk.state().calls = Some(Vec::new());
+    assert_eq!(node.storage.examine(&node.metadata.holdings, 0..ends[2]).unwrap(), (Vec::new(), true));
+    let calls = node.disk.state().calls.take().unwrap();
+    let is_journal =
+        |(name, call): &&(String, Call)| name == REPAIR_JOURNAL && matches!(call, Call::Write(..));
+    assert_eq!(calls.iter().filter(is_journal).count(), 1);
+    assert_eq!(reopen(&node.disk).local_damage, 0);
+    let mut rng = Rng::new(1);
+    for made in (0..=calls.len()).flat_map(|made| [made; 4]) {
+        let disk = after_power_loss(&before, &calls[..made], &mut rng);
+        assert_eq!(reopen(&disk).found.holdings, node.metadata.holdings);
+    }
+}

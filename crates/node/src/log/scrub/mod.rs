@@ -200,21 +200,26 @@ impl Open {
     fn log_job(&self, mut rest: Range<Offset>, units: u64, size: u64) -> ScrubJob {
         let (reader, goes_forwards) = (self.reader(), self.scrubber.has_seen_everything());
         Box::new(move |pace| {
-            let (mut bytes, mut suspicion) = (0, None);
-            while !rest.is_empty() && bytes < units * size && suspicion.is_none() {
+            let (mut bytes, mut limit, mut suspect) = (0, units * size, None::<Range<Offset>>);
+            while !rest.is_empty() && bytes < limit {
                 let length = size.min(rest.end - rest.start);
                 let unit =
                     if goes_forwards { rest.start..rest.start + length } else { rest.end - length..rest.end };
                 pace.spend(length);
                 let verified = reader.verify(unit.clone());
-                suspicion = verified.is_none().then(|| Suspicion::Log(unit.clone()));
+                if verified.is_none() {
+                    // Each report costs a save, so it takes in the rest of the bout.
+                    limit = limit.min(bytes + UNITS_PER_BOUT * size);
+                    let all = suspect.get_or_insert(unit.clone());
+                    *all = all.start.min(unit.start)..all.end.max(unit.end);
+                }
                 let done = verified.unwrap_or(unit);
                 // What a large entry had beyond the unit.
                 (0..(done.end - done.start - length) / size).for_each(|_| pace.spend(size));
                 bytes += done.end - done.start;
                 rest = if goes_forwards { done.end..rest.end } else { rest.start..done.start };
             }
-            Scrubbed { next: Place::Log(rest), bytes, suspicion }
+            Scrubbed { next: Place::Log(rest), bytes, suspicion: suspect.map(Suspicion::Log) }
         })
     }
 
