@@ -12,6 +12,4 @@ and a file of its own.
 - With `--fsync-window 5s` and no labels, writes once stopped for 54 s at bbff0a6 while two members misbehaved. That run was not kept. In 600 seeds of
   `--climate unruly` with those settings, the longest wait was 24 s before [H10](h10-a-slow-node-outside-a-rack.md) was fixed, and 23 s after.
 - The gaps of up to 3 s [on a busy machine](../../docs/results/failover.md#a-busy-machine) were never traced. They are far within promise 5.
-- A recovery seems to take time by the square of the leaderships in the retained log. In one run on a busy machine, with 26,000 of them, a blackout took 63 s. It takes a cluster
-  that writes little and flaps for days. A lead, not tried: `Chain::piece_together` searches all that it has reached for each range.
 - A follower that replays for minutes deletes no log meanwhile.
