@@ -1,5 +1,6 @@
 //! The Lease service.
 
+use super::backlog::Backlog;
 use super::{Answer, Backend, Piece, errors, mismatch};
 use crate::admission::Resource;
 use crate::host::Monotonic;
@@ -7,7 +8,8 @@ use crate::proto::etcdserverpb as pb;
 use caulk_node::kv::{Command, LeaseId, Margin, Outcome, Response};
 use caulk_node::{Clock, Error, Freshness, Reply, Request};
 use futures_util::FutureExt;
-use futures_util::stream::{BoxStream, Stream, StreamExt};
+use futures_util::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -64,23 +66,33 @@ pub fn keep_alive(
     requests: BoxStream<'static, Answer<pb::LeaseKeepAliveRequest>>,
 ) -> impl Stream<Item = Answer<(pb::LeaseKeepAliveResponse, Piece)>> {
     let backend = Arc::new(backend.urgently());
-    let start = move |request: Answer<_>| {
+    let backlog = Backlog::new(requests.map_ok(|request| request.id).boxed(), backend.account.clone());
+    let backlog = Arc::new(Mutex::new(backlog));
+    let start = move |(request, count): (Answer<i64>, usize)| {
         let claim = backend.account.claim(Resource::RequestBytes, RENEWAL_BYTES);
         let request = if claim.is_some() { request } else { Err(errors::status(Error::Overloaded)) };
         let backend = backend.clone();
         async move {
-            let pb::LeaseKeepAliveRequest { id } = request?;
+            let id = request?;
             let answer = promise(&backend, Command::Renew(LeaseId(id), Margin::NONE)).await?;
-            Ok((backend, id, answer, claim))
+            Ok((backend, id, count, answer, claim))
         }
     };
-    let finish = |renewed: Answer<(Arc<Backend>, _, _, _)>| async move {
-        let (backend, id, answer, _claim) = renewed?;
+    let finish = |renewed: Answer<(Arc<Backend>, _, usize, _, _)>| async move {
+        let (backend, id, count, answer, _claim) = renewed?;
         let response = freshen(&backend, LeaseId(id), answer).await?;
         let Outcome::Renewed { ttl_seconds: ttl } = response.outcome else { return Err(mismatch()) };
-        Ok((pb::LeaseKeepAliveResponse { header: backend.header(response.revision), id, ttl }, Piece::Whole))
+        let response = pb::LeaseKeepAliveResponse { header: backend.header(response.revision), id, ttl };
+        Ok(stream::repeat(Ok((response, Piece::Whole))).take(count))
     };
-    in_turn(requests.map(start)).map(finish).buffer_unordered(RENEWALS_AT_ONCE)
+    let source = backlog.clone();
+    let renewals = stream::poll_fn(move |context| source.lock().poll_next(context)).map(start);
+    let mut answers =
+        Box::pin(in_turn(renewals).map(finish).buffer_unordered(RENEWALS_AT_ONCE).try_flatten());
+    stream::poll_fn(move |context| {
+        backlog.lock().read(context);
+        answers.poll_next_unpin(context)
+    })
 }
 
 /// Answers come in the order of their requests, as from etcd, unless that would make one stale. An error ends the

@@ -1,6 +1,7 @@
 //! One function for each call, from message to message. None knows which transport carries it.
 
 pub mod auth;
+mod backlog;
 mod caller;
 pub mod cluster;
 pub mod election;
