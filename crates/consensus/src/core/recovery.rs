@@ -263,7 +263,7 @@ impl Consensus {
             }
             // Its peers lack something that it had skipped, which is therefore damage after all.
             Outcome::Stalled if self.is_serving() => {
-                self.cx.log.demand_all();
+                self.cx.log.end_excuse();
                 self.on_damage();
                 self.on_repair_stalled();
             }

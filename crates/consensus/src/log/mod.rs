@@ -275,9 +275,9 @@ impl Log {
         self.skipped.checkpoints_after = self.skipped.checkpoints_after.map(|had| had.max(end));
     }
 
-    /// Whatever it lacks keeps the node from serving, until the log is whole.
-    pub(crate) fn demand_all(&mut self) {
-        (self.skipped.checkpoints_after, self.is_excused) = (None, false);
+    /// Nobody in reach has what it lacks, so that keeps the node from serving again.
+    pub(crate) fn end_excuse(&mut self) {
+        self.is_excused = false;
     }
 
     /// The newest aged checkpoint from which the held log leads on, or else the empty state.
@@ -537,7 +537,7 @@ impl Log {
         let mut bases = whole.map(|checkpoint| checkpoint.at).chain([EntryId::GENESIS]);
         self.rebuild_from = bases.find(|&base| self.leads_on_from(base));
         if self.anchored && self.is_whole() {
-            self.demand_all();
+            (self.skipped.checkpoints_after, self.is_excused) = (None, false);
         }
     }
 }

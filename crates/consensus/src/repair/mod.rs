@@ -37,6 +37,8 @@ pub struct Repair {
     witnesses: Members,
     /// When something last arrived, or repair began.
     progress_at: Time,
+    /// When something last did arrive.
+    fetched_at: Option<Time>,
     /// There was something to fetch at the last look.
     is_active: bool,
     /// There was damage, too.
@@ -72,6 +74,7 @@ impl Repair {
             hopeless: Vec::new(),
             witnesses: Members::default(),
             progress_at: now,
+            fetched_at: None,
             is_active: false,
             was_damaged: false,
             awaited: None,
@@ -112,7 +115,9 @@ impl Repair {
 
     /// R9: whether this repair is getting on, but is taking too long for an election to wait for it.
     pub fn holds_up_election(&self, cx: &Context) -> bool {
-        self.awaited.is_some_and(|since| since + ELECTION_WAITS <= cx.now) && self.is_progressing(cx)
+        // A new target is no progress here, or two that lack the same could keep vouching for each other, and hide a loss.
+        self.awaited.is_some_and(|since| since + ELECTION_WAITS <= cx.now)
+            && self.fetched_at.is_some_and(|at| cx.now < at + cx.config.election_timeout / 2)
     }
 
     pub fn on_link(&mut self, peer: Member, up: bool, now: Time) {
@@ -312,7 +317,7 @@ impl Repair {
     fn on_progress(&mut self, from: Member, cx: &mut Context) {
         self.fetcher.delivered(from);
         self.fetcher.count_progress(cx.now);
-        self.progress_at = cx.now;
+        (self.progress_at, self.fetched_at) = (cx.now, Some(cx.now));
         cx.schedule.save_soon(cx.now);
     }
 }
