@@ -87,6 +87,7 @@ enum Command {
 
 fn main() -> ExitCode {
     parse().and_then(run).unwrap_or_else(|error| {
+        limit_last_words(1);
         let broken_pipe = |error: &std::io::Error| error.kind() == std::io::ErrorKind::BrokenPipe;
         // A bare broken pipe is a reader, such as `head`, that has seen enough.
         if !(error.chain().len() == 1 && error.downcast_ref().is_some_and(broken_pipe)) {
@@ -96,6 +97,17 @@ fn main() -> ExitCode {
     })
 }
 
+fn is_serve() -> bool {
+    std::env::args_os().nth(1).is_some_and(|command| command == "serve")
+}
+
+/// A node that has failed must end, so that it can be restarted. Any other command waits for its reader.
+fn limit_last_words(exit_code: i32) {
+    if is_serve() {
+        caulk_server::process::exit_soon(exit_code);
+    }
+}
+
 /// Also warns of settings that have no effect: `serve` in its log, and the other commands at once.
 fn parse() -> Result<Command> {
     let text = |text: OsString| text.into_string().ok();
@@ -103,13 +115,18 @@ fn parse() -> Result<Command> {
         std::env::vars_os().filter_map(|(name, value)| text(name).zip(text(value))).collect();
     let mut warnings = caulk_server::misspelt_variables(&Command::command(), &environment);
     let mut words: Vec<OsString> = std::env::args_os().collect();
-    if words.get(1).is_some_and(|command| command == "serve") {
+    if is_serve() {
         let flags = words.drain(2..).map(text).collect::<Option<_>>().context("a flag is not valid UTF-8")?;
         let line = CommandLine::gather(flags, &environment)?;
         words.extend(line.words.into_iter().map(OsString::from));
         warnings.extend(line.warnings);
     }
-    let mut command = Command::parse_from(words);
+    let mut command = Command::try_parse_from(words).unwrap_or_else(|error| {
+        if error.use_stderr() {
+            limit_last_words(error.exit_code());
+        }
+        error.exit()
+    });
     match &mut command {
         Command::Serve { args, .. } => args.warnings = warnings,
         _ => warnings.iter().for_each(|warning| eprintln!("warning: {warning}")),

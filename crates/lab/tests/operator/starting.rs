@@ -2,11 +2,12 @@
 
 use crate::{Running, command, fails, wait_for_words};
 use anyhow::{Result, ensure};
-use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY};
-use std::io::Read;
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll};
+use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::UnixDatagram;
+use std::os::unix::net::{UnixDatagram, UnixStream};
 
 fn lone(args: &[&str]) -> Options {
     Options { nodes: 1, args: args.iter().map(|&arg| arg.into()).collect(), ..Options::default() }
@@ -31,6 +32,24 @@ fn bad_flags_get_a_clear_error_and_leave_no_trace() -> Result<()> {
     ] {
         fails(&format!("serve --data-dir {} {flags}", dir.display()), words)?;
         ensure!(!dir.exists(), "{flags} made the data directory");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_start_that_fails_ends_although_standard_error_is_full() -> Result<()> {
+    let cluster = Cluster::new(&lone(&[]))?;
+    let (_unread, mut full) = UnixStream::pair()?;
+    full.set_nonblocking(true)?;
+    while full.write(b"x").is_ok() {}
+    full.set_nonblocking(false)?;
+    let start = |flags| {
+        let mut serve = command(&format!("serve --data-dir {} {flags}", cluster[0].data_dir.display()))?;
+        anyhow::Ok(Running(serve.stderr(OwnedFd::from(full.try_clone()?)).spawn()?))
+    };
+    for (mut node, code) in [(start("--client-cert-auth")?, 1), (start("--retain-bytes lots")?, 2)] {
+        let end = poll(PROMISED_RECOVERY, || node.0.try_wait().ok().flatten());
+        ensure!(end.and_then(|end| end.code()) == Some(code), "{end:?}");
     }
     Ok(())
 }

@@ -52,6 +52,14 @@ pub(crate) fn abort_on_panic() {
     }));
 }
 
+/// For a node that is about to say why it ends. That may block, if nobody reads it.
+pub fn exit_soon(code: i32) {
+    _ = std::thread::Builder::new().spawn(move || {
+        std::thread::sleep(crate::logging::LAST_PATIENCE);
+        std::process::exit(code)
+    });
+}
+
 /// Runs this program again in this process, with the same command line. To the node that is a crash and a start. It
 /// returns only if that fails. `began_in` is the path that the working directory had at first.
 pub(crate) fn start_afresh(began_in: Option<PathBuf>) -> io::Error {
