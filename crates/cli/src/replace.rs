@@ -37,14 +37,14 @@ pub struct Replace {
     /// How long to wait for anything to happen, such as for the new machine to be started
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10m")]
     timeout: Duration,
-    /// Go on with a learner at that URL that this run did not add, and that does not have the old member's name
+    /// Go on with a learner at that URL that this run is not known to have added, and that does not have the old member's name
     // Off because nothing shows whose place such a learner is to take. If two runs adopt the same one, two members go.
     #[arg(long)]
     adopt: bool,
     /// The members besides the old and the new, when this run saw that the one at `peer_url`, if any, is a newcomer.
     #[arg(skip)]
     others_at_first: Option<Vec<pb::Member>>,
-    /// The cluster has said that this run added the newcomer.
+    /// The cluster has said that this run added a member at `peer_url`.
     #[arg(skip)]
     has_added: bool,
 }
@@ -107,9 +107,9 @@ impl Replace {
         if let (Some(old), Some(new)) = (old, new) {
             check_for_rival(old, new, at_first, &others)?;
             ensure!(
-                self.has_added || self.adopt || new.name.is_empty() || new.name == old.name,
-                "the learner at {}, {}, was not added by this run, and may be taking another member's place. So {} was \
-                 not removed. If no other replacement was given that address, run this again with --adopt",
+                self.adopt || new.name.is_empty() || new.name == old.name || self.is_own(new, dialer).await?,
+                "the learner at {}, {}, is not known to have been added by this run, and may be taking another member's \
+                 place. So {} was not removed. If no other replacement was given that address, run this again with --adopt",
                 self.peer_url,
                 new.name,
                 old.name
@@ -150,6 +150,18 @@ impl Replace {
             }
             (Err(error), _) => Err(error.into()),
         }
+    }
+
+    /// A member's id is a hash of its address. So once one has been removed there, nothing tells whose addition the next is.
+    async fn is_own(&self, new: &pb::Member, dialer: &Dialer) -> Result<bool> {
+        if !self.has_added {
+            return Ok(false);
+        }
+        // It is the node that has just given the list.
+        let status = dialer.status(&self.dial.endpoints[0], ROUND_TIMEOUT / 4).await;
+        let mut members = status.into_iter().flat_map(|status| status.members);
+        let same = members.find(|it| new.peer_ur_ls == [&*it.address] && it.name == new.name);
+        Ok(!same.ok_or_else(|| tonic::Status::unavailable("no status"))?.added_again)
     }
 
     /// The old member and the new one. They may have the same name.

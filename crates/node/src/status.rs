@@ -168,6 +168,8 @@ pub struct MemberStatus {
     pub kind: MemberKind,
     /// It is a learner that becomes a voter as soon as it has caught up.
     pub promote: bool,
+    /// A member at its address has lately been removed.
+    pub added_again: bool,
     /// The only directory that counts for it, in hexadecimal. With `None`, none does.
     pub directory: Option<String>,
     /// How far it is behind, if it follows as a learner and this node leads.

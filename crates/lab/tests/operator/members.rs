@@ -3,6 +3,7 @@
 use crate::{Running, command, endpoints, fails, outcome, post, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Node, Options, PROMISED_RECOVERY, poll};
+use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;
 
 fn etcdctl(node: &Node, line: &str) -> Result<(bool, String)> {
@@ -210,6 +211,25 @@ fn replace_takes_a_learner_of_unknown_purpose_only_when_told_to() -> Result<()> 
     let list = expect(&cluster[0], "member list", true, &peer_url(&cluster[1]))?;
     ensure!(list.lines().count() == 3, "{list}");
     Ok(())
+}
+
+/// While the run is not looking, its learner is removed, and another is added at the same address.
+#[test]
+fn replace_does_not_take_a_later_learner_for_its_own() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let (at, new, log) = (endpoints(&cluster), cluster.add_machine()?, cluster.dir().join("replace.log"));
+    let (url, output) = (peer_url(&cluster[new]), File::create(&log)?);
+    let mut replace = command(&format!("replace n2 --peer-url {url} {at}"))?;
+    let run = Running(replace.stdout(output.try_clone()?).stderr(output).spawn()?);
+    wait_for_words(&log, "--initial-cluster ")?;
+    let signal = |signal| kill_process(Pid::from_child(&run.0), signal);
+    signal(Signal::STOP)?;
+    expect(&cluster[0], &format!("member remove {}", id_of(&cluster, new)?), true, "removed")?;
+    let printed = expect(&cluster[0], &format!("member add own --learner --peer-urls {url}"), true, "added")?;
+    signal(Signal::CONT)?;
+    let _running = start_with(&cluster[new], &printed_flags(&printed))?;
+    wait_for_words(&log, "--adopt")?;
+    expect(&cluster[0], "member list", true, &peer_url(&cluster[1])).map(drop)
 }
 
 #[test]

@@ -102,6 +102,7 @@ impl Replica {
             rack: info.rack.clone(),
             kind: kind_of(info, configuration),
             promote: info.promote,
+            added_again: configuration.has_taken_back(info.member()),
             directory: info.directory.map(hexadecimal),
             supported_versions: self.consensus().and_then(|consensus| consensus.versions_of(info.member())),
             lag_bytes: self.consensus().and_then(|consensus| consensus.learner_lag(info.member())),
