@@ -21,5 +21,6 @@ would offer different bytes under one name. And a gap can span many segments and
 is found there on every disk, that is a new loss. Giving up that log used to make room for the checkpoint on a full disk, so `--accept-few-copies` still does it, and the plan says so.
 So does a recovery in which no member's metadata or entries show that the older log leads to the state that is kept. It may then be of another history.
 
-**Tests.** Scripts `forced_recovery/records_before_a_lost_entry_are_kept` and `forced_recovery/a_gap_is_given_up_for_good`. The simulator fails a plan that
+**Tests.** Scripts `forced_recovery/records_before_a_lost_entry_are_kept`, `forced_recovery/a_gap_is_given_up_for_good`,
+`forced_recovery/few_copies_give_up_the_log_before_a_gap` and `forced_recovery/more_is_unreadable_than_was_shown`. The simulator fails a plan that
 makes an intact entry unreadable. Planted bug `recovery-drops-the-log-before-a-gap`.

@@ -3,7 +3,7 @@
 **Status: open.** Most of it is fixed. Who found it was not recorded.
 
 **How it showed.** One address opened 16,000 watch streams and 1,900 connections, and read 180 MB at an old revision. The node grew by 620 MB, where the
-threat model allows 512. That now takes 398 MB, but the same read inside a transaction that writes still gets past the bound. Other clients' shares are not affected.
+threat model allows 512. That now takes under 400 MB, also inside a transaction that writes, but there are other ways past the bound. Other clients' shares are not affected.
 
 **Cause.** Each pool was sized so that an attack on it alone fits, and nothing limited their sum.
 
@@ -14,21 +14,32 @@ took 700 MB together, and now take 430.
 Its connections count too, at 48 KiB each. So do the views of old revisions that its reads need: a request brings its client's `MemoryShare` into the node, and a
 job that makes a view is allowed only what is free there. And no single claim, such as a list, may take the sum beyond 416 MiB.
 
-**Cost.** An address with 16,000 streams has under 100 MiB for all else. Past that its large lists are dropped, its reads that need a large view get
-`too many requests`, and at 416 MiB its new connections are closed.
+A forwarded request that names a revision also names its client's address, and the leader counts its views in that address's share there. With the read inside
+a transaction that writes, sent through a follower, the leader grew by 551 MB, and now by under 400.
+
+At first a job was charged its whole allowance, up to 192 MiB, however little it took. A tester pointed that out. An honest address with 11,000 streams
+that read old revisions was refused 48 of 2,480 new streams. A job is now charged as it grows, in steps of 4 MiB, and stops if the room has gone. None of 2,846 was refused.
+
+HTTP/2 kept 112 KiB of a header that never ended, on each connection. With the streams that came to 615 MB, and now to 335. A connection is closed once an unfinished header
+is over the 16 KiB that a whole one may have.
+
+**Cost.** An address with 16,000 streams has under 100 MiB for all else. Past that its large lists are dropped, its reads and transactions that need a large view get
+`too many requests`, and at 416 MiB its new connections are closed. A forwarded request has one more byte, or 17. Clients on the
+loopback addresses of different members are one source to the leader, as far as these views go.
 
 **What is left** is in no account.
 
-- The views of a transaction that writes, up to 192 MiB. The leader runs it, and the request does not say from which address another member had it. It could, at the
-  cost of a field in every forwarded write.
+- What the node keeps for a moment of any writes. Beside those streams and connections, 300 MB of puts, each overwritten at once, made it grow by 733 MB.
 - Views of under 4 MiB, up to 128 MiB. They are counted, and not refused.
 - Events that wait for a source's streams, up to 128 MiB. Those of [one huge revision](s48-a-watch-of-one-past-deletion.md) can take 450 MB by themselves, and
   a watcher must be given a revision whole. No share that leaves room for that is enough for what the usual load [needs](h30-three-nodes-refuse-the-usual-load.md) while commits age.
-- What a hostile connection holds beyond 48 KiB, up to 200 kB. HTTP/2 and TLS do not say, and to count every connection for that much would leave an honest proxy nothing.
+- What a hostile connection holds beyond 48 KiB, in unfinished frames and records and in unsent ones. HTTP/2 and TLS do not say, and to count every connection for that much would leave an honest proxy nothing.
 
-Letting the node's pools shrink whenever any account is full would cover the first three, but one client could then have another's reads refused. It was not built.
+Letting the node's pools shrink whenever any account is full would cover the views and the events, but one client could then have another's reads refused. It was not built.
 
 **Tests.** `a_sources_shares_of_all_the_pools_are_limited_together_and_a_release_in_one_makes_room_in_another` and
 `connections_old_revisions_and_a_list_must_fit_beside_all_else_that_their_source_holds` in `admission/pools.rs`, and
-`a_view_is_allowed_no_more_than_is_free_in_its_clients_share` in `service/views.rs`. Expected to fail:
+`a_view_is_allowed_no_more_than_is_free_in_its_clients_share` and `a_job_is_charged_for_what_it_has_taken_and_stops_if_its_client_has_taken_the_rest`
+in `service/views.rs`, `a_header_that_grows_without_end_closes_its_connection` in `api/costly_frames.rs`, and the script
+`a_forwarded_write_is_charged_for_its_view`. Expected to fail:
 [`s49_one_address_fills_several_pools`](../../bug-tests/open/s49_one_address_fills_several_pools.py).

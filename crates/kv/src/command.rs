@@ -41,6 +41,11 @@ impl Command {
         }
     }
 
+    /// Whether any of its ranges names a revision.
+    pub fn reads_at_a_revision(&self) -> bool {
+        matches!(self, Command::Op(op) if op.any(&|op| matches!(op, Op::Range(range) if range.revision.0 > 0)))
+    }
+
     /// Whether it can make the store larger, and so is refused while the disks are full.
     pub fn may_grow(&self) -> bool {
         match self {

@@ -71,7 +71,17 @@ impl Search {
 
     /// Whether it has exceeded its allowance. It then keeps nothing more, and is of no further use.
     pub fn is_too_large(&self) -> bool {
-        self.version_bytes + self.list_bytes > self.allowance
+        self.bytes() > self.allowance
+    }
+
+    /// The memory that it has taken so far.
+    pub fn bytes(&self) -> u64 {
+        self.version_bytes + self.list_bytes
+    }
+
+    /// Lowers its allowance, if that was more.
+    pub fn allow_at_most(&mut self, bytes: u64) {
+        self.allowance = self.allowance.min(bytes);
     }
 
     /// The revision that the way forwards needs next, unless nothing is left for it to find.

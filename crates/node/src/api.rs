@@ -26,8 +26,18 @@ pub struct Origin {
     pub share: Option<Arc<dyn MemoryShare>>,
 }
 
+/// Names a client on every member, so that the leader can tell for whom it runs a request that was forwarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientAddress(pub [u8; 16]);
+
+/// Gives any client's share of this node, even if it has no connection here.
+pub type MemoryShares = Box<dyn Fn(ClientAddress) -> Arc<dyn MemoryShare> + Send + Sync>;
+
 /// One limit on the memory of a client, both for what the driver holds for it and for the old revisions that it reads.
 pub trait MemoryShare: Send + Sync {
+    /// Whose it is.
+    fn address(&self) -> ClientAddress;
+
     /// How much more it may have.
     fn free_bytes(&self) -> u64;
 

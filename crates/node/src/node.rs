@@ -1,6 +1,6 @@
 //! The node as its driver sees it.
 
-use crate::api::{Founding, FoundingError, Origin, Output, Request, RequestId, StreamId};
+use crate::api::{Founding, FoundingError, MemoryShares, Origin, Output, Request, RequestId, StreamId};
 use crate::config::{Config, Machine};
 use crate::job::{Done, Pace};
 use crate::log::{Caller, RecoverError, RecoverReply, RecoverStep, Replica, SealedCard};
@@ -25,6 +25,11 @@ impl Node {
     pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Node, Refusal> {
         let service = Service::new(config.clone(), machine.seed);
         Ok(Node { replica: Replica::open(config, machine, pace)?, service })
+    }
+
+    /// From now on, the old revisions that this node reads as a leader count against their clients.
+    pub fn set_shares(&mut self, shares: MemoryShares) {
+        self.service.shares = Some(shares);
     }
 
     /// Takes any bytes: what is not a message of this cluster changes nothing.

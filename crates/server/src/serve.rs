@@ -87,6 +87,8 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let handshaker =
         Handshaker::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
     let naps = Arc::new(Naps::new()?);
+    let mut listener = Listener::new(&args, settings, limits, client_tls, handle.clone());
+    listener.run_dir = Some(run_dir);
     let node_thread = NodeThread {
         config,
         machine,
@@ -95,12 +97,11 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
         restoring,
         ports,
         limits,
-        handle: handle.clone(),
+        handle,
         naps: naps.clone(),
+        shares: listener.shares(),
     };
 
-    let mut listener = Listener::new(&args, settings, limits, client_tls, handle);
-    listener.run_dir = Some(run_dir);
     let listener = Arc::new(listener);
     let ports_and_routes = [(client_ports, Routes::Everything), (monitoring_ports, Routes::Monitoring)];
     let runtime = Arc::new(runtime(args.tuning.client_threads.into(), naps)?);

@@ -105,6 +105,20 @@ impl World {
         Ok(Plan::new(&statements, 0).is_ok_and(|plan| plan.is_undecided()))
     }
 
+    /// A run that only prints its plan. Returns whether one with `--accept-loss` would have stopped there too.
+    #[cfg(test)]
+    pub fn dry_run(&mut self, present: NodeSet) -> Check<Option<bool>> {
+        let statements = self.tell(present, &RecoverStep::Ask, &mut 0)?.unwrap_or_default();
+        let Ok(plan) = Plan::new(&statements, 0) else { return Ok(None) };
+        let plan = self.apply_flags(plan);
+        self.tell(present, &plan.remember(), &mut present.len())?;
+        Ok(Some(plan.falls_short_of().is_some()))
+    }
+
+    fn apply_flags(&mut self, plan: Plan) -> Plan {
+        self.choose_branch(if self.accepts_few_copies { plan.without_gaps() } else { plan })
+    }
+
     /// Whether it would refuse because too few of the voters answer.
     #[cfg(test)]
     pub fn recover_finds_too_few(&mut self, present: NodeSet) -> Check<bool> {
@@ -245,7 +259,7 @@ impl World {
             statements = later;
         }
         let mut plan = match Plan::new(&statements, PLAUSIBLE_CLOCK.start + self.now.as_micros() as u64) {
-            Ok(plan) => self.choose_branch(plan),
+            Ok(plan) => self.apply_flags(plan),
             Err(refusal) => return Ok(Some(self.note_refusal(refusal))),
         };
         let (mut step, give_up_at) = (plan.fence(), self.now + patience);
@@ -272,7 +286,7 @@ impl World {
         self.tally.add("forced recoveries that left a gap", (!gaps.is_empty()).into());
         self.eras().gaps.insert(forced.era, gaps);
         if self.eras().kept.len() == 1 {
-            self.oracle.judge_plan(&plan)?;
+            self.oracle.judge_plan(&plan, self.accepts_few_copies)?;
         }
         self.tell(told, &plan.apply(), &mut steps).map(|_| None)
     }

@@ -8,7 +8,7 @@
 //! A leader's own clients take the same route, less the encoding.
 
 use super::write_request::WriteRequest;
-use crate::api::{Error, Receipt, Reply, Request, Verdict};
+use crate::api::{ClientAddress, Error, Receipt, Reply, Request, Verdict};
 use bytes::Bytes;
 use caulk_consensus::{Configuration, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv as kv;
@@ -47,7 +47,7 @@ pub(super) enum ForwardRequest {
     /// Asks for Raft's read index.
     ReadIndex,
     /// A read, or a change of members. Both may be asked many times.
-    Read(kv::Credential, Arc<Request>),
+    Read(kv::Credential, Arc<Request>, Option<ClientAddress>),
     Write(WriteRequest),
     /// A change of members that another leadership may have begun.
     InheritedChange(kv::Credential, Arc<Request>),

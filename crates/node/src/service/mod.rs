@@ -28,7 +28,9 @@ mod views;
 mod watches;
 mod write_request;
 
-use crate::api::{Error, Origin, Output, Request, RequestId, StreamId};
+use crate::api::{
+    ClientAddress, Error, MemoryShare, MemoryShares, Origin, Output, Request, RequestId, StreamId,
+};
 use crate::config::Config;
 use crate::job::Done;
 use crate::log::{Era, Replica};
@@ -44,6 +46,7 @@ use leader::Leader;
 use outbox::Outbox;
 use proposer::BatchBuilder;
 use state::State;
+use std::sync::Arc;
 use std::time::Duration;
 use views::{Rewound, ViewCache};
 use watches::{CaughtUp, Watches};
@@ -58,6 +61,7 @@ pub struct Service {
     leader: Leader,
     watches: Watches,
     views: ViewCache,
+    pub shares: Option<MemoryShares>,
     forwarder: Forwarder,
     out: Outbox,
 }
@@ -69,6 +73,7 @@ struct Context<'a> {
     replica: &'a mut Replica,
     applier: &'a Applier,
     views: &'a mut ViewCache,
+    shares: Option<&'a MemoryShares>,
     forwarder: &'a mut Forwarder,
     out: &'a mut Outbox,
 }
@@ -101,6 +106,7 @@ impl Service {
             leader: Leader::default(),
             watches: Watches::new(&config),
             views: ViewCache::default(),
+            shares: None,
             forwarder: Forwarder::new(config.me(), seed),
             out: Outbox::default(),
             config,
@@ -282,10 +288,19 @@ impl Service {
     }
 
     fn enter<'a>(&'a mut self, replica: &'a mut Replica) -> (Handlers<'a>, Context<'a>) {
-        let Service { config, applier, calls, leader, watches, views, forwarder, out, .. } = self;
+        let Service { config, applier, calls, leader, watches, views, shares, forwarder, out, .. } = self;
         (
             Handlers { calls, leader, watches },
-            Context { config, now: replica.now(), replica, applier, views, forwarder, out },
+            Context {
+                config,
+                now: replica.now(),
+                replica,
+                applier,
+                views,
+                shares: shares.as_ref(),
+                forwarder,
+                out,
+            },
         )
     }
 
@@ -307,6 +322,10 @@ impl Service {
 }
 
 impl<'a> Context<'a> {
+    fn share_of(&self, client: Option<ClientAddress>) -> Option<Arc<dyn MemoryShare>> {
+        self.shares.zip(client).map(|(share_of, client)| share_of(client))
+    }
+
     /// The newest entry that this node knows to be committed. The log forgets that when it reads its disk afresh.
     fn known_commit(&self) -> EntryId {
         let commit = self.replica.last_commit();
@@ -323,11 +342,15 @@ impl<'a> Context<'a> {
 impl Handlers<'_> {
     fn deliver(&mut self, message: ForwardMessage, cx: &mut Context) {
         match message {
-            ForwardMessage::Request { id, leader_id, request: ForwardRequest::Read(credential, read) } => {
+            ForwardMessage::Request {
+                id,
+                leader_id,
+                request: ForwardRequest::Read(credential, read, client),
+            } => {
                 if matches!(*read, Request::ChangeMembers(_)) {
                     self.calls.admit_change((id, leader_id), credential, read, false, cx);
-                } else {
-                    self.calls.admit(Caller::Peer(id), credential, read, cx);
+                } else if let Some(number) = self.calls.admit(Caller::Peer(id), credential, read, cx) {
+                    self.calls.note_origin(number, Origin { seen: None, share: cx.share_of(client) });
                 }
             }
             ForwardMessage::Request {

@@ -2,7 +2,7 @@
 
 use super::forwarder::{ForwardMessage, ForwardRequest, ForwardResponse, Forwarder, WireReply};
 use super::write_request::WriteRequest;
-use crate::api::{Error, Request};
+use crate::api::{ClientAddress, Error, Request};
 use crate::packet::{Outgoing, Packet, Stamp};
 use bytes::Bytes;
 use caulk_consensus::{Change, Index, LeaderId, Member, Term, Time, Version, Versions};
@@ -20,9 +20,13 @@ fn forward_batches() -> [Bytes; 2] {
     let put = Arc::new(Request::Kv { command: Command::Op(Op::Put(put)), serializable: false });
     let finalize = Arc::new(Request::ChangeMembers(Change::Finalize(Version(2))));
     let requests = [
-        ForwardRequest::Write(WriteRequest::new(Credential::Token(TokenDigest([5; 16])), put)),
+        ForwardRequest::Write(WriteRequest::new(
+            Credential::Token(TokenDigest([5; 16])),
+            put,
+            Some(ClientAddress([7; 16])),
+        )),
         ForwardRequest::ReadIndex,
-        ForwardRequest::Read(Credential::Certificate("root".into()), finalize),
+        ForwardRequest::Read(Credential::Certificate("root".into()), finalize, None),
     ];
     (1..).zip(requests).for_each(|(number, request)| follower.ask((b, LEADER), number, 1, request));
     let asked = only_batch(&mut follower);

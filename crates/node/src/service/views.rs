@@ -8,6 +8,7 @@
 //! that it looks at.
 //!
 //! A view also counts against the [`MemoryShare`] of the client for which it is made, and is allowed no more than is free there.
+//! A job is charged for what it has taken so far. Most take little of their allowance, and the client may need the rest.
 
 use super::history::History;
 use super::outbox::Outbox;
@@ -95,8 +96,34 @@ pub(super) struct Rewound {
     wanted: Wanted,
     /// With the view's bytes. `None` if it has outgrown its allowance.
     result: Result<Option<(HistoricalView, u64)>, ReadError>,
-    /// With the charge for the whole allowance.
-    share: Option<(Share, Box<dyn Send + Sync>)>,
+    charge: Option<JobCharge>,
+}
+
+/// What a job holds of its client's share.
+struct JobCharge {
+    share: Share,
+    bytes: u64,
+    parts: Vec<Box<dyn Send + Sync>>,
+    /// The job needed more than `bytes`, and meanwhile the client had taken that for something else.
+    fell_short: bool,
+}
+
+impl JobCharge {
+    fn new(share: Share) -> JobCharge {
+        let parts = vec![share.clone().hold(SMALL_BYTES)];
+        JobCharge { share, bytes: SMALL_BYTES, parts, fell_short: false }
+    }
+
+    /// Returns whether there was room.
+    fn grow_to(&mut self, bytes: u64) -> bool {
+        let more = bytes.saturating_sub(self.bytes).next_multiple_of(SMALL_BYTES);
+        self.fell_short |= more > 0 && more > self.share.free_bytes();
+        if more > 0 && !self.fell_short {
+            self.parts.push(self.share.clone().hold(more));
+            self.bytes += more;
+        }
+        !self.fell_short
+    }
 }
 
 pub(super) enum Found {
@@ -111,16 +138,6 @@ pub(super) enum Found {
 /// `held` are the views that the request has already. Without them it is never refused, which is for one that has taken
 /// effect.
 pub(super) fn find(
-    keys: &Keys,
-    revision: Revision,
-    held: Option<&[HistoricalView]>,
-    cx: &mut Context,
-) -> Found {
-    find_within(keys, revision, held, None, cx)
-}
-
-/// The same for a client of this node.
-pub(super) fn find_within(
     keys: &Keys,
     revision: Revision,
     held: Option<&[HistoricalView]>,
@@ -176,11 +193,18 @@ pub(super) fn find_within(
     let (rewind, deletions) = (Rewind::new(store, keys, revision), state.deletions.clone());
     let rewind = if wanted.is_listing { rewind.into_listing() } else { rewind };
     cx.views.running.push(wanted.clone());
-    let share = share.map(|share| (share.clone(), share.clone().hold(wanted.allowance)));
+    let mut charge = share.cloned().map(JobCharge::new);
     cx.out.spawn("rewind", Priority::Client, move |_| {
-        let result = history.rewind(Search::new(rewind, &deletions, wanted.allowance));
+        let result = history.rewind(Search::new(rewind, &deletions, wanted.allowance), |search| {
+            if let Some(charge) = &mut charge
+                && !search.is_too_large()
+                && !charge.grow_to(search.bytes())
+            {
+                search.allow_at_most(charge.bytes);
+            }
+        });
         let result = result.map(|view| view.map(|view| (view.clone(), view.bytes())));
-        Finished::HistoricalView(Rewound { wanted, result, share })
+        Finished::HistoricalView(Rewound { wanted, result, charge })
     });
     Found::Later
 }
@@ -248,7 +272,7 @@ impl ViewCache {
 
     pub fn finish(
         &mut self,
-        Rewound { wanted, result, share }: Rewound,
+        Rewound { mut wanted, result, charge }: Rewound,
         config: &Config,
         replica: &mut Replica,
     ) {
@@ -258,10 +282,13 @@ impl ViewCache {
         match result {
             Ok(Some((view, bytes))) => {
                 self.small.extend((small_bytes(&view) > 0).then(|| view.own_bytes_while_alive()));
-                let charge = share.map(|(share, _)| share.hold(view.own_bytes()));
+                let charge = charge.map(|charge| charge.share.hold(view.own_bytes()));
                 self.kept.push(Kept { view, bytes, used: replica.now(), is_awaited: true, charge })
             }
             Ok(None) => {
+                if let Some(charge) = charge.filter(|charge| charge.fell_short) {
+                    wanted.allowance = charge.bytes;
+                }
                 self.outgrown.truncate(MAX_OUTGROWN - 1);
                 self.outgrown.push_front(wanted);
             }
@@ -312,28 +339,58 @@ impl ViewCache {
     }
 }
 
-#[test]
-fn a_view_is_allowed_no_more_than_is_free_in_its_clients_share() {
-    struct Free(u64);
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::ClientAddress;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    /// It gets nothing back.
+    struct Free(AtomicU64);
+
     impl MemoryShare for Free {
-        fn free_bytes(&self) -> u64 {
-            self.0
+        fn address(&self) -> ClientAddress {
+            ClientAddress([0; 16])
         }
 
-        fn hold(self: Arc<Self>, _: u64) -> Box<dyn Send + Sync> {
+        fn free_bytes(&self) -> u64 {
+            self.0.load(Relaxed)
+        }
+
+        fn hold(self: Arc<Self>, bytes: u64) -> Box<dyn Send + Sync> {
+            self.0.fetch_sub(bytes, Relaxed);
             Box::new(())
         }
     }
-    let (keys, revision) = (Keys::default(), Revision(1));
-    let wanted = Wanted { keys, revision, is_wide: false, is_listing: false, allowance: 64 << 20 };
-    let mut cache = ViewCache::default();
-    let allowance = |cache: &mut ViewCache, free| {
-        let share: Share = Arc::new(Free(free));
-        cache.allowance(&wanted, &[], POOL_BYTES, Some(&share), &mut Outbox::default())
-    };
-    assert_eq!(allowance(&mut cache, 0), Ok(Some(SMALL_BYTES)));
-    cache.outgrown.push_back(wanted.clone());
-    assert_eq!(allowance(&mut cache, u64::MAX), Ok(Some(POOL_BYTES)));
-    assert_eq!(allowance(&mut cache, 100 << 20), Ok(Some(96 << 20)));
-    assert_eq!(allowance(&mut cache, 70 << 20), Err(Error::Overloaded));
+
+    fn share_with(free: u64) -> Share {
+        Arc::new(Free(free.into()))
+    }
+
+    #[test]
+    fn a_job_is_charged_for_what_it_has_taken_and_stops_if_its_client_has_taken_the_rest() {
+        let share = share_with(200 << 20);
+        let mut charge = JobCharge::new(share.clone());
+        assert!(charge.grow_to(1 << 20) && share.free_bytes() == 196 << 20);
+        assert!(charge.grow_to(9 << 20) && share.free_bytes() == 188 << 20);
+        let _streams = share.clone().hold(180 << 20);
+        assert!(charge.grow_to(20 << 20) && !charge.grow_to(21 << 20));
+        assert_eq!((charge.bytes, share.free_bytes()), (20 << 20, 0));
+    }
+
+    #[test]
+    fn a_view_is_allowed_no_more_than_is_free_in_its_clients_share() {
+        let (keys, revision) = (Keys::default(), Revision(1));
+        let wanted = Wanted { keys, revision, is_wide: false, is_listing: false, allowance: 64 << 20 };
+        let mut cache = ViewCache::default();
+        let allowance = |cache: &mut ViewCache, free| {
+            let share: Share = share_with(free);
+            cache.allowance(&wanted, &[], POOL_BYTES, Some(&share), &mut Outbox::default())
+        };
+        assert_eq!(allowance(&mut cache, 0), Ok(Some(SMALL_BYTES)));
+        cache.outgrown.push_back(wanted.clone());
+        assert_eq!(allowance(&mut cache, u64::MAX), Ok(Some(POOL_BYTES)));
+        assert_eq!(allowance(&mut cache, 100 << 20), Ok(Some(96 << 20)));
+        assert_eq!(allowance(&mut cache, 70 << 20), Err(Error::Overloaded));
+    }
 }

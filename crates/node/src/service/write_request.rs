@@ -4,7 +4,7 @@
 //! transaction is eight allocations. Under load they would leave the processor's cache while it waits, and be
 //! freed by another thread than the one that made them, and both are slow.
 
-use crate::api::{Error, Request};
+use crate::api::{ClientAddress, Error, Request};
 use bytes::Bytes;
 use caulk_kv::{Credential, Meter, Store};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,8 @@ pub(super) struct WriteRequest {
     weight: u32,
     /// It is to be refused while the disks are full.
     pub may_grow: bool,
+    /// Whom its views count against, if it may need any.
+    pub client: Option<ClientAddress>,
     credential: Credential,
     #[serde(skip)]
     form: Form,
@@ -32,11 +34,12 @@ enum Form {
 }
 
 impl WriteRequest {
-    pub fn new(credential: Credential, request: Arc<Request>) -> WriteRequest {
+    pub fn new(credential: Credential, request: Arc<Request>, client: Option<ClientAddress>) -> WriteRequest {
         let may_grow = !matches!(&*request, Request::Kv { command, .. } if !command.may_grow());
         WriteRequest {
             weight: request.weight().try_into().unwrap_or(u32::MAX),
             may_grow,
+            client,
             credential,
             form: Form::Decoded(request),
         }

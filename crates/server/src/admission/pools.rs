@@ -13,7 +13,7 @@
 use super::node_room::{Admitted, Ageing, NodeRoom};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
-use caulk_node::{MemoryShare, OverloadCause};
+use caulk_node::{ClientAddress, MemoryShare, OverloadCause};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -310,6 +310,10 @@ impl Account {
 }
 
 impl MemoryShare for Account {
+    fn address(&self) -> ClientAddress {
+        self.source.into()
+    }
+
     fn free_bytes(&self) -> u64 {
         match self.fits_overdraft(Resource::ViewBytes, MOST_COUNTED_BYTES) {
             true => u64::MAX,

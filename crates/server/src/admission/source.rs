@@ -1,5 +1,6 @@
 //! The unit of fairness.
 
+use caulk_node::ClientAddress;
 use std::fmt;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
@@ -18,6 +19,21 @@ impl From<SocketAddr> for Source {
     }
 }
 
+impl From<Source> for ClientAddress {
+    fn from(source: Source) -> ClientAddress {
+        ClientAddress(match source.0 {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
+            IpAddr::V6(ip) => ip.octets(),
+        })
+    }
+}
+
+impl From<ClientAddress> for Source {
+    fn from(address: ClientAddress) -> Source {
+        SocketAddr::from((address.0, 0)).into()
+    }
+}
+
 impl fmt::Display for Source {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}{}", self.0, if self.0.is_ipv6() { "/64" } else { "" })
@@ -33,5 +49,13 @@ mod tests {
         let source = |text: &str| Source::from(text.parse::<SocketAddr>().unwrap()).to_string();
         assert_eq!(source("10.0.0.1:7"), source("[::ffff:10.0.0.1]:8"));
         assert_eq!(source("[2001:db8:0:1:2:3:4:5]:7"), "2001:db8:0:1::/64");
+    }
+
+    #[test]
+    fn a_source_is_the_same_on_the_member_that_it_is_forwarded_to() {
+        for text in ["10.0.0.1:7", "[2001:db8:0:1:2:3:4:5]:7", "[::1]:7"] {
+            let source = Source::from(text.parse::<SocketAddr>().unwrap());
+            assert_eq!(Source::from(ClientAddress::from(source)), source);
+        }
     }
 }

@@ -3,6 +3,8 @@
 //! Those are SETTINGS and GOAWAY. Each takes under 20 bytes, so one read may bring a thousand, and with thousands of streams
 //! the run that handles them would last for a second. No time slice can end a run. So the bytes behind them are held back for
 //! a moment, which no honest client notices.
+//!
+//! It also ends a connection whose unfinished header is too long already. HTTP/2 would keep seven frames of that.
 
 use std::io;
 use std::pin::Pin;
@@ -11,10 +13,17 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
+/// Of a request's head. It is buffered before anything is known of the request, on any number of connections.
+pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
+/// How the preface of HTTP/2 begins. No request in HTTP/1 does.
+const PREFACE: &[u8] = b"PRI * HTTP/2.0";
 const PREFACE_BYTES: usize = 24;
 const HEADER_BYTES: usize = 9;
+const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
 const GOAWAY: u8 = 7;
+const CONTINUATION: u8 = 9;
+const END_HEADERS: u8 = 4;
 /// With 4,096 streams, these take about one time slice.
 const AT_A_TIME: usize = 8;
 /// Unlike a yield, it is not over when HTTP/2 asks again within the same run.
@@ -22,6 +31,10 @@ const PAUSE: Duration = Duration::from_millis(1);
 
 /// Follows the frames of one connection. It takes HTTP/1 for frames too, which can cost that no more than a pause.
 pub(super) struct CostlyFrames {
+    /// The first bytes, as many as [`PREFACE`] has.
+    beginning: Vec<u8>,
+    /// Of a header that further frames must continue.
+    unfinished_bytes: usize,
     /// Until the next frame's header.
     to_skip: usize,
     header: Vec<u8>,
@@ -33,8 +46,16 @@ pub(super) struct CostlyFrames {
 
 impl Default for CostlyFrames {
     fn default() -> CostlyFrames {
-        let (header, since_pause, pause, held_back) = Default::default();
-        CostlyFrames { to_skip: PREFACE_BYTES, header, since_pause, pause, held_back }
+        let (beginning, unfinished_bytes, header, since_pause, pause, held_back) = Default::default();
+        CostlyFrames {
+            beginning,
+            unfinished_bytes,
+            to_skip: PREFACE_BYTES,
+            header,
+            since_pause,
+            pause,
+            held_back,
+        }
     }
 }
 
@@ -61,11 +82,16 @@ impl CostlyFrames {
             into.put_slice(held_back.drain(..length).as_slice());
             self.held_back = held_back;
         }
+        if self.unfinished_bytes > MAX_HEAD_BYTES && self.beginning == PREFACE {
+            into.set_filled(before);
+            return Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, "a header is too long")));
+        }
         Poll::Ready(Ok(()))
     }
 
     /// Returns how many of these bytes come before the next pause.
     fn follow(&mut self, bytes: &[u8]) -> usize {
+        self.beginning.extend(bytes.iter().take(PREFACE.len() - self.beginning.len()));
         let mut rest = bytes;
         while !rest.is_empty() && self.since_pause < AT_A_TIME {
             let skipped = self.to_skip.min(rest.len());
@@ -73,12 +99,35 @@ impl CostlyFrames {
                 rest[skipped..].split_at((HEADER_BYTES - self.header.len()).min(rest.len() - skipped));
             self.header.extend_from_slice(part);
             (self.to_skip, rest) = (self.to_skip - skipped, later);
-            if let [high, middle, low, kind, _, _, _, _, _] = self.header[..] {
+            if let [high, middle, low, kind, flags, _, _, _, _] = self.header[..] {
                 self.to_skip = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.since_pause += usize::from(matches!(kind, SETTINGS | GOAWAY));
+                let is_unfinished = matches!(kind, HEADERS | CONTINUATION) && flags & END_HEADERS == 0;
+                self.unfinished_bytes = if is_unfinished { self.unfinished_bytes + self.to_skip } else { 0 };
                 self.header.clear();
             }
         }
         bytes.len() - rest.len()
     }
+}
+
+#[tokio::test]
+async fn a_header_that_grows_without_end_closes_its_connection() {
+    async fn is_read(preface: &[u8], frames: &[(u8, u8)]) -> bool {
+        let frame = |&(kind, flags)| [&[0, 64, 0, kind, flags, 0, 0, 0, 1][..], &[0; 16 << 10]].concat();
+        let bytes = Vec::from_iter(preface.iter().copied().chain(frames.iter().flat_map(frame)));
+        let (mut rest, mut frames, mut buffer) = (&bytes[..], CostlyFrames::default(), [0; 1000]);
+        while !rest.is_empty() {
+            let read =
+                |context: &mut Context| frames.poll_read(&mut rest, context, &mut ReadBuf::new(&mut buffer));
+            if std::future::poll_fn(read).await.is_err() {
+                return false;
+            }
+        }
+        true
+    }
+    let (preface, endless) = (b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", [(HEADERS, 0), (CONTINUATION, 0)]);
+    assert!(is_read(preface, &[(HEADERS, 0), (CONTINUATION, END_HEADERS)].repeat(3)).await);
+    assert!(!is_read(preface, &endless).await);
+    assert!(is_read(b"POST /v3/kv/put HTTP/1.1", &endless).await);
 }

@@ -1,6 +1,7 @@
 //! Takes clients' connections, decides what each may do, and passes its requests to the services.
 
 use super::browsers::{self, BrowserPolicy, Rejection};
+use super::costly_frames::MAX_HEAD_BYTES;
 use super::deadlines::{Activity, Counted, Deadlines};
 use super::services::{Caller, ClientCertificate};
 use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
@@ -30,8 +31,6 @@ use tokio::sync::watch;
 const TCP_TIMEOUT: Duration = Duration::from_secs(20);
 /// Within this time of connecting, a client is not displaced by another at its own address.
 const CLIENT_GRACE: Duration = Duration::from_secs(1);
-/// Of a request's head. It is buffered before anything is known of the request, on any number of connections.
-const MAX_HEAD_BYTES: usize = 16 << 10;
 /// On one connection to a metrics port, which anybody may reach.
 const MAX_PROBE_STREAMS: u32 = 8;
 const MONITORING_PATHS: [&str; 6] = ["/metrics", "/status", "/health", "/livez", "/readyz", "/version"];
@@ -98,6 +97,12 @@ struct Connection {
 }
 
 impl Listener {
+    /// Those of the client port.
+    pub fn shares(&self) -> caulk_node::MemoryShares {
+        let pools = self.ports[Routes::Everything as usize].pools.clone();
+        Box::new(move |client| pools.account(client.into()))
+    }
+
     pub fn new(
         args: &ServeArgs,
         settings: Settings,

@@ -45,14 +45,27 @@ pub(crate) struct NodeThread {
     pub limits: ConnectionLimits,
     pub handle: Handle,
     pub naps: Arc<Naps>,
+    pub shares: caulk_node::MemoryShares,
 }
 
 impl NodeThread {
     /// Opens the node and drives it on the calling thread, until it is told to stop, or the cluster is too new for it.
     pub fn run(self, runtime: &Runtime, standby: &StandbyThread) -> Result<()> {
-        let NodeThread { config, machine, budget, handshaker, restoring, ports, limits, handle, naps } = self;
+        let NodeThread {
+            config,
+            machine,
+            budget,
+            handshaker,
+            restoring,
+            ports,
+            limits,
+            handle,
+            naps,
+            shares,
+        } = self;
         handle.metrics().disk_wait.watch_this_thread();
-        let node = budget.start(START_PATIENCE, |pace| Node::open(config, machine, pace))?;
+        let mut node = budget.start(START_PATIENCE, |pace| Node::open(config, machine, pace))?;
+        node.set_shares(shares);
         // These stay on this thread, whichever drives the runtime.
         let mut link_tasks = LocalSet::new();
         let _context = (runtime.enter(), link_tasks.enter());

@@ -8,8 +8,9 @@ use caulk_node::Plan;
 use std::rc::Rc;
 
 impl Oracle {
-    /// For the first forced recovery, while the disks still hold the old history.
-    pub fn judge_plan(&mut self, Plan { recovery, .. }: &Plan) -> Check {
+    /// For the first forced recovery, while the disks still hold the old history. With `trims`, the operator has asked
+    /// for the log before a gap to be given up.
+    pub fn judge_plan(&mut self, Plan { recovery, .. }: &Plan, trims: bool) -> Check {
         let (absent, learners) =
             (NodeSet::named(&recovery.absent), NodeSet::named(&recovery.absent_learners));
         let (kept, top) = (recovery.forced_recovery.chain.end(), self.ledger.top());
@@ -30,7 +31,7 @@ impl Oracle {
                 within.filter(|entry| !self.copies(entry).except(absent).except(learners).is_empty());
             let dropped = intact.next().map(|entry| entry.id);
             require!(
-                dropped.is_none() || fork.is_some(),
+                dropped.is_none() || fork.is_some() || trims,
                 "recover makes {dropped:?} unreadable, which is intact"
             );
         }

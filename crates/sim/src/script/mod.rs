@@ -12,6 +12,7 @@ mod harm;
 mod leases;
 mod open_bugs;
 mod records;
+mod shares;
 mod story;
 mod tokens;
 mod upgrades;
@@ -62,6 +63,7 @@ impl Story {
             "put" => return self.put(args, nodes),
             "put-together" => self.put_together(args, nodes)?,
             "get" => return self.get(args, nodes),
+            "read-in-a-write" => return self.read_in_a_write(args, nodes),
             "append" => return self.append(args, nodes),
             "records" => return self.records(nodes),
             "check" => return self.check(args, nodes),
@@ -91,6 +93,14 @@ impl Story {
                 world.fence(nodes, told)?.then_some(()).ok_or("they were not fenced")?
             }
             "recover" => return self.recover(nodes),
+            "accept-few-copies" => world.accepts_few_copies = true,
+            "dry-run" => {
+                let is_worse = world.dry_run(nodes)?.ok_or("there is no plan")?;
+                return Ok(format!(
+                    "recover would {}",
+                    if is_worse { "stop: it keeps less than was shown" } else { "go on" }
+                ));
+            }
             "call-roll" => {
                 let is_short = world.recover_finds_too_few(nodes)?;
                 return Ok(format!("recover finds {} voters", if is_short { "too few" } else { "enough" }));

@@ -44,6 +44,8 @@ pub struct World {
     pub eras: Option<Eras>,
     /// From the first request for a change until the members have settled. Meanwhile not every node is a voter.
     pub is_changing_members: bool,
+    /// The operator gives `caulk recover` that flag.
+    pub accepts_few_copies: bool,
     /// In the rack climate: the rack may have committed alone, so damage to it can rightly end in a reported loss.
     pub may_lose_to_damage: bool,
     pub upgrade: Upgrade,
@@ -144,6 +146,7 @@ impl World {
             slowest_recovery: Duration::ZERO,
             eras: None,
             is_changing_members: false,
+            accepts_few_copies: false,
             may_lose_to_damage: false,
             upgrade: Upgrade::default(),
             sites,

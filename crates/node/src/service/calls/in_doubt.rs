@@ -124,7 +124,7 @@ impl Calls {
                 Err(NotRebuilt::Mismatch) => break Err(Error::OutcomeUnknown),
                 Err(NotRebuilt::Needs(keys, revision)) => (keys, revision),
             };
-            match views::find(&keys, revision, None, cx) {
+            match views::find(&keys, revision, None, None, cx) {
                 Found::Ready(view) => call.views.push(view),
                 Found::Refused(_) => break Err(Error::OutcomeUnknown),
                 // Each try may fail other reads of old revisions too, so history that is gone is not tried for long.

@@ -113,7 +113,8 @@ impl Calls {
         let call = self.calls.get_mut(&number).expect("it is being routed");
         let is_inherited = call.change.asked.iter().any(|&(_, asked)| asked != leader_id);
         call.change.asked.push((call.attempt + 1, leader_id));
-        let wrap = if is_inherited { ForwardRequest::InheritedChange } else { ForwardRequest::Read };
+        let inherited = |credential, change, _| ForwardRequest::InheritedChange(credential, change);
+        let wrap = if is_inherited { inherited } else { ForwardRequest::Read };
         self.forward(number, wrap, cx);
     }
 

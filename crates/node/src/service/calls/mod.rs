@@ -17,7 +17,7 @@ use super::Context;
 use super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
 use super::history::Committed;
 use super::write_request::WriteRequest;
-use crate::api::{Error, Freshness, MemoryShare, Reply, Request, RequestId, Verdict};
+use crate::api::{ClientAddress, Error, Freshness, MemoryShare, Reply, Request, RequestId, Verdict};
 use crate::log::Era;
 use caulk_consensus::{EntryId, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Outcome, Response, Revision};
@@ -154,6 +154,13 @@ impl Call {
                     ..
                 }
             )
+    }
+
+    /// The leader is told whose it is only if it may need a view.
+    fn client_to_charge(&self) -> Option<ClientAddress> {
+        let names_revision =
+            matches!(&*self.request, Request::Kv { command, .. } if command.reads_at_a_revision());
+        self.share.as_ref().filter(|_| names_revision).map(|share| share.address())
     }
 
     fn check_receipt_first(&mut self) {
@@ -436,7 +443,9 @@ impl Calls {
             }
             _ if call.is_write() => self.forward(
                 number,
-                |credential, request| ForwardRequest::Write(WriteRequest::new(credential, request)),
+                |credential, request, client| {
+                    ForwardRequest::Write(WriteRequest::new(credential, request, client))
+                },
                 cx,
             ),
             _ => self.route_read(number, leading, cx),
@@ -446,7 +455,7 @@ impl Calls {
     fn forward(
         &mut self,
         number: u64,
-        wrap: fn(Credential, Arc<Request>) -> ForwardRequest,
+        wrap: fn(Credential, Arc<Request>, Option<ClientAddress>) -> ForwardRequest,
         cx: &mut Context,
     ) {
         let Some((to, leader_id)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
@@ -459,7 +468,7 @@ impl Calls {
             (to, leader_id),
             number,
             call.attempt,
-            wrap(call.credential.clone(), call.request.clone()),
+            wrap(call.credential.clone(), call.request.clone(), call.client_to_charge()),
         );
     }
 

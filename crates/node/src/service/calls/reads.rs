@@ -352,7 +352,7 @@ impl Calls {
             }
             ReadResult::Needs(keys, revision) => {
                 let call = &self.calls[&number];
-                match views::find_within(&keys, revision, Some(&call.views), call.share.as_ref(), cx) {
+                match views::find(&keys, revision, Some(&call.views), call.share.as_ref(), cx) {
                     Found::Ready(view) => {
                         self.calls.get_mut(&number).expect("it is being served").views.push(view);
                         self.block(number, cx);

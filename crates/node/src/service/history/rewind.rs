@@ -12,8 +12,13 @@ use caulk_storage::ReadError;
 const STEPS_OF_HEAD_START: u64 = 32;
 
 impl History {
-    /// `None` if the search has exceeded its allowance.
-    pub fn rewind(&self, mut search: Search) -> Result<Option<HistoricalView>, ReadError> {
+    /// `None` if the search has exceeded its allowance. `account` sees it before the first step and after each, and may lower that.
+    pub fn rewind(
+        &self,
+        mut search: Search,
+        mut account: impl FnMut(&mut Search),
+    ) -> Result<Option<HistoricalView>, ReadError> {
+        account(&mut search);
         let absent = |Malformed| ReadError::Absent;
         // Time is counted in bytes of log read in order. A read at a random place is worth a short read of those.
         let step_bytes = self.short_read();
@@ -26,6 +31,7 @@ impl History {
                 let entry = self.entry_written_at(offset)?;
                 credit = credit.saturating_sub(step_bytes + entry.id.end - entry.parent.end);
                 let stepped = search.step_backwards(&effects(&entry.content)?.ok_or(ReadError::Absent)?);
+                account(&mut search);
                 if !search.is_too_large() {
                     stepped.map_err(absent)?;
                 }
@@ -38,10 +44,12 @@ impl History {
             let (end, effects) = entries.next().ok_or(ReadError::Absent)??;
             credit += end - reached.replace(end).unwrap_or(end);
             search.step_forwards(&effects).map_err(absent)?;
+            account(&mut search);
         }
         if !search.is_too_large() {
             self.visit_entries(&search.located(), self.io_unit / 8, |effects| {
                 search.take_versions(effects);
+                account(&mut search);
                 !search.is_too_large()
             })?;
         }

@@ -13,6 +13,7 @@ use super::{BatchBuilder, PendingReply, Proposer, QueuedWrite};
 use crate::api::Error;
 use crate::job::Priority;
 use caulk_consensus::Index;
+use caulk_kv::{Keys, Revision};
 use caulk_storage::entries;
 use std::mem::take;
 
@@ -44,7 +45,7 @@ impl Proposer {
             rest -= next;
             self.timer.can_leave(now, work.arrived) && self.timer.ends_before(drafted, next, rest + next)
         };
-        builder.fill(ends_before, |keys, revision, held| views::find(keys, revision, Some(held), cx));
+        builder.fill(ends_before, |keys, revision, work| find_view(keys, revision, work, cx));
         self.propose(builder, cx);
         true
     }
@@ -64,7 +65,7 @@ impl Proposer {
         }
         // A job cannot look for old revisions, so the commands that need one run here.
         let mut unreached = std::mem::replace(&mut builder.ready, take(&mut builder.parked).into());
-        builder.fill(|_, _| false, |keys, revision, held| views::find(keys, revision, Some(held), cx));
+        builder.fill(|_, _| false, |keys, revision, work| find_view(keys, revision, work, cx));
         builder.ready.append(&mut unreached);
         self.propose(builder, cx);
         self.step(cx);
@@ -164,4 +165,9 @@ impl Proposer {
             self.pending.push_back(PendingReply { id, result, index, wrote: wrote.is_some(), confirmation });
         }
     }
+}
+
+fn find_view(keys: &Keys, revision: Revision, work: &QueuedWrite, cx: &mut Context) -> views::Found {
+    let share = cx.share_of(work.write.client);
+    views::find(keys, revision, Some(&work.views), share.as_ref(), cx)
 }

@@ -15,8 +15,8 @@ use crate::api::{Error, Receipt, Request};
 use crate::veil::veil;
 use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time, Version};
 use caulk_kv::{
-    self as kv, Action, Command, Cost, Effects, ExecContext, HistoricalView, Keys, LeaseId, Margin, Meter,
-    NotRun, Revision, Store, WriteId, WriteTag,
+    self as kv, Action, Command, Cost, Effects, ExecContext, Keys, LeaseId, Margin, Meter, NotRun, Revision,
+    Store, WriteId, WriteTag,
 };
 use caulk_storage::Draft;
 use std::collections::VecDeque;
@@ -129,7 +129,7 @@ impl BatchBuilder {
     pub(super) fn fill(
         &mut self,
         mut ends_before: impl FnMut(usize, &QueuedWrite) -> bool,
-        mut find_view: impl FnMut(&Keys, Revision, &[HistoricalView]) -> Found,
+        mut find_view: impl FnMut(&Keys, Revision, &QueuedWrite) -> Found,
     ) {
         while let Some(mut work) = self.ready.pop_front_if(|work| !ends_before(self.draft.bytes(), work)) {
             if self.results.len().is_multiple_of(Store::LOOK_AHEAD) {
@@ -260,11 +260,11 @@ impl BatchBuilder {
     fn execute(
         &mut self,
         mut work: QueuedWrite,
-        mut find_view: impl FnMut(&Keys, Revision, &[HistoricalView]) -> Found,
+        mut find_view: impl FnMut(&Keys, Revision, &QueuedWrite) -> Found,
     ) {
         let (result, wrote) = loop {
             if let Some((keys, revision)) = &work.needs {
-                match find_view(keys, *revision, &work.views) {
+                match find_view(keys, *revision, &work) {
                     Found::Ready(view) => work.views.push(view),
                     Found::Later | Found::Unavailable => return self.parked.push(work),
                     Found::Refused(error) => break (Err(error), None),
