@@ -149,7 +149,7 @@ impl Heard<'_> {
             Finding::new(Condition::Mixed, summary).advise(Advice::CheckDataDirectories)
         } else if let Some((one, other)) = rivals(&self.0) {
             let summary = format!(
-                "The cluster has split: {} and {} both take writes, and neither has the other for a member.",
+                "The cluster has split: {0} and {1} both take writes, and {0} does not have {1} for a member.",
                 one.name, other.name
             );
             Finding::new(Condition::Mixed, summary).advise(Advice::EndSplit)
@@ -591,6 +591,16 @@ mod tests {
             nodes[0].members.truncate(1);
             (nodes[0].term, nodes[1].takes_writes) = (9, true);
             nodes[1..].iter_mut().for_each(|node| drop(node.members.remove(0)));
+        });
+        assert_eq!((report.condition, report.advice), (Condition::Mixed, vec![Advice::EndSplit]));
+        assert!(report.warnings.iter().all(|warning| !warning.to_string().contains("removed")));
+    }
+
+    #[test]
+    fn a_member_that_was_recovered_alone_is_a_split_although_the_others_still_list_it() {
+        let report = report(5, |nodes| {
+            nodes[0].members.truncate(1);
+            (nodes[0].term, nodes[1].takes_writes) = (9_000_000, true);
         });
         assert_eq!((report.condition, report.advice), (Condition::Mixed, vec![Advice::EndSplit]));
         assert!(report.warnings.iter().all(|warning| !warning.to_string().contains("removed")));

@@ -21,6 +21,8 @@ use tokio::sync::Semaphore;
 
 /// So many that a fleet with a dead rack costs one timeout, and not one for each batch.
 const MAX_CONNECTIONS: u64 = 8192;
+/// A split must be seen twice. By then a leader that was removed has noticed, at the default election timeout.
+const SECOND_LOOK_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -111,6 +113,15 @@ struct Asker {
 
 impl Asker {
     async fn report(&self, cluster: &Cluster) -> Report {
+        let report = self.look(cluster).await;
+        if !report.advice.contains(&advice::Advice::EndSplit) {
+            return report;
+        }
+        tokio::time::sleep(SECOND_LOOK_AFTER).await;
+        self.look(cluster).await
+    }
+
+    async fn look(&self, cluster: &Cluster) -> Report {
         let mut answers = join_all(cluster.endpoints.iter().map(|url| self.ask(url.clone()))).await;
         let others = self.other_members(&answers).await;
         answers.extend(join_all(others.into_iter().map(|url| self.ask(url))).await);
