@@ -34,6 +34,8 @@ const MAX_FOUNDING_BYTES: usize = 64 << 10;
 const MAX_REQUEST_BYTES: usize = 64 << 20;
 /// A fenced member answers with the manifests of all its damaged checkpoints.
 const MAX_ANSWER_BYTES: usize = 4 * MAX_REQUEST_BYTES;
+/// Only names can need any. All that is large is in digits or base64.
+const MAX_UNUSUAL_BYTES: usize = 64 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const SECRET_FILE: &str = "admin-secret";
 const MIN_SECRET_BYTES: usize = 16;
@@ -133,9 +135,18 @@ async fn decode<T: DeserializeOwned + Send + 'static>(
     // On the node's own thread, this could take long enough to depose a leader.
     let decoded = tokio::task::spawn_blocking(move || {
         let _turn = turn;
-        serde_json::from_slice(&body).map(|value| (value, claim)).map_err(|error| bad(error.to_string()))
+        parse(&body).map(|value| (value, claim)).map_err(bad)
     });
     decoded.await.map_err(|error| bad(error.to_string()))?
+}
+
+/// The decoder's error quotes the whole of a string that it did not expect, with up to six bytes for each that is not plain.
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+    let is_plain = |byte: u8| matches!(byte, b' '..=b'~') && byte != b'\\';
+    if body.iter().filter(|&&byte| !is_plain(byte)).count() > MAX_UNUSUAL_BYTES {
+        return Err("too much of it is escaped, or is not printable ASCII".into());
+    }
+    serde_json::from_slice(body).map_err(|error| error.to_string())
 }
 
 fn encode(value: &impl Serialize) -> String {
@@ -158,4 +169,13 @@ async fn ask<T: DeserializeOwned>(
     ensure!(status != StatusCode::FORBIDDEN, Forbidden(refusal()));
     ensure!(status.is_success(), refusal());
     serde_json::from_slice(&body).with_context(|| format!("{url} gave an answer that makes no sense"))
+}
+
+#[test]
+fn an_error_does_not_swell_with_the_string_that_it_quotes() {
+    for unit in ["a", "\x7f", "\u{80}", "\\b"] {
+        let body = format!(r#"{{"Remember":"{}"}}"#, unit.repeat(200_000));
+        let error = parse::<caulk_node::RecoverStep>(body.as_bytes()).unwrap_err();
+        assert!(error.len() < body.len() + 100, "{unit:?}");
+    }
 }
