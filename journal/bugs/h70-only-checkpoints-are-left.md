@@ -9,6 +9,7 @@
 
 **Fix.** The last block of a checkpoint has that id. A node goes by it if no segment, metadata or memo names a cluster, and if the manifest's hash bears it out, so that a misplaced
 block cannot mislead it. The members then report a loss, and `caulk recover` keeps the newest checkpoint.
+At first this caused [W72](w72-a-checkpoint-alone-made-a-lone-voter.md) and [S76](s76-checkpoints-alone-let-anybody-recover.md), whose fixes add conditions.
 
 **Cost.** Checkpoints changed format. A directory that has only another cluster's checkpoint is now of that cluster, and must be emptied before it joins a new one.
 

@@ -8,7 +8,7 @@ founded an empty cluster, which deleted the checkpoints.
 **Cause.** Only segments and metadata name the cluster, and a directory that names none counted as empty.
 
 **Fix.** A blank node whose directory has a checkpoint, or writes that were set aside, is not founded, by `init` or by `--init-if-blank`. It still joins its peers' cluster.
-Since the fix of [H70](h70-only-checkpoints-are-left.md), a node with an intact checkpoint is not blank at all.
+Since the fix of [H70](h70-only-checkpoints-are-left.md), a node with an intact checkpoint is not blank at all, [unless its flags name nobody else](w72-a-checkpoint-alone-made-a-lone-voter.md).
 
 **Cost.** To found a cluster there, a person must move the files out.
 

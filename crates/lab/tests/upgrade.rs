@@ -234,8 +234,10 @@ fn has_entries_that_version_1_cannot_read(node: &Node) -> Result<bool> {
         keeps_reserve: true,
         only_reads: false,
     };
-    let (disk, nothing) =
-        (caulk_server::open_data_dir(&node.data_dir)?, Fallback { cluster: None, directory: None });
+    let (disk, nothing) = (
+        caulk_server::open_data_dir(&node.data_dir)?,
+        Fallback { cluster: None, directory: None, goes_by_checkpoints: false },
+    );
     let boot = Storage::open(disk, &mut NoMemory, settings, 0, nothing)?.context("the directory is blank")?;
     let reader = boot.storage.reader(&boot.found.holdings);
     for range in boot.found.holdings.ranges() {

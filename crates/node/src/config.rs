@@ -15,6 +15,8 @@ pub struct Config {
     /// The names and peer addresses of `--initial-cluster`. They are only somewhere to ask: who the members are is in the
     /// log.
     pub initial_cluster: Vec<(String, String)>,
+    /// That list was given, and with `--initial-cluster-state existing`. So it is believed even if it names nobody else.
+    pub lists_existing_cluster: bool,
     /// This member's rack, or whatever else it loses power together with.
     pub rack: Option<String>,
     /// What its program supports. Only the simulator, which plays older and newer programs, has any other than
@@ -120,6 +122,7 @@ impl Config {
             name,
             address,
             initial_cluster,
+            lists_existing_cluster: false,
             rack: None,
             versions: Versions::SUPPORTED,
             fsync_window: Duration::from_secs(2),

@@ -16,7 +16,7 @@ pub enum Guard {
     /// Nobody that it has heard from has ever seen authentication on.
     #[default]
     Never,
-    /// It has been on, at some time.
+    /// It has been on, at some time. Or a member that had only checkpoints left could not tell.
     Once,
     /// The node saw it on after this entry, and has not seen it off since.
     Since(Index),

@@ -452,9 +452,11 @@ impl Replica {
         };
         // An id is offered once. If the directory is wiped later, it must get another.
         let reserved = self.reserved.as_mut().and_then(|reserved| reserved.directory.take());
-        let fallback =
-            Fallback { cluster, directory: reserved.or_else(|| Some(self.context.draw_directory())) };
+        let directory = reserved.or_else(|| Some(self.context.draw_directory()));
         let Context { config, machine, rng, .. } = &mut self.context;
+        // Only the flags could name the voters then, and a list of this node alone may be the default, or a founder's.
+        let goes_by_checkpoints = config.initial_cluster.len() > 1 || config.lists_existing_cluster;
+        let fallback = Fallback { cluster, directory, goes_by_checkpoints };
         let mut settings = config.storage();
         if let Occasion::SecondLook(_) = occasion {
             settings.effort = Effort::SecondLook;

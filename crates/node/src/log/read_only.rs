@@ -39,7 +39,7 @@ impl Replica {
     fn open_to_read(&mut self) -> Option<Box<Open>> {
         let Context { config, machine, rng, .. } = &mut self.context;
         let settings = Settings { effort: Effort::SecondLook, only_reads: true, ..config.storage() };
-        let fallback = Fallback { cluster: None, directory: None };
+        let fallback = Fallback { cluster: None, directory: None, goes_by_checkpoints: false };
         let boot = Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), fallback);
         let mut open = Box::new(Open::new(&mut self.context, boot.ok()??, &self.links));
         open.consensus.handle_second_look(None);

@@ -184,8 +184,8 @@ pub enum RecoverError {
     Disk(String),
     /// Authentication has been on, and the caller has not shown that it is an administrator.
     #[error(
-        "authentication is on, or has been, so this needs https and a certificate named in --admin-cert-allowed-cn, \
-         or else an --admin-secret-file that is the same as `admin-secret` in the node's --run-dir"
+        "authentication is on, or has been, or a member has lost the files that would say. So this needs https and a \
+         certificate named in --admin-cert-allowed-cn, or else an --admin-secret-file that is the same as `admin-secret` in the node's --run-dir"
     )]
     Guarded,
 }

@@ -70,7 +70,11 @@ pub fn restore(
 
     let (memory, settings) =
         (&mut NoMemo(machine), storage::Settings { is_unpacking: true, ..config.storage() });
-    let fallback = storage::Fallback { cluster: Some((cluster, version)), directory: Some(directory) };
+    let fallback = storage::Fallback {
+        cluster: Some((cluster, version)),
+        directory: Some(directory),
+        goes_by_checkpoints: false,
+    };
     let boot =
         Storage::open(disk.clone(), memory, settings, seed, fallback)?.expect("it was given a cluster");
     // The metadata is written last. If there is some, the node may even have run, and nothing may be written over.

@@ -87,6 +87,8 @@ impl ServeArgs {
         let rack_fits = |rack: &String| (1..=MAX_NAME_BYTES).contains(&rack.len());
         ensure!(self.rack.iter().all(rack_fits), "--rack has 1 to {MAX_NAME_BYTES} bytes");
         Ok(Config {
+            lists_existing_cluster: !self.addresses.initial_cluster.is_empty()
+                && self.addresses.initial_cluster_state.as_deref() == Some("existing"),
             rack: self.rack.clone(),
             fsync_window: storage.fsync_window,
             survives: storage.survive_power_loss_of,

@@ -42,6 +42,7 @@ impl World {
             name,
             address,
             initial_cluster,
+            lists_existing_cluster: !self[member].has_old_flags,
             rack: self.setup.rack_of(member),
             versions: self[member].program,
             ..self.setup.config.clone()

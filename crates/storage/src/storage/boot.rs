@@ -46,6 +46,8 @@ pub struct Fallback {
     pub cluster: Option<(ClusterId, Version)>,
     /// Its id, which must never have been used. `None` is for a caller that only looks.
     pub directory: Option<DirectoryId>,
+    /// Whether a checkpoint may name the cluster, if nothing else does. It does not say who the members are.
+    pub goes_by_checkpoints: bool,
 }
 
 /// An opened directory, and what was found in it.
@@ -96,7 +98,7 @@ impl Storage {
     ) -> Result<Option<Boot>, OpenError> {
         assert!(disk.block_bytes().is_power_of_two() && disk.block_bytes() >= HEADER_BYTES as u64);
         settings.segment_bytes = settings.segment_bytes.max(1).next_multiple_of(disk.block_bytes());
-        let files = disk.list().map_err(Failure::Write)?;
+        let mut files = disk.list().map_err(Failure::Write)?;
         if !settings.is_unpacking && scan::file_length(&files, identify::PACKED_BACKUP).is_some() {
             return Err(Refusal::Packed.into());
         }
@@ -107,13 +109,21 @@ impl Storage {
         let mut copies = identify::own_copies(copies, cluster, &settings.owner)?;
         let known = [memo.as_ref().map(|memo| (memo.cluster, memo.version)), fallback.cluster];
         let cluster = cluster.or(known.iter().flatten().next().map(|&(cluster, _)| cluster));
-        let Some(cluster) = cluster.or_else(|| checkpoint::cluster(&disk, &files)) else {
+        let has_only_checkpoints = cluster.is_none() && fallback.goes_by_checkpoints;
+        let Some(cluster) =
+            cluster.or_else(|| has_only_checkpoints.then(|| checkpoint::cluster(&disk, &files))?)
+        else {
             return Ok(None);
         };
         let told = known.into_iter().flatten().filter(|&(of, _)| of == cluster).map(|(_, version)| version);
         let version =
             copies.iter().map(|copy| copy.version).chain(told).fold(version::marked(&files), Version::max);
         Unsupported::check("this data directory", version, settings.versions).map_err(Refusal::from)?;
+        // The marker may have gone the way of the other files. It is made first, since new ones would hide that.
+        if has_only_checkpoints && Guard::marked(&files) == Guard::Never {
+            Guard::Once.mark(&*disk, Guard::Never)?;
+            files = disk.list().map_err(Failure::Write)?;
+        }
         let known = identify::directory(&files, cluster, &mut copies).filter(|_| !identify::is_copy(&copies));
         let directory = known.or(fallback.directory).unwrap_or(NO_DIRECTORY);
         let memo = memo.filter(|memo| memo.cluster == cluster);

@@ -31,7 +31,11 @@ const LEADER: LeaderId = LeaderId { term: Term(1), nonce: 7 };
 const SEGMENT: u64 = 16 * BLOCK;
 
 const DIRECTORY: DirectoryId = DirectoryId(0xd1);
-const FALLBACK: Fallback = Fallback { cluster: Some((CLUSTER, Version::FIRST)), directory: Some(DIRECTORY) };
+const FALLBACK: Fallback = Fallback {
+    cluster: Some((CLUSTER, Version::FIRST)),
+    directory: Some(DIRECTORY),
+    goes_by_checkpoints: true,
+};
 
 fn owner(name: &str) -> Owner {
     Owner { name: name.into(), address: name.to_uppercase() }
