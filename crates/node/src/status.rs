@@ -92,8 +92,12 @@ pub struct Status {
     pub first_index: u64,
     /// The end of its log.
     pub last_index: u64,
+    /// That entry's term.
+    pub last_term: u32,
     /// The newest entry that it knows to be committed.
     pub commit_index: u64,
+    /// That entry's term.
+    pub commit_term: u32,
     /// The checkpoint that it would load its state from, or zero.
     pub checkpoint_index: u64,
     /// The size of the entries that it holds.

@@ -94,8 +94,8 @@ pub(super) enum Refusal {
     },
     #[error("the caller has been removed from the cluster")]
     Removed {
-        /// The log of the node that says so reaches at least this far.
-        last_index: u64,
+        /// The log of the node that says so reaches at least this term and index.
+        log_end: (u32, u64),
     },
 }
 

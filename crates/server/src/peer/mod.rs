@@ -74,7 +74,7 @@ pub(crate) struct Links {
     /// The node's. It only words the refusal of a caller that is not among `peers`.
     pub configuration: RefCell<Option<Arc<Configuration>>>,
     /// The same, as of its last status.
-    last_index: Cell<u64>,
+    log_end: Cell<(u32, u64)>,
     removal: Removal,
 }
 
@@ -96,7 +96,7 @@ impl Links {
             restoring: OnceCell::new(),
             last_call: RefCell::new(None),
             configuration,
-            last_index: Cell::new(0),
+            log_end: Cell::default(),
             removal: Removal::default(),
         });
         inbound::listen(&links, ports, limits);
@@ -155,7 +155,7 @@ impl Links {
         match (self.peers.borrow().get(&member), &*configuration) {
             (Some(peer), _) if peer.url.to_string() == address => Ok(peer.clone()),
             (_, Some(known)) if known.was_removed(member) => {
-                Err(Refusal::Removed { last_index: self.last_index.get() })
+                Err(Refusal::Removed { log_end: self.log_end.get() })
             }
             (_, known) => {
                 let namesake = known.iter().flat_map(|known| known.members()).find(|info| info.name == name);
@@ -166,7 +166,7 @@ impl Links {
 
     /// A node whose peers do not talk to it only knows that it waits. This adds why, from what the handshakes showed.
     pub fn explain_silence(&self, status: &mut Status) {
-        self.last_index.set(status.last_index);
+        self.log_end.set((status.last_term, status.last_index));
         let me = Member::at(&status.address);
         let is_taken_back =
             self.configuration.borrow().as_ref().is_some_and(|known| known.has_taken_back(me));
