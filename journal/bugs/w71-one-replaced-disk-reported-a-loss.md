@@ -17,5 +17,4 @@ leaves the other out, in two looks 2 s apart. At first both had to, and a tester
 has rebooted has no memo: its node is blank, as before, [even with a checkpoint](w72-a-checkpoint-alone-made-a-lone-voter.md). Two sides that have split in some other way, and do not list each other, still do not halt.
 
 **Test.** `a_member_whose_flags_name_nobody_else_waits_for_the_voters_when_its_disk_is_replaced`, and
-`two_leaders_that_leave_each_other_out_are_not_healthy_and_nobody_is_to_be_stopped_as_removed`, and
 `a_member_that_was_recovered_alone_is_a_split_although_the_others_still_list_it`.

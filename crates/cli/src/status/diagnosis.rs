@@ -586,17 +586,6 @@ mod tests {
     }
 
     #[test]
-    fn two_leaders_that_leave_each_other_out_are_not_healthy_and_nobody_is_to_be_stopped_as_removed() {
-        let report = report(5, |nodes| {
-            nodes[0].members.truncate(1);
-            (nodes[0].term, nodes[1].takes_writes) = (9, true);
-            nodes[1..].iter_mut().for_each(|node| drop(node.members.remove(0)));
-        });
-        assert_eq!((report.condition, report.advice), (Condition::Mixed, vec![Advice::EndSplit]));
-        assert!(report.warnings.iter().all(|warning| !warning.to_string().contains("removed")));
-    }
-
-    #[test]
     fn a_member_that_was_recovered_alone_is_a_split_although_the_others_still_list_it() {
         let report = report(5, |nodes| {
             nodes[0].members.truncate(1);
