@@ -18,5 +18,5 @@ A member that is far behind and also damaged is still repaired first, and a new 
 
 **Tests.** Scripts [`a_vote_waits_for_no_checkpoint`](../../crates/sim/scripts/catching_up/a_vote_waits_for_no_checkpoint), `a_member_without_the_state_hands_on_its_log` and
 `a_member_without_the_state_hides_no_loss`, and `a_node_that_is_only_behind_votes_once_it_has_what_may_not_be_committed` in `repair/tests.rs`. Planted bugs `a-tail-is-excused`, `damage-is-excused` and
-`a-lost-checkpoint-is-excused`. The simulator's check of repairs now lets a node that had no leader serve without commits that were never ruined on its disk. With the 5 s set to zero, so that the rule
+`a-lost-checkpoint-is-excused`. The simulator's check of repairs now lets a node that has long had no leader serve without commits that were never ruined on its disk. With the 5 s set to zero, so that the rule
 applies often, 3,400 seeds of the five climates (139,000 crashes) showed no violation and no needless refusal.

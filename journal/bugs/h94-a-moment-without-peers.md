@@ -8,6 +8,8 @@
 
 **Fix.** A stall only makes it stop serving, and survey. It serves again once something has really arrived, which cannot go on if nobody has the rest.
 
+A node that must still wait after a move of its disk is not excused meanwhile, since a leader may have come by the time that it serves.
+
 **Cost.** None.
 
 **Test.** Script `catching_up/a_moment_without_peers_does_not_undo_a_vote`.

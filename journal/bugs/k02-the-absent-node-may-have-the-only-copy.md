@@ -4,7 +4,7 @@
 
 **How it shows.** All five suddenly lose power, and four return with whole disks. They wait for the fifth, until it returns or a
 person runs `caulk recover`. So does a cluster in which three lose power within seconds of a fourth's death, or only one returns of three that ran alone. Two of those wait too,
-if both disks show a write that they no longer have ([L51](l51-two-misplaced-writes.md)).
+if each disk shows a write that it no longer has, or has lost its latest metadata ([L51](l51-two-misplaced-writes.md)).
 After a clean shutdown and a reboot four are enough, but three wait for a fourth, and a cluster of fewer than five voters waits as after a power loss
 ([H7](h07-a-clean-shutdown.md)).
 

@@ -13,7 +13,7 @@ entry as aged only once metadata that names it has aged, so that a power cut can
 **Cost.** Under load, a write on three nodes takes up to 100 ms more, or 1 s more on a congested disk. After a pause it costs one more sync. If both disks
 have dropped an entry and kept the metadata that names it, the four now wait for the third ([K2](k02-the-absent-node-may-have-the-only-copy.md)).
 
-**What no rule can close.** A disk that misplaces a write, and also loses the aged metadata that names it, is byte for byte an older image
+**What no rule can close.** Visible damage to that metadata was [L53](l53-old-metadata-denied-a-write.md). A disk that misplaces a write, and also the aged metadata that names it, is byte for byte an older image
 ([K5](k05-an-image-looks-like-a-power-loss.md)). And if all five answer, and the write is blank on two disks and has no intact copy on the third, it cannot be told from one that they dropped before it had aged
 ([K1](k01-every-disk-drops-a-write.md)).
 

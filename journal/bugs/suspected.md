@@ -15,3 +15,7 @@ and a file of its own.
 - In one of three runs of the audit's `storm-laggards` at 663746cd, on an overloaded machine, a member that lacked nothing was not ready 45 s after it had recovered. In the other two, such members were
   still loading their state on that scenario's budget of 4 MB/s. The others took writes.
 - A follower that replays for minutes deletes no log meanwhile.
+- In the story of [H65](h65-the-brake-filled-the-room.md), at 3 of 19 other timings, a write in the long queue did not go ahead at once. The cause is unknown. No write failed.
+- If the only member that has the state is itself far behind, it must fetch the log from peers that vote without it. On a budget of 500 kB/s, writes once stopped for over 70 s. On budgets of 700 kB/s or less, a
+  member that was behind twice took over 30 s to vote. Each was seen by a tester of the fix of [H60](h60-a-vote-waits-for-a-large-checkpoint.md), and was not repeated.
+- With 3,000 [gaps](l44-recover-drops-earlier-records.md) in the log, `caulk recover` once took 110 s, and the refill of a wiped member 35 s.

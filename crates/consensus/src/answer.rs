@@ -23,6 +23,8 @@ pub struct Answer {
     pub aged_at_most: AckBound,
     /// See [`crate::Metadata::term_may_be_old`].
     pub term_may_be_old: bool,
+    /// See [`crate::Metadata::synced_to_may_be_old`].
+    pub synced_to_may_be_old: bool,
     /// The directory that it runs on. Unless that is the named one, it only offers copies (R12).
     pub directory: DirectoryId,
     /// Which quorums it cannot have been part of (R3).

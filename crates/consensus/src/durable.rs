@@ -25,6 +25,8 @@ pub struct Metadata {
     /// The term came from a lone copy of the metadata, which may be out of date, or from none. So a garbled entry may be of
     /// any term, and the node may have forgotten an epoch that had aged. A target clears this.
     pub term_may_be_old: bool,
+    /// A start could not read the copy that takes the lazy saves, which may have named later entries. A target clears this.
+    pub synced_to_may_be_old: bool,
     /// Damage that was known when this was written is left out, and so is still known after a crash.
     pub holdings: Holdings,
     /// The places that the node has passed over, and has never held.
@@ -49,6 +51,7 @@ impl Metadata {
             acked_at_most: None,
             refilling: AckBound::default(),
             term_may_be_old: false,
+            synced_to_may_be_old: false,
             holdings: Holdings::default(),
             skipped: Skipped::default(),
             configurations: Configurations::default(),

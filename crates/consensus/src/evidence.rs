@@ -21,6 +21,8 @@ pub struct Evidence {
     pub refilling: AckBound,
     /// See [`crate::Metadata::term_may_be_old`].
     pub term_may_be_old: bool,
+    /// See [`crate::Metadata::synced_to_may_be_old`].
+    pub synced_to_may_be_old: bool,
 }
 
 impl Evidence {
@@ -34,6 +36,7 @@ impl Evidence {
             bound_to_save: bound,
             refilling: AckBound::default(),
             term_may_be_old: false,
+            synced_to_may_be_old: false,
         }
     }
 
@@ -52,7 +55,13 @@ impl Evidence {
         };
         assert!(bound <= self.acked_at_most);
         let refilling = AckBound::of(target.end());
-        Evidence { written_at_least, refilling, term_may_be_old: false, ..self.with_bound(bound) }
+        Evidence {
+            written_at_least,
+            refilling,
+            term_may_be_old: false,
+            synced_to_may_be_old: false,
+            ..self.with_bound(bound)
+        }
     }
 }
 

@@ -49,7 +49,7 @@ pub struct Config {
     pub background_batch_commands: usize,
     /// Rounded up to whole blocks.
     pub segment_bytes: u64,
-    /// Whether room for one segment is kept, to replace a missing one on a full disk. Only the simulator's scripts do without.
+    /// Whether room for one segment is kept, to replace a missing one on a full disk. Only a few of the simulator's scripts do without.
     pub keeps_reserve: bool,
     /// How much of the log is kept, for watches and reads of old revisions.
     pub retain_bytes: u64,

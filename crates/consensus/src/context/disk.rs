@@ -227,6 +227,7 @@ impl Context {
             acked_at_most: evidence.map(|evidence| evidence.bound_to_save),
             refilling: evidence.map_or(AckBound::default(), |evidence| evidence.refilling),
             term_may_be_old: evidence.is_some_and(|evidence| evidence.term_may_be_old),
+            synced_to_may_be_old: evidence.is_some_and(|evidence| evidence.synced_to_may_be_old),
             holdings: self.log.holdings().clone(),
             skipped: self.log.skipped().clone(),
             trim: self.log.trim(),

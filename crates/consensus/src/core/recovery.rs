@@ -220,6 +220,7 @@ impl Consensus {
             acked_at_most: evidence.acked_at_most,
             aged_at_most: evidence.aged_at_most.min(evidence.acked_at_most),
             term_may_be_old: evidence.term_may_be_old,
+            synced_to_may_be_old: evidence.synced_to_may_be_old,
             directory: config.own.directory,
             records: hard.records().to_saved(),
             holdings: log.holdings().clone(),
@@ -276,7 +277,7 @@ impl Consensus {
 
     /// R9: an election compares only where logs end, so it need not wait for a state that this node has never had.
     fn serve_if_only_behind(&mut self) {
-        if !self.is_surveying() && self.cx.log.excuse() {
+        if !self.is_surveying() && self.quiet_until <= self.cx.now && self.cx.log.excuse() {
             self.cx.out.tell(Event::ServesWithoutState);
             self.review_health();
             if self.is_serving() {

@@ -211,7 +211,16 @@ fn evidence(
     // A lone copy may be from before a jump.
     let dropped_after = found.dropped_after.filter(|_| !term_may_be_old);
     let aged_at_most = dropped_after.map_or(acked_at_most, |last| AckBound::of(last).max(beyond_the_log));
-    Evidence { written_at_least, acked_at_most, aged_at_most, bound_to_save, refilling, term_may_be_old }
+    let synced_to_may_be_old = found.lacks_last_save || metadata.synced_to_may_be_old;
+    Evidence {
+        written_at_least,
+        acked_at_most,
+        aged_at_most,
+        bound_to_save,
+        refilling,
+        term_may_be_old,
+        synced_to_may_be_old,
+    }
 }
 
 /// A commit beyond the memo's chain shows that the files are not all as this node left them. That calls for a recovery,

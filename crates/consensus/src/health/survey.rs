@@ -214,11 +214,10 @@ fn four_that_deny(
     let by_log =
         those(&|it| ages && it.aged_at_most <= bound && knows_epoch(it) && !it.records.has_every_permit());
     // A write that was misplaced looks like one that was dropped, however old it is. So while the third disk may have it, one of the
-    // logs must deny without resting on that.
-    let is_plain = by_log
-        .except(witnesses)
-        .iter()
-        .any(|member| answers[member].as_ref().is_some_and(|it| it.acked_at_most <= bound));
+    // logs must deny without resting on that, and with the metadata that would name such a write.
+    let is_plain = by_log.except(witnesses).iter().any(|member| {
+        answers[member].as_ref().is_some_and(|it| it.acked_at_most <= bound && !it.synced_to_may_be_old)
+    });
     let by_log = by_log.filter(|_| is_plain || named == voters);
     // R6: every quorum had two members whose marks could not come back, and one of those is among any four.
     let by_mark = those(&|it| it.records.has_stopped() && it.acked_at_most <= bound);

@@ -24,6 +24,7 @@ fn holding(intact: &[u64]) -> Answer {
         aged_at_most: AckBound::OPEN_ENDED,
         remembered: e(0).term_index(),
         term_may_be_old: false,
+        synced_to_may_be_old: false,
         directory: NAMED,
         records: Records::default(),
         holdings: holdings(intact),

@@ -63,7 +63,7 @@ impl Oracle {
     }
 
     /// Known damage stays known until it is repaired, also across a crash. R9 lets a node serve without what it never held,
-    /// if its checkpoint stands for that, or if it had no leader and knows that to be committed. It may never serve without what
+    /// if its checkpoint stands for that, or if it has long had no leader and knows that to be committed. It may never serve without what
     /// was `ruined` on its disk.
     pub(super) fn check_repairs(
         &mut self,
@@ -73,6 +73,9 @@ impl Oracle {
         ruined: &[Rc<Written>],
     ) -> Check {
         let known = &mut self.nodes[member];
+        // The rule's 5 s, on a clock that may run fast.
+        let is_awaited = known.led_at + std::time::Duration::from_secs(4) <= seen.time;
+        known.led_at = if status.leader.is_some() { seen.time } else { known.led_at };
         for damage in status.damage.iter().filter(|damage| !seen.before.damage.contains(damage)) {
             if let Damage::Entries { first, last, .. } = *damage {
                 known.reported_damage.push(first..=last);
@@ -89,7 +92,6 @@ impl Oracle {
         {
             let was_damaged = reported_damage.iter().any(|entries| entries.contains(&entry.id.index.0));
             let may_be_skipped = || {
-                let is_awaited = seen.before.leader.is_none();
                 entry.id.index.0 <= if is_awaited { status.commit_index } else { status.checkpoint_index }
                     && status.lacking_bytes > 0
                     && ruined.iter().all(|other| other.id != entry.id)

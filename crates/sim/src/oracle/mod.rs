@@ -74,6 +74,8 @@ struct NodeHistory {
     trim: Index,
     /// Where its log ended when it last served, unless its disk has lied since. Damage cannot hide that it got so far.
     reached: TermIndex,
+    /// When it was last seen to have a leader.
+    led_at: std::time::Duration,
     /// The directory on which it last served.
     served_on: Option<String>,
     /// The highest entry that its disk held whole and then silently lost, since it last served.

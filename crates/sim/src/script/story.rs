@@ -40,9 +40,8 @@ impl Story {
         setup.timing.drift_percent = args.number("drift")?.unwrap_or(0) as u32;
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
-        // Its sync draws a random number, and so changes the course of a story that has no use for it. With all but that sync, every
-        // script runs as it does without.
-        config.keeps_reserve = args.has("reserve");
+        // Its sync draws a random number, which takes a few stories off the course that they were staged for.
+        config.keeps_reserve = !args.has("no-reserve");
         if args.has("verify-tail") {
             config.verify_on_start = VerifyOnStart::Tail;
         }
