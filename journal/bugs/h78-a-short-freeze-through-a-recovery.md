@@ -15,4 +15,5 @@ really lost ([K7](k07-slow-clocks-hide-an-old-era.md)).
 
 **Cost.** Right after an outage, `caulk recover` can take up to 10 s longer. Its replies changed format.
 
-**Test.** Script `forced_recovery/a_short_freeze_through_a_recovery`.
+**Tests.** Script `forced_recovery/a_short_freeze_through_a_recovery`, and for the command's own wait
+`recover_waits_for_ten_election_timeouts_if_a_member_may_be_frozen` in `crates/lab/tests/operator/commands.rs`.

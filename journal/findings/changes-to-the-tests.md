@@ -289,15 +289,16 @@ The other changes since 0785927 are in [the review](reviewing-the-changed-tests.
 | Oracle: a node that had no leader may serve without skipped entries up to its commit, and not only up to its checkpoint | That is [H60](../bugs/h60-a-vote-waits-for-a-large-checkpoint.md)'s rule | **Looser** than the rule, which asks for 5 s without a leader. The oracle asks for one step, and no node has a leader as it starts. It excuses no lost write: ruined entries still count, and the final audit demands every entry |
 | Scripts run without the reserve for a segment, unless they ask for it. Seeds and real nodes always have it | Its calls to the disk change the course of a story ([H54](../bugs/h54-a-full-disk-cannot-replace-a-segment.md)) | **Looser.** The scripts of full disks no longer run what is shipped. We ran all 411 with it. The oracle found nothing, and six differ: three in a detail, one misses its staging, and the next row has two |
 | With the reserve, a healthy disk fills in `a_full_member_fills_no_other_disk`, and a write is late in `a_slow_member_holds_back_no_long_queue` | | Both were near their limits before. The first passed with each disk of 289 kB or more that we tried, and with the reserve from 301 kB. The second fails at 3 of 19 other moments without the reserve, and at 2 with it. We did not find out why ([H65](../bugs/h65-the-brake-filled-the-room.md)) |
-| The budget's test of a raised job no longer asks for a lower priority too | A job is now raised by a flag ([H83](../bugs/h83-a-leader-waited-for-the-budget.md)) | **Looser,** a little. Nothing shows any more that a raise never lowers a job |
-| The test of a node's progress in loading has a slow disk | A leader no longer waits for the budget | Sound. No assertion has changed. It asks for the scrubbed bytes in a later status than the one that showed the loading, which can be too late on a busy machine |
+| The budget's test of a raised job no longer asks for a lower priority too | A job is now raised by a flag ([H83](../bugs/h83-a-leader-waited-for-the-budget.md)) | **Tightened.** Nothing showed any more that a raise never lowers a job. Now `a_raise_never_lowers_a_job` does |
+| The test of a node's progress in loading has a slow disk | A leader no longer waits for the budget | Sound. No assertion has changed. It asked for the scrubbed bytes in a later status than the one that showed the loading, which could be too late on a busy machine. Now it takes both from one |
 | Oracle: a page may leave out the records that it names as lost, and their receipts are contradicted | Those are [L44](../bugs/l44-recover-drops-earlier-records.md)'s gaps | Stricter. The trim used to excuse them and all before them. Only a gap that the plan printed counts, and a first plan that keeps the history may make no intact entry unreadable |
 | Oracle: a change to users or tokens may be refused for its authentication | Scripts now have tokens | Sound. Only scripts send those, they print the answer, and a refused one must still have had no effect |
-| The simulator's operator waits before it plans a forced recovery | So does the command ([H78](../bugs/h78-a-short-freeze-through-a-recovery.md)) | Sound. Both get the time from the same code. But the wait itself is written twice, and no test fails without the command's |
+| The simulator's operator waits before it plans a forced recovery | So does the command ([H78](../bugs/h78-a-short-freeze-through-a-recovery.md)) | Sound. Both get the time from the same code. The wait itself is written twice, and the command's had no test. Now it has `recover_waits_for_ten_election_timeouts_if_a_member_may_be_frozen` |
 | The scripts of H32, H54, H60, H77, H78, H79, H80 and W59 are no longer expected to fail. K11's is H54's with several segments | Their bugs are fixed | Sound. No limit or expected output has changed. H54's asks for the reserve, and H60's and W59's go on further |
 | The programs of H70, L44 and W60 became scripts and unit tests | Their bugs are fixed | Sound. H70's and L44's demand more. W60's stand in for the read on a member by its absence, so that case no longer runs on real processes |
 | S49's program reads in transactions that write, and H55's stages a missed secret. Both are still expected to fail | Their first cases are fixed | Sound. The limits are the same. But the 398 MB of S49's plain reads are not measured again: that fix has only unit tests |
-| The test of a card that could be forged uses a copy of the disk from 27 removals before | A member that is away now believes the card, which is asserted first | Sound. The refusal is demanded as before. Only a read shows that n3 has its last secret when it is killed, and that may come before the secret's entry. A write would be sure |
+| The test of a card that could be forged uses a copy of the disk from 27 removals before | A member that is away now believes the card, which is asserted first | Sound. The refusal is demanded as before. Only a read showed that n3 had its last secret when it was killed, and that could come before the secret's entry. Now a key is put, and then read on n3 |
+| The test of a lease that etcd loses during an import demands the error that names its key | It passed on any failure of the import ([W68](../bugs/w68-import-believed-a-list-of-leases.md)) | **Tightened** |
 | `a_removal_holds_until_the_peer_welcomes_this_node` is gone | Its last step was the bug ([S46](../bugs/s46-a-removed-member-serves-a-deleted-user.md)) | Sound. Its successor keeps the step of a peer that forgets, on real links |
 | A pass of the scrubber must take under half the interval, and with the usual log over 2/5 of it, not 2/3 | Two passes must fit ([H86](../bugs/h86-the-scrubber-missed-its-interval.md)) | Stricter. The lower bound is the same part of the planned time |
 | Two tests of a lone restored member give it a list of itself | A start with no list is refused ([W70](../bugs/w70-a-restore-made-a-cluster-of-each-member.md)) | Sound. The members and the assertions are the same, and the refusal has its own test |

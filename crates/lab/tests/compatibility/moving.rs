@@ -11,8 +11,13 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 fn follow(source: &Cluster) -> Running {
+    follow_with(source, std::process::Stdio::inherit())
+}
+
+fn follow_with(source: &Cluster, errors: impl Into<std::process::Stdio>) -> Running {
     let mut import = program("caulk").unwrap();
     import
+        .stderr(errors)
         .args(["import", "--follow", "--endpoints", &source[0].endpoint()])
         .arg(source.dir().join("backup"));
     let import = Running::new(&mut import);
@@ -200,7 +205,8 @@ fn an_import_leaves_out_every_lease_that_ends_while_it_writes() {
 #[test]
 fn an_import_does_not_leave_out_the_keys_of_a_lease_that_etcd_loses_while_it_writes() {
     let mut source = large_etcd();
-    let mut import = follow(&source);
+    let errors = source.dir().join("errors");
+    let mut import = follow_with(&source, std::fs::File::create(&errors).unwrap());
     grant(&source, i64::MAX as u64, 2);
     post(&source[0].endpoint(), "kv/put", &format!(r#"{{"key":"bG9zdA==","lease":"{}"}}"#, i64::MAX));
     import.signal(Signal::USR1);
@@ -213,7 +219,10 @@ fn an_import_does_not_leave_out_the_keys_of_a_lease_that_etcd_loses_while_it_wri
     start_etcd(&mut source);
     std::thread::sleep(std::time::Duration::from_secs(1));
     import.signal(Signal::CONT);
-    if import.exit().success() && etcdctl(&source, "get lost").contains("lost") {
+    if !import.exit().success() {
+        let printed = std::fs::read_to_string(errors).unwrap();
+        assert!(printed.contains("whose leases it has lost") && printed.contains(r#""lost""#), "{printed}");
+    } else if etcdctl(&source, "get lost").contains("lost") {
         assert_eq!(caulk_server::backup::load(&file).unwrap().store.key_count(), 31);
     }
 }

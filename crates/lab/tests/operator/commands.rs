@@ -9,6 +9,7 @@ use serde_json::Value;
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 fn blank_cluster() -> Result<Cluster> {
     let mut cluster = Cluster::new(&Options::default())?;
@@ -185,4 +186,25 @@ fn recover_does_not_believe_a_leader_that_has_lost_its_majority() -> Result<()> 
     followers.iter().for_each(|&node| cluster[node].pause());
     fails(&format!("recover --endpoints {}", cluster[leader].endpoint()), "2 members must answer, not 1")
         .map(drop)
+}
+
+/// H78. A busy machine can only make it take longer.
+#[test]
+fn recover_waits_for_ten_election_timeouts_if_a_member_may_be_frozen() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let [kept, wiped, frozen] = [0, 1, 2];
+    cluster.power_loss(&cluster.all())?;
+    cluster[wiped].wipe()?;
+    // As for a frozen process, the kernel takes connections and nobody reads them.
+    let _port = TcpListener::bind(cluster[frozen].peer_address)?;
+    cluster[kept].args.push("--election-timeout=500".into());
+    cluster[wiped].args.push("--election-timeout=500".into());
+    let began = Instant::now();
+    cluster.start(&[kept, wiped])?;
+    cluster.wait_for(&[kept], "waiting", PROMISED_RECOVERY, |status| status.state == State::Waiting)?;
+    cluster.wait_for(&[wiped], "joining", PROMISED_RECOVERY, |status| status.state != State::Blank)?;
+    succeeds(&format!("recover {}", endpoints(&cluster)))?;
+    let took = began.elapsed();
+    ensure!(took >= Duration::from_secs(5), "it had a plan {took:?} after the nodes were started");
+    Ok(())
 }

@@ -52,14 +52,15 @@ fn with_a_slow_disk_and_a_small_budget_a_node_says_how_far_it_has_loaded_and_tha
     cluster[0].program = Program::Lab;
     cluster[0].steer(Faults { latency: Duration::from_millis(100), ..Faults::default() })?;
     cluster.start(&[0])?;
-    let read =
-        || cluster[0].status().ok()?.loading.filter(|it| it.total_bytes > 19 << 20).map(|it| it.read_bytes);
-    let first = poll(PROMISED_RECOVERY, read).context("it does not say that it is loading")?;
-    poll(PROMISED_RECOVERY, || read().filter(|&now| now > first)).context("it makes no progress")?;
-    ensure!(
-        cluster[0].status()?.counters.bytes_scrubbed == 0,
-        "the scrubber competes with the leader's loading"
-    );
+    let read = || {
+        let status = cluster[0].status().ok()?;
+        let loading = status.loading.filter(|it| it.total_bytes > 19 << 20)?;
+        Some((loading.read_bytes, status.counters.bytes_scrubbed))
+    };
+    let (first, _) = poll(PROMISED_RECOVERY, read).context("it does not say that it is loading")?;
+    let (_, scrubbed) =
+        poll(PROMISED_RECOVERY, || read().filter(|&(now, _)| now > first)).context("it makes no progress")?;
+    ensure!(scrubbed == 0, "the scrubber competes with the leader's loading");
     cluster
         .wait_for(&[0], "loaded", PROMISED_RECOVERY, |status| status.loaded && status.loading.is_none())?;
     ensure!(metric(&cluster[0], "caulk_scrub_overdue")? == 1.0);

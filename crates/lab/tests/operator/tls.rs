@@ -330,6 +330,14 @@ fn a_newcomer_shows_its_card() -> Result<(Secured, Backup)> {
         let added = etcdctl(&first, "member add gone --learner --peer-urls https://127.0.0.1:1")?;
         etcdctl(&first, &format!("member remove {}", added.split_whitespace().nth(1).context("no id")?))
     };
+    // A removal is answered before its secret is written, and a node that stops between the two believes no card (H55).
+    let third = only(&secured, 2);
+    let wait_for_last_secret = |key: &str| {
+        etcdctl(&first, &format!("put {key} after-the-secret"))?;
+        let printed = etcdctl(&third, &format!("get {key}"))?;
+        ensure!(printed.contains("after-the-secret"), "{printed}");
+        Ok(())
+    };
     add_and_remove()?;
     // Without n2, a write shows that n3 has all that on its disk.
     secured.running.remove(1);
@@ -337,12 +345,13 @@ fn a_newcomer_shows_its_card() -> Result<(Secured, Backup)> {
     secured.start(1, None, HONEST_DISKS)?;
     let is_healthy = || succeeds(&format!("status {root}")).ok().filter(|it| it.contains("healthy: "));
     poll(PROMISED_RECOVERY, is_healthy).context("n2 did not come back")?;
+    wait_for_last_secret("one")?;
     secured.running.remove(1);
     etcdctl(&first, "put a c")?;
     let copy = secured.cluster[2].back_up()?;
     secured.start(2, None, HONEST_DISKS)?;
     (0..10).try_for_each(|_| add_and_remove().map(drop))?;
-    etcdctl(&only(&secured, 2), "get a")?;
+    wait_for_last_secret("eleven")?;
     secured.running.pop();
     (0..17).try_for_each(|_| add_and_remove().map(drop))?;
     let new = secured.cluster.add_machine()?;

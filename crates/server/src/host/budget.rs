@@ -313,6 +313,18 @@ mod tests {
         assert!(!wait.unwrap().is_zero());
     }
 
+    #[test]
+    fn a_raise_never_lowers_a_job() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = budget(&folder, 1000);
+        let mut claim = budget.claim(Priority::Repair);
+        claim.raise_when(Arc::new(true.into()), Priority::Scrub);
+        claim.spend(60_000);
+        let repair = class_of(Priority::Repair).unwrap();
+        let wait = budget.with_schedule(|schedule| schedule.wait(schedule.next_position(repair)));
+        assert!(!wait.unwrap().is_zero());
+    }
+
     /// Its turn would come in a minute.
     #[test]
     fn a_job_that_is_raised_while_it_waits_goes_on() {
