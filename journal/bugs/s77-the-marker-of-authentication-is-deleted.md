@@ -2,7 +2,7 @@
 
 **Status: open.** Found while fixing [S76](s76-checkpoints-alone-let-anybody-recover.md).
 
-**How it shows.** The empty file `authentication*` is deleted on every member that answers, and their machines reboot. They have metadata or segments left, but cannot load their state.
+**How it shows.** The empty file `authentication*` is deleted on every member that answers, and their machines reboot. They have other files left than checkpoints, but cannot load their state.
 Anybody who could run `caulk recover` before authentication was on can run it again, and is not warned if that turns authentication off. One member that still knows tells the others.
 
 **Cause.** On a disk, only that file says that authentication has been on. Its absence counts as "never".

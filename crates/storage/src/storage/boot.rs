@@ -19,7 +19,7 @@ use crate::reserve::SEGMENT_RESERVE;
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
 use crate::unread::{self, UnreadMetadata};
-use crate::writer::{REPAIR_JOURNAL, Writer};
+use crate::writer::{REPAIR_JOURNAL, REPAIR_RESERVE, Writer};
 use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, version};
 use caulk_consensus::{
     AckBound, Chain, Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng,
@@ -119,8 +119,9 @@ impl Storage {
         let version =
             copies.iter().map(|copy| copy.version).chain(told).fold(version::marked(&files), Version::max);
         Unsupported::check("this data directory", version, settings.versions).map_err(Refusal::from)?;
-        // The marker may have gone the way of the other files. It is made first, since new ones would hide that.
-        if has_only_checkpoints && Guard::marked(&files) == Guard::Never {
+        // If even the reserves are gone, the marker may have gone the same way. It is made first, since new files would hide that.
+        let has_reserve = files.iter().any(|(name, _)| name == REPAIR_RESERVE || name == SEGMENT_RESERVE);
+        if has_only_checkpoints && !has_reserve && Guard::marked(&files) == Guard::Never {
             Guard::Once.mark(&*disk, Guard::Never)?;
             files = disk.list().map_err(Failure::Write)?;
         }

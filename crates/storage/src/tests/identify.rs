@@ -103,3 +103,17 @@ fn one_file_that_is_a_copy_costs_the_id_even_if_the_first_save_is_cut_short() {
     (1..COPIES).for_each(|copy| fs::write(home.metadata(copy), &before[copy]).unwrap());
     assert_eq!(start(DirectoryId(7)).storage.directory(), fresh);
 }
+
+/// A cluster that has never had users must need no administrator because one member has lost its log and its metadata.
+#[test]
+fn authentication_is_in_doubt_only_if_nothing_but_checkpoints_is_left() {
+    for (spared, guard) in [("-reserve", crate::Guard::Never), ("nothing else", crate::Guard::Once)] {
+        let mut node = Node::new();
+        let at = node.append(&[]).range.last;
+        node.checkpoint(at, &["chunk"]);
+        node.disk.state().files.retain(|name, _| name.starts_with("checkpoint-") || name.ends_with(spared));
+        let (memory, fallback) = (&mut TestMemory::default(), Fallback { cluster: None, ..FALLBACK });
+        let boot = Storage::open(Arc::new(node.disk.clone()), memory, settings(), 1, fallback);
+        assert_eq!(boot.unwrap().unwrap().storage.guard(), guard);
+    }
+}
