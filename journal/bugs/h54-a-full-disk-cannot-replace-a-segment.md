@@ -8,7 +8,7 @@ every write. No write was taken until a person made room. Nothing was lost.
 **Cause.** A new segment needs blocks, and whatever filled the disk had taken those of the old one.
 
 **Fix.** With its first segment a node makes a file of that size, `segment-reserve`. If a repair or a cut finds no room for a segment, it gets that file. The log never
-grows into it. It is made again with the next segment, once there is room for four. A segment for a repair now takes all its blocks at once, so that a full disk shows while
+grows into it. It is [made again](h98-a-used-reserve-was-not-made-again.md) once there is room for four. A segment for a repair now takes all its blocks at once, so that a full disk shows while
 the reserve can still be used.
 
 No reserve is enough for every loss: that is [K11](k11-no-room-for-a-repair.md).

@@ -7,7 +7,7 @@ that it had prepared, no write was taken until a person made room. Nothing was l
 
 **Cause.** A node found its disk full only when it could not prepare its next segment. And the leader always counted itself.
 
-**Fix.** A node already asked its file system twice a second how much is free. It now says in each acknowledgement whether that is enough for another segment, or it has one to recycle.
+**Fix.** A node already asked its file system twice a second how much is free. It now says in each acknowledgement whether that is enough for another segment. One that waits to be recycled [does not count](h96-a-full-disk-that-recycles-counted.md).
 A change counts only on members that say so, the leader among them. Nothing else depends on it, so writes are taken for as long as before.
 
 A disk can still fill just after the change, or under a quota that the file system does not report. That is a new failure of a voter that was working, which no check can foresee.

@@ -34,6 +34,8 @@ pub struct StoredMemo {
     pub is_guarded: bool,
     /// Their names and addresses, when the node was last proven. One whose disk is gone may have no other list.
     pub voters: Vec<(String, String)>,
+    /// The files of unread metadata that this run has kept. It has had no target, so they are still true.
+    pub unread: Vec<String>,
 }
 
 impl StoredMemo {
@@ -73,7 +75,8 @@ impl StoredMemo {
             remembered: self.kept.remembered,
             ..MemoFile::default()
         };
-        StoredMemo { kept, revoked: true, owner: self.owner.clone(), voters: self.voters.clone(), ..*self }
+        let (owner, voters) = (self.owner.clone(), self.voters.clone());
+        StoredMemo { kept, revoked: true, owner, voters, unread: Vec::new(), ..*self }
     }
 
     /// After a failed sync the memo cannot vouch for the disk, so this deletes all of it but `acked_at_most`. That is
@@ -112,6 +115,7 @@ impl StoredMemo {
             revoked: true,
             is_guarded: false,
             voters: Vec::new(),
+            unread: Vec::new(),
         });
         if memo.kept.remembered >= commit {
             return Ok(());

@@ -8,7 +8,7 @@ use crate::failure::{Failure, sync_file, sync_names};
 
 pub const SEGMENT_RESERVE: &str = "segment-reserve";
 /// It is made only while this many segments would fit, so that it takes no room that the node is about to need.
-const SEGMENTS_TO_SPARE: u64 = 4;
+pub const SEGMENTS_TO_SPARE: u64 = 4;
 
 /// Makes the file, unless the disk is short of room, and returns whether it did. The caller syncs its name.
 pub fn make(disk: &dyn Disk, segment_bytes: u64) -> Result<bool, Failure> {

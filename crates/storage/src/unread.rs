@@ -29,14 +29,15 @@ impl UnreadMetadata {
     ) -> Result<UnreadMetadata, Failure> {
         let names = files.iter().map(|(name, _)| name.clone()).filter(|name| name.starts_with(PREFIX));
         let (mut kept, runs) = (UnreadMetadata(names.collect()), memo.map(run_ids).unwrap_or_default());
+        let is_vouched_for = memo.is_some_and(|memo| kept.0.iter().all(|name| memo.unread.contains(name)));
         // A disk may forget their removal, or be put back to a time before it.
         let is_true = match copies.iter().map(|copy| &copy.stored).max_by_key(|stored| stored.sequence) {
             Some(newest) => {
                 newest.metadata.term_may_be_old
                     && !identify::is_copy(copies)
-                    && memo.is_none_or(|memo| memo.is_of(newest.run_id))
+                    && (is_vouched_for || memo.is_none_or(|memo| memo.is_of(newest.run_id)))
             }
-            None => kept.0.iter().all(|name| name.ends_with(&runs)),
+            None => is_vouched_for || kept.0.iter().all(|name| name.ends_with(&runs)),
         };
         if !is_true {
             kept.remove(disk)?;
@@ -53,6 +54,10 @@ impl UnreadMetadata {
             }
         }
         Ok(kept)
+    }
+
+    pub fn names(&self) -> &[String] {
+        &self.0
     }
 
     pub fn is_empty(&self) -> bool {

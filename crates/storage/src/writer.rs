@@ -82,6 +82,8 @@ pub struct Writer {
     recyclable: VecDeque<(String, Offset)>,
     /// There is no reserve, and one is made with the next segment.
     pub wants_reserve: bool,
+    /// `renew_reserve` has failed although there was room, as under a quota, and does not try again.
+    is_reserve_refused: bool,
     rng: Rng,
 }
 
@@ -101,6 +103,7 @@ impl Writer {
             ordered: None,
             recyclable: VecDeque::new(),
             wants_reserve: false,
+            is_reserve_refused: false,
             rng: Rng::new(seed),
         }
     }
@@ -257,10 +260,21 @@ impl Writer {
         self.provide_with(self.end..end.max(self.end) + HEADER_BYTES as u64, false)
     }
 
-    /// Whether the next segment could be made, as far as the disk can tell.
+    /// Whether another segment would fit, as far as the disk can tell. One that waits to be recycled does not count: the
+    /// trim that would free the next needs room for a checkpoint.
     pub fn can_grow(&self) -> bool {
-        !self.recyclable.is_empty()
-            || self.segments.disk.free_bytes().is_none_or(|free| free >= self.segment_bytes)
+        self.segments.disk.free_bytes().is_none_or(|free| free >= self.segment_bytes)
+    }
+
+    /// Makes the reserve, if there is none and the disk shows room for it. A quiet log may never need another segment.
+    pub fn renew_reserve(&mut self) -> Result<(), Failure> {
+        let (disk, needed) = (&*self.segments.disk, reserve::SEGMENTS_TO_SPARE * self.segment_bytes);
+        if !self.wants_reserve || self.is_reserve_refused || disk.free_bytes() < Some(needed) {
+            return Ok(());
+        }
+        self.wants_reserve = !reserve::make(disk, self.segment_bytes)?;
+        self.is_reserve_refused = self.wants_reserve;
+        if self.wants_reserve { Ok(()) } else { sync_names(disk) }
     }
 
     /// How far the log can grow in the segments that there are.

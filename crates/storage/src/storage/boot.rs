@@ -281,6 +281,7 @@ impl Storage {
                 revoked: false,
                 is_guarded: Guard::marked(files) != Guard::Never,
                 voters: Vec::new(),
+                unread: Vec::new(),
             },
             memo_error: None,
             retired: names.filter(|name| name.starts_with(TEMPORARY)).collect(),

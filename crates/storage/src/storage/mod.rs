@@ -270,6 +270,11 @@ impl Storage {
         self.log.can_grow()
     }
 
+    /// Keeps the blocks for a missing segment again, once those have been used and there is room.
+    pub fn renew_reserve(&mut self) -> Result<(), Failure> {
+        if self.settings.only_reads { Ok(()) } else { self.log.renew_reserve() }
+    }
+
     /// Carries out one of consensus's writes. Entries are durable only after the next [`Storage::sync`].
     pub fn write(&mut self, write: Write, memory: &mut dyn Memory) -> Result<(), Failure> {
         let disk = self.log.segments.disk.clone();
@@ -278,6 +283,9 @@ impl Storage {
             && !metadata.term_may_be_old
         {
             self.unread.remove(&*disk)?;
+            if !self.memo_file.unread.is_empty() {
+                self.remember(memory)?;
+            }
         }
         match write {
             Write::Put(batch) => self.log.put(batch.range.after.end, batch.bytes)?,
@@ -390,6 +398,7 @@ impl Storage {
 
     fn remember(&mut self, memory: &mut dyn Memory) -> std::io::Result<()> {
         self.memo_file.written = self.metadata.last_written();
+        self.memo_file.unread = self.unread.names().to_vec();
         self.memo_error = self.memo_file.store_what_fits(memory)?.map(|error| error.to_string());
         Ok(())
     }

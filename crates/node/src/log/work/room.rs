@@ -62,7 +62,7 @@ impl Open {
     }
 
     /// Tells consensus how much of the disk is free. Others may fill it too, so that is looked up now and then.
-    pub(in crate::log) fn measure_disk(&mut self, context: &mut Context) {
+    pub(in crate::log) fn measure_disk(&mut self, context: &mut Context) -> Result<(), Failure> {
         if self.measure_at <= context.now() {
             self.measure_at = context.now() + context.config.election_timeout / 2;
             // A disk that cannot tell, or has a quota, shows it only by being full.
@@ -74,7 +74,11 @@ impl Open {
             self.consensus.set_can_grow(self.room.is_left() && self.storage.can_grow());
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
+            if self.room.is_left() && self.consensus.is_serving() {
+                self.storage.renew_reserve()?;
+            }
         }
+        Ok(())
     }
 
     /// Whether fetches must wait until the log from before a jump is gone. One that did not fit would close the disk, and
