@@ -13,7 +13,7 @@ repair journal by itself, as did each stretch of bad padding.
 In one run of each, with 3 ms added to every sync, the node was whole after 23 s and 2,870 syncs, in place of 49 s and 7,760.
 
 A repair still takes longer the more damage there is, and twice that log with twice the flips would take over 30 s on that disk. Promise 4 bars the node from voting meanwhile, and
-the 30 s of promise 5 begin when it is healthy.
+the 30 s of promise 5 begin when it is healthy. The audit counts them from its start, so that is [H101](h101-thousands-of-flips-on-a-busy-disk.md).
 
 **Cost.** Such a repair fetches intact entries too: 844 MB in place of 464 MB in that run, and at most the whole log. The node's thread reads up to 8 MiB at once.
 

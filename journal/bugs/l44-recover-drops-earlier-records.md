@@ -19,7 +19,7 @@ would offer different bytes under one name. And a gap can span many segments and
 
 **Cost.** The metadata, answers to surveys and pages of the log have a field more each. The older log must be fetched by a member that lacks it before it votes, and if more damage
 is found there on every disk, that is a new loss. Giving up that log used to make room for the checkpoint on a full disk, so `--accept-few-copies` still does it, and the plan says so.
-So does a recovery in which no member's metadata or entries show that the older log leads to the state that is kept. It may then be of another history.
+Where nothing showed that the older log led to the state that is kept, it was given up too: that is [L54](l54-records-before-an-unnamed-leader.md).
 The older log may also not fit, which is [H95](h95-recover-keeps-more-log-than-fits.md).
 
 **Tests.** Scripts `forced_recovery/records_before_a_lost_entry_are_kept`, `forced_recovery/a_gap_is_given_up_for_good`,

@@ -14,8 +14,6 @@ and a file of its own.
 - With `--fsync-window 5s` and no labels, writes once stopped for 54 s at bbff0a6 while two members misbehaved. That run was not kept. In 600 seeds of
   `--climate unruly` with those settings, the longest wait was 24 s before [H10](h10-a-slow-node-outside-a-rack.md) was fixed, and 23 s after.
 - The gaps of up to 3 s [on a busy machine](../../docs/results/failover.md#a-busy-machine) were never traced. They are far within promise 5.
-- In one of three runs of the audit's `storm-laggards` at 663746cd, on an overloaded machine, a member that lacked nothing was not ready 45 s after it had recovered. In the other two, such members were
-  still loading their state on that scenario's budget of 4 MB/s. The others took writes.
 - A follower that replays for minutes deletes no log meanwhile.
 - In the story of [H65](h65-the-brake-filled-the-room.md), at 3 of 19 other timings, a write in the long queue did not go ahead at once. The cause is unknown. No write failed.
 - If the only member that has the state is itself far behind, it must fetch the log from peers that vote without it. On a budget of 500 kB/s, writes once stopped for over 70 s. On budgets of 700 kB/s or less, a

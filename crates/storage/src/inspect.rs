@@ -33,6 +33,9 @@ pub struct Inspection {
     /// The newest entry that the metadata records as synced.
     #[serde(skip)]
     pub synced_to: Option<EntryId>,
+    /// The newest entry that it records as committed.
+    #[serde(skip)]
+    pub commit: Option<EntryId>,
     /// The `acked_at_most` that a node in mid-recovery has saved.
     #[serde(skip)]
     pub saved_bound: Option<AckBound>,
@@ -105,6 +108,7 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
     report.name = Some(owner.name).filter(|name| !name.is_empty());
     report.term = metadata.as_ref().map(|metadata| metadata.hard_state.term.0);
     report.synced_to = metadata.as_ref().map(|metadata| metadata.synced_to.end());
+    report.commit = metadata.as_ref().map(|metadata| metadata.commit);
     report.saved_bound = metadata.as_ref().and_then(|metadata| metadata.acked_at_most);
     report.term_may_be_old = metadata.as_ref().is_some_and(|metadata| metadata.term_may_be_old);
     if report.saved_bound.is_some() {

@@ -28,10 +28,24 @@ impl Branch {
         self.parts.iter().any(|part| part.contains(entry))
     }
 
-    /// All that is known to lead to `entry`, which is in this history.
+    /// All that is known to lead to `entry`, which is in this history. An earlier commit does, even if nobody can name the entries in
+    /// between. They go by the name of the last one's leader, which does no harm, since nobody holds them.
     pub fn up_to(&self, entry: EntryId) -> Option<Chain> {
-        let parts = self.parts.iter().filter(|part| part.contains(entry));
-        parts.min_by_key(|part| part.start().end).map(|part| part.up_to(entry))
+        let longest_to = |entry| {
+            let parts = self.parts.iter().filter(|part| part.contains(entry));
+            parts.min_by_key(|part| part.start().end).map(|part| part.up_to(entry))
+        };
+        let mut chain = longest_to(entry)?;
+        loop {
+            let bridges = self.parts.iter().map(|part| EntryRange { after: part.end(), last: chain.start() });
+            let Some(bridge) = bridges.filter(EntryRange::is_well_formed).max_by_key(|it| it.after.end)
+            else {
+                return Some(chain);
+            };
+            let mut earlier = longest_to(bridge.after)?;
+            [bridge].into_iter().chain(chain.ranges()).for_each(|range| earlier.push(range));
+            chain = earlier;
+        }
     }
 
     /// The entries of `range` that are in this history. They may be given more than once.

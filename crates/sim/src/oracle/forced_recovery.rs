@@ -27,9 +27,10 @@ impl Oracle {
         let owed = self.ledger.committed_after(self.highest_trim_heard);
         for (first, last) in recovery.unreadable() {
             let within = owed.iter().filter(|entry| (first..=last).contains(&entry.id.index));
-            let mut intact =
-                within.filter(|entry| !self.copies(entry).except(absent).except(learners).is_empty());
-            let dropped = intact.next().map(|entry| entry.id);
+            let has_copy = |entry: &Written| !self.copies(entry).except(absent).except(learners).is_empty();
+            let intact = within.filter(|entry| has_copy(entry));
+            let mut provable = intact.filter(|entry| !self.may_be_of_a_dead_branch(entry, kept, present));
+            let dropped = provable.next().map(|entry| entry.id);
             require!(
                 dropped.is_none() || fork.is_some() || trims,
                 "recover makes {dropped:?} unreadable, which is intact"
@@ -63,6 +64,23 @@ impl Oracle {
             entry = written.parent;
         }
         entry == ancestor || ancestor == EntryId::GENESIS
+    }
+
+    /// K12: whether the disks of those `present` would be the same if a later leader had replaced `entry`. Nothing shows where that
+    /// leader began, and none of them knows that the entry was committed.
+    fn may_be_of_a_dead_branch(&self, entry: &Written, kept: EntryId, present: NodeSet) -> bool {
+        let metadata = Vec::from_iter(present.iter().map(|member| raw_disk::metadata(self.host(member))));
+        let later = self.entries_between(entry.id, kept);
+        let is_unnamed = |leader_id| {
+            let mut own = later.iter().filter(|it| it.id.leader_id == leader_id);
+            own.next().is_some_and(|first| present.iter().all(|member| !self.holds(member, first)))
+                && metadata.iter().filter_map(|it| it.synced_to).all(|it| it.leader_id.term < leader_id.term)
+        };
+        let mut openings = later.iter().filter(|it| it.id.leader_id != it.parent.leader_id);
+        openings.find(|it| is_unnamed(it.id.leader_id)).is_some_and(|opening| {
+            let mut commits = metadata.iter().filter_map(|it| it.commit);
+            !commits.any(|commit| (entry.id.index..opening.id.index).contains(&commit.index))
+        })
     }
 
     /// The entries after `ancestor` that lead to `top`, oldest first.
