@@ -306,3 +306,11 @@ The other changes since 0785927 are in [the review](reviewing-the-changed-tests.
 | The fixtures of version 1 are written anew, and the store's sample has two more entries. The unit test of a node that an election waits for learns the commit first. Other tests pass a new argument or field | New formats and code | Sound. No assertion is gone. The case of a tail that is not committed has a new test |
 | The script of W42's guard was staged again | It passed without the guard | Sound. It is new since 663746cd, so nothing older was given up. We did not take the guard out again |
 | Five planted bugs have new patterns, and six are new | Their code has changed | Sound. All 180 apply. We hunted `lease-counts-from-its-entry` and `outdated-metadata-is-taken-back` again, and both are caught |
+| Oracle: `recover` may make an intact entry unreadable if nothing shows where a later leader began, and no metadata has the entry as committed | The disks would be the same if that leader had replaced it ([K12](../bugs/k12-a-record-that-nobody-knows-to-be-committed.md)) | The old check did demand the impossible there, and L54's case is still demanded. **Looser** in two ways. It takes commits only from the metadata, where the plan also has those in memory, checkpoints and trims. And it takes a leader for unnamed if its first entry is damaged, although that entry's header may name its parent |
+| Oracle: that check is skipped after `accept-few-copies` | That flag asks for the log before a gap to be trimmed | **Looser** than the flag, which gives up nothing after the last gap. Only one script says it, and that one reads the record after the gap. No seed does |
+| Oracle: a node may serve without skipped entries up to its commit only if it was last seen with a leader 4 s ago or more | The rule asks for 5 s, and a clock may run fast ([H60](../bugs/h60-a-vote-waits-for-a-large-checkpoint.md)) | **Tightened** for a node that keeps running. Still **looser** for one that restarts: the time that it was down counts, so after 4 s down it is excused from its first step |
+| Scripts run with the reserve, apart from six that say `no-reserve` | It is what is shipped | **Tightened.** No expected output or limit has changed, and the six run as they did before there was a reserve. Two of them are those that fail with it, above, so those two limits are not shown for what is shipped |
+| S49's program, still expected to fail, overwrites 300 MB under watches that nobody reads | Its reads in transactions that write are fixed | Sound. The limit is the same 512 MB. The old load is no longer measured on a real process. The script `a_forwarded_write_is_charged_for_its_view` shows only that such a read is charged |
+| The test of two leaders that leave each other out is gone. In its successor the four still list the fifth | That is what a real split leaves ([W71](../bugs/w71-one-replaced-disk-reported-a-loss.md)) | The assertions are the same, and the new case is the harder one. **Looser** in that the mutual case has no test now. It went for the length of the file, and was not wrong |
+| The test of a peer's word of a removal gives terms as well as indexes | They are now compared by both ([S46](../bugs/s46-a-removed-member-serves-a-deleted-user.md)) | Sound. The four steps and their results are the same, in one term. A new test has a shorter log of a later term |
+| `row2a_what_is_acknowledged_is_named_for_good` waits 310 ms, not 330 | With the reserve it passed without its rule | Not read by a second person. It fails without the rule at six of the seven other timings that were tried |

@@ -4,6 +4,7 @@
 //! nothing: a later leader may have gone on from the lower one, as in figure 8 of the Raft paper, and committed it on those
 //! very disks. Only a known commit rules a branch out. `journal/which-branch-to-keep.md` has the cases.
 
+use super::TERM_JUMP;
 use crate::{Chain, EntryId, EntryRange, LeaderId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -38,7 +39,13 @@ impl Branch {
         let mut chain = longest_to(entry)?;
         loop {
             let bridges = self.parts.iter().map(|part| EntryRange { after: part.end(), last: chain.start() });
-            let Some(bridge) = bridges.filter(EntryRange::is_well_formed).max_by_key(|it| it.after.end)
+            // A forced recovery that everyone has forgotten may have given that commit up.
+            let is_of_one_era =
+                |it: &EntryRange| it.last.leader_id.term.0 - it.after.leader_id.term.0 < TERM_JUMP / 2;
+            let Some(bridge) = bridges
+                .filter(EntryRange::is_well_formed)
+                .filter(is_of_one_era)
+                .max_by_key(|it| it.after.end)
             else {
                 return Some(chain);
             };
