@@ -16,7 +16,8 @@ fn names_in(folder: &str) -> impl Iterator<Item = String> + use<> {
 /// Such as `h04`.
 fn id(name: &str) -> String {
     let id = name.split(['-', '_']).next().unwrap_or_default();
-    let is_id = matches!(id.as_bytes(), [b'l' | b'w' | b's' | b'h' | b'k', b'0'..=b'9', b'0'..=b'9']);
+    let is_id = matches!(id.as_bytes(), [b'l' | b'w' | b's' | b'h' | b'k', _, _, ..]);
+    let is_id = is_id && id[1..].bytes().all(|digit| digit.is_ascii_digit());
     assert!(is_id, "{name} does not begin with a bug's id");
     id.into()
 }
