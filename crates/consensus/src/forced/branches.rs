@@ -4,10 +4,13 @@
 //! nothing: a later leader may have gone on from the lower one, as in figure 8 of the Raft paper, and committed it on those
 //! very disks. Only a known commit rules a branch out. `journal/which-branch-to-keep.md` has the cases.
 
-use super::TERM_JUMP;
 use crate::{Chain, EntryId, EntryRange, LeaderId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+
+/// How far a new era's first term is above the reported ones. The members that did not report are too few to elect
+/// anyone, so their terms cannot get this far ahead.
+pub(crate) const TERM_JUMP: u32 = 4_000_000;
 
 /// Every entry that any member can name, whether or not a copy is left.
 pub struct Tree {

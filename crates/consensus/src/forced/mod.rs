@@ -9,7 +9,7 @@ mod plan;
 mod report;
 mod roll_call;
 
+pub(crate) use branches::TERM_JUMP;
 pub(crate) use fence::Fence;
-pub(crate) use plan::TERM_JUMP;
 pub use plan::{RecoveryPlan, next_era, plan_recovery};
 pub use report::MemberReport;

@@ -7,7 +7,7 @@
 //! Where the log has branches that the disks cannot decide between, there is a plan for each, and a person chooses.
 
 use super::MemberReport;
-use super::branches::{Branch, Tree};
+use super::branches::{Branch, TERM_JUMP, Tree};
 use super::roll_call::call_roll;
 use crate::answer::lacking_everywhere;
 use crate::revision::{highest_used, revision_after};
@@ -16,10 +16,6 @@ use crate::{
     LeaderId, Stage, Term,
 };
 use std::collections::BTreeMap;
-
-/// How far a new era's first term is above the reported ones. The members that did not report are too few to elect
-/// anyone, so their terms cannot get this far ahead.
-pub(crate) const TERM_JUMP: u32 = 4_000_000;
 
 /// A forced recovery that has yet to be applied, and what a person must be told about it.
 #[derive(Clone, Debug)]
