@@ -23,23 +23,35 @@ that read old revisions was refused 48 of 2,480 new streams. A job is now charge
 HTTP/2 kept 112 KiB of a header that never ended, on each connection. With the streams that came to 615 MB, and now to 335. A connection is closed once an unfinished header
 is over the 16 KiB that a whole one may have.
 
+An idle watch stream took 20 kB, and now takes 10. A heap profile showed that its two channels each had room for 32 whole messages, and that its task kept the room
+of the future that had begun the call. All three are now boxed. A stream still counts for 18 KiB, since a lock that waits takes more than a watch. 16,000 streams,
+1,900 connections and the unread events of 300 MB of puts took 564 MB, and now take 420.
+
+That attack was first reported at 733 MB, and blamed on what a node keeps of recent writes. Its program was wrong. It sent each large put together with the small one that was to
+overwrite it, and the small one overtook. So 1,439 of 1,500 large values stayed in the store, which is the quota's business. That program still makes a node grow by 618 MB, of which 330 are
+its data. Overwritten in order, and with no watcher, the same puts take 40 MB.
+
 **Cost.** An address with 16,000 streams has under 100 MiB for all else. Past that its large lists are dropped, its reads and transactions that need a large view get
 `too many requests`, and at 416 MiB its new connections are closed. A forwarded request has one more byte, or 17. Clients on the
-loopback addresses of different members are one source to the leader, as far as these views go.
+loopback addresses of different members are one source to the leader, as far as these views go. Each call, and each message of a stream, needs one more allocation. 32,000 open
+calls take 165 MB in place of 160.
 
 **What is left** is in no account.
 
-- What the node keeps for a moment of any writes. Beside those streams and connections, 300 MB of puts, each overwritten at once, made it grow by 733 MB.
 - Views of under 4 MiB, up to 128 MiB. They are counted, and not refused.
-- Events that wait for a source's streams, up to 128 MiB. Those of [one huge revision](s48-a-watch-of-one-past-deletion.md) can take 450 MB by themselves, and
+- Events that wait for a source's streams, up to 128 MiB. Beside an account that is full of unread answers and connections, they made a node grow by 540 MB.
+  Those of [one huge revision](s48-a-watch-of-one-past-deletion.md) can take 450 MB by themselves, and
   a watcher must be given a revision whole. No share that leaves room for that is enough for what the usual load [needs](h30-three-nodes-refuse-the-usual-load.md) while commits age.
 - What a hostile connection holds beyond 48 KiB, in unfinished frames and records and in unsent ones. HTTP/2 and TLS do not say, and to count every connection for that much would leave an honest proxy nothing.
 
 Letting the node's pools shrink whenever any account is full would cover the views and the events, but one client could then have another's reads refused. It was not built.
+Nor were events counted in their own source's account. They are weighed once for each watcher, though they are shared, so an honest address whose watchers lag could have its writes refused. And the
+rest of this list would remain.
 
 **Tests.** `a_sources_shares_of_all_the_pools_are_limited_together_and_a_release_in_one_makes_room_in_another` and
 `connections_old_revisions_and_a_list_must_fit_beside_all_else_that_their_source_holds` in `admission/pools.rs`, and
 `a_view_is_allowed_no_more_than_is_free_in_its_clients_share` and `a_job_is_charged_for_what_it_has_taken_and_stops_if_its_client_has_taken_the_rest`
 in `service/views.rs`, `a_header_that_grows_without_end_closes_its_connection` in `api/costly_frames.rs`, and the script
-`a_forwarded_write_is_charged_for_its_view`. Expected to fail:
+`a_forwarded_write_is_charged_for_its_view`. On a real process:
+[`s49_streams_connections_and_events_take_too_much_memory`](../../bug-tests/fixed/s49_streams_connections_and_events_take_too_much_memory.py). Expected to fail:
 [`s49_one_address_fills_several_pools`](../../bug-tests/open/s49_one_address_fills_several_pools.py).

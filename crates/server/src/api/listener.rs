@@ -267,14 +267,15 @@ impl Listener {
                 slot.establish();
             }
             let (listener, connection) = (self.clone(), connection.clone());
-            async move {
+            // Boxed, or a stream's task would keep the room of this future for as long as the stream lasts.
+            Box::pin(async move {
                 let mut response = listener.answer(&connection, request).await;
                 // Any other is charged through its body.
                 if http_body::Body::is_end_stream(response.body()) {
                     connection.client.carry_in(response.headers_mut());
                 }
                 Ok::<_, Infallible>(response)
-            }
+            })
         });
         let stream = TokioIo::new(Counted::new(stream, activity.clone(), connection.client.clone()));
         let builder = self.ports[connection.routes as usize].http(connection.client.account.slicer.clone());

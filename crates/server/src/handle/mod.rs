@@ -9,6 +9,7 @@
 pub(crate) mod mailbox;
 mod watch;
 
+pub(crate) use watch::Watcher;
 pub use watch::{WatchReceiver, WatchSender};
 
 use crate::admission::{Ageing, Refusals};
@@ -28,7 +29,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Requests that may wait for the node at once. The node has tighter bounds for those that it has seen.
@@ -135,7 +136,6 @@ pub(crate) fn member_id(cluster: u64, member: Member) -> u64 {
 }
 
 pub(crate) type ReplySender = oneshot::Sender<Result<Reply, Error>>;
-pub(crate) type Watcher = mpsc::UnboundedSender<(Result<WatchResponse, Error>, u64)>;
 
 /// For the node's thread.
 pub(crate) enum Input {

@@ -7,10 +7,25 @@ use caulk_node::{Error, StreamId};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
+use tokio::sync::mpsc::error::SendError;
 use tokio::sync::{futures::OwnedNotified, mpsc};
 
 /// Less than this of a stream's window is given back without waking the node.
 const QUIET_WEIGHT: u64 = 32 << 10;
+
+/// A response, and its weight.
+type Weighed = (Result<WatchResponse, Error>, u64);
+
+/// The node's end of a stream. Responses are boxed, since a channel that is empty still has room for 32.
+#[derive(Clone)]
+pub(crate) struct Watcher(mpsc::UnboundedSender<Box<Weighed>>);
+
+impl Watcher {
+    /// It fails once the stream has ended.
+    pub fn send(&self, response: Weighed) -> Result<(), SendError<Box<Weighed>>> {
+        self.0.send(Box::new(response))
+    }
+}
 
 impl Handle {
     /// A stream of watches. It lasts until the receiver is dropped, or has yielded an error.
@@ -18,6 +33,7 @@ impl Handle {
         let stream = StreamId(self.0.streams.fetch_add(1, Relaxed));
         // The node bounds this queue: it sends no more than a window beyond what was reported as sent.
         let (watcher, responses) = mpsc::unbounded_channel();
+        let watcher = Watcher(watcher);
         let hung = Some(Box::pin(self.0.hung.clone().notified_owned()));
         // Nothing empties a hung node's inbox, and its clients may try again for ever.
         let is_opened = !self.0.published.lock().is_hung;
@@ -65,7 +81,7 @@ pub struct WatchReceiver {
     handle: Handle,
     stream: StreamId,
     is_opened: bool,
-    responses: mpsc::UnboundedReceiver<(Result<WatchResponse, Error>, u64)>,
+    responses: mpsc::UnboundedReceiver<Box<Weighed>>,
     /// `None` once it has ended the stream.
     hung: Option<Pin<Box<OwnedNotified>>>,
     /// The weight of the last response, not yet reported.
@@ -87,7 +103,8 @@ impl WatchReceiver {
             self.hung = None;
             return Poll::Ready(Some(Err(Error::TimedOut)));
         }
-        Poll::Ready(ready!(self.responses.poll_recv(context)).map(|(response, weight)| {
+        Poll::Ready(ready!(self.responses.poll_recv(context)).map(|weighed| {
+            let (response, weight) = *weighed;
             self.yielded = weight;
             response
         }))

@@ -91,6 +91,7 @@ pub(super) fn read_ahead(
     account: Arc<Account>,
     mut requests: BoxStream<'static, Answer<Bytes>>,
 ) -> BoxStream<'static, Answer<Bytes>> {
+    // What it carries is boxed, since a channel that is empty still has room for 32.
     let (queue, mut queued) = mpsc::unbounded_channel();
     account.slicer.clone().spawn(async move {
         let window = Arc::new(Semaphore::new(STREAM_WINDOW_BYTES));
@@ -100,7 +101,7 @@ pub(super) fn read_ahead(
                 let claim = account.claim(Resource::RequestBytes, 2 * bytes).ok_or_else(too_many_requests)?;
                 let room = window.clone().acquire_many_owned(bytes.min(STREAM_WINDOW_BYTES) as u32).await;
                 // What nobody takes gives its room back at once, so the window would no longer end this run.
-                if queue.send(Ok((request, claim, room))).is_err() {
+                if queue.send(Box::new(Ok((request, claim, room)))).is_err() {
                     break;
                 }
             }
@@ -109,11 +110,11 @@ pub(super) fn read_ahead(
         tokio::select! {
             () = queue.closed() => {}
             // Tokio would stop it after some dozens of messages, and the connection would get ahead of the charge.
-            result = tokio::task::unconstrained(read) => drop(result.map_err(|error| queue.send(Err(error)))),
+            result = tokio::task::unconstrained(read) => drop(result.map_err(|error| queue.send(Box::new(Err(error))))),
         }
     });
     stream::poll_fn(move |context| queued.poll_recv(context))
-        .map(|next| next.map(|(request, ..)| request))
+        .map(|next| (*next).map(|(request, ..)| request))
         .boxed()
 }
 
