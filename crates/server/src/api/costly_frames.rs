@@ -5,7 +5,9 @@
 //! a moment, which no honest client notices.
 //!
 //! It also ends a connection whose unfinished header is too long already. HTTP/2 would keep seven frames of that.
+//! And it shows each header to [`odd_authority`].
 
+use super::odd_authority;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -24,6 +26,8 @@ const SETTINGS: u8 = 4;
 const GOAWAY: u8 = 7;
 const CONTINUATION: u8 = 9;
 const END_HEADERS: u8 = 4;
+/// With either, something else comes before the fields.
+const PADDED_OR_PRIORITY: u8 = 0x28;
 /// With 4,096 streams, these take about one time slice.
 const AT_A_TIME: usize = 8;
 /// Unlike a yield, it is not over when HTTP/2 asks again within the same run.
@@ -73,12 +77,13 @@ impl CostlyFrames {
         let before = into.filled().len();
         if self.held_back.is_empty() {
             ready!(Pin::new(stream).poll_read(context, into))?;
-            let end = before + self.follow(&into.filled()[before..]);
+            let end = before + self.follow(&mut into.filled_mut()[before..]);
             self.held_back = into.filled()[end..].to_vec();
             into.set_filled(end);
         } else {
             let mut held_back = std::mem::take(&mut self.held_back);
-            let length = self.follow(&held_back[..into.remaining().min(held_back.len())]);
+            let most = into.remaining().min(held_back.len());
+            let length = self.follow(&mut held_back[..most]);
             into.put_slice(held_back.drain(..length).as_slice());
             self.held_back = held_back;
         }
@@ -90,24 +95,29 @@ impl CostlyFrames {
     }
 
     /// Returns how many of these bytes come before the next pause.
-    fn follow(&mut self, bytes: &[u8]) -> usize {
+    fn follow(&mut self, bytes: &mut [u8]) -> usize {
         self.beginning.extend(bytes.iter().take(PREFACE.len() - self.beginning.len()));
-        let mut rest = bytes;
-        while !rest.is_empty() && self.since_pause < AT_A_TIME {
+        let mut at = 0;
+        while at < bytes.len() && self.since_pause < AT_A_TIME {
+            let rest = &bytes[at..];
             let skipped = self.to_skip.min(rest.len());
             let (part, later) =
                 rest[skipped..].split_at((HEADER_BYTES - self.header.len()).min(rest.len() - skipped));
             self.header.extend_from_slice(part);
-            (self.to_skip, rest) = (self.to_skip - skipped, later);
+            (self.to_skip, at) = (self.to_skip - skipped, bytes.len() - later.len());
             if let [high, middle, low, kind, flags, _, _, _, _] = self.header[..] {
                 self.to_skip = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.since_pause += usize::from(matches!(kind, SETTINGS | GOAWAY));
                 let is_unfinished = matches!(kind, HEADERS | CONTINUATION) && flags & END_HEADERS == 0;
                 self.unfinished_bytes = if is_unfinished { self.unfinished_bytes + self.to_skip } else { 0 };
                 self.header.clear();
+                if kind == HEADERS && flags & PADDED_OR_PRIORITY == 0 && self.beginning == PREFACE {
+                    let end = bytes.len().min(at + self.to_skip);
+                    odd_authority::rename(&mut bytes[at..end]);
+                }
             }
         }
-        bytes.len() - rest.len()
+        at
     }
 }
 

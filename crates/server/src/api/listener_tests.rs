@@ -61,6 +61,27 @@ async fn a_body_that_never_ends_is_refused() {
     }
 }
 
+/// The second call names all its fields by their places in the table.
+#[tokio::test]
+async fn calls_with_a_url_for_their_authority_are_answered() {
+    const HEADERS: u8 = 1;
+    const RESET: u8 = 3;
+    let call =
+        |stream, block: &[u8]| [&[0, 0, block.len() as u8, HEADERS, 5, 0, 0, 0, stream], block].concat();
+    let first = call(1, b"\x83\x86\x45\x04/a/b\x41\x08http://a\x5f\x10application/grpc");
+    let second = call(3, b"\x83\x86\xc0\xbf\xbe");
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let mut socket = net::connect(&listen("", Deadlines { greeting: NEVER, ..LENIENT })).await.unwrap();
+    socket.write_all(&[&preface[..], &first, &second].concat()).await.unwrap();
+    let (mut head, mut answers) = ([0; 9], 0);
+    while answers < 2 {
+        in_time(socket.read_exact(&mut head)).await.unwrap();
+        assert_ne!(head[3], RESET);
+        in_time(socket.read_exact(&mut vec![0; head[2].into()])).await.unwrap();
+        answers += usize::from(head[3] == HEADERS);
+    }
+}
+
 /// A source's share of the pool is 128 MiB. None of these bodies ends.
 #[tokio::test]
 async fn an_administrators_bodies_are_charged() {

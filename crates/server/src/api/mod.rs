@@ -13,6 +13,7 @@ pub(crate) mod listener;
 #[cfg(test)]
 mod listener_tests;
 mod metrics;
+mod odd_authority;
 mod probes;
 #[cfg(test)]
 mod queue_tests;

@@ -212,21 +212,24 @@ impl Input {
         let parser = || serde_json::Deserializer::from_slice(json);
         let message = DynamicMessage::deserialize(self.kind.clone(), &mut parser()).or_else(|_| {
             let mut value = Value::deserialize(&mut parser())?;
-            drop_unknown_fields(&mut value, &self.kind);
+            drop_ignored(&mut value, &self.kind);
             DynamicMessage::deserialize(self.kind.clone(), value)
         });
         Ok(message.map_err(malformed)?.encode_to_vec().into())
     }
 }
 
-/// The parser has bounded the nesting, and with it this recursion.
-fn drop_unknown_fields(value: &mut Value, kind: &MessageDescriptor) {
+/// Drops unknown fields, and line breaks in base64, which Go's decoder skips. The parser has bounded the nesting, and with it
+/// this recursion.
+fn drop_ignored(value: &mut Value, kind: &MessageDescriptor) {
     match value {
-        Value::Array(items) => items.iter_mut().for_each(|item| drop_unknown_fields(item, kind)),
+        Value::Array(items) => items.iter_mut().for_each(|item| drop_ignored(item, kind)),
         Value::Object(fields) => fields.retain(|name, value| {
             let field = kind.get_field_by_json_name(name).or_else(|| kind.get_field_by_name(name));
-            if let Some(Kind::Message(inner)) = field.as_ref().map(|field| field.kind()) {
-                drop_unknown_fields(value, &inner);
+            match (field.as_ref().map(|field| field.kind()), value) {
+                (Some(Kind::Message(inner)), value) => drop_ignored(value, &inner),
+                (Some(Kind::Bytes), Value::String(text)) => text.retain(|each| !matches!(each, '\r' | '\n')),
+                _ => {}
             }
             field.is_some()
         }),
@@ -343,6 +346,18 @@ mod tests {
         }
         let filtered = br#"{"create_request":{"filters":["NOPUTS"]}}"#;
         assert!(input("etcdserverpb.WatchRequest").translate(filtered).is_err());
+    }
+
+    #[test]
+    fn line_breaks_are_skipped_in_base64_and_kept_in_text() {
+        let txn = |value: &str| {
+            let json = format!(r#"{{"success":[{{"request_put":{{"key":"YQ==","value":"{value}"}}}}]}}"#);
+            input("etcdserverpb.TxnRequest").translate(json.as_bytes()).ok()
+        };
+        assert_eq!(txn(r"YWJj\r\nZA==\n"), Some(txn("YWJjZA==").unwrap()));
+        assert_eq!(txn("YWJj ZA=="), None);
+        let user = input("etcdserverpb.AuthenticateRequest").translate(br#"{"name":"a\n","new":1}"#);
+        assert!(user.unwrap().ends_with(b"a\n"));
     }
 
     #[test]
