@@ -1,13 +1,18 @@
-# S77: members whose marker of authentication is deleted let anybody run `recover`
+# S77: members that have lost every record of authentication let anybody run `recover`
 
-**Status: open.** Found while fixing [S76](s76-checkpoints-alone-let-anybody-recover.md).
+**Status: open.** Its first case is fixed. Found while fixing [S76](s76-checkpoints-alone-let-anybody-recover.md).
 
-**How it shows.** The empty file `authentication*` is deleted on every member that answers, and their machines reboot. They have other files left than checkpoints, but cannot load their state.
-Anybody who could run `caulk recover` before authentication was on can run it again, and is not warned if that turns authentication off. One member that still knows tells the others.
+**How it shows.** On every member that answers, the empty file `authentication*` is deleted, all four copies of the metadata are lost, and the machine reboots. They have other files left than checkpoints, but
+cannot load their state. Anybody who could run `caulk recover` before authentication was on can run it again, and is not warned if that turns authentication off. One member that still knows tells the others.
 
-**Cause.** On a disk, only that file says that authentication has been on. Its absence counts as "never".
+**Cause.** Only that file, the metadata and the memo say that authentication has been on. Where none does, that counts as "never".
 
-**Lead,** not tried. A marker could say "never" too, so that a directory with data and neither marker counts as guarded. Every new directory then needs one more file.
+**The case that is fixed.** Deleting the one file used to be enough. Now the metadata says it too, and a start makes the file again. That costs a byte in its format, and one write. The metadata does not say
+since when, so until the node has loaded its state, `caulk recover` also needs `--accept-auth-off`.
 
-**Test,** expected to fail:
-[`s77_the_marker_of_authentication_is_deleted`](../../bug-tests/open/s77_the_marker_of_authentication_is_deleted.py).
+**Why the rest is left.** A second marker could say "never", so that data with neither marker nor metadata counts as guarded. That was not built. A new disk that drops its syncs can keep a segment, and
+lose that marker and its metadata, in one power cut. Its node would then tell its peers that authentication has been on, and a cluster that never had users would need an administrator for good.
+So the doubt would have to stay on that node, and end once it has caught up.
+
+**Tests.** Expected to fail: [`s77_the_marker_and_the_metadata_are_deleted`](../../bug-tests/open/s77_the_marker_and_the_metadata_are_deleted.py). Of the fix:
+[`s77_the_marker_of_authentication_is_deleted`](../../bug-tests/fixed/s77_the_marker_of_authentication_is_deleted.py), and `the_metadata_says_that_authentication_has_been_on_if_the_marker_is_deleted`.

@@ -2,6 +2,7 @@
 //!
 //! A node that waits, or reports a loss, may never load the state that says so, and it is just then that `caulk recover`
 //! is asked of it. So the answer is also kept in the name of an empty file, which no damage to a block can change.
+//! The metadata and the memo have it too, in case that file is deleted.
 
 use crate::Disk;
 use crate::failure::{Failure, sync_file, sync_names};

@@ -58,6 +58,8 @@ pub struct MetadataFile {
     /// The file that this was written to. If it is found in another, the directory is a copy, and may be an old one
     /// (R3).
     pub origin: Origin,
+    /// Authentication has been on. The marker says the same, but may be deleted.
+    pub is_guarded: bool,
     pub metadata: Metadata,
 }
 
@@ -194,6 +196,15 @@ impl Writer {
     /// does not know of this save, and may be about to refresh the one that it would leave alone.
     pub fn raise_version(&mut self, disk: &dyn Disk, version: Version) -> Result<(), Failure> {
         self.version = version;
+        self.save_again(disk)
+    }
+
+    /// The same, to say from now on that authentication has been on.
+    pub fn guard(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
+        if std::mem::replace(&mut self.stored.is_guarded, true) { Ok(()) } else { self.save_again(disk) }
+    }
+
+    fn save_again(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
         if self.has_saved { self.save_lazily(disk, self.stored.metadata.clone(), false) } else { Ok(()) }
     }
 

@@ -97,7 +97,7 @@ impl Replica {
             context.is_guard_on_disk = open.storage.has_guard_marker();
             match result {
                 Err(failure) if failure.is_disk_full() => Ok(()),
-                result => result,
+                result => result.and_then(|()| open.storage.guard_metadata()),
             }
         });
     }

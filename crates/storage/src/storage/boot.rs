@@ -248,6 +248,8 @@ impl Storage {
     ) -> Storage {
         let (disk, cluster, mut rng) = (segments.disk.clone(), segments.cluster, Rng::new(seed));
         let (run_id, directory) = (rng.draw(), segments.directory);
+        let is_guarded =
+            Guard::marked(files) != Guard::Never || copies.iter().any(|copy| copy.stored.is_guarded);
         let stored = MetadataFile {
             cluster,
             owner: settings.owner.clone(),
@@ -256,6 +258,7 @@ impl Storage {
             run_id,
             machine: memory.machine(),
             origin: Default::default(),
+            is_guarded,
             metadata: Metadata::blank(),
         };
         let names = files.iter().map(|(name, _)| name.clone());
@@ -279,7 +282,7 @@ impl Storage {
                 written: Default::default(),
                 kept: Default::default(),
                 revoked: false,
-                is_guarded: Guard::marked(files) != Guard::Never,
+                is_guarded,
                 voters: Vec::new(),
                 unread: Vec::new(),
             },

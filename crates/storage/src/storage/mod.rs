@@ -132,12 +132,12 @@ impl Storage {
         Ok(())
     }
 
-    /// What the directory, or failing that the memo, says of authentication.
+    /// What the marker, or failing that the metadata or the memo, says of authentication.
     pub fn guard(&self) -> Guard {
         self.guard.max(if self.memo_file.is_guarded { Guard::Once } else { Guard::Never })
     }
 
-    /// Whether the directory itself says so, and a power loss would not end the knowledge.
+    /// Whether the marker says so, and a power loss would not end the knowledge.
     pub fn has_guard_marker(&self) -> bool {
         self.guard != Guard::Never
     }
@@ -152,6 +152,11 @@ impl Storage {
             self.guard = guard;
         }
         Ok(())
+    }
+
+    /// Has the metadata say so too, if authentication has been on. Unlike with the marker, a full disk is a failure like any other.
+    pub fn guard_metadata(&mut self) -> Result<(), Failure> {
+        if self.memo_file.is_guarded { self.metadata.guard(&*self.log.segments.disk) } else { Ok(()) }
     }
 
     /// The most that this node may have acknowledged, according to the memo that it last wrote.

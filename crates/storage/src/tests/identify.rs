@@ -117,3 +117,14 @@ fn authentication_is_in_doubt_only_if_nothing_but_checkpoints_is_left() {
         assert_eq!(boot.unwrap().unwrap().storage.guard(), guard);
     }
 }
+
+#[test]
+fn the_metadata_says_that_authentication_has_been_on_if_the_marker_is_deleted() {
+    for guard in [crate::Guard::Never, crate::Guard::Once] {
+        let mut node = Node::new();
+        node.storage.set_guard(guard, &mut node.memory).unwrap();
+        node.storage.guard_metadata().unwrap();
+        node.disk.state().files.retain(|name, _| !name.starts_with(crate::guard::MARKER));
+        assert_eq!(super::reopen(&node.disk).storage.guard(), guard);
+    }
+}

@@ -1,4 +1,4 @@
-"""Every member loses its marker of authentication, its memo, its checkpoints and its first segment. Its metadata are intact.
+"""Every member loses its marker of authentication, its memo, its metadata, its checkpoints and its first segment.
 
 What happens: anybody can run `caulk recover`.
 What should: it takes an administrator.
@@ -13,7 +13,7 @@ assert until(lambda: all(checkpoints(n) for n in c.all))
 c.turn_authentication_on()
 c.cut_power(*c.all)
 for n in c.all:
-    for file in [*c.dir(n).glob("authentication*"), *c.dir(n).glob("checkpoint-*"), min(c.dir(n).glob("log-*"))]:
+    for file in [*c.dir(n).glob("authentication*"), *c.dir(n).glob("meta-*"), *c.dir(n).glob("checkpoint-*"), min(c.dir(n).glob("log-*"))]:
         file.unlink()
 c.start(*c.all)
 assert until(lambda: "lost" in c.states().values())
