@@ -14,7 +14,7 @@ the flags listed them. So the node waits for them, and `caulk recover` needs mos
 leaves the other out, in two looks 2 s apart. At first both had to, and a tester of the fixes showed that this missed the very split above: the four still list the one.
 
 **Cost.** The memo's format changed. If all the others are gone for good, such a node now needs blank stand-ins before a recovery, like any other. A machine that
-has rebooted has no memo: its node is blank, as before, [even with a checkpoint](w72-a-checkpoint-alone-made-a-lone-voter.md). Two sides that have split in some other way, and do not list each other, still do not halt.
+has rebooted has no memo: its node is blank, as before, [even with a checkpoint](w72-a-checkpoint-alone-made-a-lone-voter.md), unless it had run on the empty disk ([W73](w73-recover-went-by-flags-that-showed-nothing.md)). Two sides that have split in some other way, and do not list each other, still do not halt.
 
 **Test.** `a_member_whose_flags_name_nobody_else_waits_for_the_voters_when_its_disk_is_replaced`, and
 `a_member_that_was_recovered_alone_is_a_split_although_the_others_still_list_it`.

@@ -105,6 +105,25 @@ fn a_member_whose_flags_name_nobody_else_waits_for_the_voters_when_its_disk_is_r
 }
 
 #[test]
+fn a_member_that_nothing_tells_who_the_members_are_is_not_recovered_alone() {
+    let mut cluster = start(Cluster::new(&Options { nodes: 3, ..Options::default() }).unwrap());
+    cluster.crash(&cluster.all());
+    cluster[0].wipe().unwrap();
+    // The first run writes the cluster's id on the empty disk. Only the memo names the voters, and a reboot takes that.
+    let wait_for = |node: &Node, state| {
+        let running = Running::new(&mut without_initial_cluster(node));
+        poll(PATIENCE, || status_at(&node.endpoint()).ok().filter(|it| it.state == state)).unwrap();
+        running
+    };
+    drop(wait_for(&cluster[0], State::Waiting));
+    caulk_lab::cluster::empty(&cluster[0].run_dir).unwrap();
+    let _running = wait_for(&cluster[0], State::Lost);
+    let mut recover = program("caulk").unwrap();
+    recover.args(["recover", "--accept-loss", "--endpoints", &cluster[0].endpoint()]);
+    fail(&mut recover, "no node that answers knows who the members are");
+}
+
+#[test]
 fn nothing_follows_from_the_file_and_the_flags_and_no_revision_is_used_twice() {
     let source = cluster();
     populate(&source);

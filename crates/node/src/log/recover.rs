@@ -98,8 +98,8 @@ pub struct RecoverReply {
     pub own: Introduction,
     /// The version that it knows the cluster to be at.
     version: Version,
-    /// Its `--initial-cluster`, for when the disks cannot say who the members are. It is empty if the node knows better.
-    seeds: Vec<(String, String)>,
+    /// Lists of names and addresses, for when the disks cannot say who the members are. See [`Replica::lists_of_members`].
+    seeds: Vec<Vec<(String, String)>>,
     /// The member's wall clock, in microseconds since 1970.
     clock: u64,
     /// The answer to [`RecoverStep::Preview`] or [`RecoverStep::Keys`].
@@ -158,6 +158,12 @@ pub enum RecoverError {
     /// No member has any data.
     #[error("every node is blank, so there is nothing to keep; use `caulk init` or `caulk restore`")]
     AllBlank,
+    /// Neither a disk, nor a memo, nor the flags of any node that answers can say who the members are.
+    #[error(
+        "no node that answers knows who the members are, and the others may be going on without them. Start these \
+         with every member in --initial-cluster, and with --initial-cluster-state existing, even if there is only one"
+    )]
+    UnknownMembers,
     /// A member is no longer fenced for this run.
     #[error("another recover, or a restart, came in between")]
     NotFenced,
@@ -449,9 +455,12 @@ impl Plan {
             report.iter_mut().filter(|_| wishes.without_memory).for_each(|report| report.applied = None);
             (reply.own.clone(), report)
         };
-        let seeds = Vec::from_iter(replies.iter().map(|reply| &reply.seeds[..]));
+        let seeds = Vec::from_iter(replies.iter().flat_map(|reply| &reply.seeds).map(Vec::as_slice));
         let mut recovery =
             consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), &seeds, era, wishes.keep);
+        if seeds.is_empty() && recovery.forced_recovery.configuration.members().is_empty() {
+            return Err(cluster.map_or(RecoverError::AllBlank, |_| RecoverError::UnknownMembers));
+        }
         keep_version(&mut recovery.forced_recovery, replies)?;
         if wishes.without_gaps {
             recovery.trim_past_gaps();
@@ -569,17 +578,10 @@ impl Replica {
         }
         // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
         let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
-        // To correct an old flag would take a restart, and that would cost the state in memory.
-        let listed = || self.context.config.seeds().map(|address| Member::at(address));
-        let knows_better = self.has_been_current
-            && self.configuration().is_some_and(|known| {
-                listed().any(|it| known.was_removed(it))
-                    && listed().all(|it| known.get(it).is_some() || known.was_removed(it))
-            });
         Ok(RecoverReply {
             own: self.introduction(),
             version: self.version(),
-            seeds: if knows_better { Vec::new() } else { self.context.config.initial_cluster.clone() },
+            seeds: self.lists_of_members(),
             clock: self.context.machine.clock.wall_clock(),
             preview,
             shown: self.shown.filter(|shown| shown.at > began_at),
@@ -596,6 +598,28 @@ impl Replica {
             unvoided: self.consensus().map(|it| it.unvoided(self.now())).unwrap_or_default(),
             report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
         })
+    }
+
+    /// Its `--initial-cluster`, unless that shows nothing, and the voters in its memo, if only that names some of them.
+    fn lists_of_members(&self) -> Vec<Vec<(String, String)>> {
+        let flags = &self.context.config.initial_cluster;
+        // To correct an old flag would take a restart, and that would cost the state in memory.
+        let listed = || self.context.config.seeds().map(|address| Member::at(address));
+        let knows_better = self.has_been_current
+            && self.configuration().is_some_and(|known| {
+                listed().any(|it| known.was_removed(it))
+                    && listed().all(|it| known.get(it).is_some() || known.was_removed(it))
+            });
+        let remembered = self.opened().map_or(&[][..], |open| open.storage.remembered_voters());
+        // A list of this node alone may be the default, or from before the cluster grew.
+        let shows_nothing =
+            flags.len() == 1 && !self.context.config.lists_existing_cluster && remembered.is_empty();
+        let is_unlisted =
+            |voter: &(String, String)| flags.iter().all(|it| it.0 != voter.0 && it.1 != voter.1);
+        let has_only_the_memo = self.consensus().is_some_and(|it| it.configuration().members().is_empty())
+            && remembered.iter().any(is_unlisted);
+        let flags = (!knows_better && !shows_nothing).then(|| flags.clone());
+        flags.into_iter().chain(has_only_the_memo.then(|| remembered.to_vec())).collect()
     }
 
     /// A boot does not search everywhere, and a read that failed may work now. This must come first, since
