@@ -16,8 +16,14 @@ That costs up to 300 bytes in a configuration for each member that is away. A me
 however long that absence is. An old copy of a disk has no mark, and still believes no card after 16 removals. Nor does a member that lagged through more than eight removals in a row,
 was just behind the last of them when it went down, and then missed 16.
 
-**Lead,** not tried. To believe any card with the secret before would be S30. But a node could keep the addresses of those removed since that secret, and believe it from a caller whose
-certificate is valid for none of them. That would still refuse a successor on the same host, and admit a removed member that has a second certificate. After a forced recovery, nobody knows whom the lost entries removed.
+**Why the rest is left.** Such a node knows nothing that the removed member does not. So that member can say all that a newcomer can, and only their certificates differ. These were weighed, and none was built:
+
+- *Believe any card that has the secret before.* That is S30.
+- *Believe it if the caller's certificate is valid for no address that was removed since.* The removed member then gets in with a second certificate, or through any holder of one whom it tells
+  the old secret, and a peer can read and write everything. A successor on the same host is still refused. And after a forced recovery, as in the test, nobody knows whom the lost entries removed. So
+  this opens a hole, to end a wait that one flag ends, and not in every case.
+- *Put the secret in the removal.* The removed member may have to read that entry. A forced recovery could carry a secret of its own, but it goes to every node that answers the command, even a removed one,
+  and the case of a removal would remain.
 
 **Tests.** Expected to fail:
 [`h55_a_member_that_missed_a_secret_refuses_newcomers.py`](../../bug-tests/open/h55_a_member_that_missed_a_secret_refuses_newcomers.py). Of the fix:

@@ -1,18 +1,21 @@
-# H95: `recover` can keep more log than the members have room for
+# H95: `recover` could keep more log than the members had room for
 
-**Status: open.** It came with the fix of [L44](l44-recover-drops-earlier-records.md). Found by a tester of that fix.
+**Status: fixed.** It came with the fix of [L44](l44-recover-drops-earlier-records.md). Found by a tester of that fix.
 
-**How it shows.** An entry is lost. Of three members, one has a full disk. Another was down, and has room for the checkpoint, but not for the old log that it missed.
-`caulk recover --accept-loss` asks for no flag, and applies a plan that keeps that log. No write is taken. A second run with `--accept-few-copies` is mostly refused, as
-if the cluster were recovering by itself. Nothing is lost, and service resumes once a person makes room. With that flag on the first run, it resumes at once.
+**How it showed.** An entry was lost. Of three members, one had a full disk. Another had been down, and had room for the checkpoint, but not for the old log that it had missed.
+`caulk recover --accept-loss` asked for no flag, and applied a plan that kept that log. No write was taken, and a second run with `--accept-few-copies` was mostly refused, as
+if the cluster were recovering by itself. Also, a member that had no room for a checkpoint stayed `recovering` while `caulk status` found nothing to do.
 
-Also, after a recovery that leaves a gap, a member that has no room for the checkpoint can stay `recovering` while `caulk status` finds nothing to do. That has no test.
+**Cause.** The plan checked that there was room for the checkpoint alone. And a node said that its disk was full only if its log could not grow.
 
-**Cause.** The plan checks that there is room for the checkpoint alone. A later run takes a member that is recovering without room for a reason to hope.
+**Fix.** Before a plan with a gap is applied, each member says how much room it would have beside the kept log. Unless most voters have room for both that and the checkpoint, the command
+stops, with nothing given up, and offers `--accept-few-copies`. A node that needs a checkpoint, and has failed to write one for lack of room, says that its disk is full. So `caulk status` asks for room.
 
-**What was tried.** Each member told the command whether it lacked room, and whether for entries before a gap. If too few voters were left, `--accept-few-copies` was let through.
-Writes resumed in one of two runs. In the other, the second run was still refused, and the reason was not found. So that was not kept.
+To let the second run through was tried first. Writes resumed in only one of two runs, so that was not kept.
 
-**Lead.** Stop before the plan is applied, unless a majority have room for all the kept log that they lack.
+**Cost.** One more request to each member. The estimate errs towards going on, and a disk may fill afterwards, or not say how much is free. Then a second run is still refused, and writes wait
+for the room that `caulk status` asks for, as in [K11](k11-no-room-for-a-repair.md).
 
-**Test,** expected to fail: [`h95_recover_keeps_more_log_than_fits.py`](../../bug-tests/open/h95_recover_keeps_more_log_than_fits.py).
+**A script of this story that never ended** was the simulator's fault. It records no answer from a node whose new era has committed nothing, and the script waited for one without a limit. It now fails.
+
+**Tests.** In `crates/sim/scripts/forced_recovery`: `no_more_log_is_kept_than_a_majority_have_room_for`, `one_member_without_room_costs_no_log` and `a_member_with_no_room_for_the_checkpoint_says_so`.

@@ -9,6 +9,8 @@ given up when they meet. The plan does say which members it knows of, and that o
 
 **Cause.** All that answers is just as it would be if the voters had never changed, and the absent member were gone for good.
 
+A node's memo [counts too](w73-recover-went-by-flags-that-showed-nothing.md). What a node on an empty disk has only heard from a peer, which has gone since, does not.
+
 **Why no fix can exist.** To refuse here is to refuse whenever most disks are lost, which is what the command is for.
 
 **Test,** expected to fail:

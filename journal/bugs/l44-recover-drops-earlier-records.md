@@ -20,7 +20,7 @@ would offer different bytes under one name. And a gap can span many segments and
 **Cost.** The metadata, answers to surveys and pages of the log have a field more each. The older log must be fetched by a member that lacks it before it votes, and if more damage
 is found there on every disk, that is a new loss. Giving up that log used to make room for the checkpoint on a full disk, so `--accept-few-copies` still does it, and the plan says so.
 Where nothing showed that the older log led to the state that is kept, it was given up too: that is [L54](l54-records-before-an-unnamed-leader.md).
-The older log may also not fit, which is [H95](h95-recover-keeps-more-log-than-fits.md).
+At first it did not check that the older log fits, which was [H95](h95-recover-keeps-more-log-than-fits.md).
 
 **Tests.** Scripts `forced_recovery/records_before_a_lost_entry_are_kept`, `forced_recovery/a_gap_is_given_up_for_good`,
 `forced_recovery/few_copies_give_up_the_log_before_a_gap` and `forced_recovery/more_is_unreadable_than_was_shown`. The simulator fails a plan that

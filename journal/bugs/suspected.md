@@ -5,8 +5,6 @@ and a file of its own.
 
 **Hangs**
 
-- A script of [H95](h95-recover-keeps-more-log-than-fits.md)'s story did not end in ten minutes, on a build with the fix that was tried there. It was not traced. A member
-  with no room for a checkpoint may be fetching it again and again without a pause.
 - Harsh seed 3076, with changes of members forced on, ends in a needless refusal at bbff0a6. It still replays there. One voter is wiped and one is
   an older copy. A third disk forgets the cut of a torn tail, and keeps later metadata, so that its node cannot tell where its log ended either.
   On that evidence the report is K3's, and names no commit. The oracle did not count the third node. Whether that node could have known

@@ -1,11 +1,11 @@
 # W73: where no disk named the members, `recover` went by old or default flags
 
-**Status: fixed.** A tester of the fixes found both cases, which the fixes of [W71](w71-one-replaced-disk-reported-a-loss.md) and [W72](w72-a-checkpoint-alone-made-a-lone-voter.md) had missed.
+**Status: fixed.** Testers of the fixes and of the operator's tools found both cases, which the fixes of [W71](w71-one-replaced-disk-reported-a-loss.md) and [W72](w72-a-checkpoint-alone-made-a-lone-voter.md) had missed.
 
 **How it showed.** In each, `caulk recover --accept-loss` made an empty cluster, which took writes beside a healthy majority that was out of reach.
 
 - Three founders kept their `--initial-cluster`, and the cluster grew to five. The disks of two were replaced. Their memos named all five, and `recover` took them for two of three.
-- A member ran without `--initial-cluster`. It ran once on an empty disk and then rebooted, or it lost its metadata and all its entries. Its files still named the cluster, and `recover` took it for the only voter.
+- A member ran without `--initial-cluster`. It ran once on an empty disk and then rebooted, or joined on a new machine during an outage, or lost its metadata and all its entries. Its files still named the cluster, and `recover` took it for the only voter.
 
 **Cause.** The memo's voters were used only if the flags listed one node. And the default list was doubted only if a checkpoint alone named the cluster.
 

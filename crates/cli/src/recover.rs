@@ -38,7 +38,7 @@ pub struct Recover {
     // purpose. See journal/bugs/s05-recover-turned-authentication-off.md.
     #[arg(long)]
     accept_auth_off: bool,
-    /// Go on although most members cannot store the checkpoint that is kept, until they have given up their log
+    /// Go on although most members have no room for the checkpoint that is kept, or for the log before it
     ///
     /// They then give up all the log before a lost entry, and the log service's records in it
     // Lets a recovery go on with full disks; there is no gain to measure. Off because one disk may then have the only
@@ -144,6 +144,12 @@ impl Recover {
             "most members could not store the checkpoint that is kept, so one disk might be left with the only copy of the \
              store. They are halted, and have given up nothing. Free some space and run this again, or copy the data \
              directories and add --accept-few-copies, which also gives up the log service's records before a lost entry."
+        );
+        ensure!(
+            !inquiry.lacks_room(self.timeout).await,
+            "most members have no room for all the log that is kept, and its checkpoint, so they could take no writes. They \
+             are halted, and have given up nothing. Free some space and run this again, or copy the data directories and \
+             add --accept-few-copies, which gives up the log service's records before a lost entry."
         );
         inquiry.plan.recovery.partial_checkpoints.clear();
         let decided = describe(&inquiry.plan);

@@ -86,7 +86,7 @@ pub struct Status {
     pub memo_error: Option<String>,
     /// The trios that this node holds a permit for.
     pub permits: Vec<Vec<String>>,
-    /// Its own disk has no room for the log to grow, or too few of the cluster's have.
+    /// Its own disk has no room for the log to grow, or for a checkpoint that it needs. Or too few of the cluster's have.
     pub disk_full: bool,
     /// The oldest entry that is retained.
     pub first_index: u64,

@@ -126,6 +126,16 @@ impl World {
         Ok(matches!(Plan::new(&statements, 0), Err(caulk_node::RecoverError::TooFew { .. })))
     }
 
+    /// A run that goes as far as its last step. Returns whether it would stop there, for lack of room.
+    #[cfg(test)]
+    pub fn recover_lacks_room(&mut self, present: NodeSet) -> Check<bool> {
+        self.recover_at_once(present, NodeSet::default())?;
+        let statements = self.tell(present, &RecoverStep::Ask, &mut 0)?.unwrap_or_default();
+        let Ok(plan) = Plan::new(&statements, 0).map(|plan| self.apply_flags(plan)) else { return Ok(false) };
+        let Some(step) = plan.ask_for_room() else { return Ok(false) };
+        Ok(self.tell(present, &step, &mut present.len())?.is_some_and(|replies| plan.lacks_room(&replies)))
+    }
+
     /// A run that gives the scrubbers no time first, and whose decision reaches only `told`.
     #[cfg(test)]
     pub fn recover_at_once(&mut self, present: NodeSet, told: NodeSet) -> Check {

@@ -55,6 +55,21 @@ struct Chunk {
     hash: Hash,
 }
 
+/// Why chunks were not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NotStored {
+    /// The disk is full.
+    NoRoom,
+    /// They are not the right ones, or the disk has failed in another way.
+    Other,
+}
+
+impl<E: Into<Failure>> From<E> for NotStored {
+    fn from(failure: E) -> NotStored {
+        if failure.into().is_disk_full() { NotStored::NoRoom } else { NotStored::Other }
+    }
+}
+
 pub fn name(at: EntryId) -> String {
     name_at(at.index)
 }
@@ -218,19 +233,23 @@ impl Checkpoints {
         received: &[Bytes],
         donors: &[EntryId],
         spend: &mut dyn FnMut(u64),
-    ) -> Option<Vec<Range<u32>>> {
+    ) -> Result<Vec<Range<u32>>, NotStored> {
         if first == 0 {
-            let manifest: Manifest = envelope::open(Purpose::Manifest(self.cluster), received.first()?)?;
-            return (manifest.at == at).then(|| self.begin(&manifest, donors, spend).ok())?;
+            let manifest =
+                received.first().and_then(|it| envelope::open(Purpose::Manifest(self.cluster), it));
+            let manifest: Manifest = manifest.filter(|it: &Manifest| it.at == at).ok_or(NotStored::Other)?;
+            return Ok(self.begin(&manifest, donors, spend)?);
         }
-        let (manifest, file) = (self.manifest(at)?, self.disk.open(&name(at)).ok()?);
-        let chunks = manifest.chunks.get(first as usize - 1..)?.get(..received.len())?;
-        for (chunk, bytes) in chunks.iter().zip(received) {
-            (self.cluster.hash(CHUNK_PLACE, bytes) == chunk.hash).then_some(())?;
-            file.write(chunk.offset, &self.padded(bytes)).ok()?;
+        let (manifest, file) = (self.manifest(at).ok_or(NotStored::Other)?, self.disk.open(&name(at))?);
+        let chunks = manifest.chunks.get(first as usize - 1..).and_then(|rest| rest.get(..received.len()));
+        for (chunk, bytes) in chunks.ok_or(NotStored::Other)?.iter().zip(received) {
+            if self.cluster.hash(CHUNK_PLACE, bytes) != chunk.hash {
+                return Err(NotStored::Other);
+            }
+            file.write(chunk.offset, &self.padded(bytes))?;
         }
-        file.sync().ok()?;
-        Some(std::iter::once(first..first + received.len() as u32).collect())
+        file.sync()?;
+        Ok(std::iter::once(first..first + received.len() as u32).collect())
     }
 
     fn begin(

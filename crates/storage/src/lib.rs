@@ -40,7 +40,7 @@ mod version;
 mod writer;
 
 pub use aside::{ASIDE_CHECKPOINT_PREFIX, ASIDE_PREFIX};
-pub use checkpoint::Checkpoints;
+pub use checkpoint::{Checkpoints, NotStored};
 pub use cluster::ClusterId;
 pub use directory::Directory;
 pub use disk::{Disk, File, Memory, Origin};

@@ -19,6 +19,10 @@ pub struct Preview {
     pub bytes: u64,
     /// How much it has room to set aside, if it can tell.
     pub room: Option<u64>,
+    /// How much room it would have left once it held all the log that is kept, if it can tell. Below zero, that does not fit.
+    pub room_beside_log: Option<i64>,
+    /// The size of its newest whole checkpoint that the kept log goes on from, if it has one.
+    pub checkpoint_bytes: Option<u64>,
     /// The keys that this page's entries put or deleted.
     pub keys: BTreeSet<Bytes>,
     /// What they changed of users, roles and authentication, such as `user root`.
@@ -42,7 +46,19 @@ impl Open {
         let log = self.consensus.log();
         let ranges = left_out(log.holdings().ranges().iter().chain(log.unchained().ranges()), recovery);
         // The effects of earlier entries are in the checkpoint that the kept history starts from.
-        self.page_of(context, &ranges, from.max(recovery.unbroken_from().end))
+        let page = self.page_of(context, &ranges, from.max(recovery.unbroken_from().end));
+        let unbroken = recovery.chain.starting_at(recovery.unbroken_from());
+        let base = log.checkpoints().iter().rfind(|it| it.lacking().is_none() && unbroken.contains(it.at));
+        let missing = |span| self.storage.bytes_without_segment(span);
+        let in_gaps: u64 = recovery.gaps.ranges().iter().map(|gap| missing(gap.span())).sum();
+        let to_fetch = missing(recovery.trim.end..recovery.chain.end().end).saturating_sub(in_gaps);
+        let needed = to_fetch.saturating_add(page.bytes.min(page.room.unwrap_or_default()));
+        let room = self.storage.room_after_trim(recovery.trim);
+        Preview {
+            room_beside_log: room.and_then(|room| room.checked_signed_diff(needed)),
+            checkpoint_bytes: base.map(|base| self.storage.checkpoints().bytes(base.at)),
+            ..page
+        }
     }
 
     /// The same, of the entries of `chain`.
@@ -71,7 +87,14 @@ impl Open {
             }
         }
         let bytes = ranges.iter().map(EntryRange::bytes).sum();
-        Preview { bytes, room: self.storage.room_to_set_aside(), keys, access, next: first_from(page.end) }
+        Preview {
+            bytes,
+            room: self.storage.room_to_set_aside(),
+            keys,
+            access,
+            next: first_from(page.end),
+            ..Preview::default()
+        }
     }
 
     /// Carries out the writes with which this node enters the era of `recovery`, and keeps all that they discard.

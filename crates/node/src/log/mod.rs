@@ -158,6 +158,8 @@ struct Open {
     /// Tells this opening's jobs from those of an earlier one, whose results mean nothing now.
     opening: u64,
     room: Room,
+    /// The last attempt to write a checkpoint, or chunks of one, found the disk full.
+    checkpoint_lacks_room: bool,
     /// How far the log can still grow. The job that prepares the next segment reads it, to know whether to hurry.
     room_bytes: Arc<AtomicU64>,
     /// When the last such job began.

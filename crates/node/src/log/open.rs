@@ -31,6 +31,7 @@ impl Open {
             storage: boot.storage,
             opening: context.rng.draw(),
             room: Room::Enough,
+            checkpoint_lacks_room: false,
             room_bytes: Arc::default(),
             prepared_at: None,
             measure_at: now,

@@ -426,6 +426,24 @@ impl Plan {
         self.copy.as_ref().map(|(_, left)| *left)
     }
 
+    /// The step that asks how much room the members have, if there is log before a gap that could be given up to make some.
+    pub fn ask_for_room(&self) -> Option<RecoverStep> {
+        let forced = &self.recovery.forced_recovery;
+        (!forced.gaps.ranges().is_empty()).then(|| RecoverStep::Preview(forced.clone(), Offset::MAX))
+    }
+
+    /// Whether the `replies` to that show that too few voters have room for the log that is kept, and for its checkpoint.
+    pub fn lacks_room(&self, replies: &[RecoverReply]) -> bool {
+        let voters = self.recovery.forced_recovery.configuration.voters();
+        let of_voters = replies.iter().filter(|reply| voters.contains(reply.own.member()));
+        let previews = Vec::from_iter(of_voters.filter_map(|reply| reply.preview.as_ref()));
+        let checkpoint = previews.iter().filter_map(|it| it.checkpoint_bytes).min().unwrap_or_default();
+        let lacking = |it: &Preview| if it.checkpoint_bytes.is_some() { 0 } else { checkpoint.cast_signed() };
+        let with_room =
+            previews.iter().filter(|it| it.room_beside_log.is_none_or(|room| room >= lacking(it)));
+        with_room.count() < voters.majority().min(previews.len())
+    }
+
     /// The last step.
     pub fn apply(&self) -> RecoverStep {
         assert!(self.next_step().is_none());

@@ -168,7 +168,10 @@ impl Open {
         status.away = consensus.away().map(|member| roster.name(member));
         status.proven = consensus.is_proven();
         status.permits = consensus.permits().into_iter().map(|trio| roster.names(trio)).collect();
-        status.disk_full = !self.room.is_left() || self.is_out_of_room(context) || consensus.is_full();
+        status.disk_full = !self.room.is_left()
+            || self.is_out_of_room(context)
+            || consensus.is_full()
+            || self.checkpoint_lacks_room && !log.is_whole();
         (status.first_index, status.last_index) = (log.trim().index.0 + 1, log.end().index.0);
         status.commit_index = log.commit().index.0;
         (status.last_term, status.commit_term) =

@@ -185,6 +185,12 @@ impl Inquiry {
         }
     }
 
+    /// See [`Plan::lacks_room`]. Members that cannot say are no reason to stay down.
+    pub async fn lacks_room(&self, timeout: Duration) -> bool {
+        let Some(step) = self.plan.ask_for_room() else { return false };
+        self.tell_all(&step, timeout).await.is_ok_and(|replies| self.plan.lacks_room(&replies))
+    }
+
     pub async fn apply(&self, timeout: Duration) -> Result<()> {
         self.tell_all(&self.plan.apply(), timeout).await.map(drop)
     }

@@ -23,7 +23,12 @@ impl Story {
 
     /// Returns as soon as there is an answer, or the node is dead.
     pub fn await_answer(&mut self, member: NodeId, id: RequestId) -> Result<RequestId> {
+        let give_up_at = self.world.now + Duration::from_secs(600);
         while self.world.clients.answer(id).is_none() && self.world.running().contains(member) {
+            // After a forced recovery, a node's answers are not recorded until the oracle can judge its era.
+            if self.world.now > give_up_at {
+                return Err(format!("no answer from {member:?} was recorded in ten minutes").into());
+            }
             self.world.run_for(millis(5))?;
         }
         Ok(id)

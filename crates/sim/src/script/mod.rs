@@ -78,6 +78,7 @@ impl Story {
             "token" => return self.token(),
             "status" => return Ok(self.status()),
             "ready" => return Ok(format!("ready: {:?}", world.those(|status| status.counts))),
+            "full" => return Ok(format!("full: {:?}", world.those(|status| status.disk_full))),
             "loaded" => return Ok(self.loaded()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "openings" => return self.openings(args.node(everyone)?, args),
@@ -100,6 +101,10 @@ impl Story {
                     "recover would {}",
                     if is_worse { "stop: it keeps less than was shown" } else { "go on" }
                 ));
+            }
+            "look-for-room" => {
+                let is_short = world.recover_lacks_room(nodes)?;
+                return Ok(format!("recover finds {} room", if is_short { "too little" } else { "enough" }));
             }
             "call-roll" => {
                 let is_short = world.recover_finds_too_few(nodes)?;

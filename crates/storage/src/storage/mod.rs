@@ -381,6 +381,24 @@ impl Storage {
         Some(spare - spare / 32)
     }
 
+    /// What is free, and what a trim at this entry would free, if the disk can tell.
+    pub fn room_after_trim(&self, trim: EntryId) -> Option<u64> {
+        let is_trimmed = |name: &str| {
+            crate::segments::parse_name(name).is_some_and(|name| name.span.end <= trim.end)
+                || checkpoint::parse_name(name).is_some_and(|index| index < trim.index)
+        };
+        let files = self.log.segments.disk.list().ok()?;
+        Some(self.free_bytes()? + files.iter().filter(|it| is_trimmed(&it.0)).map(|it| it.1).sum::<u64>())
+    }
+
+    /// How much of `span` is in no segment, so that it would take new room.
+    pub fn bytes_without_segment(&self, span: Range<Offset>) -> u64 {
+        let shared = |it: Range<Offset>| it.end.min(span.end).saturating_sub(it.start.max(span.start));
+        span.end
+            .saturating_sub(span.start)
+            .saturating_sub(self.log.segments.within(span.clone()).map(shared).sum())
+    }
+
     fn set_aside(&mut self, ranges: &[EntryRange], reason: Reason, max_bytes: u64) -> Result<u64, Failure> {
         if ranges.is_empty() {
             return Ok(0);

@@ -238,8 +238,8 @@ fn a_checkpoint_from_a_peer_reuses_chunks_refuses_wrong_ones_and_ends_up_the_sam
     node.storage.checkpoints().reserve(new);
     let in_place = store(0, &chunks[0]).unwrap();
     assert_eq!([1, 2].map(|chunk| in_place.iter().any(|chunks| chunks.contains(&chunk))), [true, false]);
-    assert_eq!(store(2, &chunks[1]), None);
-    assert!(store(2, &chunks[2]).is_some());
+    assert_eq!(store(2, &chunks[1]), Err(crate::NotStored::Other));
+    assert!(store(2, &chunks[2]).is_ok());
     let name = checkpoint::name(new);
     assert_eq!(node.disk.state().files[&name], source.disk.state().files[&name]);
 }

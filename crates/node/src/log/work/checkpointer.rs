@@ -89,6 +89,7 @@ impl Open {
         bad: Result<ChunkSet, Failure>,
     ) -> Result<(), Failure> {
         self.checkpointer.writing = false;
+        self.checkpoint_lacks_room = bad.as_ref().is_err_and(Failure::is_disk_full);
         // A damaged checkpoint of the same name may have been given up meanwhile, and this file with it.
         self.flush(context)?;
         match bad {

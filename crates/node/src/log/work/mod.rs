@@ -16,7 +16,7 @@ use crate::api::Output;
 use crate::job::{Done, Job, Pace, Priority};
 use bytes::Bytes;
 use caulk_consensus::{Batch, ChunkSet, EntryId, FetchResponse, Member};
-use caulk_storage::{Failure, ReadError, Spare, Suspect};
+use caulk_storage::{Failure, NotStored, ReadError, Spare, Suspect};
 use std::ops::Range;
 
 struct Finished {
@@ -28,7 +28,7 @@ enum Outcome {
     CaughtUp(Member, Result<Batch, ReadError>),
     Served(Member, Result<FetchResponse, ReadError>, Vec<Batch>),
     Allowed(Member),
-    Stored { peer: Member, at: EntryId, stored: Option<Vec<Range<u32>>> },
+    Stored { peer: Member, at: EntryId, stored: Result<Vec<Range<u32>>, NotStored> },
     Verified { at: EntryId, bad: ChunkSet },
     Searched { at: EntryId, bad: ChunkSet, manifest: Option<Bytes> },
     Checkpointed { at: EntryId, bad: Result<ChunkSet, Failure> },
@@ -128,8 +128,9 @@ impl Open {
             }
             Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
             Outcome::Stored { peer, at, stored } => {
-                let has_failed = stored.is_none();
-                self.consensus.handle_stored(context.now(), peer, at, stored);
+                let has_failed = stored.is_err();
+                self.checkpoint_lacks_room = stored == Err(NotStored::NoRoom);
+                self.consensus.handle_stored(context.now(), peer, at, stored.ok());
                 if has_failed {
                     // The disk may be full, and a log that waits for a checkpoint uses up no trimmed segment.
                     self.storage.release_space();

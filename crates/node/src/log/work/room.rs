@@ -72,6 +72,7 @@ impl Open {
                 Some(0)
             });
             self.consensus.set_can_grow(self.room.is_left() && self.storage.can_grow());
+            self.checkpoint_lacks_room &= !self.consensus.log().is_whole();
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
             if self.room.is_left() && self.consensus.is_serving() {

@@ -107,7 +107,7 @@ impl Open {
             let spend = &mut |bytes| pace.spend(bytes);
             if let Some(manifest) = manifest {
                 // However that ends, what counts is what can be read afterwards.
-                checkpoints.store(at, 0, &[manifest], &donors, spend);
+                _ = checkpoints.store(at, 0, &[manifest], &donors, spend);
             }
             let (bad, _) = checkpoints.verify(at, 0, u64::MAX, spend);
             Outcome::Searched { at, bad, manifest: checkpoints.read(at, 0..1).find_map(Result::ok) }
