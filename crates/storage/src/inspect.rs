@@ -154,7 +154,9 @@ impl Inspection {
         let first = ranges.first().map_or(EntryId::GENESIS, |range| range.after);
         let (synced_to, trim) =
             metadata.map_or((first, first), |metadata| (metadata.synced_to.end(), metadata.trim));
-        let end = Chain::piece_together(synced_to, ranges.iter().copied()).end();
+        // A learner's `synced_to` never moves, so a trim leaves it behind.
+        let from = if synced_to.end < trim.end { trim } else { synced_to };
+        let end = Chain::piece_together(from, ranges.iter().copied()).end();
         (self.first_index, self.last_index) = (first.index.0 + 1, end.index.0);
         self.segments = segments.all().count();
         self.bytes_verified += segments.all().map(|segment| segment.end - segment.start).sum::<u64>();

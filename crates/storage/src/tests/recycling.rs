@@ -84,6 +84,19 @@ fn the_log_shows_its_end_in_every_block_of_a_recycled_segment() {
 }
 
 #[test]
+fn a_learners_trimmed_log_is_whole_although_it_does_not_follow_synced_to() {
+    let mut node = Node::new();
+    let unmoved = node.metadata.synced_to.clone();
+    node.grow_to(2 * SEGMENT, &[10]);
+    node.trim_all();
+    let last = node.append(&[10]).range.last;
+    (node.metadata.synced_to, node.metadata.acked_at_most) = (unmoved, Some(AckBound::OPEN_ENDED));
+    node.save();
+    let found = inspect(Arc::new(node.disk.clone()), Default::default()).unwrap();
+    assert_eq!((found.damage, found.last_index), (Vec::<String>::new(), last.index.0));
+}
+
+#[test]
 fn blocks_with_an_old_header_are_not_written_twice() {
     let mut node = Node::new();
     node.grow_to(2 * SEGMENT, &[10]);
