@@ -1,4 +1,4 @@
-"""n1 is down while the cluster grows from three to five. Then n2 loses its disk, and n3, n4 and n5 are out of reach. The flags of
+"""n1 is down while the cluster grows from three to five. Then n2 loses its disk and its memo, and n3, n4 and n5 are out of reach. The flags of
 n1 and n2 list only the first three, and `caulk recover` is given all five endpoints.
 
 What happened: it took two for a majority, and both sides went on.
@@ -15,6 +15,7 @@ for n in (4, 5):
     c.start(n)
     assert until(lambda: c.status(n).get("counts") and c.has_members(3, n), 60)
 c.kill(2, 3, 4, 5)
+c.forget_memos(2)
 c.wipe(2)
 c.start(1, 2, flags=[initial_cluster(1, 2, 3)])
 assert until(lambda: caulk("recover", endpoints(1, 2, 3))[0]), "with three endpoints, it makes a plan"
