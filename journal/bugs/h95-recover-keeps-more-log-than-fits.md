@@ -17,5 +17,6 @@ To let the second run through was tried first. Writes resumed in only one of two
 for the room that `caulk status` asks for, as in [K11](k11-no-room-for-a-repair.md).
 
 **A script of this story that never ended** was the simulator's fault. It records no answer from a node whose new era has committed nothing, and the script waited for one without a limit. It now fails.
+No node spins: a real member with no room for the checkpoint fetched 14 kB in 20 s.
 
 **Tests.** In `crates/sim/scripts/forced_recovery`: `no_more_log_is_kept_than_a_majority_have_room_for`, `one_member_without_room_costs_no_log` and `a_member_with_no_room_for_the_checkpoint_says_so`.
