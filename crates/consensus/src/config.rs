@@ -1,6 +1,7 @@
 //! The settings that the protocol depends on. Who the members are is not among them: that is in the log.
 
 use crate::{Introduction, Member, Outage, Secret};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// One node's settings.
@@ -42,7 +43,33 @@ pub struct Config {
     pub far_bytes: u64,
 }
 
+/// The settings on which a promise rests. A disk records them, since the node may next start with others (R6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assumptions {
+    fsync_window: Duration,
+    survives: Outage,
+    strict_recovery: bool,
+}
+
+impl Assumptions {
+    /// Whether a disk may silently forget a synced write.
+    pub fn disks_may_lie(self) -> bool {
+        !self.fsync_window.is_zero() || self.strict_recovery
+    }
+}
+
 impl Config {
+    pub(crate) fn assumptions(&self) -> Assumptions {
+        let Config { fsync_window, survives, strict_recovery, .. } = *self;
+        Assumptions { fsync_window, survives, strict_recovery }
+    }
+
+    /// What the recovery of a node goes by, if it made its promises under `earlier`. It trusts disks no further than it did then.
+    pub(crate) fn after(&self, earlier: Option<Assumptions>) -> Config {
+        let trusted_less = |it: Assumptions| it.strict_recovery || it.disks_may_lie() && self.trusts_disks();
+        Config { strict_recovery: self.strict_recovery || earlier.is_some_and(trusted_less), ..self.clone() }
+    }
+
     /// Whether the disks are declared to forget nothing silently. With strict recovery, a W of zero only means that nothing
     /// waits to age.
     pub(crate) fn trusts_disks(&self) -> bool {

@@ -6,7 +6,8 @@
 use crate::records::{RecordKeeper, Records};
 
 use crate::{
-    EntryId, ForcedRecovery, Index, LeaderId, Loss, LossCause, Member, Members, Term, TermIndex, Time,
+    Assumptions, EntryId, ForcedRecovery, Index, LeaderId, Loss, LossCause, Member, Members, Term, TermIndex,
+    Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ pub struct HardState {
     pub vote: Vote,
     /// Which quorums it cannot have been part of (R3).
     pub records: Records,
+    /// The settings with which it was last proven, if it knows of any. Its records hold only under those (R6).
+    pub assumptions: Option<Assumptions>,
     /// Why it has stopped, if it has.
     pub halted: Option<Halt>,
     /// The last `caulk recover` that it knows of (R10).
@@ -83,6 +86,7 @@ pub(crate) struct HardStateWriter {
     /// Within a term it changes only from `Free`, or to `Spent`.
     vote: Vote,
     records: RecordKeeper,
+    assumptions: Option<Assumptions>,
     /// Only a forced recovery clears it.
     halted: Option<Halt>,
     /// Its era only rises.
@@ -97,12 +101,13 @@ pub(crate) struct HardStateWriter {
 
 impl HardStateWriter {
     pub fn new(saved: HardState) -> HardStateWriter {
-        let HardState { term, vote, records, halted, forced_recovery, in_use_at } = saved;
+        let HardState { term, vote, records, assumptions, halted, forced_recovery, in_use_at } = saved;
         let records = RecordKeeper::new(records);
         HardStateWriter {
             term,
             vote,
             records,
+            assumptions,
             halted,
             forced_recovery,
             in_use_at,
@@ -116,6 +121,7 @@ impl HardStateWriter {
             term: self.term,
             vote: self.vote,
             records: self.records.to_saved(),
+            assumptions: self.assumptions,
             halted: self.halted,
             forced_recovery: self.forced_recovery.clone(),
             in_use_at: self.in_use_at,
@@ -151,6 +157,27 @@ impl HardStateWriter {
 
     pub fn records(&self) -> &RecordKeeper {
         &self.records
+    }
+
+    pub fn assumptions(&self) -> Option<Assumptions> {
+        self.assumptions
+    }
+
+    /// R6: what the records are worth under the `present` settings. Under others, a permit may have been used at once, or
+    /// a record may not have aged for as long as a disk is now said to forget.
+    pub fn records_under(&self, present: Assumptions) -> Records {
+        let records = self.records.to_saved();
+        if self.assumptions.is_some_and(|earlier| earlier != present) { records.voided() } else { records }
+    }
+
+    /// The node is proven, and makes its promises under the `present` settings from now on.
+    pub fn assume(&mut self, present: Assumptions) {
+        if self.assumptions != Some(present) {
+            if self.assumptions.is_some() {
+                self.reset_records(self.records_under(present));
+            }
+            (self.assumptions, self.is_unsaved) = (Some(present), true);
+        }
     }
 
     pub fn halted(&self) -> Option<Halt> {

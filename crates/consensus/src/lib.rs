@@ -66,7 +66,7 @@ mod version;
 
 pub use self::core::{Card, Consensus, Standing};
 pub use answer::{Grounds, Loss, LossCause};
-pub use config::Config;
+pub use config::{Assumptions, Config};
 pub use configuration::{
     Change, ChangeError, Configuration, DirectoryId, Introduction, MAX_MEMBERS, MAX_VOTERS, MemberInfo, Step,
 };

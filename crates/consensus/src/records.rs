@@ -55,8 +55,15 @@ impl Records {
         Records { mark, ..Records::unreadable() }
     }
 
+    /// These, with all that they forbid withdrawn. Until that has aged, the node behaves as if they still stood.
+    pub(crate) fn voided(self) -> Records {
+        let absence = self.away().map_or(self.absence, Absence::Unsettled);
+        let mark = if self.mark == Mark::None { Mark::None } else { Mark::Withdrawn };
+        Records { has_every_permit: true, absence, mark, ..self }
+    }
+
     /// A copy that rested through a clean stop has no mark. So one that was not read may have it, until the save over that has aged.
-    pub(crate) fn allow_for_a_hidden_mark(&mut self) {
+    pub fn allow_for_a_hidden_mark(&mut self) {
         if self.mark == Mark::None {
             self.mark = Mark::Withdrawn;
         }

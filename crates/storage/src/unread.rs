@@ -88,11 +88,17 @@ impl UnreadMetadata {
         };
         let is_believed = copies.len() >= 2 && copies.iter().all(is_own);
         let has_last_save = copies.iter().any(|copy| copy.number == BUSY);
+        let may_hide_a_copy = copies.len() < self.0.len();
         let mut newest =
             copies.into_iter().max_by_key(|copy| copy.stored.sequence).filter(|_| is_believed)?.stored;
-        // R9: what older metadata calls skipped may have been fetched since, and lost.
+        // The next start finds four good copies. So what a start concludes from those that it lacks must be saved with them.
         if !has_last_save {
+            // R9: what older metadata calls skipped may have been fetched since, and lost.
             newest.metadata.skipped = Skipped::default();
+            newest.metadata.synced_to_may_be_old = true;
+        }
+        if may_hide_a_copy {
+            newest.metadata.hard_state.records.allow_for_a_hidden_mark();
         }
         let is_of_last_run = |name: &String| !name.contains(RUN) || name.contains(&run_id(newest.run_id));
         self.0.iter().all(is_of_last_run).then_some(newest.metadata)

@@ -189,7 +189,7 @@ impl Context {
         // The bound stops at a gap, because what is intact beyond the gap is in the node's answer anyway. But a disk that
         // drops writes may have dropped the gap, and those entries may be damaged by the next boot. Once the node has
         // refilled anything, they can no longer be told from entries that it fetched.
-        let trusts_gaps = self.config.trusts_disks() || self.log.configuration().is_lone();
+        let trusts_gaps = self.recovery_config().trusts_disks() || self.log.configuration().is_lone();
         let may_be_acknowledged = evidence.refilling == AckBound::default() && !trusts_gaps;
         let intact = self.log.intact().filter(|_| may_be_acknowledged).map(|range| AckBound::of(range.last));
         intact.fold(evidence.acked_at_most, AckBound::max)

@@ -109,6 +109,11 @@ impl Context {
         self.hard.term()
     }
 
+    /// R6: the settings that a recovery goes by. They are stricter than `config` if the node was last proven with such.
+    pub fn recovery_config(&self) -> Config {
+        self.config.after(self.hard.assumptions())
+    }
+
     pub fn is_halted(&self) -> bool {
         self.hard.halted().is_some()
     }

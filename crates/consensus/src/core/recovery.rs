@@ -117,6 +117,7 @@ impl Consensus {
     /// R6: only the process died, so the node still answers for `chain`.
     fn resume(&mut self, mut chain: Chain, trim: EntryId) {
         self.health.prove(&self.cx.log);
+        self.cx.hard.assume(self.cx.config.assumptions());
         // A crash can come between an entry's write and its memo. This node never acknowledged that entry, but others may
         // have, and this may be the last copy. So may one that damage has cut off from the rest.
         let beyond = Chain::piece_together(chain.end(), self.cx.log.intact());
@@ -222,7 +223,7 @@ impl Consensus {
             term_may_be_old: evidence.term_may_be_old,
             synced_to_may_be_old: evidence.synced_to_may_be_old,
             directory: config.own.directory,
-            records: hard.records().to_saved(),
+            records: hard.records_under(config.assumptions()),
             holdings: log.holdings().clone(),
             unchained: log.unchained().clone(),
             gaps: log.gaps().clone(),
@@ -340,7 +341,7 @@ impl Consensus {
         self.raise_term_quietly(target.highest_term);
         let configuration = target.configurations.at_end_of(&target.chain);
         let is_lone = configuration.is_some_and(|logged| logged.configuration.is_lone());
-        if target.ends_epoch && !is_lone && !self.cx.config.trusts_disks() {
+        if target.ends_epoch && !is_lone && !self.cx.recovery_config().trusts_disks() {
             self.raise_term(self.cx.term().next_epoch());
         }
         // A target has every commit.
@@ -384,6 +385,7 @@ impl Consensus {
         assert!(self.cx.log.is_anchored() && self.cx.log.may_serve());
         self.recovery = None;
         self.health.prove(&self.cx.log);
+        self.cx.hard.assume(self.cx.config.assumptions());
         self.cx.hard.owe_everything(self.cx.log.end());
         self.repair.rest();
         self.cx.out.save();

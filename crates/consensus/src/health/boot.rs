@@ -16,7 +16,7 @@ use crate::{
 /// | `StillRecovering` | of this run, unproven | readable | unproven | the metadata's |
 /// | `NoMetadata` | any | unreadable | unproven | forbid nothing |
 /// | `NotTheLastRun` | of another run, or the files are copies | readable | unproven | forbid nothing |
-/// | `HonestDisk` | none | readable, W = 0 with no strict recovery, and the log is whole | proven | the metadata's |
+/// | `HonestDisk` | none | readable, W = 0 with no strict recovery, now and when last proven, and the log is whole | proven | the metadata's |
 /// | `LostPower` | none | readable | unproven | the metadata's |
 ///
 /// A memo of another directory counts as none here. Whether *this* directory counts for its member is not decided here, but by
@@ -80,6 +80,7 @@ enum Recollection<'a> {
 pub fn weigh(config: &Config, found: &Found) -> Start {
     let recollection = recollect(found);
     let metadata = found.metadata.clone().unwrap_or_else(|| stand_in_metadata(found, recollection));
+    let config = &config.after(metadata.hard_state.assumptions);
     let mut configurations = metadata.configurations.clone();
     found.configurations.iter().for_each(|logged| configurations.insert(logged.clone()));
     // With no metadata, the log that was trimmed would look lost. An entry that names a trim point may never have been

@@ -66,7 +66,7 @@ impl Survey {
     fn await_learners(&mut self, verdict: Verdict, cx: &Context) -> Verdict {
         let is_endless = match verdict {
             Verdict::Target { grounds: Grounds::Everyone | Grounds::Denials(_), .. } => {
-                cx.config.strict_recovery
+                cx.recovery_config().strict_recovery
             }
             Verdict::Lost(_) => false,
             _ => return verdict,
@@ -237,7 +237,7 @@ impl Recovery {
         // Answers get a moment to arrive before anyone is named, or anything is concluded without them.
         let is_settled = survey.began_at.is_some_and(|at| at + cx.config.heartbeat_interval * 3 <= cx.now);
         let may_hear_more = !is_settled && known.iter().any(|member| survey.answers[member].is_none());
-        let verdict = survey::decide(&cx.config, known, &survey.answers);
+        let verdict = survey::decide(&cx.recovery_config(), known, &survey.answers);
         match survey.await_learners(verdict, cx) {
             Verdict::NotAdmitted => {
                 // If no leader comes, the voters may be waiting for this node to say for sure what it holds.

@@ -208,6 +208,7 @@ fn four_that_deny(
     let named = on_named_directories(configuration, answers).filter(|member| voters.contains(member));
     let those = |test: &dyn Fn(&Answer) -> bool| who(answers, test).filter(|member| named.contains(member));
     let witnesses = those(&|it| it.serving.is_some() && it.acked_at_most <= bound);
+    // One that ran with other settings answers that it has every permit (R6).
     let ages = config.survives != Outage::Rack && witnesses.len() >= 2;
     // A silent voter may lead by votes that these have forgotten. Only their epochs bound its term.
     let knows_epoch = |it: &Answer| !it.term_may_be_old || named == voters;

@@ -111,6 +111,21 @@ fn metadata_that_is_not_this_nodes_last_word_means_all_permits() {
 }
 
 #[test]
+fn a_proven_node_with_other_settings_saves_that_it_has_every_permit() {
+    let after = |earlier: Config| {
+        let mut kept = memo(3);
+        kept.file.memo.as_mut().unwrap().hard_state.assumptions = Some(earlier.assumptions());
+        let hard_state = saved(&mut boot(disk(), Some(kept))).hard_state;
+        assert_eq!(hard_state.assumptions, Some(config().assumptions()));
+        hard_state.records
+    };
+    assert_eq!(after(config()), Records::default());
+    assert_eq!(after(honest()), Records::unreadable());
+    assert_eq!(after(Config { survives: crate::Outage::Rack, ..config() }), Records::unreadable());
+    assert_eq!(after(Config { strict_recovery: true, ..config() }), Records::unreadable());
+}
+
+#[test]
 fn a_wiped_disk_is_open_ended_whatever_its_memo_says() {
     for config in [config(), honest()] {
         for kept in

@@ -139,6 +139,7 @@ impl Story {
                 ));
             }
             "until" => self.until(args)?,
+            "next-start-with" => self.change_settings(args)?,
             "restart" => world.start_all(nodes)?,
             "restart-repeatedly" => {
                 let every = args.time("every")?.ok_or("how often?")?;

@@ -68,6 +68,15 @@ impl Story {
         Ok(story)
     }
 
+    /// Each node takes these on when it next starts. Nothing here keeps apart those that differ, as a real handshake does.
+    pub fn change_settings(&mut self, args: &Args) -> Result<()> {
+        let config = &mut self.world.setup.config;
+        config.strict_recovery = args.has("strict");
+        config.survives = args.get("survives").map_or(Ok(config.survives), str::parse)?;
+        config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
+        Ok(())
+    }
+
     /// The entry that `at` names, and where its value lies in it.
     pub fn entry(&self, args: &Args) -> Result<(&Written, u64)> {
         let value = self.values.get(args.get("at").ok_or("at which key?")?).ok_or("no such key")?;

@@ -191,8 +191,10 @@ impl Storage {
         storage.memo_file.previous_run_id = newest.map(|copy| copy.stored.run_id).filter(|_| !is_another_run);
 
         // A copy that is left alone may be the one that rested through the last elections.
-        let term_may_be_old = copies.len() == 1 && storage.settings.may_lie
-            || metadata.is_some_and(|metadata| metadata.term_may_be_old);
+        let earlier = metadata.and_then(|metadata| metadata.hard_state.assumptions);
+        let one_rests = storage.settings.may_lie || earlier.is_some_and(|earlier| earlier.disks_may_lie());
+        let term_may_be_old =
+            copies.len() == 1 && one_rests || metadata.is_some_and(|metadata| metadata.term_may_be_old);
         let remembered = memo.as_ref().filter(|it| it.is_same_directory).and_then(|it| it.file.memo.as_ref());
         let chains = [remembered.map(|memo| &memo.chain), metadata.map(|metadata| &metadata.synced_to)];
         let scan = storage.scan_log(&segments, &files, metadata, chains, term_may_be_old)?;
