@@ -57,9 +57,18 @@ fn check_shape(authorities: &[CertificateDer]) -> Result<(), Error> {
     )))
 }
 
-/// The library's verifier, behind that check.
+/// The library's verifier, behind that check. With it goes the Unix time at which the last of its authorities expires.
 #[derive(Debug)]
-pub(super) struct Bounded<V: ?Sized>(pub Arc<V>);
+pub(super) struct Bounded<V: ?Sized>(pub Arc<V>, pub u64);
+
+impl<V: ?Sized> Bounded<V> {
+    fn check(&self, authorities: &[CertificateDer], now: UnixTime) -> Result<(), Error> {
+        if now.as_secs() > self.1 {
+            return Err(Error::General("every trusted authority has expired; replace their file".into()));
+        }
+        check_shape(authorities)
+    }
+}
 
 /// What both kinds of verifier leave to the library.
 macro_rules! pass_on_signatures {
@@ -99,7 +108,7 @@ impl ClientCertVerifier for Bounded<dyn ClientCertVerifier> {
         authorities: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        check_shape(authorities)?;
+        self.check(authorities, now)?;
         self.0.verify_client_cert(own, authorities, now)
     }
 
@@ -115,7 +124,7 @@ impl ServerCertVerifier for Bounded<dyn ServerCertVerifier> {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        check_shape(authorities)?;
+        self.check(authorities, now)?;
         self.0.verify_server_cert(own, authorities, name, ocsp_response, now)
     }
 

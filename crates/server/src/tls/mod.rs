@@ -6,6 +6,7 @@ mod chain;
 mod revocation;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use crate::logging::Throttle;
 use crate::net::Stream;
@@ -21,13 +22,14 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
+use rustls::{ClientConfig, ServerConfig, version};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use trust::Trust;
 
 /// How often the list of revoked certificates is read for the sake of open connections.
 const REVOCATIONS_EVERY: Duration = Duration::from_secs(1);
@@ -56,6 +58,7 @@ pub(crate) struct Tls {
 
 struct Loaded {
     contents: Contents,
+    trust: Option<Trust>,
     server: Option<Arc<ServerConfig>>,
     client: Option<Dialling>,
 }
@@ -130,7 +133,7 @@ impl Tls {
     }
 
     fn new(files: Files, provider: CryptoProvider, protocols: &[&str]) -> Result<Tls> {
-        let nothing = Loaded { contents: Contents::default(), server: None, client: None };
+        let nothing = Loaded { contents: Contents::default(), trust: None, server: None, client: None };
         let algorithms = provider.signature_verification_algorithms.all;
         let tls = Tls {
             revocations: files.revoked.clone().map(|path| Revocations::new(path, algorithms)),
@@ -258,16 +261,18 @@ impl Tls {
         };
         let Files { certificate, key, authorities, .. } = &self.files;
         let contents = [read(certificate)?, read(key)?, read(authorities)?];
-        if self.loaded.lock().contents != contents {
+        let (last, now) = (self.loaded.lock().clone(), UnixTime::now());
+        if last.contents != contents || last.trust.as_ref().is_some_and(|trust| trust.is_outdated(now)) {
             let names = [certificate, key, authorities].into_iter().flatten();
             let names: Vec<_> = names.map(|path| path.display().to_string()).collect();
-            let loaded = self.load(contents).with_context(|| format!("cannot use {}", names.join(", ")))?;
+            let loaded =
+                self.load(contents, now).with_context(|| format!("cannot use {}", names.join(", ")))?;
             *self.loaded.lock() = Arc::new(loaded);
         }
         Ok(())
     }
 
-    fn load(&self, contents: Contents) -> Result<Loaded> {
+    fn load(&self, contents: Contents, now: UnixTime) -> Result<Loaded> {
         let [certificate, key, authorities] = &contents;
         let identity = match (certificate, key) {
             (Some(certificate), Some(key)) => Some((
@@ -279,21 +284,19 @@ impl Tls {
         if let Some(advice) = identity.as_ref().and_then(|(chain, _)| reissue::advice_for(&chain[0])) {
             bail!(advice);
         }
-        let trust = authorities.as_deref().map(roots).transpose()?;
+        let trust = authorities.as_deref().map(|pem| Trust::new(pem, now)).transpose()?;
         let server =
             identity.as_ref().map(|identity| self.server_config(identity, trust.as_ref())).transpose()?;
-        let client = trust.map(|trust| self.client_config(identity, trust)).transpose()?;
-        Ok(Loaded { contents, server, client })
+        let client = trust.as_ref().map(|trust| self.client_config(identity, trust)).transpose()?;
+        Ok(Loaded { contents, trust, server, client })
     }
 
-    fn server_config(
-        &self,
-        (chain, key): &Identity,
-        trust: Option<&Arc<RootCertStore>>,
-    ) -> Result<Arc<ServerConfig>> {
+    fn server_config(&self, (chain, key): &Identity, trust: Option<&Trust>) -> Result<Arc<ServerConfig>> {
         let verifier = match trust {
-            Some(roots) => Arc::new(Bounded(
-                WebPkiClientVerifier::builder_with_provider(roots.clone(), self.provider.clone()).build()?,
+            Some(trust) => Arc::new(Bounded(
+                WebPkiClientVerifier::builder_with_provider(trust.roots.clone(), self.provider.clone())
+                    .build()?,
+                trust.last_end(),
             )),
             None => WebPkiClientVerifier::no_client_auth(),
         };
@@ -308,9 +311,11 @@ impl Tls {
         Ok(Arc::new(config))
     }
 
-    fn client_config(&self, identity: Option<Identity>, roots: Arc<RootCertStore>) -> Result<Dialling> {
-        let verifier = WebPkiServerVerifier::builder_with_provider(roots, self.provider.clone()).build()?;
-        let verifier = Arc::new(Bounded::<dyn ServerCertVerifier>(verifier));
+    fn client_config(&self, identity: Option<Identity>, trust: &Trust) -> Result<Dialling> {
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(trust.roots.clone(), self.provider.clone())
+                .build()?;
+        let verifier = Arc::new(Bounded::<dyn ServerCertVerifier>(verifier, trust.last_end()));
         let builder = ClientConfig::builder_with_provider(self.provider.clone())
             .with_safe_default_protocol_versions()?;
         let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
@@ -324,14 +329,6 @@ impl Tls {
 }
 
 type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
-
-fn roots(authorities: &[u8]) -> Result<Arc<RootCertStore>> {
-    let mut roots = RootCertStore::empty();
-    for authority in certificates(authorities)? {
-        roots.add(authority)?;
-    }
-    Ok(Arc::new(roots))
-}
 
 fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
     let found = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;

@@ -13,7 +13,12 @@ struct Authority {
 
 impl Authority {
     fn new(name: &str, above: Option<&Authority>) -> Authority {
+        Authority::ending(4000, name, above)
+    }
+
+    fn ending(year: i32, name: &str, above: Option<&Authority>) -> Authority {
         let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        params.not_after = rcgen::date_time_ymd(year, 1, 1);
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.distinguished_name.push(DnType::CommonName, name);
         let signed = match above {
@@ -100,6 +105,31 @@ async fn a_chain_with_many_paths_is_refused_unsearched_at_either_end() {
         assert_refused(&call(&stranger, &honest).await[1], "tangled");
         assert_refused(&call(&honest, &stranger).await[0], "tangled");
     }
+}
+
+#[tokio::test]
+async fn an_authority_that_has_expired_is_trusted_no_longer() {
+    let (old, new) = (Authority::ending(2001, "old", None), Authority::new("new", None));
+    let party = |issuer: &Authority, trusted: &str| {
+        let Party { tls, dir } = Party::new(issuer, &[issuer], 1);
+        std::fs::write(dir.path().join("root"), trusted).unwrap();
+        let files = Files { revoked: None, ..tls.files.clone() };
+        Party { tls: Arc::new(Tls::for_dialling(files, &[]).unwrap()), dir }
+    };
+    let both = format!("{}{}", old.pem, new.pem);
+    let [node, stale] = [&new, &old].map(|issuer| party(issuer, &both));
+    // As if it had been running since 2000.
+    let contents = node.tls.current().contents.clone();
+    let then = UnixTime::since_unix_epoch(Duration::from_secs(950_000_000));
+    *node.tls.loaded.lock() = Arc::new(node.tls.load(contents, then).unwrap());
+    assert_refused(&call(&stale, &node).await[1], "not valid after 978307200");
+    assert_refused(&call(&node, &stale).await[0], "not valid after 978307200");
+    assert_eq!(call(&node, &node).await.map(|end| end.err()), [None, None]);
+    assert!(Arc::ptr_eq(&node.tls.current(), &node.tls.current()), "it is not loaded again and again");
+
+    let lone = party(&new, &old.pem);
+    assert_refused(&call(&stale, &lone).await[1], "every trusted authority has expired");
+    assert_refused(&call(&lone, &stale).await[0], "every trusted authority has expired");
 }
 
 #[tokio::test]

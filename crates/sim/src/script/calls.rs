@@ -8,7 +8,7 @@ use crate::nodes::{NodeId, NodeSet};
 use crate::process::Input;
 use bytes::Bytes;
 use caulk_consensus::Change;
-use caulk_node::kv::{Command, Keys, Op, Outcome, Put, Range, Watch, WatchRequest};
+use caulk_node::kv::{Command, Keys, Op, Outcome, Put, Range, Revision, Watch, WatchRequest};
 use caulk_node::{Reply, Request, RequestId, StreamId};
 use std::fmt::Write;
 use std::time::Duration;
@@ -144,6 +144,14 @@ impl Story {
             let watch = Watch { keys: Keys { key: "watched".into(), end: Bytes::new() }, ..Watch::default() };
             self.world.submit(member, Input::Watch(StreamId(u64::MAX), WatchRequest::Create(watch)));
         }
+    }
+
+    /// A read that only this node can serve, from a state that is current.
+    pub fn hash(&mut self, nodes: NodeSet) -> Result {
+        let request = Request::Kv { command: Command::Hash(Revision(0)), serializable: false };
+        let id = self.call(self.server(nodes)?, request)?;
+        let answer = self.world.clients.answer(id).ok_or("no answer")?;
+        Ok(format!("hash: {}", answer.as_ref().map_or_else(refusal, |_| "answered".into())))
     }
 
     /// With `serializable`, the node may answer from an old state.

@@ -63,6 +63,7 @@ impl Story {
             "put" => return self.put(args, nodes),
             "put-together" => self.put_together(args, nodes)?,
             "get" => return self.get(args, nodes),
+            "hash" => return self.hash(nodes),
             "read-in-a-write" => return self.read_in_a_write(args, nodes),
             "append" => return self.append(args, nodes),
             "records" => return self.records(nodes),

@@ -92,6 +92,21 @@ impl Reads {
     }
 }
 
+impl Call {
+    /// A snapshot is too large to travel, and a hash is asked of one node to compare it with others.
+    /// Whoever asks whether keys may be read is about to watch them here.
+    fn is_only_for_here(&self) -> bool {
+        matches!(
+            *self.request,
+            Request::Snapshot
+                | Request::Kv {
+                    command: Command::Hash(_) | Command::AuthQuery(AuthQuery::RequireRead(_)),
+                    ..
+                }
+        )
+    }
+}
+
 impl Calls {
     /// Whether the state has everything that was committed before this process began.
     pub fn has_caught_up(&self, cx: &Context) -> bool {
@@ -124,22 +139,12 @@ impl Calls {
         let keeping_up =
             cx.applier.is_loaded() && state.is_some_and(|state| state.at.index >= self.reads.lagging);
         let serializable = call.is_serializable() && self.has_caught_up(cx);
-        // A snapshot is too large to travel, and a hash is asked of one node to compare it with others.
-        // Whoever asks whether keys may be read is about to watch them here.
-        let only_here = matches!(
-            *call.request,
-            Request::Snapshot
-                | Request::Kv {
-                    command: Command::Hash(_) | Command::AuthQuery(AuthQuery::RequireRead(_)),
-                    ..
-                }
-        );
         if serializable && (keeping_up || state.is_some() && self.leader.is_none()) {
             self.enter(number, Stage::Applying(Index(0)), cx);
             self.reads.applying.push(number);
         } else if call.too_large && !leading && (state.is_none() || !cx.applier.is_loaded()) {
             self.finish(number, Err(Error::TooLargeToForward), cx);
-        } else if !(keeping_up || leading || only_here || call.too_large) {
+        } else if !(keeping_up || leading || call.is_only_for_here() || call.too_large) {
             self.forward(number, ForwardRequest::Read, cx);
         } else if self.leader.is_some() {
             self.enter(number, Stage::AwaitingReadIndex, cx);
@@ -182,8 +187,13 @@ impl Calls {
     /// The state is taking too long to reach `index`, or the revision that this node has already shown.
     pub(super) fn handle_lag(&mut self, number: u64, index: Index, cx: &mut Context) {
         self.reads.lagging = self.reads.lagging.max(index);
-        self.calls.get_mut(&number).expect("it is being swept").failed_here = index == Index(0);
-        self.try_again(number, cx);
+        let call = self.calls.get_mut(&number).expect("it is being swept");
+        call.failed_here = index == Index(0);
+        // One that no other node can serve keeps its read index. A node that stays behind would never reach the newest.
+        let must_stay = call.is_only_for_here() || call.too_large && cx.applier.is_loaded();
+        if !must_stay || call.failed_here || call.is_abandoned || self.leader.is_none() {
+            self.try_again(number, cx);
+        }
     }
 
     pub fn unblock(&mut self) {
