@@ -1,13 +1,18 @@
-# H99: a full disk cannot mend a segment that was cut short
+# H99: a full disk could not mend a segment that was cut short
 
-**Status: open.** Found by a tester of the fix of [H54](h54-a-full-disk-cannot-replace-a-segment.md).
+**Status: fixed.** Found by a tester of the fix of [H54](h54-a-full-disk-cannot-replace-a-segment.md).
 
-**How it shows.** Three full disks return with one segment cut short each, and the other two nodes have every write. No write is taken until a person makes room. Nothing is lost.
+**How it showed.** Three full disks returned with one segment cut short each, and the other two nodes had every write. No write was taken until a person made room. Nothing was lost.
 
-**Cause.** `segment-reserve` has enough blocks, but is used only for a segment that is missing altogether.
+**Cause.** `segment-reserve` had enough blocks, but was used only for a segment that was missing altogether.
 
-**Lead.** Nothing has been built. To copy the short file into the reserve and rename that over it would put intact entries at the mercy of a disk that drops a sync.
-To remove the reserve and write again is safe, but whatever filled the disk may take those blocks first.
+**Fix.** If a write into a short file finds no room, the file is renamed, so that its segment ends with its last block. The rest is then a missing segment, and gets the reserve.
+A disk that drops syncs may forget the rename and keep the new file. The next start then renames it again.
 
-**Test,** expected to fail:
-[`h99_a_full_disk_cannot_mend_a_short_segment`](../../crates/sim/open-bugs/h99_a_full_disk_cannot_mend_a_short_segment).
+No byte is moved, and no block is given up. To copy the short file into the reserve would put intact entries at the mercy of a disk that drops a sync. To remove the reserve and write again
+would let whatever filled the disk take those blocks first.
+
+**Cost.** That segment stays two files until it is trimmed, and neither is recycled. The one reserve mends one segment, short or missing: more is [K11](k11-no-room-for-a-repair.md).
+
+**Test.** Script `regressions/full_disks_mend_a_short_segment`, and `the_rest_of_a_short_segment_gets_the_reserve` and `a_split_is_finished_if_the_disk_forgets_its_rename` in `crates/storage/src/tests/repair.rs`.
+The simulated full disk had refused even a write into the block in which a file ends. It now allows that, as a file system does.

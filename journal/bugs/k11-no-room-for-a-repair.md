@@ -5,12 +5,12 @@
 **How it shows.** Three full disks return without two segments or more each, and the other two nodes have every write. No write is taken until a person makes
 room, as `caulk status` asks. Nothing is lost, and the repair then goes on by itself.
 
-So it is with any repair that needs more blocks than caulk holds: of a lost checkpoint, of metadata that has grown by over 2 KiB, or on a file system that copies on write. A full disk also has no
+So it is with any repair that needs more blocks than caulk holds: of a lost checkpoint, of a file that has its length but not its blocks, of metadata that has grown by over 2 KiB, or on a file system that copies on write. A full disk also has no
 room to keep [metadata that cannot be read](h32-long-read-errors-in-some-files-count-as-damage.md) beside the new. Those cases have no test.
 
 **Cause.** Whatever filled the disk has taken the blocks of the lost files.
 
-**Why no fix can close it.** A larger reserve, or more uses for this one, would cure some cases, such as [a segment that was cut short](h99-a-full-disk-cannot-mend-a-short-segment.md). None cures all.
+**Why no fix can close it.** A larger reserve, or more uses for this one, would cure some cases, as it did [a segment that was cut short](h99-a-full-disk-cannot-mend-a-short-segment.md). None cures all.
 The fault that takes the segments can take any reserve with them, however large, and a disk cannot hold bytes for which it has no blocks. The three
 are then damaged, so promise 4 bars them from an election, and two of five are no majority. Promise 5 holds, since only two are healthy. What fails is that missing files need no operator.
 Nor would a repair help for long, since three full disks take no writes beyond the segments that they have.

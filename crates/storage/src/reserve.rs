@@ -1,4 +1,4 @@
-//! Keeps the blocks for one segment, so that a full disk can still replace one that is missing.
+//! Keeps the blocks for one segment, so that a full disk can still replace one that is missing, or the missing end of one.
 //!
 //! Whatever filled the disk has taken the blocks of the lost file too. The log never grows into the reserve: only a write that
 //! consensus cannot do without gets it.

@@ -6,6 +6,7 @@
 use crate::blank::Blank;
 use crate::disk::{open_with_retry, rename_to_unused};
 use crate::failure::Failure;
+use crate::scan::file_length;
 use crate::{ClusterId, Disk, File};
 use caulk_consensus::{DirectoryId, Offset};
 use std::collections::BTreeMap;
@@ -101,6 +102,38 @@ impl Segments {
                 let own = Name { directory: self.directory, ..name.clone() };
                 rename_to_unused(&*self.disk, &name.to_string(), &own.to_string())?;
                 self.insert(own);
+            }
+        }
+        Ok(self.names.len() > known)
+    }
+
+    /// Renames a segment's file, which must not reach beyond `end`, so that the segment ends there.
+    pub fn shorten(&mut self, segment: &Range<Offset>, end: Offset) -> Result<(), Failure> {
+        let name = Name { span: segment.start..end, ..self.names[&segment.start].clone() };
+        rename_to_unused(&*self.disk, &self.name(segment), &name.to_string())?;
+        self.remove(segment);
+        self.insert(name);
+        Ok(())
+    }
+
+    /// A disk may forget that a short file was renamed, and yet keep the file that was then made for the rest of its segment.
+    /// This renames it again, and takes in the other. Returns whether there were any.
+    pub fn finish_splits(&mut self, files: &[(String, u64)]) -> Result<bool, Failure> {
+        let known = self.names.len();
+        for rest in files.iter().filter_map(|(name, _)| parse_name(name)) {
+            let Some(whole) = self.name_at(rest.span.start).cloned() else { continue };
+            let front = Name { span: whole.span.start..rest.span.start, ..whole.clone() };
+            let is_the_rest = (rest.cluster, rest.directory) == (self.cluster, self.directory)
+                && !front.span.is_empty()
+                && self.is_aligned(&front.span)
+                && rest.span.end == whole.span.end;
+            let fits = |length| length <= front.span.end - front.span.start;
+            if is_the_rest
+                && file_length(files, &whole.to_string()).is_some_and(fits)
+                && file_length(files, &front.to_string()).is_none()
+            {
+                self.shorten(&whole.span, rest.span.start)?;
+                self.insert(rest);
             }
         }
         Ok(self.names.len() > known)

@@ -671,9 +671,38 @@ impl Writer {
         for segment in self.segments.within(start..end).collect::<Vec<_>>() {
             let (from, to) = (start.max(segment.start), end.min(segment.end));
             let part = &blocks[(from - start) as usize..(to - start) as usize];
-            self.file_to_write(&segment)?.write(from - segment.start, part)?;
+            match self.file_to_write(&segment)?.write(from - segment.start, part).map_err(Failure::Write) {
+                Err(failure) if failure.is_disk_full() && self.split_if_short(&segment)? => {
+                    // All of it, since puts that are still pending count on their segments.
+                    self.provide(segment)?;
+                    self.write_blocks(from, part)?;
+                }
+                written => written?,
+            }
         }
         Ok(())
+    }
+
+    /// A file that was cut short cannot grow back on a full disk. So its segment is made to end where it does, and the rest is a
+    /// missing segment, which can have the reserve. No byte is moved. Returns whether that was done.
+    fn split_if_short(&mut self, segment: &Range<Offset>) -> Result<bool, Failure> {
+        let (disk, name) = (self.segments.disk.clone(), self.segments.name(segment));
+        let files = disk.list()?;
+        let Some(length) = file_length(&files, &name) else { return Ok(false) };
+        let end = segment.start + length.next_multiple_of(disk.block_bytes());
+        // No segment may be made before the log's end is known: its fill would destroy the evidence of lost entries.
+        if end >= segment.end || self.end == 0 || file_length(&files, reserve::SEGMENT_RESERVE).is_none() {
+            return Ok(false);
+        }
+        self.sync_files()?;
+        self.open.clear();
+        if length == 0 {
+            disk.remove(&name)?;
+            self.segments.remove(segment);
+        } else {
+            self.segments.shorten(segment, end)?;
+        }
+        sync_names(&*disk).map(|()| true)
     }
 
     fn file_to_write(&mut self, segment: &Range<Offset>) -> Result<&dyn File, Failure> {

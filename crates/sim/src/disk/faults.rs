@@ -16,7 +16,7 @@ pub struct Faults {
     pub sync_errors: f64,
     /// The share of syncs that are dropped. That shows only after a power loss that is told to `forget`.
     pub dropped_syncs: f64,
-    /// No file may grow once all together are this large. Zero is a disk that stays full.
+    /// No file may get another block once all together are this large. Zero is a disk that stays full.
     pub capacity: Option<u64>,
     /// The file system has room for no more files.
     pub out_of_inodes: bool,
@@ -38,7 +38,9 @@ impl Faults {
             return Fate::Refused(io::ErrorKind::StorageFull);
         }
         let used = || files.list().unwrap_or_default().iter().map(|(_, len)| len).sum::<u64>();
-        if call.growth() > 0 && self.capacity.is_some_and(|capacity| used() + call.growth() > capacity) {
+        // A file that was cut short within a block still has that block.
+        let needs_room = call.growth() >= if let Call::Write { .. } = call { files.block_bytes() } else { 1 };
+        if needs_room && self.capacity.is_some_and(|capacity| used() + call.growth() > capacity) {
             return Fate::Refused(io::ErrorKind::StorageFull);
         }
         let errors = match call {

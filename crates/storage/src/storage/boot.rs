@@ -167,7 +167,8 @@ impl Storage {
         memo: Option<StoredMemo>,
     ) -> Result<Boot, Failure> {
         let was_empty = files.iter().all(|(_, length)| *length == 0);
-        if segments.adopt(&files)? {
+        let was_split = !settings.only_reads && segments.finish_splits(&files)?;
+        if segments.adopt(&files)? || was_split {
             sync_names(&*segments.disk)?;
             files = segments.disk.list()?;
         }

@@ -20,7 +20,7 @@ pub struct State {
     /// Reads fail in every file whose name begins so.
     pub unreadable: Option<&'static str>,
     pub syncs_fail: bool,
-    /// No write may make a file longer.
+    /// No write may give a file another block.
     pub is_full: bool,
     /// Of every file.
     pub origin: Origin,
@@ -140,7 +140,7 @@ impl File for TestFile {
         self.record(|| Call::Write(offset, blocks.into()));
         let mut state = self.disk.state();
         let length = state.files.get(&self.name).map_or(0, Vec::len);
-        if state.is_full && offset as usize + blocks.len() > length {
+        if state.is_full && offset as usize + blocks.len() > length.next_multiple_of(BLOCK as usize) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let torn = state.tears_after == Some(0);

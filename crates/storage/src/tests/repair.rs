@@ -5,7 +5,7 @@ use crate::envelope::{self, Purpose};
 use crate::reserve::SEGMENT_RESERVE;
 use crate::{Disk, HEADER_BYTES, checkpoint};
 use bytes::Bytes;
-use caulk_consensus::{AckBound, EntryId, EntryRange, LeaderId, Term, Write};
+use caulk_consensus::{AckBound, Batch, EntryId, EntryRange, Holdings, LeaderId, Term, Write};
 
 /// A log with a hole that shares both its first and its last block, and the write that repairs it.
 fn holed() -> (Node, EntryRange, Write) {
@@ -279,4 +279,45 @@ fn a_missing_segment_gets_the_reserve() {
     node.disk.state().is_full = true;
     assert!(node.storage.make_room(2 * SEGMENT).unwrap_err().is_disk_full());
     assert_eq!(node.disk.state().files[SEGMENT_RESERVE].len() as u64, SEGMENT);
+}
+
+/// A full disk, whose one segment was cut to `length`. Its log has been cut to where it ended, as before any repair.
+fn cut_short_on_a_full_disk(length: u64) -> (Node, Batch, Holdings) {
+    let mut node = Node::new();
+    let batch = node.append(&[30, 300, 10, 10, 200]);
+    node.save();
+    node.disk.change(&node.segment(0), |file| file.truncate(length as usize));
+    node.disk.state().is_full = true;
+    let boot = reopen(&node.disk);
+    node.storage = boot.storage;
+    node.write(Write::Cut(batch.range.last.end)).unwrap();
+    (node, batch, boot.found.holdings)
+}
+
+#[test]
+fn the_rest_of_a_short_segment_gets_the_reserve() {
+    for length in (0..SEGMENT).step_by(7) {
+        let (mut node, batch, intact) = cut_short_on_a_full_disk(length);
+        let found = reopen(&node.disk.copy()).found.holdings;
+        assert_eq!(*found.with(&intact), found, "cut to {length}");
+        for hole in intact.lacking(&node.metadata.synced_to) {
+            node.write(Write::Put(batch.within(&hole).unwrap())).unwrap();
+        }
+        node.append(&[100]);
+        let found = reopen(&node.disk).found;
+        assert_eq!(found.holdings, node.metadata.holdings, "cut to {length}");
+        assert_eq!(found.tail, AckBound::of(node.metadata.synced_to.end()));
+    }
+}
+
+#[test]
+fn a_split_is_finished_if_the_disk_forgets_its_rename() {
+    let whole = Node::new().segment(0);
+    let (mut node, batch, _) = cut_short_on_a_full_disk(2 * BLOCK + 1);
+    node.write(Write::Put(batch)).unwrap();
+    let front = node.segment(0);
+    assert_ne!(front, whole);
+    node.disk.rename(&front, &whole).unwrap();
+    assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
+    assert_eq!(node.segment(0), front);
 }
