@@ -7,7 +7,7 @@ never ready, and its watches and locks timed out.
 
 **Cause.** It replays its own log with what the clients leave of the budget, and that was less than they wrote.
 
-**Fix.** It replays as much as is committed meanwhile as the clients' work, which never waits. The budget pays only for gaining ground.
+**Fix.** It replays as much as is committed meanwhile as the clients' work, which never waits. The budget pays only for gaining ground, which [H100](h100-a-follower-loads-slowly.md) has since made quicker.
 
 **Cost.** Followers that are loading take that much more of the clients' share of the budget. If that share is used up, they go beyond it.
 

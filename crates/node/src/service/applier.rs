@@ -20,6 +20,7 @@
 //! entries can be deferred for a few steps, until the node would otherwise be waiting for its peers.
 
 use super::Finished;
+use super::head_start::HeadStart;
 use super::load_meter::LoadMeter;
 use super::outbox::Outbox;
 use super::state::{LogTasks, State};
@@ -71,9 +72,7 @@ pub(super) struct Applier {
     steps_deferred: u32,
     /// How many checkpoint points have been passed since the state was last `loaded`.
     checkpoint_points_passed: u32,
-    /// While a follower replays: the end of the last commit for whose sake it has gone ahead of the budget. It may replay as
-    /// much as arrives, like any follower. So the budget pays only for gaining ground, and cannot be too small for that.
-    kept_pace_to: Option<u64>,
+    head_start: HeadStart,
     /// For the job to see.
     leads: Arc<AtomicBool>,
 }
@@ -123,7 +122,7 @@ impl Applier {
             complained: false,
             steps_deferred: 0,
             checkpoint_points_passed: 0,
-            kept_pace_to: None,
+            head_start: HeadStart::default(),
             leads: Arc::default(),
         }
     }
@@ -199,7 +198,7 @@ impl Applier {
         }
         let follows = self.apply_from_memory(config, replica, out, known);
         if follows {
-            (self.checkpoint_points_passed, self.kept_pace_to) = Default::default();
+            (self.checkpoint_points_passed, self.head_start) = Default::default();
         } else {
             self.start_job(Replay::OnACopy, config, replica, out);
         }
@@ -289,13 +288,13 @@ impl Applier {
         let units = if replica.leader().is_some() { IO_UNITS_PER_JOB } else { IO_UNITS_PER_LEADERLESS_JOB };
         let (io_unit, log_after) =
             (config.io_unit_bytes, |at: EntryId| replica.end().end.saturating_sub(at.end));
+        let commit = replica.commit();
+        let (priority, units) = match priority {
+            Priority::Loading { .. } => self.head_start.next_job(priority, commit.end / io_unit, units),
+            _ => (priority, units),
+        };
         if let Some(state) = self.state.take_if(|state| replica.holds_after(state.at)) {
             self.state = (how == Replay::OnACopy).then(|| state.clone());
-            let commit = replica.commit();
-            let (priority, units) = match priority {
-                Priority::Loading { .. } => self.keep_pace(commit, io_unit).unwrap_or((priority, units)),
-                _ => (priority, units),
-            };
             let work = self.meter.measure(log_after(state.at), move |pace| {
                 Finished::Applying(replay(state, &reader, commit, units, io_unit, pace))
             });
@@ -309,7 +308,7 @@ impl Applier {
             self.spawn("load", priority, out, work);
         } else {
             // What is still to be fetched is repair, and not the clients' doing.
-            self.kept_pace_to = None;
+            self.head_start = HeadStart::default();
             return;
         }
         self.working = true;
@@ -327,14 +326,6 @@ impl Applier {
             pace.raise_when(leads, Priority::Client);
             work(pace)
         });
-    }
-
-    /// A job that replays as many I/O units as have been committed meanwhile, if there are any.
-    fn keep_pace(&mut self, commit: EntryId, io_unit: u64) -> Option<(Priority, u64)> {
-        let kept_to = self.kept_pace_to.get_or_insert(commit.end);
-        let units = (commit.end.saturating_sub(*kept_to) / io_unit).min(IO_UNITS_PER_JOB);
-        *kept_to += units * io_unit;
-        (units > 0).then_some((Priority::Client, units))
     }
 
     /// If the log no longer leads on from the present state, that is dropped first: there may not be memory for

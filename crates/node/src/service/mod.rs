@@ -14,6 +14,7 @@ mod applier;
 mod calls;
 mod commit_lag;
 mod forwarder;
+mod head_start;
 mod history;
 mod leader;
 mod lease_clock;
