@@ -62,6 +62,15 @@ pub trait Pace {
     }
 }
 
+/// For work on the node's own thread, which must not sleep.
+pub(crate) struct Unpaced;
+
+impl Pace for Unpaced {
+    fn spend(&mut self, _bytes: u64) {}
+
+    fn make_way(&mut self) {}
+}
+
 /// What a job has read, on its way through [`Pace::read_ahead`].
 pub struct Read {
     /// Its size on the disk.

@@ -35,8 +35,8 @@ pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};
 pub use restore::{Beginning, RestoreError, restore};
 
 use crate::api::{Level, Output};
-use crate::config::{Config, Machine};
-use crate::job::Pace;
+use crate::config::{Config, Machine, VerifyOnStart};
+use crate::job::{Pace, Unpaced};
 use crate::packet::{Outgoing, Packet, Stamp};
 use crate::status::Counters;
 use bytes::Bytes;
@@ -51,7 +51,7 @@ use guard::PeerGuard;
 use overheard::Overheard;
 use read_only::ReadOnly;
 use roster::Roster;
-use scrub::Scrubber;
+use scrub::{Scrubber, UnsavedDamage};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -138,6 +138,7 @@ struct Context {
     lacks_memo: bool,
     /// Until there may be room again.
     ran_out: Option<RanOut>,
+    unsaved_damage: UnsavedDamage,
 }
 
 /// The state of the disk.
@@ -218,6 +219,7 @@ impl Replica {
             followed: None,
             lacks_memo: false,
             ran_out: None,
+            unsaved_damage: UnsavedDamage::default(),
         };
         let (life, door) = (Life::Blank(Blank::default()), Door::new(context.now()));
         let mut replica = Replica {
@@ -432,7 +434,12 @@ impl Replica {
         {
             return self.close(storage, failure);
         }
-        _ = self.open_disk(if self.owes_second_look { Occasion::SecondLook(None) } else { Occasion::Start });
+        let is_start = !self.owes_second_look;
+        _ = self.open_disk(if is_start { Occasion::Start } else { Occasion::SecondLook(None) });
+        // Storage has read the whole log again, but not the checkpoints.
+        if is_start && self.context.config.verify_on_start == VerifyOnStart::Full {
+            self.with_open(|open, context| open.verify_on_start(context, &mut Unpaced));
+        }
     }
 
     fn fail(&mut self, failure: &dyn std::error::Error) {
@@ -503,6 +510,7 @@ impl Replica {
                 self.follow_disk(&open.storage);
                 self.life = Life::Open(open);
                 self.with_open(|open, context| open.storage.raise_version(context.version));
+                self.with_open(Open::find_damage_again);
                 self.save_guard();
                 self.with_open(Open::flush);
             }

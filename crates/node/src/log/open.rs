@@ -2,7 +2,7 @@
 //!
 //! Nothing may be promised before it is durable. [`Open::flush`] is the one place where that order is kept.
 
-use super::scrub::Scrubber;
+use super::scrub::{Scrubber, UnsavedDamage};
 use super::work::{Checkpointer, Room};
 use super::{Context, Era, Open};
 use crate::packet::Packet;
@@ -131,6 +131,7 @@ impl Open {
                 self.look_before_rewriting(context, self.consensus.log().end().end)?;
             }
         }
+        context.unsaved_damage = UnsavedDamage::default();
         self.unchained.clone_from(self.consensus.log().unchained());
         context.term = context.term.max(self.consensus.term());
         context.commit = self.consensus.log().commit();

@@ -44,6 +44,8 @@ impl Story {
         config.keeps_reserve = !args.has("no-reserve");
         if args.has("verify-tail") {
             config.verify_on_start = VerifyOnStart::Tail;
+        } else if args.has("verify-full") {
+            config.verify_on_start = VerifyOnStart::Full;
         }
         config.allows_lone_voter_changes = args.has("lone-voter-changes");
         config.survives = args.get("survives").map_or(Ok(config.survives), str::parse)?;

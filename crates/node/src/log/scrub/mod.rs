@@ -63,6 +63,13 @@ enum Suspicion {
     Fill(Range<Offset>),
 }
 
+/// Where damage has been found since the last flush. If the save fails, the next opening of the disk would not know of it.
+#[derive(Clone, Default)]
+pub struct UnsavedDamage {
+    log: Option<Range<Offset>>,
+    chunk: Option<(EntryId, u32)>,
+}
+
 pub type ScrubJob = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 
 impl Scrubber {
@@ -289,12 +296,26 @@ impl Open {
         match suspect {
             Suspect::Log(offset) => self.examine_bout(context, offset),
             Suspect::Checkpoint { at, chunk } => {
-                if self.storage.checkpoints().is_bad(at, chunk) {
-                    self.scrubber.pacing.on_damage(context.now());
-                    self.consensus.handle_bad_chunk(context.now(), at, chunk);
-                }
+                self.report_if_bad(context, at, chunk);
                 self.flush(context)
             }
+        }
+    }
+
+    /// Reads again what the last opening found damaged and could not save, before this one says a word.
+    pub(super) fn find_damage_again(&mut self, context: &mut Context) -> Result<(), Failure> {
+        let UnsavedDamage { log, chunk } = context.unsaved_damage.clone();
+        if let Some((at, chunk)) = chunk {
+            self.report_if_bad(context, at, chunk);
+        }
+        log.map_or(Ok(()), |span| self.report_damage_in(context, span))
+    }
+
+    fn report_if_bad(&mut self, context: &mut Context, at: EntryId, chunk: u32) {
+        if self.storage.checkpoints().is_bad(at, chunk) {
+            context.unsaved_damage.chunk = Some((at, chunk));
+            self.scrubber.pacing.on_damage(context.now());
+            self.consensus.handle_bad_chunk(context.now(), at, chunk);
         }
     }
 
@@ -341,7 +362,11 @@ impl Open {
         if repaired_padding || !holes.is_empty() {
             self.scrubber.pacing.on_damage(context.now());
         }
-        holes.into_iter().for_each(|hole| self.consensus.handle_damage(context.now(), hole));
+        for hole in holes {
+            let all = context.unsaved_damage.log.get_or_insert(hole.span());
+            *all = all.start.min(hole.after.end)..all.end.max(hole.last.end);
+            self.consensus.handle_damage(context.now(), hole);
+        }
         Ok(())
     }
 }
