@@ -23,6 +23,7 @@ mod envelope;
 mod failure;
 mod guard;
 mod identify;
+mod image;
 mod inspect;
 mod memo;
 mod metadata;
@@ -31,6 +32,7 @@ mod reserve;
 mod scan;
 mod segments;
 mod spare;
+mod split;
 mod storage;
 mod tail;
 #[cfg(test)]

@@ -6,7 +6,6 @@
 use crate::blank::Blank;
 use crate::disk::{open_with_retry, rename_to_unused};
 use crate::failure::Failure;
-use crate::scan::file_length;
 use crate::{ClusterId, Disk, File};
 use caulk_consensus::{DirectoryId, Offset};
 use std::collections::BTreeMap;
@@ -116,29 +115,6 @@ impl Segments {
         Ok(())
     }
 
-    /// A disk may forget that a short file was renamed, and yet keep the file that was then made for the rest of its segment.
-    /// This renames it again, and takes in the other. Returns whether there were any.
-    pub fn finish_splits(&mut self, files: &[(String, u64)]) -> Result<bool, Failure> {
-        let known = self.names.len();
-        for rest in files.iter().filter_map(|(name, _)| parse_name(name)) {
-            let Some(whole) = self.name_at(rest.span.start).cloned() else { continue };
-            let front = Name { span: whole.span.start..rest.span.start, ..whole.clone() };
-            let is_the_rest = (rest.cluster, rest.directory) == (self.cluster, self.directory)
-                && !front.span.is_empty()
-                && self.is_aligned(&front.span)
-                && rest.span.end == whole.span.end;
-            let fits = |length| length <= front.span.end - front.span.start;
-            if is_the_rest
-                && file_length(files, &whole.to_string()).is_some_and(fits)
-                && file_length(files, &front.to_string()).is_none()
-            {
-                self.shorten(&whole.span, rest.span.start)?;
-                self.insert(rest);
-            }
-        }
-        Ok(self.names.len() > known)
-    }
-
     /// The log as it would be with each file that was passed over because another is in its place.
     pub fn alternatives(&self, files: &[(String, u64)]) -> Vec<Segments> {
         let is_passed_over = |name: &Name| {
@@ -194,7 +170,7 @@ impl Segments {
         Blank { cluster: self.cluster, block_bytes: self.block_bytes(), recycled_after }
     }
 
-    fn name_at(&self, offset: Offset) -> Option<&Name> {
+    pub fn name_at(&self, offset: Offset) -> Option<&Name> {
         self.names.range(..=offset).next_back().map(|(_, name)| name).filter(|name| offset < name.span.end)
     }
 

@@ -13,10 +13,11 @@ use crate::disk::{READ_ATTEMPTS, rename_to_unused};
 use crate::entry::HEADER_BYTES;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
+use crate::image::Image;
 use crate::scan::file_length;
 use crate::segments::{Name, Segments, TEMPORARY, UNREADABLE};
 use crate::spare::{STEP_BYTES, Spare};
-use crate::{File, reserve};
+use crate::{File, reserve, split};
 use bytes::Bytes;
 use caulk_consensus::{Offset, Rng};
 use std::collections::{BTreeMap, VecDeque};
@@ -42,20 +43,6 @@ enum Content {
     /// Fill, padding, or entries that another file has too. None is worth failing for, so a shared block that cannot be read is skipped, and left to
     /// the scrubber.
     Blank,
-}
-
-/// The whole blocks that a write covers, as they are to be.
-struct Image {
-    start: Offset,
-    bytes: Bytes,
-    /// Where those begin that also hold other bytes than the write's.
-    shared: Vec<Offset>,
-}
-
-impl Image {
-    fn block(&self, at: Offset, length: u64) -> Bytes {
-        self.bytes.slice((at - self.start) as usize..(at - self.start + length) as usize)
-    }
 }
 
 /// Only the node's own thread has one.
@@ -672,7 +659,12 @@ impl Writer {
             let (from, to) = (start.max(segment.start), end.min(segment.end));
             let part = &blocks[(from - start) as usize..(to - start) as usize];
             match self.file_to_write(&segment)?.write(from - segment.start, part).map_err(Failure::Write) {
-                Err(failure) if failure.is_disk_full() && self.split_if_short(&segment)? => {
+                // No segment may be made before the log's end is known: its fill would destroy the evidence of lost entries.
+                Err(failure) if failure.is_disk_full() && self.end > 0 => {
+                    let middle = split::place(&self.segments, &segment)?.ok_or(failure)?;
+                    self.sync_files()?;
+                    self.open.clear();
+                    split::at(&mut self.segments, &segment, middle)?;
                     // All of it, since puts that are still pending count on their segments.
                     self.provide(segment)?;
                     self.write_blocks(from, part)?;
@@ -681,28 +673,6 @@ impl Writer {
             }
         }
         Ok(())
-    }
-
-    /// A file that was cut short cannot grow back on a full disk. So its segment is made to end where it does, and the rest is a
-    /// missing segment, which can have the reserve. No byte is moved. Returns whether that was done.
-    fn split_if_short(&mut self, segment: &Range<Offset>) -> Result<bool, Failure> {
-        let (disk, name) = (self.segments.disk.clone(), self.segments.name(segment));
-        let files = disk.list()?;
-        let Some(length) = file_length(&files, &name) else { return Ok(false) };
-        let end = segment.start + length.next_multiple_of(disk.block_bytes());
-        // No segment may be made before the log's end is known: its fill would destroy the evidence of lost entries.
-        if end >= segment.end || self.end == 0 || file_length(&files, reserve::SEGMENT_RESERVE).is_none() {
-            return Ok(false);
-        }
-        self.sync_files()?;
-        self.open.clear();
-        if length == 0 {
-            disk.remove(&name)?;
-            self.segments.remove(segment);
-        } else {
-            self.segments.shorten(segment, end)?;
-        }
-        sync_names(&*disk).map(|()| true)
     }
 
     fn file_to_write(&mut self, segment: &Range<Offset>) -> Result<&dyn File, Failure> {

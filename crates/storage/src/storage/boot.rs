@@ -20,7 +20,7 @@ use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
 use crate::unread::{self, UnreadMetadata};
 use crate::writer::{REPAIR_JOURNAL, REPAIR_RESERVE, Writer};
-use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, version};
+use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, split, version};
 use caulk_consensus::{
     AckBound, Chain, Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng,
     Stage, Version,
@@ -167,7 +167,7 @@ impl Storage {
         memo: Option<StoredMemo>,
     ) -> Result<Boot, Failure> {
         let was_empty = files.iter().all(|(_, length)| *length == 0);
-        let was_split = !settings.only_reads && segments.finish_splits(&files)?;
+        let was_split = !settings.only_reads && split::finish(&mut segments, &files)?;
         if segments.adopt(&files)? || was_split {
             sync_names(&*segments.disk)?;
             files = segments.disk.list()?;
