@@ -14,6 +14,9 @@ In one run on a machine that was almost four times overloaded, 557 holes in 123 
 | Reading again what the scrubber suspects | 687 | 1.6 |
 | Writes | 871 | 1.5 |
 
+**Tried, and not kept.** A build read each end block only once, and read suspects in pieces of 2 MiB in place of 256 KiB. The thread's reads fell from 2,460 to 1,230, and the repair took 12.6 s, beside 14.7 s
+in one run of each at the same time. That is far from enough, and a block would be rewritten from an older reading of it.
+
 **What could be done.** A repair in place needs two reads and a write for each hole, so it can become about twice as quick at best, and twice the flips would bring the bug back.
 A segment with many holes could be fetched whole into a new file. That was not built. The old file would have to stay until the new one had outlasted `--fsync-window`, and both would have to be
 searched meanwhile. The whole log would still have to be read, since the node cannot vote while its scrubber keeps finding more.
