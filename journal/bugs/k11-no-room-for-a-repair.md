@@ -7,6 +7,7 @@ room, as `caulk status` asks. Nothing is lost, and the repair then goes on by it
 
 So it is with any repair that needs more blocks than caulk holds: of a lost checkpoint, of a file that has its length but not its blocks, of metadata that has grown by over 2 KiB, or on a file system that copies on write. A full disk also has no
 room to keep [metadata that cannot be read](h32-long-read-errors-in-some-files-count-as-damage.md) beside the new. Those cases have no test.
+Such a node [usually still tells its peers what it holds](h106-one-full-disk-keeps-four-waiting.md).
 
 **Cause.** Whatever filled the disk has taken the blocks of the lost files.
 

@@ -25,6 +25,7 @@ mod roster;
 mod scrub;
 mod successor;
 mod unread;
+mod unwritable;
 mod version;
 mod words;
 mod work;
@@ -314,7 +315,7 @@ impl Replica {
     pub fn step(&mut self) {
         match &self.life {
             Life::Blank(_) => self.step_blank(),
-            Life::Failed { retry_at, .. } if *retry_at <= self.now() => self.retry_disk(),
+            Life::Failed { retry_at, .. } if *retry_at <= self.now() => self.retry_disk_or_answer(),
             Life::Failed { .. } | Life::Open(_) => {}
         }
         self.with_open(Open::step);
@@ -428,6 +429,11 @@ impl Replica {
         self.fail(&failure);
     }
 
+    fn note_no_room(&mut self) {
+        let free_bytes = self.context.machine.disk.free_bytes();
+        self.context.ran_out = Some(RanOut { at: self.now(), free_bytes });
+    }
+
     fn retry_disk(&mut self) {
         if let Some(mut storage) = self.displaced.take()
             && let Err(failure) = storage.restore_metadata()
@@ -529,6 +535,9 @@ impl Replica {
                 if cluster.is_none() && matches!(error, storage::OpenError::Disk(_)) {
                     let found = Storage::cluster_of(&*machine.disk, &config.storage().owner);
                     self.context.set_cluster(found);
+                }
+                if matches!(&error, storage::OpenError::Disk(failure) if failure.is_disk_full()) {
+                    self.note_no_room();
                 }
                 self.fail(&error);
                 return Err(error);

@@ -6,14 +6,19 @@
 //! So such a node boots consensus from what it can read, and throws its writes away. That consensus is given only questions
 //! about what it holds, and never the time, and only its answers are sent. So it stays as it booted, and the next start that can
 //! write finds the same.
+//!
+//! A disk that is too full for a start to save is treated alike. Some of that start's writes may have landed, so it is read afresh
+//! after each attempt. To the peers, the node has crashed in its start, and come back with a read-only disk.
 
-use super::{Context, Open, Replica};
+use super::unwritable::Unwritable;
+use super::{Context, Life, Open, Replica};
 use crate::api::Level;
 use crate::packet::Packet;
 use caulk_consensus::{Member, Message, Task};
 use caulk_storage::{Effort, Fallback, OpenError, Settings, Storage};
+use std::sync::Arc;
 
-/// What has become of a disk that is read-only.
+/// What has become of a disk that is read-only, or too full to start on.
 #[derive(Default)]
 pub enum ReadOnly {
     /// It is not, or has not been looked at yet.
@@ -29,24 +34,48 @@ impl Replica {
     pub(super) fn follow_read_only(&mut self, error: Option<&OpenError>) {
         match (error, &self.read_only) {
             (Some(OpenError::Disk(failure)), ReadOnly::No) if failure.is_read_only() => {
-                self.read_only = self.open_to_read().map_or(ReadOnly::Silent, ReadOnly::Answers)
+                self.read_only = self.open_to_read("read-only").map_or(ReadOnly::Silent, ReadOnly::Answers)
             }
             (Some(OpenError::Disk(failure)), _) if failure.is_read_only() => {}
             _ => self.read_only = ReadOnly::No,
         }
     }
 
-    fn open_to_read(&mut self) -> Option<Box<Open>> {
+    /// Tries the failed disk again, and answers from it if that finds no room.
+    pub(super) fn retry_disk_or_answer(&mut self) {
+        let now = self.now();
+        // An attempt ends the fetches that are being served, so it waits for a reason.
+        if let (ReadOnly::Answers(open), Some(ran_out)) = (&self.read_only, self.context.ran_out)
+            && let Life::Failed { retry_at, .. } = &mut self.life
+            && !ran_out.may_be_over(now, open.storage.free_bytes(), 1)
+        {
+            *retry_at = now + self.context.config.election_timeout / 4;
+            return;
+        }
+        let was_silent = matches!(self.read_only, ReadOnly::Silent);
+        self.retry_disk();
+        if matches!(self.life, Life::Failed { .. }) && self.context.ran_out.is_some_and(|it| it.at >= now) {
+            // A start would not find that damage, and its answers would name entries that are known to be ruined.
+            let may_answer = !was_silent && self.context.unsaved_damage.is_empty();
+            let open = if may_answer { self.open_to_read("full") } else { None };
+            self.read_only = open.map_or(ReadOnly::Silent, ReadOnly::Answers);
+            // The pause begins only now, however long that took.
+            self.note_no_room();
+        }
+    }
+
+    fn open_to_read(&mut self, why: &str) -> Option<Box<Open>> {
         let Context { config, machine, rng, .. } = &mut self.context;
         let settings = Settings { effort: Effort::SecondLook, only_reads: true, ..config.storage() };
         let fallback = Fallback { cluster: None, directory: None, goes_by_checkpoints: false };
-        let boot = Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), fallback);
+        let disk = Arc::new(Unwritable(machine.disk.clone()));
+        let boot = Storage::open(disk, &mut *machine.memory, settings, rng.draw(), fallback);
         let mut open = Box::new(Open::new(&mut self.context, boot.ok()??, &self.links));
         open.consensus.handle_second_look(None);
         self.follow_disk(&open.storage);
         open.send_answers(&mut self.context);
         self.context
-            .notice(Level::Warning, "its disk is read-only, so it only tells its peers what it holds".into());
+            .notice(Level::Warning, format!("its disk is {why}, so it only tells its peers what it holds"));
         Some(open)
     }
 

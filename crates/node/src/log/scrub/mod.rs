@@ -70,6 +70,12 @@ pub struct UnsavedDamage {
     chunk: Option<(EntryId, u32)>,
 }
 
+impl UnsavedDamage {
+    pub fn is_empty(&self) -> bool {
+        self.log.is_none() && self.chunk.is_none()
+    }
+}
+
 pub type ScrubJob = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 
 impl Scrubber {

@@ -45,9 +45,9 @@ pub struct RanOut {
 }
 
 impl RanOut {
-    fn may_be_over(self, now: Time, free_bytes: Option<u64>, segment_bytes: u64) -> bool {
+    pub fn may_be_over(self, now: Time, free_bytes: Option<u64>, enough_bytes: u64) -> bool {
         let has_gained = match (self.free_bytes, free_bytes) {
-            (Some(then), Some(free)) => free.saturating_sub(then) >= segment_bytes,
+            (Some(then), Some(free)) => free.saturating_sub(then) >= enough_bytes,
             (then, free) => then != free,
         };
         has_gained || self.at + TRY_FULL_DISK_EVERY <= now
