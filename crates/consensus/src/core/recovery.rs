@@ -277,8 +277,11 @@ impl Consensus {
     }
 
     /// R9: an election compares only where logs end, so it need not wait for a state that this node has never had.
+    ///
+    /// A proven node surveys only because its repair had stalled. That has passed, and its peers may be too few for a verdict.
     fn serve_if_only_behind(&mut self) {
-        if !self.is_surveying() && self.quiet_until <= self.cx.now && self.cx.log.excuse() {
+        let needs_verdict = self.is_surveying() && (!self.is_proven() || self.own_loss().is_some());
+        if !needs_verdict && self.quiet_until <= self.cx.now && self.cx.log.excuse() {
             self.cx.out.tell(Event::ServesWithoutState);
             self.review_health();
             if self.is_serving() {
