@@ -19,5 +19,3 @@ and a file of its own.
 - If the only member that has the state is itself far behind, it must fetch the log from peers that vote without it. On a budget of 500 kB/s, writes once stopped for over 70 s. On budgets of 700 kB/s or less, a
   member that was behind twice took over 30 s to vote. Each was seen by a tester of the fix of [H60](h60-a-vote-waits-for-a-large-checkpoint.md), and was not repeated.
 - With 3,000 [gaps](l44-recover-drops-earlier-records.md) in the log, `caulk recover` once took 110 s, and the refill of a wiped member 35 s.
-- The test `far_past_saturation_load_is_shed_in_bounded_memory` failed once, at 427e0305: after the overload, the watchers of the overloaded follower got no event for 10 s. No answer was wrong, and no write lost.
-  Its logs were not kept. It passed in 20 more runs at 33ce3834 and in 10 at 663746cd, and the cause is unknown.

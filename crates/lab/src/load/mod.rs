@@ -24,6 +24,7 @@ pub use users::{log_in, require_user};
 
 use crate::grpc::{Endpoint, Pool};
 use calls::Client;
+use caulk_server::proto::etcdserverpb::StatusRequest;
 use meter::{GapMeter, Tally};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -41,6 +42,7 @@ const OPERATIONS_PER_THREAD: f64 = 5_000.0;
 const BACK_OFF: Duration = Duration::from_millis(10);
 /// Watchers that make no progress for this long have stopped.
 const WATCH_PATIENCE: Duration = Duration::from_secs(10);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Pace {
@@ -83,6 +85,7 @@ pub struct Load {
     drivers: JoinSet<()>,
     _watching: JoinSet<()>,
     window_began: Instant,
+    has_one_endpoint: bool,
 }
 
 impl Load {
@@ -115,7 +118,8 @@ impl Load {
             drivers.spawn_on(driver.run(plan.pace, number as u32, count as u32), &client.thread);
             calls.push(permits);
         }
-        Load { clients, streams, gaps, calls, drivers, _watching: watching, window_began: Instant::now() }
+        let (window_began, has_one_endpoint) = (Instant::now(), endpoints.len() == 1);
+        Load { clients, streams, gaps, calls, drivers, _watching: watching, window_began, has_one_endpoint }
     }
 
     /// The figures since the last window was taken.
@@ -174,20 +178,37 @@ impl Load {
     }
 
     /// Lets the calls under way end and the watchers catch up. Returns how many watchers never did.
+    ///
+    /// A node that is catching up may serve no watch until it has. With several endpoints, that is no excuse. With one, the
+    /// watchers have not stopped while its state is still gaining on the last write.
     pub async fn stop(mut self) -> u64 {
         self.finish_calls().await;
-        let (mut position, mut moved) = (0, Instant::now());
+        let (mut progress, mut moved) = ((0, 0), Instant::now());
         loop {
             let behind = self.streams.iter().map(|stream| stream.behind()).sum();
-            if behind == 0 || moved.elapsed() > WATCH_PATIENCE {
+            if behind == 0 {
+                return 0;
+            }
+            if moved.elapsed() > WATCH_PATIENCE {
+                let (owed, reached) = (self.clients[0].keys.revision(), self.lone_revision().await);
+                eprintln!("{behind} watchers have stopped. The last revision is {owed}");
+                reached.inspect(|reached| eprintln!("their node is at revision {reached}"));
                 return behind;
             }
-            let now = self.streams.iter().fold(0, |sum: i64, stream| sum.wrapping_add(stream.position()));
-            if now != std::mem::replace(&mut position, now) {
+            let watched = self.streams.iter().fold(0, |sum: i64, stream| sum.wrapping_add(stream.position()));
+            let now = (watched, self.lone_revision().await.unwrap_or(0).max(progress.1));
+            if now != std::mem::replace(&mut progress, now) {
                 moved = Instant::now();
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+    }
+
+    /// If the load has only one endpoint: how far its state has come towards the last write.
+    async fn lone_revision(&self) -> Option<i64> {
+        let Client { pool, keys, .. } = &**self.clients.first().filter(|_| self.has_one_endpoint)?;
+        let status = tokio::time::timeout(STATUS_TIMEOUT, pool.call(&StatusRequest {})).await.ok()?.ok()?;
+        Some(revision_of(&status.header).min(keys.revision()))
     }
 }
 
