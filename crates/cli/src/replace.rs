@@ -47,6 +47,9 @@ pub struct Replace {
     /// The cluster has said that this run added a member at `peer_url`.
     #[arg(skip)]
     has_added: bool,
+    /// It has listed the old member, whose name is therefore not mistyped.
+    #[arg(skip)]
+    has_seen_old: bool,
 }
 
 /// How a round ended, short of an error that another round would only repeat.
@@ -113,6 +116,17 @@ impl Replace {
                 self.peer_url,
                 new.name,
                 old.name
+            );
+        }
+        self.has_seen_old |= old.is_some();
+        if let Some(new) = new.filter(|new| !self.has_seen_old && !self.adopt && !new.name.is_empty()) {
+            ensure!(
+                new.name == self.old,
+                "there is no member {}, and the learner at {}, {}, may be taking another member's place; nothing was \
+                 changed. If an earlier run did remove {0} for it, run this again with --adopt",
+                self.old,
+                self.peer_url,
+                new.name
             );
         }
         self.learn_endpoints(&members, old);

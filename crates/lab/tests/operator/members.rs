@@ -207,6 +207,7 @@ fn replace_takes_a_learner_of_unknown_purpose_only_when_told_to() -> Result<()> 
     for old in [1, 2] {
         fails(&replace(old), "--adopt")?;
     }
+    fails(&format!("replace n33 --peer-url {url} {at}"), "there is no member n33")?;
     ensure!(succeeds(&format!("{} --adopt", replace(2)))?.contains("Replaced."));
     let list = expect(&cluster[0], "member list", true, &peer_url(&cluster[1]))?;
     ensure!(list.lines().count() == 3, "{list}");

@@ -91,6 +91,8 @@ pub(super) enum Refusal {
     NotAMember {
         /// The address of a member that has the caller's name.
         name_is_at: Option<String>,
+        /// As below. The caller may have been removed too long ago to be remembered.
+        log_end: (u32, u64),
     },
     #[error("the caller has been removed from the cluster")]
     Removed {

@@ -159,7 +159,8 @@ impl Links {
             }
             (_, known) => {
                 let namesake = known.iter().flat_map(|known| known.members()).find(|info| info.name == name);
-                Err(Refusal::NotAMember { name_is_at: namesake.map(|info| info.address.clone()) })
+                let name_is_at = namesake.map(|info| info.address.clone());
+                Err(Refusal::NotAMember { name_is_at, log_end: self.log_end.get() })
             }
         }
     }
@@ -170,6 +171,9 @@ impl Links {
         let me = Member::at(&status.address);
         let is_taken_back =
             self.configuration.borrow().as_ref().is_some_and(|known| known.has_taken_back(me));
+        let is_listed = (self.configuration.borrow().iter())
+            .any(|known| known.members().iter().any(|info| info.address == status.address));
+        self.removal.weigh_denials(status, is_listed);
         let is_removed = self.removal.review(status, is_taken_back);
         if self.restoring.get().is_some_and(|restoring| restoring.explain(status)) {
             return;
@@ -185,7 +189,7 @@ impl Links {
             status.detail = "it has been removed from the cluster, and can be stopped".into();
         } else if peers.values().any(|peer| peer.is_heard()) {
             // Some peers do talk to it, and the others may only be behind.
-        } else if let Some(Refusal::NotAMember { name_is_at }) = refusals().max() {
+        } else if let Some(Refusal::NotAMember { name_is_at, .. }) = refusals().max() {
             if let Some(expected) = name_is_at {
                 return status.report_misplaced(&expected.escape_debug().to_string());
             }

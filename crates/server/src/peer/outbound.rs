@@ -126,8 +126,10 @@ async fn dial(links: &Links, peer: &Peer, outbound: &Outbound, lane: Lane) -> io
     net::tune(&stream, TIMEOUT)?;
     let answer = net::within(TIMEOUT, links.handshaker.call(stream, &peer.url, lane)).await?;
     peer.refusal.replace(answer.as_ref().err().cloned());
-    if let Err(Refusal::Removed { log_end }) = answer {
-        links.removal.hear(log_end);
+    match answer {
+        Err(Refusal::Removed { log_end }) => links.removal.hear(log_end),
+        Err(Refusal::NotAMember { log_end, .. }) => links.removal.hear_of_no_member(log_end),
+        _ => {}
     }
     let (stream, welcome) = answer?;
     links.handle.set_client_urls(peer.member, welcome.client_urls);
