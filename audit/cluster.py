@@ -170,8 +170,11 @@ class Node:
         return path
 
     def steer(self, reads=0.0, writes=0.0, syncs=0.0, full=False, stalled=False, delay_ms=0):
-        """Orders for the faulty disk of `caulk-lab node`: shares of calls that fail, and the rest."""
-        orders = struct.pack("<4d", reads, writes, syncs, 0) + (b"\1\0" if full else b"\0") + bytes([stalled, 0])
+        """Orders for the faulty disk of `caulk-lab node`: shares of calls that fail, and the rest.
+
+        They are the simulator's `Faults`, in postcard. A node that cannot decode them ends.
+        """
+        orders = struct.pack("<4d", reads, writes, syncs, 0) + (b"\1\0" if full else b"\0") + bytes([0, 0, stalled, 0])
         (self.side / "next").write_bytes(orders + varint(delay_ms * 10**6))
         (self.side / "next").rename(self.side / "faults")
 

@@ -45,8 +45,9 @@ impl Folder {
     }
 
     pub(super) fn faults(&self) -> Faults {
-        let bytes = fs::read(self.side.join("faults")).unwrap_or_default();
-        postcard::from_bytes(&bytes).unwrap_or_default()
+        let Ok(bytes) = fs::read(self.side.join("faults")) else { return Faults::default() };
+        // To take them for none would let a test pass without its faults.
+        postcard::from_bytes(&bytes).expect("the disk's orders are well formed")
     }
 
     /// Oldest first.
