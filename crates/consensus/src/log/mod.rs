@@ -236,7 +236,7 @@ impl Log {
     }
 
     /// R9: whether all that keeps the log from being whole is commits that it skipped, and checkpoints that it has never had.
-    fn is_only_behind(&self) -> bool {
+    pub(crate) fn is_only_behind(&self) -> bool {
         let Some(had) = self.skipped.checkpoints_after.filter(|_| self.anchored) else { return false };
         let mut unfinished = self.checkpoints.iter().filter(|held| held.lacking().is_some());
         self.holes.iter().all(|hole| self.is_skipped_commit(hole)) && unfinished.all(|held| held.at.end > had)

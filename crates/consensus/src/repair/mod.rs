@@ -168,7 +168,10 @@ impl Repair {
         self.say_if_far_behind(cx);
         let outcome = self.ask_peers(leader, evidence.is_none(), cx);
         self.drop_needless_checkpoints(evidence, cx);
-        outcome
+        // R9: a late reply or a broken link is remembered as a refusal long after the repair has gone on. So a node that lacks
+        // only what it has skipped is not stalled while that keeps arriving, which it cannot for ever.
+        let is_arriving = self.fetched_at.is_some_and(|at| cx.now < at + ELECTION_WAITS);
+        if is_arriving && evidence.is_none() && cx.log.is_only_behind() { Outcome::Pending } else { outcome }
     }
 
     fn ask_peers(&mut self, leader: Option<Member>, is_proven: bool, cx: &mut Context) -> Outcome {

@@ -147,3 +147,22 @@ fn many_scattered_holes_share_their_requests() {
     assert_eq!(first_request(5), request(0..100));
     assert_eq!(first_request(40), request(0..2_000_100));
 }
+
+/// It has skipped all five entries. They are trimmed, so it gives up its only base while no peer is in reach.
+#[test]
+fn a_node_that_is_only_behind_is_not_stalled_while_what_it_skipped_arrives() {
+    let mut log = Log::new(chain(0), holdings(&[]), Default::default(), e(0), e(0), Vec::new(), founded(3));
+    log.adopt(chain(5), e(4), &founded(3));
+    log.skip_from(0);
+    log.learn_commit(e(5));
+    let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+    cx.review_members();
+    let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
+    let is_stalled_at = |seconds, repair: &mut Repair, cx: &mut Context| {
+        cx.now = Time::from_secs(seconds);
+        repair.advance(None, None, cx) == Outcome::Stalled
+    };
+    assert_eq!([0, 9, 10].map(|at| is_stalled_at(at, &mut repair, &mut cx)), [false, false, true]);
+    repair.on_progress(n(2), &mut cx);
+    assert_eq!([11, 14, 15].map(|at| is_stalled_at(at, &mut repair, &mut cx)), [false, false, true]);
+}
