@@ -14,7 +14,8 @@ stops, with nothing given up, and offers `--accept-few-copies`. A node that need
 To let the second run through was tried first. Writes resumed in only one of two runs, so that was not kept.
 
 **Cost.** One more request to each member. The estimate errs towards going on, and a disk may fill afterwards, or not say how much is free. Then a second run is still refused, and writes wait
-for the room that `caulk status` asks for, as in [K11](k11-no-room-for-a-repair.md).
+for the room that `caulk status` asks for, as in [K11](k11-no-room-for-a-repair.md). So they do if `--accept-few-copies` is given and not even the log after the gap fits:
+that is not checked, and a tester of this fix saw the earlier log set aside in vain.
 
 **A script of this story that never ended** was the simulator's fault. It records no answer from a node whose new era has committed nothing, and the script waited for one without a limit. It now fails.
 No node spins: a real member with no room for the checkpoint fetched 14 kB in 20 s.

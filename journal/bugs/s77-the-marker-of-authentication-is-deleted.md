@@ -3,7 +3,8 @@
 **Status: open.** Its first case is fixed. Found while fixing [S76](s76-checkpoints-alone-let-anybody-recover.md).
 
 **How it shows.** On every member that answers, the empty file `authentication*` is deleted, all four copies of the metadata are lost, and the machine reboots. They have other files left than checkpoints, but
-cannot load their state. Anybody who could run `caulk recover` before authentication was on can run it again, and is not warned if that turns authentication off. One member that still knows tells the others.
+cannot load their state. Anybody who could run `caulk recover` before authentication was on can run it again, and is not warned if that turns authentication off. One member that still knows tells the others. For about 10 s after `auth enable`, not all four copies
+say it yet, so fewer need be lost.
 
 **Cause.** Only that file, the metadata and the memo say that authentication has been on. Where none does, that counts as "never".
 

@@ -8,6 +8,6 @@
 
 **Fix.** A run that has never seen the old member takes a learner only if that has its name, or with `--adopt`.
 
-**Cost.** A run that is repeated between the removal and the promotion needs `--adopt`, unless the newcomer has the name that it was given for the old member.
+**Cost.** A run that is repeated between the removal and the promotion needs `--adopt`, if the old member was given by its URL, or the newcomer has another name.
 
 **Test.** `replace_takes_a_learner_of_unknown_purpose_only_when_told_to`.

@@ -618,7 +618,7 @@ impl Replica {
         })
     }
 
-    /// Its `--initial-cluster`, unless that shows nothing, and the voters in its memo, if only that names some of them.
+    /// Its `--initial-cluster`, unless that shows nothing, and the voters in its memo, if those are others and it has no configuration.
     fn lists_of_members(&self) -> Vec<Vec<(String, String)>> {
         let flags = &self.context.config.initial_cluster;
         // To correct an old flag would take a restart, and that would cost the state in memory.
@@ -632,10 +632,12 @@ impl Replica {
         // A list of this node alone may be the default, or from before the cluster grew.
         let shows_nothing =
             flags.len() == 1 && !self.context.config.lists_existing_cluster && remembered.is_empty();
-        let is_unlisted =
-            |voter: &(String, String)| flags.iter().all(|it| it.0 != voter.0 && it.1 != voter.1);
+        // Most of one list need not be most of another, even of a part of it.
+        let differs = remembered.len() != flags.len()
+            || remembered.iter().any(|(_, address)| flags.iter().all(|it| it.1 != *address));
         let has_only_the_memo = self.consensus().is_some_and(|it| it.configuration().members().is_empty())
-            && remembered.iter().any(is_unlisted);
+            && !remembered.is_empty()
+            && differs;
         let flags = (!knows_better && !shows_nothing).then(|| flags.clone());
         flags.into_iter().chain(has_only_the_memo.then(|| remembered.to_vec())).collect()
     }
