@@ -256,7 +256,7 @@ def check_users(ops, writes, judge):
             judge("P24", not denied or op.kind in ("admin", "revoke"), op.end, lambda: f"{name(op)} by {op.user or 'root'}: {op.error}")
 
 
-def check_recovery(ops, history, recovery, judge):
+def check_recovery(ops, writes, history, recovery, judge):
     """What `caulk recover` or a restore kept must be the old history up to some revision."""
     began, kept, plan, all_survive, promise = recovery
     highest = max(history.revisions, default=0)
@@ -268,7 +268,16 @@ def check_recovery(ops, history, recovery, judge):
         if wanted and not wanted.lease and (not got or got.mod < wanted.mod and got in history.changes[key].values()):
             deleted = key in history.doubtful or any(rev > cut and not kv for rev, kv in history.changes[key].items())
             judge(promise, not got and deleted, began, f"recover kept revision {cut}, but not {wanted}")
-    gone = [op for op in ops if op.wrote and op.puts and not op.lease and op.rev > cut]
+
+    def is_built_on(key, rev):
+        """What was kept is a later version of that value, from a write whose answer was lost and that nobody had seen."""
+        got, put = shown.get(key), history.changes[key][rev]
+        write = got and writes.get(got.id)
+        return (put and write and write.in_doubt and key in write.puts and got.mod > rev and got.mod not in history.at
+                and got.create == put.create and got.version > put.version)
+
+    gone = [op for op in ops if op.wrote and op.puts and not op.lease and op.rev > cut
+            and not all(is_built_on(key, op.rev) for key in op.puts)]
     named = any(words in plan for words in ("Given up     Entr", "Given up     All that", "Maybe lost"))
     judge(promise, named or not gone, began, f"recover gave up {len(gone)} acknowledged writes, and did not say so")
     if all_survive:
@@ -311,5 +320,5 @@ def check(record):
         check_log(era, writes, record["vanishing"], judge)
         check_users(era, writes, judge)
         if recovery:
-            check_recovery(era, history, recovery, judge)
+            check_recovery(era, writes, history, recovery, judge)
     return judge

@@ -41,6 +41,15 @@ def self_test(record):
     def read_of(put, kind, rev, kvs, **facts):
         return Op(kind, 0, start=put.end + 0.001, end=put.end + 0.002, rev=rev, views=(((put.puts[0], ""), rev, kvs),), **facts)
 
+    def recovered_with_an_unseen_write(versions):
+        """Two more writes to one key, the second unanswered. It is kept, `versions` after the key's value before them both."""
+        rev, end = max(op.rev for op in ops if op.views), max(op.end for op in ops if op.views)
+        acked = Op("write", 0, start=end, end=end + 1, id="acked", puts=(once.key,), wrote=True, rev=rev + 1, views=(((once.key, ""), rev, (once,)),))
+        unseen = Op("write", 0, start=end, end=end + 1, id="unseen", puts=(once.key,), error="link: UNAVAILABLE")
+        last = once._replace(id="unseen", mod=rev + 2, version=once.version + versions)
+        kept = Op("final", 0, rev=10**15, views=((ALL, 10**15, tuple(last if kv == once else kv for kv in final.views[0][2])),))
+        return add(acked, unseen) | {"recoveries": [(end + 2, kept, "", True, "P31")]}
+
     final = one("final")
     early = [op.id for op in ops if op.wrote and op.puts and op.puts[0].startswith("/a/once/")][:10]
     once = random.choice([kv for kv in final.views[0][2] if kv.id in early])
@@ -82,6 +91,7 @@ def self_test(record):
         ("P23", "a read gets past a revocation", add(Op("read", 0, start=bar.end + 0.001, end=bar.end + 0.002, user=bar.bars))),
         ("P24", "a token is refused", add(Op("read", 0, end=put.end, error="etcdserver: invalid auth token"))),
         ("P32", "recover gives up a write", {"recoveries": [(final.start, Op("final", 0, rev=10**15, views=((ALL, 10**15, (Kv(*once),)),)), "", True, "P31")]}),
+        ("P32", "recover gives up a write, and keeps an unanswered one to its key", recovered_with_an_unseen_write(versions=1)),
     ]
     lines = []
     for promise, what, changes in plants:

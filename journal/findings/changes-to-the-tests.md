@@ -313,4 +313,21 @@ The other changes since 0785927 are in [the review](reviewing-the-changed-tests.
 | S49's program, still expected to fail, overwrites 300 MB under watches that nobody reads | Its reads in transactions that write are fixed | Sound. The limit is the same 512 MB. The old load is no longer measured on a real process. The script `a_forwarded_write_is_charged_for_its_view` shows only that such a read is charged |
 | The test of two leaders that leave each other out is gone. In its successor the four still list the fifth | That is what a real split leaves ([W71](../bugs/w71-one-replaced-disk-reported-a-loss.md)) | The assertions are the same, and the new case is the harder one. **Looser** in that the mutual case has no test now. It went for the length of the file, and was not wrong |
 | The test of a peer's word of a removal gives terms as well as indexes | They are now compared by both ([S46](../bugs/s46-a-removed-member-serves-a-deleted-user.md)) | Sound. The four steps and their results are the same, in one term. A new test has a shorter log of a later term |
-| `row2a_what_is_acknowledged_is_named_for_good` waits 310 ms, not 330 | With the reserve it passed without its rule | Not read by a second person. It fails without the rule at six of the seven other timings that were tried |
+| `row2a_what_is_acknowledged_is_named_for_good` waits 310 ms, not 330 | With the reserve it passed without its rule | Sound. No expected output has changed, and it passes at every 10 ms from 290 to 360, so the change hid no failure. Its author saw it fail without the rule at six of seven other timings. We did not take the rule out again. It still counts milliseconds, so only the planted bug `unnamed-entries-age` shows whether it guards anything |
+
+## With the fixes since ffe4582b
+
+| The change | Why | Verdict |
+|---|---|---|
+| The load's watchers have not stopped while the revision in a lone endpoint's status is gaining on the last write | `far_past_saturation_load_is_shed_in_bounded_memory` failed twice with ten watchers behind. A node begins a watch only once its state has reached the highest revision that it has shown, and serves none while it is loading. The test gives the watchers no other node | The old check was wrong: it failed a follower that applied entries steadily, behind a slow link. The logs of the two failures were not kept, so that this was their cause is an inference. The new check still fails a node whose replication stops, and silenced watches on one that is current. **But it also fails that steady follower.** The revision in a status is the highest that the node has shown, which stands still meanwhile. It must go by the applied index |
+| The audit: a write is not given up if `recover` kept a later version of each of its keys, from a write in doubt that nobody had seen | It took the last acknowledged write for lost, because an unanswered one had overwritten it. That had version 3, and version 4 of the same creation was kept | Narrower than to raise the revision that counts as kept, which would let one key vouch for another. The record that showed it now holds, and fails again if that value is missing, or has the older version, another creation or another writer. The self-test has a 29th error for it. An unseen deletion of the last key would still raise a false alarm |
+| The audit's orders to a faulty disk have two more fields, and a node that cannot decode its orders ends | From c0c41b2f on it could not, and took them for none | Stricter. The fields agree with `Faults`. Runs of the audit in between show nothing about faults that are ordered in this way |
+| The simulated full disk, and that of storage's tests, allow a write that only completes a file's last block | A real file system has that block already ([H99](../bugs/h99-a-full-disk-cannot-mend-a-short-segment.md)) | Sound. Writes are of whole blocks, so only a file that ends within one is affected. A resize is refused as before |
+| Six scripts of a wrong recovery cut n1's power before its disk is replaced, where they crashed it | Its memo named n4, and `recover` now refuses ([W73](../bugs/w73-recover-went-by-flags-that-showed-nothing.md)) | Sound. Only the memo differs, and no expected output has changed. The refusal has its own script |
+| L41's program also deletes n2's memo | The same. Its control, that a plan is made with three endpoints, failed | Sound. With the memo, it would be refused without L41's fix. The control and the verdict are the same |
+| H95's program became three scripts | It depended on timing ([H95](../bugs/h95-recover-keeps-more-log-than-fits.md)) | We ran it again: it shows the bug at ffe4582b, and not with the fix. **Looser** in that the scripts use the simulator's operator, so no test fails if the command stops asking for room |
+| H100's program became two unit tests | It passes in 10 to 13 s of its 15 ([H100](../bugs/h100-a-follower-loads-slowly.md)) | We ran it again, with the same outcome as H95's. **Looser** in that the unit tests have only the arithmetic. H71's program passes without this fix, so no test shows that a node uses it |
+| S49's program awaits ten large puts before it overwrites them, and is no longer expected to fail. A new one is | The small put overtook the large, whose value stayed as data within the quota ([S49](../bugs/s49-one-address-fills-several-pools.md)) | Sound. The counts, the sizes and the 512 MB are the same, and it now asserts that the state is small. We measured 557 MB before the fix, and 412 after |
+| H99's script and S77's program are no longer expected to fail | H99 is fixed, and so is that case of S77 | Sound. Only their comments have changed |
+| A script fails if an answer takes ten simulated minutes | It could wait for ever | Stricter |
+| A test of checkpoints expects an error where it expected `None`. The authorities of the tests of TLS end in 4000, not 4096. The fixtures of version 1 are written anew | New code and formats | Sound. No assertion is gone |
