@@ -319,7 +319,7 @@ The other changes since 0785927 are in [the review](reviewing-the-changed-tests.
 
 | The change | Why | Verdict |
 |---|---|---|
-| The load's watchers have not stopped while the revision in a lone endpoint's status is gaining on the last write | `far_past_saturation_load_is_shed_in_bounded_memory` failed twice with ten watchers behind. A node begins a watch only once its state has reached the highest revision that it has shown, and serves none while it is loading. The test gives the watchers no other node | The old check was wrong: it failed a follower that applied entries steadily, behind a slow link. The logs of the two failures were not kept, so that this was their cause is an inference. The new check still fails a node whose replication stops, and silenced watches on one that is current. **But it also fails that steady follower.** The revision in a status is the highest that the node has shown, which stands still meanwhile. It must go by the applied index |
+| The load's watchers have not stopped while a lone endpoint is applying entries, for up to 120 s | `far_past_saturation_load_is_shed_in_bounded_memory` failed twice with ten watchers behind. A node begins a watch only once its state has reached the highest revision that it has shown, and serves none while it is loading. The test gives the watchers no other node | The old check was wrong: it failed a follower that applied entries steadily, behind a slow link. The logs of the two failures were not kept, so that this was their cause is an inference. The new check still fails a node whose replication stops, and silenced watches on one that is current. At first it went by the revision in the status, and failed that steady follower too: that is the highest revision that the node has shown, which stands still meanwhile. The applied index was tried through a proxy that put it in that place. **Looser** only in that a lone endpoint's watchers may be silent while it applies entries. They must still get every event |
 | The audit: a write is not given up if `recover` kept a later version of each of its keys, from a write in doubt that nobody had seen | It took the last acknowledged write for lost, because an unanswered one had overwritten it. That had version 3, and version 4 of the same creation was kept | Narrower than to raise the revision that counts as kept, which would let one key vouch for another. The record that showed it now holds, and fails again if that value is missing, or has the older version, another creation or another writer. The self-test has a 29th error for it. An unseen deletion of the last key would still raise a false alarm |
 | The audit's orders to a faulty disk have two more fields, and a node that cannot decode its orders ends | From c0c41b2f on it could not, and took them for none | Stricter. The fields agree with `Faults`. Runs of the audit in between show nothing about faults that are ordered in this way |
 | The simulated full disk, and that of storage's tests, allow a write that only completes a file's last block | A real file system has that block already ([H99](../bugs/h99-a-full-disk-cannot-mend-a-short-segment.md)) | Sound. Writes are of whole blocks, so only a file that ends within one is affected. A resize is refused as before |

@@ -114,7 +114,7 @@ pub struct Status {
     pub loading: Option<LoadProgress>,
     /// The last entry that the state in memory includes.
     pub applied_index: u64,
-    /// That state's revision.
+    /// That state's revision, or the highest that this node has shown, if that is higher.
     pub revision: i64,
     /// How many keys it has.
     pub keys: u64,

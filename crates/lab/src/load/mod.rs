@@ -42,6 +42,8 @@ const OPERATIONS_PER_THREAD: f64 = 5_000.0;
 const BACK_OFF: Duration = Duration::from_millis(10);
 /// Watchers that make no progress for this long have stopped.
 const WATCH_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a lone endpoint's own progress may stand in for theirs.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(120);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug)]
@@ -180,23 +182,24 @@ impl Load {
     /// Lets the calls under way end and the watchers catch up. Returns how many watchers never did.
     ///
     /// A node that is catching up may serve no watch until it has. With several endpoints, that is no excuse. With one, the
-    /// watchers have not stopped while its state is still gaining on the last write.
+    /// watchers have not stopped while it is still applying entries.
     pub async fn stop(mut self) -> u64 {
         self.finish_calls().await;
-        let (mut progress, mut moved) = ((0, 0), Instant::now());
+        let (mut progress, mut moved, began) = ((0, 0), Instant::now(), Instant::now());
         loop {
             let behind = self.streams.iter().map(|stream| stream.behind()).sum();
             if behind == 0 {
                 return 0;
             }
             if moved.elapsed() > WATCH_PATIENCE {
-                let (owed, reached) = (self.clients[0].keys.revision(), self.lone_revision().await);
+                let (owed, applied) = (self.clients[0].keys.revision(), self.lone_applied_index().await);
                 eprintln!("{behind} watchers have stopped. The last revision is {owed}");
-                reached.inspect(|reached| eprintln!("their node is at revision {reached}"));
+                applied.inspect(|applied| eprintln!("their node has applied entry {applied}"));
                 return behind;
             }
             let watched = self.streams.iter().fold(0, |sum: i64, stream| sum.wrapping_add(stream.position()));
-            let now = (watched, self.lone_revision().await.unwrap_or(0).max(progress.1));
+            let applied = self.lone_applied_index().await.filter(|_| began.elapsed() < CATCH_UP_PATIENCE);
+            let now = (watched, applied.unwrap_or(0).max(progress.1));
             if now != std::mem::replace(&mut progress, now) {
                 moved = Instant::now();
             }
@@ -204,11 +207,12 @@ impl Load {
         }
     }
 
-    /// If the load has only one endpoint: how far its state has come towards the last write.
-    async fn lone_revision(&self) -> Option<i64> {
-        let Client { pool, keys, .. } = &**self.clients.first().filter(|_| self.has_one_endpoint)?;
+    /// If the load has only one endpoint: how far its state has come. The revision in its status does not tell, since that is
+    /// the highest that it has shown, which may be the leader's.
+    async fn lone_applied_index(&self) -> Option<u64> {
+        let Client { pool, .. } = &**self.clients.first().filter(|_| self.has_one_endpoint)?;
         let status = tokio::time::timeout(STATUS_TIMEOUT, pool.call(&StatusRequest {})).await.ok()?.ok()?;
-        Some(revision_of(&status.header).min(keys.revision()))
+        Some(status.raft_applied_index)
     }
 }
 
