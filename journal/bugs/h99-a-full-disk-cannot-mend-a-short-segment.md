@@ -12,7 +12,10 @@ A disk that drops syncs may forget the rename and keep the new file. The next st
 No byte is moved, and no block is given up. To copy the short file into the reserve would put intact entries at the mercy of a disk that drops a sync. To remove the reserve and write again
 would let whatever filled the disk take those blocks first.
 
+A tester of this fix cut off only a seal's padding. A start restores padding before it may split, so such a disk never opened. It now leaves padding that has no room to the scrubber.
+What is left is [H107](h107-a-repair-is-cut-short-before-its-split.md).
+
 **Cost.** That segment stays two files until it is trimmed, and neither is recycled. The one reserve mends one segment, short or missing: more is [K11](k11-no-room-for-a-repair.md).
 
-**Test.** Script `regressions/full_disks_mend_a_short_segment`, and `the_rest_of_a_short_segment_gets_the_reserve` and `a_split_is_finished_if_the_disk_forgets_its_rename` in `crates/storage/src/tests/repair.rs`.
+**Test.** Script `regressions/full_disks_mend_a_short_segment`, and `the_rest_of_a_short_segment_gets_the_reserve`, `a_split_is_finished_if_the_disk_forgets_its_rename` and `a_full_disk_opens_although_only_padding_is_cut_off` in `crates/storage/src/tests/repair.rs`.
 The simulated full disk had refused even a write into the block in which a file ends. It now allows that, as a file system does.

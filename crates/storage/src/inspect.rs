@@ -10,6 +10,7 @@ use crate::segments::{self, Segments};
 use crate::tail::Case;
 use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk, version};
+use crate::{renamed::Renamed, split};
 use caulk_consensus::{AckBound, Chain, EntryId, EntryRange, Metadata, Version, Versions};
 use serde::Serialize;
 use std::io;
@@ -117,7 +118,9 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
     if scan::file_length(&files, REPAIR_JOURNAL).is_some_and(|length| length > 0) {
         report.notes.push("a repair was interrupted; the next start finishes it".into());
     }
-    let segments = Segments::new(disk.clone(), cluster, directory, &files);
+    let mut segments = Segments::new(Arc::new(Renamed::new(disk.clone())), cluster, directory, &files);
+    let was_split = split::finish(&mut segments, &files).map_err(io::Error::other)?;
+    let files = if was_split { segments.disk.list()? } else { files };
     let term = metadata.as_ref().map(|metadata| metadata.hard_state.term);
     let scan = scan::scan(&segments, metadata.as_ref(), term, &files, Depth::FULL);
     report.check_log(&segments, &files, metadata.as_ref(), &scan);

@@ -28,6 +28,7 @@ mod inspect;
 mod memo;
 mod metadata;
 mod reader;
+mod renamed;
 mod reserve;
 mod scan;
 mod segments;

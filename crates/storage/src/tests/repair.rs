@@ -317,7 +317,24 @@ fn a_split_is_finished_if_the_disk_forgets_its_rename() {
     node.write(Write::Put(batch)).unwrap();
     let front = node.segment(0);
     assert_ne!(front, whole);
+    node.save();
+    let damage = |node: &Node| {
+        crate::inspect(std::sync::Arc::new(node.disk.clone()), Default::default()).unwrap().damage
+    };
+    let before = damage(&node);
     node.disk.rename(&front, &whole).unwrap();
+    assert_eq!((damage(&node), node.disk.open(&whole).is_ok()), (before, true));
     assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
     assert_eq!(node.segment(0), front);
+}
+
+#[test]
+fn a_full_disk_opens_although_only_padding_is_cut_off() {
+    let mut node = Node::new();
+    node.append(&[SEGMENT as usize / 2, SEGMENT as usize / 2]);
+    node.save();
+    node.disk.change(&node.segment(0), |file| file.truncate((SEGMENT - BLOCK) as usize));
+    node.disk.state().is_full = true;
+    node.disk.state().free_bytes = Some(0);
+    assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
 }
