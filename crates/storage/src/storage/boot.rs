@@ -365,25 +365,9 @@ impl Storage {
         // The same goes for the fill after the last entry. A crash may have come between a cut and its sync.
         self.log.distrust(scan.holdings.ranges().last().map_or(0, |range| range.last.end)..segments.end())?;
         self.restore_cut_entries(&scan)?;
-        self.restore_padding_that_fits(&scan)?;
+        self.restore_padding(&scan.findings)?;
         self.log.sync()?;
         Ok(scan)
-    }
-
-    /// A short file may have no room to grow back, and cannot be split before the log's end is known. The padding that it
-    /// lacks is then left to the scrubber.
-    fn restore_padding_that_fits(&mut self, scan: &Scan) -> Result<(), Failure> {
-        let (segments, disk) = (&self.log.segments, &self.log.segments.disk);
-        let mut spans = Vec::from_iter(scan.findings.bad_padding.iter().map(|bad| bad.padding.clone()));
-        if !spans.is_empty() {
-            let short = scan::short_parts(segments, &disk.list()?);
-            let needed = short.iter().map(|part| part.end - part.start).sum();
-            if disk.free_bytes().is_some_and(|free| free < needed) {
-                spans
-                    .retain(|span| short.iter().all(|part| span.end <= part.start || part.end <= span.start));
-            }
-        }
-        self.log.restore_padding(&spans)
     }
 
     /// What is cut off a file reads as `UNREADABLE`, so an entry that happens to end in that byte is still intact. But a

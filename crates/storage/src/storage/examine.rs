@@ -36,8 +36,20 @@ impl Storage {
         findings
     }
 
+    /// A short file may have no room to grow back, and cannot be split before the log's end is known. The padding that it lacks is
+    /// then left for a later pass of the scrubber.
     pub(super) fn restore_padding(&mut self, findings: &Findings) -> Result<(), Failure> {
-        self.log.restore_padding(&Vec::from_iter(findings.bad_padding.iter().map(|bad| bad.padding.clone())))
+        let mut spans = Vec::from_iter(findings.bad_padding.iter().map(|bad| bad.padding.clone()));
+        if !spans.is_empty() && self.log.end() == 0 {
+            let (segments, disk) = (&self.log.segments, &self.log.segments.disk);
+            let short = scan::short_parts(segments, &disk.list()?);
+            let needed = short.iter().map(|part| part.end - part.start).sum();
+            if disk.free_bytes().is_some_and(|free| free < needed) {
+                spans
+                    .retain(|span| short.iter().all(|part| span.end <= part.start || part.end <= span.start));
+            }
+        }
+        self.log.restore_padding(&spans)
     }
 
     /// The block that a write which begins or ends at `edge` would share, if that cannot be read. No write may

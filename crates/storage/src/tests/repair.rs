@@ -336,5 +336,13 @@ fn a_full_disk_opens_although_only_padding_is_cut_off() {
     node.disk.change(&node.segment(0), |file| file.truncate((SEGMENT - BLOCK) as usize));
     node.disk.state().is_full = true;
     node.disk.state().free_bytes = Some(0);
-    assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
+    let mut boot = reopen(&node.disk);
+    let (held, end) = (&node.metadata.holdings, node.metadata.synced_to.end().end);
+    assert_eq!(boot.found.holdings, *held);
+    assert_eq!(boot.storage.examine(held, 0..end).unwrap(), (Vec::new(), true));
+
+    node.storage = boot.storage;
+    node.write(Write::Cut(end)).unwrap();
+    let held = &node.metadata.holdings;
+    assert_eq!([(); 2].map(|()| node.storage.examine(held, 0..end).unwrap().1), [true, false]);
 }
