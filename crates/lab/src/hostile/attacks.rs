@@ -18,6 +18,8 @@ use tokio::task::JoinSet;
 use tonic::transport::{Channel, Endpoint};
 
 const BEFORE_RETURNING: Duration = Duration::from_millis(50);
+/// Those that are back already keep the port's queue full. The kernel would try only five times in 30 s to get a place in it.
+const FIRST_CONNECT_PATIENCE: Duration = Duration::from_millis(500);
 /// As much as a node reads of one gRPC message.
 const LARGEST_MESSAGE_BYTES: usize = 2 << 20;
 const PUT: &str = "/etcdserverpb.KV/Put";
@@ -93,7 +95,8 @@ impl Attacker {
             let (misbehave, mut first_time) = (misbehave.clone(), Some(arrived.clone()));
             let come_back = async move {
                 loop {
-                    let socket = self.connect(to).await;
+                    let patience = if first_time.is_some() { FIRST_CONNECT_PATIENCE } else { Duration::MAX };
+                    let Ok(socket) = tokio::time::timeout(patience, self.connect(to)).await else { continue };
                     // The node may be so quick to turn a connection away that connecting itself fails.
                     let reset = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionReset;
                     if socket.as_ref().err().is_none_or(reset) {
