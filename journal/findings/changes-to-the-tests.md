@@ -331,3 +331,4 @@ The other changes since 0785927 are in [the review](reviewing-the-changed-tests.
 | H99's script and S77's program are no longer expected to fail | H99 is fixed, and so is that case of S77 | Sound. Only their comments have changed |
 | A script fails if an answer takes ten simulated minutes | It could wait for ever | Stricter |
 | A test of checkpoints expects an error where it expected `None`. The authorities of the tests of TLS end in 4000, not 4096. The fixtures of version 1 are written anew | New code and formats | Sound. No assertion is gone |
+| An attacker tries its first connection again after 500 ms | `idle_on_metrics_port` failed once, because 55 of 10,000 connections were never made. Those that the node has closed come back and keep its queue full, and the kernel sends only nine SYNs in 30 s | Sound. All must still connect within 30 s, and no limit has changed. The cause is inferred: with 60% of SYNs dropped the old attacker fails in that way, and the new one does not. With all dropped, it fails |

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tonic::transport::{Channel, Endpoint};
 
 const BEFORE_RETURNING: Duration = Duration::from_millis(50);
-/// Those that are back already keep the port's queue full. The kernel would try only five times in 30 s to get a place in it.
+/// Those that are back already keep the port's queue full. The kernel would try fewer than ten times in 30 s to get a place in it.
 const FIRST_CONNECT_PATIENCE: Duration = Duration::from_millis(500);
 /// As much as a node reads of one gRPC message.
 const LARGEST_MESSAGE_BYTES: usize = 2 << 20;
