@@ -9,12 +9,13 @@
 
 **Cause.** The memo's voters were used only if the flags listed one node. And the default list was doubted only if a checkpoint alone named the cluster.
 
-**Fix.** A node that has no configuration gives `recover` the voters in its memo as a second list, if they are not those of its flags. At first that was only if the flags lacked one, and a tester
-of the fix recovered one of three voters together with two removed machines. Most of each list must answer.
+**Fix.** A node whose disk has no configuration, or another one, gives `recover` the voters in its memo as a second list, if they are not those of its flags. At first that was only if the flags lacked one, and a tester
+of the fix recovered one of three voters together with two removed machines. Another did so with an old copy of that voter's directory. Most of each list must answer.
 A list of the node alone counts only if its memo bears that out, or with `--initial-cluster-state existing`. If no list is left, and no disk names the members, `recover` refuses, and asks for those flags.
 
 **Cost.** The command's messages changed. A cluster of one that has lost its memo, its metadata and all its entries needs both flags before it can be recovered. Such a node still says `lost`, since it may
 really be the only voter. If a memo is older than the flags, blank nodes must stand in for most of its voters, or its machine must be rebooted.
 
 **Tests.** `crates/sim/scripts/forced_recovery/the_memo_names_voters_that_the_flags_do_not`,
-[`w73_recover_counts_removed_machines`](../../bug-tests/fixed/w73_recover_counts_removed_machines.py), and `a_member_that_nothing_tells_who_the_members_are_is_not_recovered_alone`.
+[`w73_recover_counts_removed_machines`](../../bug-tests/fixed/w73_recover_counts_removed_machines.py),
+[`w73_recover_goes_by_an_old_copy`](../../bug-tests/fixed/w73_recover_goes_by_an_old_copy.py), and `a_member_that_nothing_tells_who_the_members_are_is_not_recovered_alone`.

@@ -618,7 +618,7 @@ impl Replica {
         })
     }
 
-    /// Its `--initial-cluster`, unless that shows nothing, and the voters in its memo, if those are others and it has no configuration.
+    /// Its `--initial-cluster`, unless that shows nothing, and the voters in its memo, if neither that nor its disk names just those.
     fn lists_of_members(&self) -> Vec<Vec<(String, String)>> {
         let flags = &self.context.config.initial_cluster;
         // To correct an old flag would take a restart, and that would cost the state in memory.
@@ -635,9 +635,15 @@ impl Replica {
         // Most of one list need not be most of another, even of a part of it.
         let differs = remembered.len() != flags.len()
             || remembered.iter().any(|(_, address)| flags.iter().all(|it| it.1 != *address));
-        let has_only_the_memo = self.consensus().is_some_and(|it| it.configuration().members().is_empty())
-            && !remembered.is_empty()
-            && differs;
+        // Its disk may be empty, or older than the memo.
+        let has_only_the_memo = !remembered.is_empty()
+            && differs
+            && self.consensus().is_some_and(|it| {
+                let known = it.configuration();
+                let in_memo: Members = remembered.iter().map(|(_, address)| Member::at(address)).collect();
+                known.members().iter().map(|info| info.member()).collect::<Members>().except(known.learners())
+                    != in_memo
+            });
         let flags = (!knows_better && !shows_nothing).then(|| flags.clone());
         flags.into_iter().chain(has_only_the_memo.then(|| remembered.to_vec())).collect()
     }

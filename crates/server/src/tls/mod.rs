@@ -260,9 +260,14 @@ impl Tls {
             path.as_ref().map(read).transpose()
         };
         let Files { certificate, key, authorities, .. } = &self.files;
-        let contents = [read(certificate)?, read(key)?, read(authorities)?];
         let (last, now) = (self.loaded.lock().clone(), UnixTime::now());
-        if last.contents != contents || last.trust.as_ref().is_some_and(|trust| trust.is_outdated(now)) {
+        // An authority expires even while the files cannot be used.
+        if last.trust.as_ref().is_some_and(|trust| trust.is_outdated(now)) {
+            let loaded = self.load(last.contents.clone(), now)?;
+            *self.loaded.lock() = Arc::new(loaded);
+        }
+        let contents = [read(certificate)?, read(key)?, read(authorities)?];
+        if last.contents != contents {
             let names = [certificate, key, authorities].into_iter().flatten();
             let names: Vec<_> = names.map(|path| path.display().to_string()).collect();
             let loaded =

@@ -127,6 +127,11 @@ async fn an_authority_that_has_expired_is_trusted_no_longer() {
     assert_eq!(call(&node, &node).await.map(|end| end.err()), [None, None]);
     assert!(Arc::ptr_eq(&node.tls.current(), &node.tls.current()), "it is not loaded again and again");
 
+    let contents = node.tls.current().contents.clone();
+    *node.tls.loaded.lock() = Arc::new(node.tls.load(contents, then).unwrap());
+    std::fs::write(node.tls.files.key.as_ref().unwrap(), "half a rotation").unwrap();
+    assert_refused(&call(&stale, &node).await[1], "not valid after 978307200");
+
     let lone = party(&new, &old.pem);
     assert_refused(&call(&stale, &lone).await[1], "every trusted authority has expired");
     assert_refused(&call(&lone, &stale).await[0], "every trusted authority has expired");
