@@ -25,6 +25,7 @@ and a file of its own.
   member that was behind twice took over 30 s to vote. Each was seen by a tester of the fix of [H60](h60-a-vote-waits-for-a-large-checkpoint.md), and was not repeated.
 - With 3,000 [gaps](l44-recover-drops-earlier-records.md) in the log, `caulk recover` once took 110 s, and the refill of a wiped member 35 s.
 - With an entry lost and a lagging member's disk full, `caulk recover` said for over a minute that nothing need be given up. `caulk status` did ask for room.
+- Three full disks that had each lost some padding and a copy of the metadata did not [answer their peers](h106-one-full-disk-keeps-four-waiting.md) within 2.5 s of a start. That was seen once.
 - By reading: a second look can make a short segment's file sparse, after which a full disk cannot [split](h99-a-full-disk-cannot-mend-a-short-segment.md) it. And damage that is found just before padding fails to be restored is not
   [remembered](w75-found-damage-was-forgotten.md) for the next opening.
 
