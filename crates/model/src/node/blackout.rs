@@ -12,11 +12,17 @@ impl Node {
         let proven = set_of(|n| self.answers[n].is_some_and(|a| a.proven && a.name == config.names[n]));
         let commits_at_once = |voters: NodeSet| {
             let others = voters & !proven;
+            let with_keepers =
+                |q: NodeSet| q.count_ones() >= majority(voters) && !self.is_kept_denied(q, best, env);
             others.count_ones() >= majority(voters) && !env.is_exposed(others, voters)
+                || !env.on(Switch::KeptNoLeap) && subsets(others).any(with_keepers)
+        };
+        let is_denied = || {
+            if env.switch.has_rosters() { self.is_all_denied(best, env) } else { self.is_denied(best, env) }
         };
         env.switch.minds_blackouts()
             && (commits_at_once(config.voters) || commits_at_once(config.other))
-            && !self.is_denied(best, env)
+            && !is_denied()
     }
 
     /// Whether a commit beyond `best` may have left just entries past a gap, or be on a directory that is not mounted.

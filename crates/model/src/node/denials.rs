@@ -1,0 +1,140 @@
+//! Recovery under rosters: a target is enough if every quorum that has no witness is denied.
+
+use super::Node;
+use crate::environment::Environment;
+use crate::switch::Switch;
+use crate::types::*;
+
+impl Node {
+    pub(super) fn best_chain(&self, env: &Environment) -> EntryId {
+        let log = |n: usize| {
+            if n < N { self.answers[n].map(|a| a.log) } else { self.tails[n - N].map(|t| t.1.log) }
+        };
+        env.tree.best_whole(&std::array::from_fn::<_, { N + KEEPERS }, _>(|n| log(n).unwrap_or_default()))
+    }
+
+    /// Those who pass `test`, on the directories that `target` names.
+    fn who(&self, target: EntryId, env: &Environment, test: impl Fn(&Answer) -> bool) -> NodeSet {
+        let names = env.tree.config(target).names;
+        set_of(|n| self.answers[n].as_ref().is_some_and(|a| a.name == names[n] && test(a)))
+    }
+
+    /// Whether a member of `q` has rosters that speak for all beyond `target`, and that all pass `test`.
+    fn on_record(
+        &self,
+        q: NodeSet,
+        target: EntryId,
+        env: &Environment,
+        test: impl Fn(Roster) -> bool,
+    ) -> bool {
+        let end = env.tree.term_index(target);
+        let has_record =
+            |a: &Answer| !a.lost_term && (a.permits != Trios::MAX || env.on(Switch::ImagesKeepRosters));
+        q & self.who(target, env, |a| has_record(a) && a.released <= end && a.rosters.all().all(&test)) != 0
+    }
+
+    /// Whether `q` has done nothing beyond `target` with keepers.
+    pub(super) fn is_kept_denied(&self, q: NodeSet, target: EntryId, env: &Environment) -> bool {
+        let vouches = |k: usize, named: Run| {
+            self.tails[k].is_some_and(|(run, tail)| {
+                (run == named || named != 0 && env.on(Switch::AnyRunVouches))
+                    && env.tree.term_index(tail.end) <= env.tree.term_index(target)
+            })
+        };
+        env.keepers == 0
+            || env.on(Switch::KeepersNotAsked)
+            || self.on_record(q, target, env, |r| {
+                r.away & q != 0 || r.keepers == NO_RUNS || (0..KEEPERS).any(|k| vouches(k, r.keepers[k]))
+            })
+    }
+
+    /// Whether no quorum can have committed anything beyond `target`, or elected in a term that no answer reaches.
+    pub(super) fn is_all_denied(&self, target: EntryId, env: &Environment) -> bool {
+        let (config, end) = (env.tree.config(target), env.tree.term_index(target));
+        let witnesses = self.who(target, env, |a| a.serving);
+        // One disk may be an old image. So logs and marks are believed only in pairs, and among four answers.
+        let is_checked = config.voters == config.other
+            && (config.voters & self.who(target, env, |_| true)).count_ones() >= 4;
+        let ages = env.any_three && !env.on(Switch::ReportingTrios) || env.on(Switch::KeepAll);
+        // A trio also commits at once if a member that it calls away has a copy. So the other two must be witnesses.
+        let is_flanked = (witnesses & config.voters).count_ones() >= 2;
+        let ages = ages && (is_flanked || env.on(Switch::LogsWithoutWitnesses) || env.on(Switch::KeepAll));
+        let by_log = self.who(target, env, |a| {
+            is_checked && ages && !a.lost_term && a.permits != Trios::MAX && a.aged_at_most <= end
+        });
+        let by_mark = self.who(target, env, |a| is_checked && a.has_stopped && a.acked_at_most <= end);
+        let is_denied = |q: NodeSet| {
+            let is_apart = || self.on_record(q, target, env, |r| r.away & q != 0);
+            let has_not_aged = (q & by_log).count_ones() >= 2;
+            match q.count_ones() {
+                0..=2 => true,
+                _ if (q & !by_mark).count_ones() <= 1 + env.on(Switch::TwoUnmarked) as u32 => true,
+                3 => {
+                    (has_not_aged
+                        || self.on_record(q, target, env, |r| r.trio != q || env.on(Switch::TrioIgnored)))
+                        && (self.is_kept_denied(q, target, env)
+                            || has_not_aged && env.on(Switch::LogsDenyKept))
+                        && (!env.stands(q) || is_apart())
+                }
+                _ => is_apart() || has_not_aged && env.on(Switch::KeepAll),
+            }
+        };
+        [config.voters, config.other].into_iter().all(|voters| match voters.count_ones() {
+            5 => subsets(voters & !witnesses).all(is_denied),
+            _ => (voters & !witnesses).count_ones() < majority(voters),
+        })
+    }
+
+    /// The highest of the witnesses' logs if that will do, and otherwise the best chain.
+    pub(super) fn by_denials(&self, env: &Environment) -> Option<EntryId> {
+        let ends = self.answers.iter().flatten().filter(|a| a.serving).map(|a| a.log.end(&env.tree));
+        let will_do = |&target: &EntryId| self.is_all_denied(target, env);
+        ends.reduce(|a, b| env.tree.max(a, b))
+            .filter(will_do)
+            .or_else(|| Some(self.best_chain(env)).filter(will_do))
+    }
+
+    fn majorities_without_a_witness(
+        &self,
+        target: EntryId,
+        env: &Environment,
+    ) -> impl Iterator<Item = NodeSet> {
+        let (config, witnesses) = (env.tree.config(target), self.who(target, env, |a| a.serving));
+        let of = move |voters: NodeSet| {
+            subsets(voters & !witnesses).filter(move |q| q.count_ones() == majority(voters))
+        };
+        of(config.voters).chain(of(config.other))
+    }
+
+    /// All the voters have answered. A majority that may have used keepers must still be heard on four disks.
+    pub(super) fn awaits_keeper(&self, best: EntryId, env: &Environment) -> bool {
+        let answered = keeper_set(|k| self.tails[k].is_some());
+        let is_heard = |q: NodeSet| {
+            let disks =
+                |r: Roster| q.count_ones() + (answered & keeper_set(|k| r.keepers[k] != 0)).count_ones();
+            self.is_kept_denied(q, best, env)
+                || self.on_record(q, best, env, |r| r.keepers == NO_RUNS || disks(r) >= 4)
+        };
+        env.prompt_keepers & !answered != 0
+            || answered != env.keepers
+                && !env.on(Switch::NoWaitForKeepers)
+                && !self.majorities_without_a_witness(best, env).all(is_heard)
+    }
+
+    /// Whether a keeper, or in three alternatives a roster, shows that `best` may lack a commit.
+    pub(super) fn is_loss_shown(&self, best: EntryId, env: &Environment) -> bool {
+        let is_beyond = |t: &(Run, Tail)| env.tree.term_index(t.1.end) > env.tree.term_index(best);
+        let was_quick = |q: NodeSet| {
+            (env.on(Switch::ReportingTrios) || env.stands(q))
+                && q & self.who(best, env, |a| a.rosters.name(q)) != 0
+        };
+        let was_kept = |q: NodeSet| {
+            let ran_alone = |a: &Answer| a.rosters.newest().away.count_ones() == 2;
+            env.on(Switch::ReportingKeepers)
+                && q & self.who(best, env, ran_alone) != 0
+                && !self.is_kept_denied(q, best, env)
+        };
+        self.tails.iter().flatten().any(is_beyond) && !env.on(Switch::KeeperEndIgnored)
+            || self.majorities_without_a_witness(best, env).any(|q| was_quick(q) || was_kept(q))
+    }
+}
