@@ -136,6 +136,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A real etcd as the judge of compatibility](comparing-with-etcd.md)
 - [A benchmark that checks every answer](checked-load.md)
 - [The rack drill: a fair share of a machine, and an outside judge](rack-drill.md)
+- [Judging whether the full rate lasts](the-full-rate-lasts.md)
 - [Testing failures that are silent](silent-failures.md)
 - [An outage when two members are down already](two-members-down.md)
 - [One schedule for all the tests](schedule-of-the-tests.md)

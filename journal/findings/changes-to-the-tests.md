@@ -406,3 +406,5 @@ These changes had not been listed.
 | Tests that need root say so, and CI runs from a schedule | | Stricter. Its three filters cover every test, and doctests, lints, alerts, the audit and `bug-tests` are stages. A test that cannot be staged fails there. Only the new tests from 0.1 are left out, in a clone without history |
 | H88's test expects all three to wait for the lost disk, and then runs `recover` | L61: two lose power, and the third its disk | **Looser** about service, as L61 chose. The wiped member must still join the new cluster, and now also serve the backup's key |
 | From a little before the simulator stages an image that peers could recognise, its disks drop every sync | Harsh seed 910802953, and usual seeds 69551050944648 and 910900249, rewrote history at 299f0fdb. Each disk had honoured three syncs in ten, so it returned with old metadata and pieces of a newer log. That is no image, and they cannot recognise it | **Looser:** the workload was narrowed after those failures, though such disks break the assumption about W. The oracle is the same, and `k05_only_the_metadata_is_put_back` and `k05_an_image_has_lost_the_end_of_its_log` come close to the case |
+
+The rack drills of `drills.rs` pass `--lasting 3s`. The drill now watches the full rate for 30 s by default, which they never did. No assertion was removed.

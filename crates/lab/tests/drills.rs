@@ -106,8 +106,7 @@ fn no_call_fails_while_a_cluster_grows_moves_and_shrinks() -> Result<()> {
 #[test]
 fn after_a_rack_outage_only_the_cluster_that_lost_an_entry_refuses() -> Result<()> {
     let page = tempfile::NamedTempFile::new()?;
-    let drill =
-        "rack-outage --no-labels --clusters 4 --log-size 8MB --rate 100 --doomed 1 --patience 60s --report";
+    let drill = "rack-outage --no-labels --clusters 4 --log-size 8MB --rate 100 --doomed 1 --patience 60s --lasting 3s --report";
     let report = lab(&format!("{drill} {}", page.path().display()))?;
     assert_eq!([&report["clusters"], &report["correct_refusals"]], [4, 1]);
     assert_eq!([&report["lost_writes"], &report["needless_refusals"]], [0, 0]);
@@ -118,7 +117,7 @@ fn after_a_rack_outage_only_the_cluster_that_lost_an_entry_refuses() -> Result<(
 #[test]
 fn one_returning_node_that_lacks_three_segments_is_enough() -> Result<()> {
     let report = lab(
-        "rack-outage --no-labels --clusters 2 --log-size 8MB --rate 100 --worst-case --bystander --bystander-limit 0 --patience 60s",
+        "rack-outage --no-labels --clusters 2 --log-size 8MB --rate 100 --worst-case --bystander --bystander-limit 0 --patience 60s --lasting 3s",
     )?;
     assert_eq!(
         [&report["lost_writes"], &report["needless_refusals"], &report["correct_refusals"]],
@@ -129,7 +128,7 @@ fn one_returning_node_that_lacks_three_segments_is_enough() -> Result<()> {
 
 /// Runs a small rack outage with labels and a silent cut, in which no write may be lost and no cluster left waiting.
 fn fleet_outage(flags: &str) -> Result<Value> {
-    let report = lab(&format!("rack-outage --log-size 8MB --rate 100 --patience 60s {flags}"))?;
+    let report = lab(&format!("rack-outage --log-size 8MB --rate 100 --patience 60s --lasting 3s {flags}"))?;
     assert_eq!([&report["lost_writes"], &report["needless_refusals"], &report["violations"]], [0, 0, 0]);
     Ok(report)
 }
@@ -139,7 +138,12 @@ fn after_a_silent_outage_of_a_labelled_rack_only_the_cluster_that_lost_an_entry_
     if !can_stage(&[Need::SocketFilters]) {
         return Ok(());
     }
-    assert_eq!(fleet_outage("--clusters 4 --doomed 1")?["correct_refusals"], 1);
+    let report = fleet_outage("--clusters 4 --doomed 1")?;
+    assert_eq!(report["correct_refusals"], 1);
+    assert_eq!([&report["never_watched"], &report["p99_cut_short"]], [0, 0]);
+    for figure in ["usual_p99_ms", "next_p99_ms", "slowest_watches_s", "slowest_whole_s"] {
+        assert!(report[figure].as_f64() > Some(0.0), "{figure} was not measured: {report}");
+    }
     Ok(())
 }
 
@@ -195,7 +199,8 @@ fn with_too_short_a_window_the_same_outage_loses_writes_and_the_drill_fails() ->
     // A drill that fails keeps its logs.
     let dir = tempfile::tempdir()?;
     let flags = format!("--clusters 6 --switch-first 8s --all-drop-fsyncs --dir {}", dir.path().display());
-    let drill = format!("rack-outage --no-labels --log-size 8MB --rate 100 --patience 60s {flags}");
+    let drill =
+        format!("rack-outage --no-labels --log-size 8MB --rate 100 --patience 60s --lasting 3s {flags}");
     let (succeeded, printed, report) =
         outcome(program("caulk-lab")?.env("CAULK_FSYNC_WINDOW", "100ms"), &drill)?;
     ensure!(!succeeded && report["lost_writes"].as_u64() > Some(0), "{printed}");
@@ -208,8 +213,10 @@ fn a_drill_that_cannot_silence_a_link_says_so_and_blames_no_cluster() -> Result<
     let mut lab = Command::new("setpriv");
     lab.args(geteuid().is_root().then_some("--bounding-set=-all")).arg(program("caulk-lab")?.get_program());
     let dir = tempfile::tempdir()?;
-    lab.args("rack-outage --clusters 2 --log-size 1MB --rate 100 --patience 60s --dir".split(' '))
-        .arg(dir.path());
+    lab.args(
+        "rack-outage --clusters 2 --log-size 1MB --rate 100 --patience 60s --lasting 3s --dir".split(' '),
+    )
+    .arg(dir.path());
     let output = lab.output()?;
     let [report, said] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     ensure!(

@@ -15,7 +15,26 @@ const GAPS_KEPT: usize = 10_000;
 const FAILURE_KINDS_KEPT: usize = 20;
 
 /// In microseconds.
-pub(super) struct Latencies(Histogram<u64>);
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct Latencies(Histogram<u64>);
+
+/// Each latency, with how often it occurred.
+impl From<Latencies> for Vec<(u64, u64)> {
+    fn from(latencies: Latencies) -> Vec<(u64, u64)> {
+        latencies.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Latencies {
+    fn from(counts: Vec<(u64, u64)>) -> Latencies {
+        let mut latencies = Latencies::default();
+        for (micros, count) in counts {
+            latencies.0.record_n(micros, count).expect("the histogram grows");
+        }
+        latencies
+    }
+}
 
 impl Default for Latencies {
     fn default() -> Latencies {
@@ -28,11 +47,15 @@ impl Latencies {
         self.0.record(latency.as_micros() as u64).expect("the histogram grows");
     }
 
-    fn add(&mut self, other: &Latencies) {
+    pub fn add(&mut self, other: &Latencies) {
         self.0.add(&other.0).expect("the histogram grows");
     }
 
-    fn ms(&self, quantile: f64) -> f64 {
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub fn ms(&self, quantile: f64) -> f64 {
         self.0.value_at_quantile(quantile) as f64 / 1e3
     }
 }
@@ -58,16 +81,16 @@ impl Tally {
         *self.failures.entry(if room { kind } else { "other".into() }).or_default() += count;
     }
 
-    pub fn add(&mut self, other: Tally) {
+    pub fn add(&mut self, other: &Tally) {
         self.writes.add(&other.writes);
         self.reads.add(&other.reads);
         self.events.add(&other.events);
         self.payload_bytes += other.payload_bytes;
         self.conflicts += other.conflicts;
-        other.failures.into_iter().for_each(|(kind, count)| self.count_failures(kind, count));
+        other.failures.iter().for_each(|(kind, &count)| self.count_failures(kind.clone(), count));
     }
 
-    pub fn summarise(self, length: Duration, longest_gap: Duration) -> Window {
+    fn summarise(&self, length: Duration, longest_gap: Duration) -> Window {
         let seconds = length.as_secs_f64();
         Window {
             seconds,
@@ -86,8 +109,37 @@ impl Tally {
             payload_bytes: self.payload_bytes,
             conflicts: self.conflicts,
             failed_calls: self.failures.values().sum(),
-            failures: self.failures,
+            failures: self.failures.clone(),
         }
+    }
+}
+
+/// All that was measured in some time. Unlike a [`Window`], it can be joined to the next.
+#[derive(Default)]
+pub struct Stretch {
+    pub(super) tally: Tally,
+    pub(super) length: Duration,
+    pub(super) longest_gap: Duration,
+}
+
+impl Stretch {
+    pub fn extend(&mut self, next: &Stretch) {
+        self.tally.add(&next.tally);
+        self.length += next.length;
+        self.longest_gap = self.longest_gap.max(next.longest_gap);
+    }
+
+    pub fn length(&self) -> Duration {
+        self.length
+    }
+
+    /// Those of acknowledged writes.
+    pub fn latencies(&self) -> &Latencies {
+        &self.tally.writes
+    }
+
+    pub fn window(&self) -> Window {
+        self.tally.summarise(self.length, self.longest_gap)
     }
 }
 

@@ -17,15 +17,16 @@ pub use bulk::{fill_log, fill_log_like, first_read, gather, leader, plant, popul
 pub use calls::revision_of;
 pub use checks::Checks;
 pub use keys::{Keys, Shape};
-pub use meter::{Gap, NOTABLE_GAP, Window};
+pub use meter::{Gap, Latencies, NOTABLE_GAP, Stretch, Window};
 pub use mix::{Mix, State, Workload};
 pub use threads::Threads;
 pub use users::{log_in, require_user};
+pub use watch::first_event;
 
 use crate::grpc::{Endpoint, Pool};
 use calls::Client;
 use caulk_server::proto::etcdserverpb::StatusRequest;
-use meter::{GapMeter, Tally};
+use meter::GapMeter;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use threads::FineTimer;
@@ -126,21 +127,29 @@ impl Load {
 
     /// The figures since the last window was taken.
     pub fn take_window(&mut self) -> Window {
-        Load::take_joint_window(std::slice::from_mut(self))
+        self.take_stretch().window()
     }
 
     /// The figures of several loads as one: percentiles are of all their calls, and the gap is the longest of any load.
     pub fn take_joint_window(loads: &mut [Load]) -> Window {
-        let (mut total, mut length, mut gap) = (Tally::default(), Duration::ZERO, Duration::ZERO);
-        for load in loads {
-            for client in &load.clients {
-                let tally = std::mem::take(&mut *client.tally.lock());
-                total.add(tally);
-            }
-            length = length.max(std::mem::replace(&mut load.window_began, Instant::now()).elapsed());
-            gap = gap.max(load.gaps.take_longest());
+        let mut joint = Stretch::default();
+        for one in loads.iter_mut().map(Load::take_stretch) {
+            let length = joint.length.max(one.length);
+            joint.extend(&one);
+            joint.length = length;
         }
-        total.summarise(length, gap)
+        joint.window()
+    }
+
+    /// As [`Load::take_window`], for figures that are to be joined to later ones.
+    pub fn take_stretch(&mut self) -> Stretch {
+        let mut stretch = Stretch::default();
+        for client in &self.clients {
+            let tally = std::mem::take(&mut *client.tally.lock());
+            stretch.tally.add(&tally);
+        }
+        let length = std::mem::replace(&mut self.window_began, Instant::now()).elapsed();
+        Stretch { length, longest_gap: self.gaps.take_longest(), ..stretch }
     }
 
     /// Discards the figures so far, and returns those of the next `length` of time.

@@ -3,7 +3,7 @@
 use super::calls::Client;
 use super::keys::Keys;
 use super::mix::Workload;
-use crate::grpc::{Failure, WatchChecker, WatchStream};
+use crate::grpc::{Endpoint, Failure, Pool, WatchChecker, WatchStream};
 use caulk_server::proto::etcdserverpb::WatchCreateRequest;
 use caulk_server::proto::mvccpb::Event;
 use parking_lot::Mutex;
@@ -14,6 +14,29 @@ use tokio::runtime::Handle;
 
 const WATCHERS_PER_STREAM: u32 = 100;
 const RESUME_DELAY: Duration = Duration::from_millis(50);
+/// For a watch that only finds out whether a node serves any. A whole rack of nodes may be asked at once.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns once `endpoint` has shown a watch a write that was not known when the watch was asked for. So the node
+/// serves watches, and has caught up. The keys must be under load.
+pub async fn first_event(endpoint: Endpoint, keys: Arc<Keys>) {
+    let pool = Pool::new([endpoint], PROBE_TIMEOUT, &Handle::current());
+    pool.settle().await;
+    let attempt = async || {
+        let request = Watcher::new(0..keys.shape.keys, keys.revision()).request();
+        let mut stream = WatchStream::open(&pool, vec![request]).await.ok()?;
+        loop {
+            let (_, response) = stream.next().await.ok()?.filter(|(_, response)| !response.canceled)?;
+            if !response.events.is_empty() {
+                return Some(());
+            }
+        }
+    };
+    while attempt().await.is_none() {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+    }
+}
 
 struct Watcher {
     run: Range<u32>,
@@ -37,9 +60,8 @@ impl Stream {
         let runs = u64::from((workload.watchers / workload.watchers_per_key).max(1));
         let edge = |run: u64| (run * u64::from(keys.shape.keys) / runs) as u32;
         let watcher = |number: u32| {
-            let (run, start) = (u64::from(number) % runs, keys.revision());
-            let run = edge(run)..edge(run + 1);
-            Watcher { run, start, checker: WatchChecker::after(start), cancelled: false }
+            let run = u64::from(number) % runs;
+            Watcher::new(edge(run)..edge(run + 1), keys.revision())
         };
         let streams = workload.watchers.div_ceil(WATCHERS_PER_STREAM).max(at_least).min(workload.watchers);
         let stream = |first: u32| {
@@ -107,6 +129,10 @@ impl Stream {
 }
 
 impl Watcher {
+    fn new(run: Range<u32>, start: i64) -> Watcher {
+        Watcher { run, start, checker: WatchChecker::after(start), cancelled: false }
+    }
+
     fn request(&self) -> WatchCreateRequest {
         WatchCreateRequest {
             key: Keys::name(self.run.start),

@@ -1,19 +1,21 @@
 //! The clients of the clusters that this machine drives: they found them, fill them, load them and check them.
 
+use super::full_rate::FullRate;
 use super::layout::Layout;
 use super::plan::Plan;
 use super::progress::Progress;
-use super::record::ClientRecord;
+use super::record::{ClientRecord, Sequel};
 use crate::grpc::{self, Endpoint};
-use crate::load::{self, Checks, Keys, Load, Pace, Threads, Window};
+use crate::load::{self, Checks, Keys, Load, Pace, Stretch, Threads};
 use anyhow::{Context, Result};
 use caulk_server::{Url, admin, dial::Dialer};
-use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::{join, join_all};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
 const CLUSTERS_AT_ONCE: usize = 16;
@@ -23,8 +25,8 @@ const GATHERING: Duration = Duration::from_secs(120);
 /// in the outage do not use up the generator's room for new ones.
 const TIMEOUT: Duration = Duration::from_secs(7);
 const WINDOW: Duration = Duration::from_millis(500);
-/// Latency above this, and above twice the usual, means that a backlog is still being worked off.
-const CAUGHT_UP_MS: f64 = 250.0;
+/// Once the full rate is back, it is looked at this often.
+const LATER_WINDOW: Duration = Duration::from_secs(1);
 const USUAL_WINDOW: Duration = Duration::from_secs(4);
 /// The usual latency is measured until so long before the first switch may fail.
 const USUAL_MARGIN: Duration = Duration::from_secs(1);
@@ -112,7 +114,7 @@ impl<'a> Clients<'a> {
             sleep_until((calm_until - USUAL_WINDOW).into()).await;
             load.take_window();
             sleep_until(calm_until.into()).await;
-            client.record.lock().usual_p99_ms = load.take_window().p99_ms;
+            client.record.lock().usual = load.take_stretch().latencies().clone();
             let last_sent = last_sent.await.saturating_duration_since(cut + self.skew);
             client.record.lock().last_sent = last_sent.as_secs_f64();
             sleep_until((cut + self.plan.dark).into()).await;
@@ -122,9 +124,16 @@ impl<'a> Clients<'a> {
                 let _ = tokio::time::timeout(BYSTANDER_WINDOW, ended.wait_for(|&ended| ended)).await;
                 client.record.lock().meanwhile = Some(load.take_window());
             } else {
-                let ageing = self.plan.ageing_after(outage, client.cluster);
+                let full =
+                    FullRate::of(&client.record.lock(), self.plan.ageing_after(outage, client.cluster));
+                let rate = async {
+                    let next = client.watch_recovery(&mut load, cut, self.plan.dark, full).await;
+                    client.watch_sequel(&mut load, cut, next, self.plan.lasting, full).await
+                };
+                let watches =
+                    client.probe_watches(self.plan.returning(outage, client.cluster), cut, &self.threads);
                 tokio::select! {
-                    () = client.watch_recovery(&mut load, cut, self.plan.dark, ageing) => {}
+                    _ = join(rate, watches) => {}
                     _ = ended.wait_for(|&ended| ended) => {}
                 }
             }
@@ -164,34 +173,57 @@ impl Client {
         admin::init(&Dialer::plain(), &self.urls, GATHERING).await.map(drop)
     }
 
-    /// The full rate counts from the end of the first of two full windows in a row.
-    async fn watch_recovery(&self, load: &mut Load, cut: Instant, dark: Duration, ageing: Duration) {
+    /// The full rate counts from the end of the first of two full windows in a row. Returns the second.
+    async fn watch_recovery(&self, load: &mut Load, cut: Instant, dark: Duration, full: FullRate) -> Stretch {
         let mut full_since = None;
         loop {
             sleep(WINDOW).await;
-            let (window, mut record) = (load.take_window(), self.record.lock());
+            let (stretch, mut record) = (load.take_stretch(), self.record.lock());
             // Acknowledgements that were on their way at the cut have long arrived when the power has been off for a while.
             let resumed = load.take_gaps().into_iter().find(|gap| gap.until > cut + dark * 3 / 4);
             record.first_write = record.first_write.or(resumed.map(|gap| (gap.until - cut).as_secs_f64()));
-            let full = record.first_write.is_some() && is_full(&window, &record, ageing);
-            if full && full_since.is_some() {
+            let is_full = record.first_write.is_some() && full.is_shown_by(&stretch.window());
+            if is_full && full_since.is_some() {
                 record.full_rate = full_since;
-                return;
+                return stretch;
             }
-            full_since = full.then(|| cut.elapsed().as_secs_f64());
+            full_since = is_full.then(|| cut.elapsed().as_secs_f64());
         }
     }
-}
 
-/// Whether a cluster took all that was offered, within the scatter of random arrivals, with its watchers caught up.
-fn is_full(window: &Window, record: &ClientRecord, ageing: Duration) -> bool {
-    let offered = f64::from(record.rate) * window.seconds;
-    let enough = |per_s: f64, share: f64| per_s * window.seconds >= offered * share - 3.0 * offered.sqrt();
-    let ageing_ms = ageing.as_secs_f64() * 1e3;
-    // The usual latency has that in it too, if two members were down already.
-    let usual_ms =
-        if record.usual_p99_ms > ageing_ms { record.usual_p99_ms - ageing_ms } else { record.usual_p99_ms };
-    let prompt = window.p99_ms.max(window.event_p99_ms) <= ageing_ms + CAUGHT_UP_MS.max(2.0 * usual_ms);
-    // A lease's writes show no events to the watchers.
-    prompt && enough(window.writes_per_s, 0.97) && enough(window.events_per_s, 0.93)
+    /// Goes on from the `next` time after the full rate until that is `lasting` long, and looks for falls without end.
+    async fn watch_sequel(
+        &self,
+        load: &mut Load,
+        cut: Instant,
+        mut next: Stretch,
+        lasting: Duration,
+        full: FullRate,
+    ) {
+        loop {
+            sleep(LATER_WINDOW).await;
+            let (stretch, mut record) = (load.take_stretch(), self.record.lock());
+            full.note_any_fall(&stretch.window(), cut.elapsed().as_secs_f64(), &mut record.falls);
+            if record.sequel.seconds < lasting.as_secs_f64() {
+                next.extend(&stretch);
+                let (seconds, failed_calls) = (next.length().as_secs_f64(), next.window().failed_calls);
+                record.sequel = Sequel { seconds, latencies: next.latencies().clone(), failed_calls };
+            }
+        }
+    }
+
+    /// Records when each of `members` serves watches. Until the cluster takes writes, there is nothing to show them.
+    async fn probe_watches(&self, members: impl Iterator<Item = usize>, cut: Instant, threads: &Threads) {
+        while self.record.lock().first_write.is_none() {
+            sleep(WINDOW).await;
+        }
+        let mut probes = JoinSet::new();
+        for member in members {
+            let event = load::first_event(self.endpoints[member].clone(), self.keys.clone());
+            probes.spawn_on(event.map(move |()| (member, cut.elapsed().as_secs_f64())), threads.next());
+        }
+        while let Some(probed) = probes.join_next().await {
+            self.record.lock().watches.extend([probed.expect("a probe panicked")]);
+        }
+    }
 }

@@ -87,7 +87,11 @@ impl Drill<'_> {
     /// On a timetable, an outage that need not be verified is watched for as long as a recovery may take.
     fn longest_watch(&self, outage: u32) -> Duration {
         let is_brief = self.first_cut.is_some() && !self.plan.is_last(outage) && !self.plan.naive;
-        if is_brief { self.plan.patience.min(PROMISED_RECOVERY + SKEW * 2) } else { self.plan.patience }
+        if is_brief {
+            self.plan.patience.min(PROMISED_RECOVERY + SKEW * 2 + self.plan.lasting)
+        } else {
+            self.plan.patience
+        }
     }
 
     fn outage(&mut self, number: u32) -> Result<Outage> {
@@ -178,7 +182,10 @@ impl Drill<'_> {
     fn is_over(&self, number: u32, outage: &Outage) -> bool {
         judge_all(self.plan, number, outage).iter().all(|verdict| match verdict.outcome {
             Outcome::Recovered => {
-                verdict.full_rate_s.is_some() && (verdict.whole_s.is_some() || !self.plan.is_last(number))
+                let is_all_back =
+                    verdict.whole_s.and(verdict.watches_s).and(verdict.wiped_watches_s).is_some();
+                let has_lasted = verdict.lasted_s >= self.plan.lasting.as_secs_f64();
+                verdict.full_rate_s.is_some() && has_lasted && (is_all_back || !self.plan.is_last(number))
             }
             Outcome::CorrectRefusal | Outcome::ShouldHaveRefused | Outcome::WroteWithoutQuorum => true,
             Outcome::NeedlessRefusal | Outcome::UnreportedLoss => false,

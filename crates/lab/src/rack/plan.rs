@@ -18,6 +18,7 @@ const MACHINE: Rates = Rates { disk: 1_000_000_000, link: 1_250_000_000 };
 /// What caulk's default is, which is meant for the reference machine.
 const MACHINE_BUDGET: u64 = 900_000_000;
 const LIGHTEST_RATE: u32 = 10;
+const FEWEST_KEYS: u32 = 200;
 /// What every node verifies as it starts.
 const NEWEST_BYTES: u64 = 8_000_000;
 /// The load runs for this long before anything fails.
@@ -36,6 +37,9 @@ pub struct Plan {
     /// What each node retains, and holds before the outage. The state and the segments shrink with it
     #[arg(long, default_value = "2GB", value_parser = parse_size)]
     pub log_size: u64,
+    /// The keys of each cluster, of about 430 B each [default: 100,000 with a log of 2 GB, and fewer with a shorter one]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(i64::from(FEWEST_KEYS)..1_000_000_000))]
+    pub keys: Option<u32>,
     /// Writes a second to each busy cluster. The next takes a half of that, the next a third, and so on down to ten
     #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
@@ -111,6 +115,14 @@ pub struct Plan {
     /// by then has refused needlessly
     #[arg(long, default_value = "300s", value_parser = parse_duration)]
     pub patience: Duration,
+    /// For how long after a cluster is back at its full rate its p99 is measured
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
+    pub lasting: Duration,
+    /// Fail unless that p99 is within its limit, and the rate never falls again. Otherwise that is only reported
+    // Turns `full_rate_lasts` into the exit code; there is no gain to measure. Off because other work on the machine
+    // doubles a p99. Turn it on where the machine does nothing else. See journal/the-full-rate-lasts.md.
+    #[arg(long)]
+    pub must_last: bool,
 }
 
 impl Plan {
@@ -189,6 +201,13 @@ impl Plan {
         !stays_down && !self.is_already_down(cluster, member)
     }
 
+    /// The members that lose power, and return with it.
+    pub fn returning(&self, outage: u32, cluster: usize) -> impl Iterator<Item = usize> {
+        (0..MEMBERS).filter(move |&member| {
+            self.loses_power(cluster, member) && self.runs_after(outage, cluster, member)
+        })
+    }
+
     /// How long each write must age once the power is back, for want of a fourth member.
     pub fn ageing_after(&self, outage: u32, cluster: usize) -> Duration {
         let running = (0..MEMBERS).filter(|&member| self.runs_after(outage, cluster, member)).count();
@@ -230,10 +249,11 @@ impl Plan {
         if self.is_doomed(outage, cluster) { rate.min(gentle) } else { rate }
     }
 
-    /// The usual state with a log of 2 GB, and in proportion with a shorter one.
+    /// Unless the keys are given, the usual state with a log of 2 GB, and in proportion with a shorter one.
     pub fn shape(&self) -> Shape {
         let usual = State::Usual.shape();
-        Shape { keys: (self.log_size / 20_000).clamp(200, usual.keys.into()) as u32, ..usual }
+        let in_proportion = (self.log_size / 20_000).clamp(FEWEST_KEYS.into(), usual.keys.into()) as u32;
+        Shape { keys: self.keys.unwrap_or(in_proportion), ..usual }
     }
 
     pub fn segment_bytes(&self) -> u64 {
@@ -287,6 +307,18 @@ impl Plan {
             format!("{purpose}{place:?}").as_bytes(),
             self.seed,
         ))
+    }
+}
+
+#[cfg(test)]
+impl Plan {
+    pub fn parse(flags: &str) -> Plan {
+        #[derive(clap::Parser)]
+        struct Flags {
+            #[command(flatten)]
+            plan: Plan,
+        }
+        <Flags as clap::Parser>::parse_from(["drill"].into_iter().chain(flags.split(' '))).plan
     }
 }
 

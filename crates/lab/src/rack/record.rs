@@ -1,9 +1,10 @@
 //! What one machine did and saw, with no judgement. Times are seconds since the power was cut.
 
 use super::plan::Plan;
-use crate::load::{Checks, Window};
+use crate::load::{Checks, Latencies, Window};
 use caulk_node::{Counters, State, Status};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Serialize, Deserialize)]
 pub struct Share {
@@ -68,10 +69,35 @@ pub struct ClientRecord {
     pub last_sent: f64,
     pub first_write: Option<f64>,
     pub full_rate: Option<f64>,
-    pub usual_p99_ms: f64,
+    /// Of the writes shortly before anything failed.
+    pub usual: Latencies,
+    pub sequel: Sequel,
+    /// From the full rate until the watch ended.
+    pub falls: Vec<Fall>,
+    /// When each member that returned first showed a watch a new write.
+    pub watches: BTreeMap<usize, f64>,
     /// The bystander's figures while the others recover.
     pub meanwhile: Option<Window>,
     pub checks: Checks,
+}
+
+/// The writes of the time just after the full rate was back.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Sequel {
+    pub seconds: f64,
+    pub latencies: Latencies,
+    pub failed_calls: u64,
+}
+
+/// Seconds in a row in which a cluster was not at its full rate.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fall {
+    pub from: f64,
+    pub until: f64,
+    /// Of the writes that were offered.
+    pub lowest_share: f64,
+    /// Of writes or events.
+    pub highest_p99_ms: f64,
 }
 
 /// Bytes that this machine's part of the rack has moved since the cut.

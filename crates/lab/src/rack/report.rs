@@ -1,5 +1,6 @@
 //! Every machine's record brought together: the figures that matter, and a page with the rest.
 
+use super::lasting::Lasting;
 use super::plan::Plan;
 use super::record::{ClientRecord, Outage, Share, Traffic};
 use super::verdict::{Outcome, Verdict, judge_all};
@@ -19,9 +20,10 @@ const STORIES: usize = 5;
 type Time = fn(&Verdict) -> Option<f64>;
 type Bytes = fn(&Traffic) -> u64;
 
-const MILESTONES: [(&str, Time); 3] = [
+const MILESTONES: [(&str, Time); 4] = [
     ("taking writes", |verdict| verdict.first_write_s),
     ("at full rate", |verdict| verdict.full_rate_s),
+    ("serving watches on every node that kept its files", |verdict| verdict.watches_s),
     ("verified and repaired", |verdict| verdict.whole_s),
 ];
 const DISK: [(&str, Bytes); 4] = [
@@ -106,6 +108,31 @@ impl fmt::Display for FirstWrites {
     }
 }
 
+/// The times of the clusters in which at least four nodes run, or of those whose writes must age.
+#[derive(Serialize)]
+struct Recoveries {
+    #[serde(flatten)]
+    first_write: FirstWrites,
+    full_rate_s: f64,
+}
+
+impl Recoveries {
+    fn by_nodes_running(plan: &Plan, verdicts: &[Verdict]) -> [Recoveries; 2] {
+        [true, false].map(|four| {
+            let some =
+                verdicts.iter().filter(|one| plan.ageing_after(one.outage, one.cluster).is_zero() == four);
+            let full_rate_s = slowest(&times(plan, some.clone(), |verdict| verdict.full_rate_s));
+            Recoveries { first_write: FirstWrites::of(plan, some), full_rate_s }
+        })
+    }
+}
+
+impl fmt::Display for Recoveries {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "full rate {} s; first write {}", self.full_rate_s, self.first_write)
+    }
+}
+
 /// A cluster that should have reached a milestone and did not counts with the whole time that it was watched.
 #[derive(Serialize)]
 pub struct Report {
@@ -119,10 +146,21 @@ pub struct Report {
     first_write_with_all_five: FirstWrites,
     first_write_with_members_down: FirstWrites,
     slowest_full_rate_s: f64,
+    with_four_running: Recoveries,
+    with_three_running: Recoveries,
+    /// Every cluster got there, kept its p99 within the limit, and never fell again.
+    full_rate_lasts: bool,
+    #[serde(flatten)]
+    lasting: Lasting,
+    /// Of the returning nodes that were not wiped. These figures count the plan's patience for a node that never did.
+    slowest_watches_s: f64,
+    /// In the last outage.
+    slowest_wiped_watches_s: f64,
     /// In the last outage: the others are not watched for so long.
     slowest_whole_s: f64,
     /// Of those that took writes again, how many had not reached the milestone when the watch ended.
     never_at_full_rate: usize,
+    never_watched: usize,
     never_whole: usize,
     needless_refusals: usize,
     correct_refusals: usize,
@@ -178,11 +216,14 @@ impl Report {
         let clients = outages.iter().flat_map(|outage| &outage.clients);
         let bystander = clients.filter_map(|client| {
             Some(Bystander {
-                usual_p99_ms: client.usual_p99_ms,
+                usual_p99_ms: client.usual.ms(0.99),
                 meanwhile: client.meanwhile.clone()?,
                 limit: plan.bystander_limit,
             })
         });
+        let [with_four_running, with_three_running] = Recoveries::by_nodes_running(&plan, &verdicts);
+        let (lasting, never_at_full_rate) =
+            (Lasting::of(&plan, &outages), missed(&verdicts, |verdict| verdict.full_rate_s));
         Ok(Report {
             clusters: plan.clusters,
             outages: completed,
@@ -194,8 +235,15 @@ impl Report {
             first_write_with_all_five: with_all_five,
             first_write_with_members_down: with_members_down,
             slowest_full_rate_s: slowest(&full_rate),
+            with_four_running,
+            with_three_running,
+            full_rate_lasts: lasting.held() && never_at_full_rate == 0,
+            lasting,
+            slowest_watches_s: slowest(&times(&plan, &verdicts, |verdict| verdict.watches_s)),
+            slowest_wiped_watches_s: slowest(&times(&plan, &last, |verdict| verdict.wiped_watches_s)),
             slowest_whole_s: slowest(&whole),
-            never_at_full_rate: missed(&verdicts, |verdict| verdict.full_rate_s),
+            never_at_full_rate,
+            never_watched: missed(&verdicts, |verdict| verdict.watches_s),
             never_whole: missed(&last, |verdict| verdict.whole_s),
             needless_refusals: count(Outcome::NeedlessRefusal),
             correct_refusals: count(Outcome::CorrectRefusal),
@@ -256,6 +304,7 @@ impl Report {
             "outcome",
             "first write",
             "full rate",
+            "watches",
             "whole",
             "read",
             "fetched",
@@ -307,8 +356,23 @@ impl Report {
             lines.push(format!("  with all five members beforehand: {}", self.first_write_with_all_five));
             lines.push(format!("  with members down already: {}", self.first_write_with_members_down));
         }
+        lines.push(format!(
+            "full rate: slowest {} s{}",
+            self.slowest_full_rate_s,
+            unless(self.never_at_full_rate)
+        ));
+        if self.with_three_running.first_write.recoveries > 0 {
+            lines.push(format!("  with four nodes or more: {}", self.with_four_running));
+            lines.push(format!("  with three: {}", self.with_three_running));
+        }
+        lines.extend(self.lasting.lines());
         lines.extend([
-            format!("full rate: slowest {} s{}", self.slowest_full_rate_s, unless(self.never_at_full_rate)),
+            format!(
+                "returning nodes serve watches: slowest {} s{}",
+                self.slowest_watches_s,
+                unless(self.never_watched)
+            ),
+            format!("  those that were wiped: {} s", self.slowest_wiped_watches_s),
             format!("verified and repaired: slowest {} s{}", self.slowest_whole_s, unless(self.never_whole)),
             format!(
                 "{correct_refusals} correct refusals, {needless_refusals} needless, {violations} violations"
@@ -366,7 +430,7 @@ fn staircase(mut times: Vec<f64>) -> Vec<(f64, f64)> {
     [(0.0, 0.0)].into_iter().chain(steps).chain(landing).collect()
 }
 
-fn row(verdict: &Verdict) -> [String; 10] {
+fn row(verdict: &Verdict) -> [String; 11] {
     let seconds = |time: Option<f64>| time.map_or("-".into(), |time| format!("{time:.2}\u{a0}s"));
     [
         (verdict.outage + 1).to_string(),
@@ -375,6 +439,7 @@ fn row(verdict: &Verdict) -> [String; 10] {
         format!("{:?}", verdict.outcome),
         seconds(verdict.first_write_s),
         seconds(verdict.full_rate_s),
+        seconds(verdict.watches_s),
         seconds(verdict.whole_s),
         format_size(verdict.bytes_read),
         format_size(verdict.bytes_fetched),
@@ -399,6 +464,7 @@ impl fmt::Display for Report {
 impl Findings for Report {
     fn held(&self) -> bool {
         let in_limits = self.slowest_first_write_s <= PROMISED_RECOVERY.as_secs_f64()
+            && (self.full_rate_lasts || !self.plan.must_last)
             && self.bystander.as_ref().is_none_or(Bystander::was_spared);
         // The naive way is measured to show that it misses them.
         (in_limits || self.plan.naive)
@@ -422,12 +488,7 @@ mod tests {
 
     #[test]
     fn clusters_that_had_a_member_down_are_reported_apart() {
-        #[derive(clap::Parser)]
-        struct Flags {
-            #[command(flatten)]
-            plan: Plan,
-        }
-        let Flags { plan } = clap::Parser::parse_from(["drill", "--clusters=40", "--already-down=10"]);
+        let plan = Plan::parse("--clusters=40 --already-down=10");
         let (short, whole): (Vec<_>, Vec<_>) =
             plan.all_clusters().partition(|&cluster| !plan.already_down(cluster).is_empty());
         let verdict = |cluster, outcome, first_write_s| Verdict {
@@ -438,6 +499,9 @@ mod tests {
             possible_at: 5.0,
             first_write_s,
             full_rate_s: None,
+            lasted_s: 0.0,
+            watches_s: None,
+            wiped_watches_s: None,
             whole_s: None,
             bytes_read: 0,
             bytes_fetched: 0,

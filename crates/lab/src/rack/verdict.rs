@@ -42,6 +42,12 @@ pub struct Verdict {
     pub possible_at: f64,
     pub first_write_s: Option<f64>,
     pub full_rate_s: Option<f64>,
+    /// For how long after that its p99 has been measured.
+    pub lasted_s: f64,
+    /// Until every returning node that has its metadata serves watches, each from its own start.
+    pub watches_s: Option<f64>,
+    /// The same for those that were wiped, and must fetch the state. Zero if none was.
+    pub wiped_watches_s: Option<f64>,
     /// Until every returning node has verified and repaired all that it holds.
     pub whole_s: Option<f64>,
     /// By the returning nodes, in starting and scrubbing.
@@ -106,6 +112,12 @@ fn judge(
     };
     let since = |at: Option<f64>| at.map(|at| at - possible_at);
     let whole = returned.iter().try_fold(possible_at, |latest, node| Some(latest.max(node.whole?)));
+    let watches = |wiped: bool| {
+        let mut nodes = returned.iter().filter(|node| (node.metadata == Metadata::Lost) == wiped);
+        nodes.try_fold(0f64, |longest, node| {
+            Some(longest.max(client.watches.get(&node.member)? - node.started?))
+        })
+    };
     Verdict {
         outage,
         cluster: client.cluster,
@@ -114,6 +126,9 @@ fn judge(
         possible_at,
         first_write_s: since(client.first_write),
         full_rate_s: since(client.full_rate),
+        lasted_s: client.sequel.seconds,
+        watches_s: watches(false),
+        wiped_watches_s: watches(true),
         whole_s: since(whole.filter(|_| outcome == Outcome::Recovered)),
         bytes_read: nodes
             .iter()
@@ -200,6 +215,21 @@ mod tests {
     fn time_runs_from_the_first_node_that_the_survivors_can_vouch_for() {
         let verdict = verdict([WIPED, DAMAGED, DOWN], Some(8.5), false);
         assert_eq!((verdict.outcome, verdict.first_write_s), (Outcome::Recovered, Some(2.5)));
+    }
+
+    #[test]
+    fn watches_count_from_each_nodes_start_and_wiped_nodes_apart() {
+        let node =
+            |member, (started, metadata)| NodeRecord { member, started, metadata, ..NodeRecord::default() };
+        let nodes = [node(0, WIPED), node(1, DAMAGED), node(2, DOWN)];
+        let times = |watches: &[(usize, f64)]| {
+            let client =
+                ClientRecord { watches: watches.iter().copied().collect(), ..ClientRecord::default() };
+            let verdict = judge(0, &client, &nodes.each_ref(), 2, false);
+            [verdict.watches_s, verdict.wiped_watches_s]
+        };
+        assert_eq!(times(&[(1, 9.0)]), [Some(3.0), None]);
+        assert_eq!(times(&[(0, 45.0), (1, 9.0)]), [Some(3.0), Some(40.0)]);
     }
 
     #[test]
