@@ -34,3 +34,6 @@ take for "not executed".
 
 The share was later given to an address and not to a connection, since twelve connections took the whole pool:
 [sharing a node fairly](fair-shares.md). [A meter](metering-requests.md) now stops the request that asks for the store 128 times.
+
+Honest clients met the bound too: [H185](bugs/h185-concurrent-lists-were-dropped.md). So a read now waits after all, but without its answer, which
+was the objection to the first option. It keeps only the size, and reads again when there is that much room.

@@ -26,6 +26,7 @@ struct Cli {
 enum Command {
     Bench(bench::Args),
     Bulk(bulk::Args),
+    OldPages(bulk::old_pages::Args),
     ChangeMembers(change_members::Args),
     Chaos(chaos::Args),
     Compare(compare::Args),
@@ -51,6 +52,7 @@ fn main() -> Result<ExitCode> {
     let Cli { command, json } = Cli::parse();
     match command {
         Command::Bench(args) => conclude(&bench::run(args)?, json),
+        Command::OldPages(args) => conclude(&bulk::old_pages::run(args)?, json),
         Command::Bulk(args) => conclude(&bulk::run(args)?, json),
         Command::ChangeMembers(args) => conclude(&change_members::run(&args)?, json),
         Command::Chaos(args) => conclude(&chaos::run(args)?, json),

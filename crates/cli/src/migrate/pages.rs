@@ -59,8 +59,10 @@ impl Pages {
     }
 
     /// A page's size is guessed from the one before. After small keys, it may be too large to send, or to send in time.
+    /// A member of caulk that has no state of its own says so as unavailable.
     fn asks_for_fewer_after(&mut self, error: &Status) -> bool {
-        let is_too_large = [Code::ResourceExhausted, Code::DeadlineExceeded].contains(&error.code());
+        let is_too_large = [Code::ResourceExhausted, Code::DeadlineExceeded].contains(&error.code())
+            || error.message().ends_with(&caulk_node::Error::TooLargeToForward.to_string());
         let asks_again = is_too_large && self.limit > 1;
         if asks_again {
             self.limit = if self.limit > FIRST_PAGE_KEYS { FIRST_PAGE_KEYS } else { 1 };

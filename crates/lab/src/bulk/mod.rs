@@ -4,6 +4,7 @@
 //! answer. It reports how long its slowest call took, and the longest gap in the load's writes meanwhile.
 
 mod changes;
+pub mod old_pages;
 mod prefix;
 mod reads;
 
@@ -32,15 +33,21 @@ pub struct Args {
     /// [default: all]
     #[arg(value_enum, value_name = "SCENARIO")]
     scenarios: Vec<Scenario>,
+    #[command(flatten)]
+    under_test: UnderTest,
+    /// The load's writes a second
+    #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+}
+
+#[derive(clap::Args)]
+struct UnderTest {
     /// Another build of caulk to run, in place of this one
     #[arg(long, value_name = "PATH")]
     caulk: Option<PathBuf>,
     /// An etcd to run, in place of caulk
     #[arg(long, value_name = "PATH", conflicts_with = "caulk")]
     etcd: Option<PathBuf>,
-    /// The load's writes a second
-    #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
-    rate: u32,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum, Serialize)]
@@ -117,28 +124,30 @@ pub async fn run(args: Args) -> Result<Report> {
     Ok(Report { rows })
 }
 
-async fn found_cluster(args: &Args) -> Result<(Cluster, Vec<Endpoint>)> {
-    let (program, flags) = match (&args.caulk, &args.etcd) {
-        (Some(caulk), _) => (Program::CaulkAt(caulk.clone()), Vec::new()),
-        (_, Some(etcd)) => (Program::Etcd(etcd.clone()), ETCD_FLAGS.map(String::from).into()),
-        (None, None) => (Program::Caulk, Vec::new()),
-    };
-    let mut cluster = Cluster::new(&Options { program, args: flags, ..Options::default() })?;
-    cluster.start(&cluster.all())?;
-    let dial = grpc::plain(&cluster.endpoints())?;
-    let endpoints = Endpoint::all(&dial)?;
-    load::gather(&endpoints, PROMISED_RECOVERY).await?;
-    if args.etcd.is_none() {
-        // Each build is founded by its own `caulk init`.
-        tokio::task::block_in_place(|| cluster.init())?;
+impl UnderTest {
+    async fn found(&self, nodes: usize) -> Result<(Cluster, Vec<Endpoint>)> {
+        let (program, flags) = match (&self.caulk, &self.etcd) {
+            (Some(caulk), _) => (Program::CaulkAt(caulk.clone()), Vec::new()),
+            (_, Some(etcd)) => (Program::Etcd(etcd.clone()), ETCD_FLAGS.map(String::from).into()),
+            (None, None) => (Program::Caulk, Vec::new()),
+        };
+        let mut cluster = Cluster::new(&Options { nodes, program, args: flags, ..Options::default() })?;
+        cluster.start(&cluster.all())?;
+        let dial = grpc::plain(&cluster.endpoints())?;
+        let endpoints = Endpoint::all(&dial)?;
+        load::gather(&endpoints, PROMISED_RECOVERY).await?;
+        if self.etcd.is_none() {
+            // Each build is founded by its own `caulk init`.
+            tokio::task::block_in_place(|| cluster.init())?;
+        }
+        load::leader(&endpoints).await?;
+        Ok((cluster, endpoints))
     }
-    load::leader(&endpoints).await?;
-    Ok((cluster, endpoints))
 }
 
 impl Scenario {
     async fn measure(self, args: &Args, threads: &Threads) -> Result<Row> {
-        let (cluster, endpoints) = found_cluster(args).await?;
+        let (cluster, endpoints) = args.under_test.found(Options::default().nodes).await?;
         let keys = Arc::new(Keys::new(State::Usual.shape()));
         load::populate(&endpoints, &keys).await?;
         let pool = |endpoint: &Endpoint| Pool::new([endpoint.clone()], TIMEOUT, &Handle::current());

@@ -57,7 +57,7 @@ impl Prefix {
     }
 
     fn value(&self, number: u32) -> Bytes {
-        number.to_le_bytes().into_iter().cycle().take(self.value_bytes).collect()
+        Bytes::from(number.to_le_bytes().repeat(self.value_bytes.div_ceil(4))).slice(..self.value_bytes)
     }
 
     pub fn put(&self, number: u32) -> pb::PutRequest {

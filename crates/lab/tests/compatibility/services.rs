@@ -164,6 +164,7 @@ async fn a_response_too_large_to_forward_is_read_locally_or_refused_with_the_rea
     let refusal =
         KvClient::new(connect(cluster[wiped].endpoint()).await).range(all.clone()).await.unwrap_err();
     assert!(refusal.message().contains("too large to pass from the leader"), "{refusal}");
+    assert_eq!(refusal.code(), tonic::Code::Unavailable);
 
     let deletion =
         pb::DeleteRangeRequest { key: all.key.clone(), range_end: all.range_end.clone(), prev_kv: true };

@@ -6,6 +6,7 @@
 //! - `files` divides the limit on open files between storage, peers, probes and clients.
 //! - `connections` shares each of those allowances between sources.
 //! - `pools` does the same for the memory that requests and answers take.
+//! - `line` is where reads wait for that memory.
 //! - `time_slicer` does the same for the node's thread.
 //! - `node_room` limits what one source has inside the node, to what the cluster can answer in time.
 //! - `refusals` tells the operator who was turned away, and why.
@@ -14,6 +15,7 @@
 
 mod connections;
 mod files;
+mod line;
 mod node_room;
 mod pools;
 mod refusals;

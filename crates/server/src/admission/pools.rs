@@ -10,6 +10,7 @@
 //! One source's shares of all the pools would add up to over a gigabyte. So once they come to [`SOURCE_BYTES`], it is left
 //! only a little of each. Its connections count in that sum too, and so do the old revisions that the node holds for it.
 
+use super::line::{LastRelease, Line};
 use super::node_room::{Admitted, Ageing, NodeRoom};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
@@ -20,6 +21,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 
 /// How many passwords a node hashes at a time. One source may have as many at the front of that queue.
 pub(crate) const HASHING_THREADS: usize = 2;
@@ -54,6 +56,8 @@ pub(crate) enum Resource {
     AnswerBytes,
     /// The same for lists. They have a pool of their own, so that a client's list does not crowd out its other answers.
     LargeAnswerBytes,
+    /// Reads that wait for room for their answers. They are open calls too, and must leave their source most of those.
+    WaitingReads,
     /// Of streams' messages that have not been read.
     StreamedBytes,
     /// Backups that are being sent. Each keeps alive whatever has been overwritten since it began.
@@ -77,12 +81,21 @@ pub(crate) enum Resource {
 impl Resource {
     const COUNT: usize = Resource::UncheckedTokens as usize + 1;
 
+    /// Those for which reads wait in a line.
+    pub const WITH_LINES: [Resource; 2] = [Resource::AnswerBytes, Resource::LargeAnswerBytes];
+
+    /// Its place among those.
+    pub fn line(self) -> Option<usize> {
+        Resource::WITH_LINES.iter().position(|&each| each == self)
+    }
+
     /// The size of the pool. One source can take half of it.
     fn limit(self) -> usize {
         match self {
             Resource::RequestBytes | Resource::WatchBytes => 256 << 20,
             Resource::Calls => 65_536,
             Resource::Streams => 32_768,
+            Resource::WaitingReads => 4096,
             Resource::AnswerBytes => 256 << 20,
             Resource::LargeAnswerBytes => 384 << 20,
             Resource::StreamedBytes => 128 << 20,
@@ -131,6 +144,7 @@ impl Resource {
             Resource::Passwords | Resource::Tokens | Resource::UncheckedTokens => OverloadCause::Requests,
             Resource::AnswerBytes
             | Resource::LargeAnswerBytes
+            | Resource::WaitingReads
             | Resource::StreamedBytes
             | Resource::Backups => OverloadCause::UnreadAnswers,
         }
@@ -139,6 +153,7 @@ impl Resource {
 
 pub(crate) struct Pools {
     pools: [Pool; Resource::COUNT],
+    last_releases: [LastRelease; Resource::WITH_LINES.len()],
     accounts: Mutex<HashMap<Source, Weak<Account>>>,
     slicers: TimeSlicers,
     refusals: Arc<Refusals>,
@@ -160,6 +175,7 @@ pub(crate) struct Account {
     pools: Arc<Pools>,
     held: [AtomicUsize; Resource::COUNT],
     released: [Notify; Resource::COUNT],
+    lines: [Line; Resource::WITH_LINES.len()],
     in_node: Arc<NodeRoom>,
     reserve: Semaphore,
     /// Its passwords queue for these first, so that sources take turns at the threads that hash them.
@@ -179,6 +195,7 @@ impl Pools {
     pub fn new(refusals: Arc<Refusals>, ageing: Arc<Ageing>) -> Arc<Pools> {
         Arc::new(Pools {
             pools: Default::default(),
+            last_releases: Default::default(),
             accounts: Mutex::default(),
             slicers: TimeSlicers::default(),
             refusals,
@@ -189,7 +206,7 @@ impl Pools {
     pub fn account(self: &Arc<Self>, source: Source) -> Arc<Account> {
         let mut accounts = self.accounts.lock();
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (held, released) = Default::default();
+            let (held, released, lines) = Default::default();
             let (in_node, slicer) = (NodeRoom::new(self.ageing.clone()), self.slicers.for_new_source());
             let reserve = Semaphore::new(RESERVE_REQUESTS);
             let number = ACCOUNTS.fetch_add(1, Relaxed);
@@ -201,6 +218,7 @@ impl Pools {
                 pools,
                 held,
                 released,
+                lines,
                 in_node,
                 hashing_turns,
                 slicer,
@@ -303,6 +321,19 @@ impl Account {
         released.notify_one();
     }
 
+    /// Waits in one of its lines until `take` gives something.
+    pub async fn take_in_turn<T>(&self, line: usize, take: impl Fn() -> Option<T>) -> T {
+        self.lines[line].take_in_turn(take).await
+    }
+
+    /// When that line last moved. A source that holds none of the pool waits for the others.
+    pub fn line_moved_at(&self, line: usize) -> Instant {
+        match self.held[Resource::WITH_LINES[line] as usize].load(Relaxed) {
+            0 => self.pools.last_releases[line].at(),
+            _ => self.lines[line].last_release.at(),
+        }
+    }
+
     /// Waits until the source's earlier requests leave room in the node for one of this size. So a flood queues here,
     /// and not in front of other sources' requests. `None` if there is no room in time.
     pub async fn enter_node(&self, bytes: usize, timeout: Duration) -> Option<Admitted> {
@@ -386,6 +417,10 @@ impl Claim {
             }
             let woken = if was_full { &account.released[..] } else { &account.released[index..=index] };
             woken.iter().for_each(Notify::notify_one);
+            if let Some(line) = self.resource.line() {
+                account.pools.last_releases[line].note();
+                account.lines[line].note_release();
+            }
         }
     }
 }

@@ -174,7 +174,7 @@ impl Calls {
             self.enter(number, Stage::Applying(Index(0)), cx);
             self.reads.applying.push(number);
         } else if call.read().too_large && !leading && (state.is_none() || !cx.applier.is_loaded()) {
-            self.finish(number, Err(Error::TooLargeToForward), cx);
+            self.await_own_state(number, cx);
         } else if !(keeping_up || leading || call.is_only_for_here() || call.read().too_large) {
             self.forward(number, ForwardRequest::Read, cx);
         } else if self.leader.is_some() {
@@ -182,6 +182,17 @@ impl Calls {
             self.reads.asking.push_back((self.reads.last_seq + 1, number));
         } else {
             self.hold(number, cx);
+        }
+    }
+
+    /// The leader cannot send the answer, and this node cannot yet make it. One that has just started soon can, so the call
+    /// stays held, and is tried here at each sweep.
+    fn await_own_state(&mut self, number: u64, cx: &mut Context) {
+        let call = self.calls.get_mut(&number).expect("it is being routed");
+        call.read_mut().failed_here = false;
+        // Later it would count as late, and cost its client room in the node.
+        if cx.now >= call.arrived + cx.config.request_timeout / 2 {
+            self.finish(number, Err(Error::TooLargeToForward), cx);
         }
     }
 

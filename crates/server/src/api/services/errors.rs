@@ -21,8 +21,8 @@ pub fn status(error: Error) -> Status {
         Error::NotLeader => Code::FailedPrecondition,
         Error::Overloaded | Error::NoSpace => Code::ResourceExhausted,
         Error::Lost => Code::DataLoss,
-        // etcd has no such limit. The code is that of gRPC's own for a response.
-        Error::TooLargeToForward => return Status::resource_exhausted(format!("caulk: {error}")),
+        // etcd has no such limit. It passes, and another node may not have it, so clients must try again.
+        Error::TooLargeToForward => return Status::unavailable(format!("caulk: {error}")),
         Error::Unguarded(_) => return Status::failed_precondition(format!("caulk: {error}")),
         // Only the log service gives these.
         Error::Trimmed { .. } => return Status::out_of_range(format!("caulk: {error}")),

@@ -55,6 +55,15 @@ async fn run(backend: &Backend, op: Op, serializable: bool) -> Answer<response_o
     outcome(backend.header(response.revision), response.outcome)
 }
 
+/// Whether neither branch can write. The decoder has bounded the nesting, and with it this recursion.
+pub fn only_reads(txn: &pb::TxnRequest) -> bool {
+    txn.success.iter().chain(&txn.failure).all(|op| match &op.request {
+        Some(request_op::Request::RequestRange(_)) => true,
+        Some(request_op::Request::RequestTxn(inner)) => only_reads(inner),
+        _ => false,
+    })
+}
+
 /// Only if the client asked for it: a transaction of compares alone has not.
 fn is_serializable(txn: &pb::TxnRequest) -> bool {
     let mut ops = txn.success.iter().chain(&txn.failure).peekable();
@@ -202,6 +211,21 @@ mod tests {
         assert!(txn(vec![range(true)], vec![range(true)]));
         assert!(!txn(vec![range(true)], vec![range(false)]));
         assert!(!txn(vec![], vec![]));
+    }
+
+    #[test]
+    fn a_transaction_may_be_run_again_only_if_no_branch_on_any_level_writes() {
+        use request_op::Request::*;
+        let txn = |success, failure| {
+            let [success, failure] = [success, failure].map(|op| vec![pb::RequestOp { request: Some(op) }]);
+            pb::TxnRequest { compare: Vec::new(), success, failure }
+        };
+        let range = || RequestRange(Default::default());
+        assert!(only_reads(&txn(range(), RequestTxn(txn(range(), range())))));
+        for write in [RequestPut(Default::default()), RequestDeleteRange(Default::default())] {
+            assert!(!only_reads(&txn(write.clone(), range())));
+            assert!(!only_reads(&txn(range(), RequestTxn(txn(range(), write)))));
+        }
     }
 
     /// The numbers are those of etcd's `rpc.proto`.

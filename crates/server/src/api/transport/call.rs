@@ -1,6 +1,6 @@
 //! A call: its names, its function with the message types hidden, and its counters.
 
-use super::client::{Client, too_many_requests};
+use super::client::{Charge, Client, too_many_requests};
 use super::record::CallMetrics;
 use crate::admission::Resource;
 use crate::api::services::outline::Outline;
@@ -21,11 +21,20 @@ const OFFLOAD_BYTES: usize = 1 << 20;
 static OFFLOAD_THREADS: Semaphore = Semaphore::const_new(4);
 
 pub type Messages = BoxStream<'static, Answer<Bytes>>;
-pub type UnaryFn =
-    Box<dyn Fn(Arc<Backend>, Arc<Client>, Bytes) -> BoxFuture<'static, Answer<Bytes>> + Send + Sync>;
+/// It is given the room that has been reserved for its answer, if any.
+pub type UnaryFn = Box<dyn Fn(Arc<Backend>, Arc<Client>, Bytes, Option<Charge>) -> Running + Send + Sync>;
+pub type Running = BoxFuture<'static, Answer<Ran>>;
 /// Only the piece that begins a message has a prefix.
 pub type Pieces = BoxStream<'static, Answer<(Bytes, Piece)>>;
 pub type StreamFn = Box<dyn Fn(Arc<Backend>, Messages) -> Pieces + Send + Sync>;
+
+/// How a run of a unary call has ended.
+pub enum Ran {
+    /// A framed message.
+    Answered(Bytes),
+    /// It only reads, and its client has no room for an answer of so many bytes.
+    NeedsRoom(usize),
+}
 
 pub struct Call {
     /// `package.Service/Method`.
@@ -69,45 +78,48 @@ impl Call {
         function: impl Fn(Arc<Backend>, Q) -> F + Send + Sync + 'static,
     ) -> Call
     where
-        Q: Message + Default,
+        Q: Message + Default + 'static,
         A: Message + 'static,
         F: Future<Output = Answer<A>> + Send + 'static,
     {
-        Call::answering(name, paths, function, |_| errors::status(Error::TimedOut))
+        Call::read_if(name, paths, function, |_| false)
     }
 
-    /// A unary call that never writes, and so can say why its answer was not sent.
+    /// A unary call that never writes, and so can be run again once there is room for its answer.
     pub fn read<Q, A, F>(
         name: &'static str,
         paths: &'static [&'static str],
         function: impl Fn(Arc<Backend>, Q) -> F + Send + Sync + 'static,
     ) -> Call
     where
-        Q: Message + Default,
+        Q: Message + Default + 'static,
         A: Message + 'static,
         F: Future<Output = Answer<A>> + Send + 'static,
     {
-        Call::answering(name, paths, function, |why| why)
+        Call::read_if(name, paths, function, |_| true)
     }
 
-    fn answering<Q, A, F>(
+    /// The one or the other, by its request.
+    pub fn read_if<Q, A, F>(
         name: &'static str,
         paths: &'static [&'static str],
         function: impl Fn(Arc<Backend>, Q) -> F + Send + Sync + 'static,
-        if_unsent: fn(Status) -> Status,
+        only_reads: fn(&Q) -> bool,
     ) -> Call
     where
-        Q: Message + Default,
+        Q: Message + Default + 'static,
         A: Message + 'static,
         F: Future<Output = Answer<A>> + Send + 'static,
     {
-        let function = Function::Unary(Box::new(move |backend, client, request| match decode(request) {
-            Ok(request) => {
-                let encode = move |response| encode_offloaded(response, client).map_err(if_unsent);
-                function(backend, request).and_then(encode).boxed()
-            }
-            Err(error) => future::err(error).boxed(),
-        }));
+        let function =
+            Function::Unary(Box::new(move |backend, client, request, reserved| match decode(request) {
+                Ok(request) => {
+                    let only_reads = only_reads(&request);
+                    let encode = move |response| encode_offloaded(response, client, reserved, only_reads);
+                    function(backend, request).and_then(encode).boxed()
+                }
+                Err(error) => future::err(error).boxed(),
+            }));
         Call::new(name, paths, function)
     }
 
@@ -211,10 +223,23 @@ pub(super) async fn offload<T: Send + 'static>(bytes: usize, work: impl FnOnce()
     }
 }
 
-async fn encode_offloaded(response: impl Message + 'static, client: Arc<Client>) -> Answer<Bytes> {
+async fn encode_offloaded(
+    response: impl Message + 'static,
+    client: Arc<Client>,
+    reserved: Option<Charge>,
+    only_reads: bool,
+) -> Answer<Ran> {
     let length = response.encoded_len();
-    let charge = client.admit(length)?;
-    offload(length, move || Ok(charge.carry(frame(response, length, length)?))).await
+    match client.room_for(length, reserved) {
+        Some(room) => {
+            offload(length, move || Ok(Ran::Answered(room.carry(frame(response, length, length)?)))).await
+        }
+        None if only_reads => Ok(Ran::NeedsRoom(length)),
+        None => {
+            client.drop_answer(length);
+            Err(errors::status(Error::TimedOut))
+        }
+    }
 }
 
 fn encode(part: impl Message, piece: Piece) -> Answer<(Bytes, Piece)> {

@@ -5,6 +5,9 @@
 //!
 //! Several programs may share a source, behind a proxy or on one machine. So a connection that reads its answers may
 //! go somewhat beyond its source's share, when another one that does not has used that up.
+//!
+//! An answer that finds no room is dropped, for it would take memory while it waited. If it was a read's, the call waits for
+//! room of that size, and reads again.
 
 use crate::admission::{Account, Claim, Resource};
 use crate::api::services::{Answer, errors};
@@ -16,7 +19,9 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use tokio::sync::Notify;
+use std::time::Duration;
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{Instant, timeout};
 use tonic::Status;
 
 /// A smaller answer, such as most writes have, is never dropped. It counts as an open call, which takes about as much memory.
@@ -26,6 +31,10 @@ const LARGE_BYTES: usize = 4 << 20;
 const READING_BYTES: usize = 4 << 20;
 /// What it costs to queue one message of a stream, besides its bytes.
 pub(super) const MESSAGE_OVERHEAD_BYTES: usize = 256;
+/// How often a read that waits looks whether it may pass the line, or should give up.
+const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
+/// A line that has stood for this long is reported as overload.
+const STANDSTILL: Duration = Duration::from_millis(500);
 
 pub struct Client {
     address: SocketAddr,
@@ -38,6 +47,8 @@ pub struct Client {
     has_read: Notify,
     /// It has had no unread answer at some moment since [`Client::is_behind`] was last asked.
     caught_up: AtomicBool,
+    /// Only one of its reads at a time stands in each of its source's lines, so that connections take turns.
+    places: [Mutex<()>; Resource::WITH_LINES.len()],
 }
 
 /// A call, from its head to its last answer.
@@ -65,7 +76,7 @@ impl Client {
         common_name: Option<String>,
         account: Arc<Account>,
     ) -> Arc<Client> {
-        let (open_calls, unread_bytes, has_read) = Default::default();
+        let (open_calls, unread_bytes, has_read, places) = Default::default();
         Arc::new(Client {
             address,
             common_name,
@@ -74,6 +85,7 @@ impl Client {
             unread_bytes,
             has_read,
             caught_up: true.into(),
+            places,
         })
     }
 
@@ -96,12 +108,43 @@ impl Client {
 
     /// Room for a unary call's answer. The refusal is fit only for a read.
     pub(crate) fn admit(self: &Arc<Self>, bytes: usize) -> Answer<Charge> {
+        self.room_for(bytes, None).ok_or_else(|| self.drop_answer(bytes))
+    }
+
+    /// The same, if there is any. `reserved` is what [`Client::await_turn`] gave, and does for an answer that has grown a little.
+    pub(super) fn room_for(self: &Arc<Self>, bytes: usize, reserved: Option<Charge>) -> Option<Charge> {
         let resource = resource_for(bytes);
-        if resource == Resource::Calls || self.has_room(resource, bytes) {
-            return Ok(self.charge(resource, bytes));
+        let is_reserved = reserved.is_some_and(|room| bytes <= room.bytes + room.bytes / 8);
+        (is_reserved || resource == Resource::Calls || self.has_room(resource, bytes))
+            .then(|| self.charge(resource, bytes))
+    }
+
+    pub(super) fn drop_answer(&self, bytes: usize) -> Status {
+        self.account.report_shortage(resource_for(bytes));
+        Status::unavailable("caulk: the answer was dropped: too many earlier ones are unread")
+    }
+
+    /// Waits for room for a read's answer, until the line has stood for `patience`.
+    pub(super) async fn await_turn(self: &Arc<Self>, bytes: usize, patience: Duration) -> Answer<Charge> {
+        let (resource, began) = (resource_for(bytes), Instant::now());
+        let line = resource.line().expect("a smaller answer always has room");
+        let _waiting =
+            self.account.claim(Resource::WaitingReads, 1).ok_or_else(|| self.drop_answer(bytes))?;
+        let _place = self.places[line].lock().await;
+        let take = || self.room_for(bytes, None);
+        let mut turn = std::pin::pin!(self.account.take_in_turn(line, take));
+        loop {
+            let stood = self.account.line_moved_at(line).max(began).elapsed();
+            if stood >= patience {
+                return take().ok_or_else(|| self.drop_answer(bytes));
+            } else if stood >= STANDSTILL {
+                self.account.report_shortage(resource);
+            }
+            // There may be room for a connection that reads, and none for one before it that does not.
+            if let Some(room) = timeout(LOOK_UP_EVERY, &mut turn).await.ok().or_else(take) {
+                return Ok(room);
+            }
         }
-        self.account.report_shortage(resource);
-        Err(Status::unavailable("caulk: the answer was dropped: too many earlier ones are unread"))
     }
 
     pub(super) fn has_room(&self, resource: Resource, bytes: usize) -> bool {
@@ -245,6 +288,48 @@ mod tests {
         assert!(reader.admit(1 << 20).is_ok());
         let more: Vec<_> = (0..100).map(hoard).collect();
         assert!(more[99].is_empty());
+    }
+
+    const PATIENCE: Duration = Duration::from_secs(2);
+    const LIST_BYTES: usize = 200 << 20;
+
+    fn neighbour(client: &Client) -> Arc<Client> {
+        Client::new(client.address, None, client.account.clone())
+    }
+
+    #[tokio::test]
+    async fn reads_wait_for_as_long_as_the_line_moves_and_connections_take_turns() {
+        let (busy, order) = (client(), parking_lot::Mutex::new(String::new()));
+        let other = neighbour(&busy);
+        let list = async |(client, name): (&Arc<Client>, char)| {
+            let _room = client.await_turn(LIST_BYTES, PATIENCE).await.unwrap();
+            order.lock().push(name);
+            tokio::time::sleep(PATIENCE / 8).await;
+        };
+        let lists = std::iter::repeat_n((&busy, 'b'), 11).chain([(&other, 'o')]);
+        futures_util::future::join_all(lists.map(list)).await;
+        assert_eq!(*order.lock(), "bbobbbbbbbbb");
+    }
+
+    #[tokio::test]
+    async fn a_line_that_stands_is_bounded_is_passed_by_a_connection_that_reads_and_is_given_up() {
+        let stuck = client();
+        let _unread = Vec::from_iter(std::iter::from_fn(|| stuck.admit(1 << 20).ok()));
+        let mut reads = Vec::from_iter((0..3000).map(|_| Box::pin(stuck.await_turn(1 << 20, PATIENCE))));
+        reads.retain_mut(|read| futures_util::FutureExt::now_or_never(read).is_none());
+        assert_eq!(reads.len(), 2048);
+        reads.truncate(2000);
+        assert!(neighbour(&stuck).await_turn(1 << 20, Duration::MAX).await.is_ok());
+        assert!(futures_util::future::join_all(reads).await.iter().all(Result::is_err));
+    }
+
+    #[test]
+    fn reserved_room_does_not_do_for_a_much_larger_answer() {
+        let client = client();
+        let reserved = [(); 2].map(|()| client.admit(8 << 20).ok());
+        let _list = client.admit(LIST_BYTES);
+        let [one, other] = reserved;
+        assert!(client.room_for(9 << 20, one).is_some() && client.room_for(10 << 20, other).is_none());
     }
 
     #[test]

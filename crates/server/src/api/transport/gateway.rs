@@ -67,7 +67,8 @@ where
         Function::Unary(function) => {
             let request = only_object(reader, input, limit);
             let response = transports.unary(call, function, head, request).await?;
-            let json = translate(method.output(), response, Piece::Whole, ["", ""]).await?;
+            // It keeps its room until the JSON is charged, or a read that waits would take that.
+            let json = translate(method.output(), response.clone(), Piece::Whole, ["", ""]).await?;
             return Ok(respond(StatusCode::OK, "application/json", json.into()));
         }
         Function::Stream(function) => {

@@ -26,10 +26,9 @@ use super::services::{Answer, Backend, Piece, errors};
 use crate::admission::{Admitted, Claim, Resource};
 use crate::tls::Tls;
 use bytes::Bytes;
-use call::{Messages, Pieces, StreamFn, UnaryFn};
+use call::{Messages, Pieces, Ran, Running, StreamFn, UnaryFn};
 use caulk_node::Error;
 use client::too_many_requests;
-use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, stream};
 use http::{HeaderMap, HeaderName};
 use outgoing::{Framing, Outgoing};
@@ -53,7 +52,7 @@ pub struct Settings {
     pub max_txn_ops: usize,
     /// A stream that requires a leader is cut after three of these without one.
     pub election_timeout: Duration,
-    /// How long a request may queue behind others of its source.
+    /// How long a request may queue behind others of its source, and how long a line of reads may stand.
     pub request_timeout: Duration,
     /// How long one request, or one message of a stream, may take to arrive.
     pub body_timeout: Duration,
@@ -142,12 +141,22 @@ impl Transports {
             if !claim.grow_to(weight) {
                 return Err(too_many_requests());
             }
-            if call.waits_for_others {
-                return function(backend, self.client.clone(), request).await;
+            let (timeout, mut reserved) = (self.settings.request_timeout, None);
+            loop {
+                let run = || function(backend.clone(), self.client.clone(), request.clone(), reserved);
+                let ran = if call.waits_for_others {
+                    run().await
+                } else {
+                    let room = self.backend.account.enter_node(weight, timeout).await;
+                    let room = room.ok_or_else(too_many_requests)?;
+                    InNode(Some((run(), room))).answer().await
+                };
+                reserved = match ran? {
+                    Ran::Answered(answer) => return Ok(answer),
+                    // It has no room in the node meanwhile. Boxed, so that the future of an ordinary call stays small.
+                    Ran::NeedsRoom(bytes) => Some(Box::pin(self.client.await_turn(bytes, timeout)).await?),
+                };
             }
-            let room = self.backend.account.enter_node(weight, self.settings.request_timeout).await;
-            let room = room.ok_or_else(too_many_requests)?;
-            InNode(Some((function(backend, self.client.clone(), request), room))).answer().await
         };
         let result = timeout::within(deadline, pin!(answer)).await;
         record.finish(&result);
@@ -251,10 +260,10 @@ fn cut_short(responses: Pieces, error: impl Future<Output = Status> + Send + 'st
 /// The node may already have sent a request to its leader, and then cannot drop it. If cancelling gave the room back,
 /// a client that cancels each call at once could fill the node. So a call that is dropped runs to its end in a task of
 /// its own.
-struct InNode(Option<(BoxFuture<'static, Answer<Bytes>>, Admitted)>);
+struct InNode(Option<(Running, Admitted)>);
 
 impl InNode {
-    async fn answer(mut self) -> Answer<Bytes> {
+    async fn answer(mut self) -> Answer<Ran> {
         let answer = (&mut self.0.as_mut().expect("it is answered once").0).await;
         self.0 = None;
         answer

@@ -1,0 +1,18 @@
+# H185: concurrent lists were computed and then dropped
+
+**Status: fixed.** It was found by measuring large states beside etcd. Release 0.1 has it too.
+
+**How it showed.** Clients at one address listed 20 MB each, at once, and read as fast as they could. 90 of 150 lists failed with "the answer was
+dropped". etcd answered all. Transactions that only read failed alike, as "request timed out".
+
+**Cause.** An address may have 192 MiB of [lists unread](../unread-answers.md). A node makes answers faster than a socket takes them, so honest clients met a limit
+that was meant for those who do not read.
+
+**Fix.** The answer is still dropped, but the call stays. It waits in its address's line for room of that size, and reads again.
+That goes for every call that only reads. Connections take turns in the line, and one that reads may pass one that does not.
+
+**Cost.** A read that has waited is computed twice. A client that does not read is refused after 7 s, and not at once. The line counts as standing while no
+whole answer leaves, so a connection that takes 192 MiB of answers side by side, at under 27 MB/s, still has its further ones refused. The answer to a write cannot be made
+again, and is dropped as before.
+
+**Tests.** [`h185_concurrent_lists_are_dropped`](../../bug-tests/fixed/h185_concurrent_lists_are_dropped.py), and those of the line in `api/transport/client.rs`.
