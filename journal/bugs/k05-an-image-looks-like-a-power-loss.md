@@ -6,19 +6,19 @@
 It takes the image of a lone voter, even one that has since been allowed to grow, or of a majority, or of one of three that had
 run alone while the other two of them are down. And no member that answers may know of a later write that had aged on that disk
 ([L62](l62-an-image-that-peers-could-recognise.md)). So the image is from no more than W and half an election timeout before they last heard from a leader, or nothing was
-written in between. Before `caulk finalize` no member knows of any. And one forgets them at a reboot, which could be fixed.
+written in between. Before `caulk finalize` no member knows of any.
 
-Peers go by the log alone. So they do not recognise a disk of which only the metadata was put back, and its node may then cut a commit that it holds intact.
-Nor do they recognise one that drops just some of its syncs for far longer than W, as three seeds of the simulator showed by mistake, or an image
-that is so damaged that nothing shows where its log ended. To distrust every such log would stop a rack's outage. All three could be narrowed too, if they knew how far its metadata had aged.
+Peers go by the log's end and by the newest copy of the metadata ([L81](l81-an-image-whose-log-is-gone.md)), so they miss an image that has lost both. To distrust every such disk would stop a rack's outage.
+Nor do they recognise a disk that drops just some of its syncs for far longer than W, if it kept a save from just before they lost touch. With such disks in the simulator's story of an image, one of 22 stagings
+still lost a write. The gaps in its log could give it away, but one misplaced write leaves the same, and a rack must return from that.
+
+Metadata that is put back into the same files is noticed by the node itself, unless the file that [L80](l80-old-metadata-in-the-same-files.md) added is put back or removed too.
 
 A lone voter's image stops serving once a later member calls it. But where each member has a certificate of its own, it serves on if it cannot believe
 the caller's card: if it is from 16 removals ago, or from between a removal and its secret ([H55](h55-a-member-that-missed-a-secret.md)).
 
 **Cause.** The files keep their inodes and birth times. So the disk looks as if it had lost power, and is trusted to have
 forgotten no more than `--fsync-window`.
-
-So K5 is still wider than it must be.
 
 **Why no fix can close it.** In the remaining case, nothing on the disk shows its age, and every node that knows better is away. `--strict-recovery`
 closes the last of the three cases, and gives up resuming on three nodes.
@@ -27,5 +27,3 @@ closes the last of the three cases, and gives up resuming on three nodes.
 
 - [`k05_an_old_image_of_a_founder_serves_until_it_is_called.py`](../../bug-tests/open/k05_an_old_image_of_a_founder_serves_until_it_is_called.py)
 - [`k05_a_disk_is_put_back_block_by_block`](../../crates/sim/open-bugs/k05_a_disk_is_put_back_block_by_block)
-- [`k05_only_the_metadata_is_put_back`](../../crates/sim/open-bugs/k05_only_the_metadata_is_put_back)
-- [`k05_an_image_has_lost_the_end_of_its_log`](../../crates/sim/open-bugs/k05_an_image_has_lost_the_end_of_its_log)

@@ -408,3 +408,10 @@ These changes had not been listed.
 | From a little before the simulator stages an image that peers could recognise, its disks drop every sync | Harsh seed 910802953, and usual seeds 69551050944648 and 910900249, rewrote history at 299f0fdb. Each disk had honoured three syncs in ten, so it returned with old metadata and pieces of a newer log. That is no image, and they cannot recognise it | **Looser:** the workload was narrowed after those failures, though such disks break the assumption about W. The oracle is the same, and `k05_only_the_metadata_is_put_back` and `k05_an_image_has_lost_the_end_of_its_log` come close to the case |
 
 The rack drills of `drills.rs` pass `--lasting 3s`. The drill now watches the full rate for 30 s by default, which they never did. No assertion was removed.
+| From a little before the simulator stages an image that peers could recognise, its disks drop every sync | Harsh seed 910802953, and usual seeds 69551050944648 and 910900249, rewrote history at 299f0fdb. Each disk had honoured three syncs in ten, so it returned with old metadata and pieces of a newer log. That is no image, and they cannot recognise it | **Looser:** the workload was narrowed after those failures, though such disks break the assumption about W. The oracle is the same, and two cases that come close are fixed (L80, L81). The wider workload still loses a write, as K5 says |
+
+## With the rack outage, rosters and large states
+
+| The change | Why | Verdict |
+|---|---|---|
+| Four scripts in `forced_recovery/` name another voter in an election. In `row2_three_serving_nodes`, the leader has noticed after 1 s that it cannot commit. H26's link is slower, 1,500 ms for 1,100 | L81's messages draw other dice. H26's script had begun to pass by luck | |

@@ -3,7 +3,7 @@
 //! An image that is put back in place looks like a disk that has lost power, and its records would rule out quorums that it was in.
 //! But no power loss takes what has aged. So the leader tells everyone what has, and they tell a survey.
 
-use crate::{AckBound, DirectoryId, MAX_VOTERS, Member};
+use crate::{AckBound, DirectoryId, MAX_VOTERS, Member, TermIndex};
 use serde::{Deserialize, Serialize};
 
 /// A commit that had aged on one voter's directory. No later leader can have had it cut.
@@ -12,6 +12,8 @@ pub(crate) struct AgedLog {
     pub member: Member,
     pub directory: DirectoryId,
     pub aged: AckBound,
+    /// One that its metadata had named for as long. That still tells if the log's end is gone, or has been left in place.
+    pub named: TermIndex,
 }
 
 /// The newest commit that is known to have aged on each voter. It is empty before version 2.
@@ -26,14 +28,18 @@ impl AgedLogs {
 
     /// The voters that `news` lists, each with the most that either knows of it. A new leader may know less than the last.
     pub(crate) fn updated_by(&self, news: &AgedLogs) -> AgedLogs {
-        let most = |new: &AgedLog| {
-            *self.0.iter().find(|old| old.member == new.member && old.aged >= new.aged).unwrap_or(new)
+        let most = |new: &AgedLog| match self.0.iter().find(|old| old.member == new.member) {
+            Some(old) if old.directory == new.directory => {
+                AgedLog { aged: old.aged.max(new.aged), named: old.named.max(new.named), ..*new }
+            }
+            Some(old) if old.aged >= new.aged => *old,
+            _ => *new,
         };
         AgedLogs(news.0.iter().take(MAX_VOTERS).map(most).collect())
     }
 
-    /// Whether something beyond `reach` had aged on that very directory.
-    pub(crate) fn go_beyond(&self, member: Member, directory: DirectoryId, reach: AckBound) -> bool {
-        self.0.iter().any(|log| (log.member, log.directory) == (member, directory) && reach < log.aged)
+    /// What is known of that very directory.
+    pub(crate) fn of(&self, member: Member, directory: DirectoryId) -> Option<&AgedLog> {
+        self.0.iter().find(|log| (log.member, log.directory) == (member, directory))
     }
 }

@@ -51,6 +51,9 @@ pub struct Answer {
     /// How far it knows the voters' logs to have aged. Version 1 has no place for that, so it is sent beside the rest.
     #[serde(skip)]
     pub aged_logs: AgedLogs,
+    /// The entry that its last save before this boot named, if that save could be read. It is sent with the aged logs.
+    #[serde(skip)]
+    pub last_saved: Option<TermIndex>,
 }
 
 impl Answer {
@@ -62,9 +65,10 @@ impl Answer {
         self.serving.is_some() || self.searched_to == Answer::PROVEN
     }
 
-    /// Whether this answer of `member` denies having acknowledged something that is `known` to have aged on its disk.
+    /// Whether this answer of `member` lacks something that is `known` to have aged on its disk.
     pub(crate) fn is_of_an_image(&self, member: Member, known: &AgedLogs) -> bool {
-        !self.is_proven() && known.go_beyond(member, self.directory, self.acked_at_most)
+        let Some(log) = known.of(member, self.directory).filter(|_| !self.is_proven()) else { return false };
+        self.acked_at_most < log.aged || self.last_saved.is_some_and(|saved| saved < log.named)
     }
 
     /// The disk has forgotten more than any power loss could take, so it denies nothing. Its copies are as good as any.

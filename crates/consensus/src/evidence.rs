@@ -4,7 +4,7 @@
 //! committed (R5). For that, each node gives two bounds on its old log: an entry that it surely wrote, and a point past
 //! which it surely acknowledged nothing. Refilling the log would hide both, so they are saved before it begins.
 
-use crate::{AckBound, Chain, EntryId};
+use crate::{AckBound, Chain, EntryId, TermIndex};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Evidence {
@@ -38,6 +38,12 @@ impl Evidence {
             term_may_be_old: false,
             synced_to_may_be_old: false,
         }
+    }
+
+    /// The `synced_to` of the last save before the boot. A target makes it unknown whether that save was read.
+    pub fn last_saved(self) -> Option<TermIndex> {
+        let is_known = !self.synced_to_may_be_old && self.refilling == AckBound::default();
+        is_known.then(|| self.written_at_least.term_index())
     }
 
     /// The same, with a new bound, all of which is saved.

@@ -28,7 +28,7 @@ pub struct HardState {
     pub forced_recovery: Option<ForcedRecovery>,
     /// When it last saw a majority at work, in an election, an entry or a commit, in microseconds since 1970 (R10).
     pub in_use_at: u64,
-    /// How far it knows the voters' logs to have aged (R5). Only the memo keeps that, after its record.
+    /// How far it knows the voters' logs to have aged (R5). The memo and the metadata keep that after their records.
     #[serde(skip)]
     pub aged_logs: AgedLogs,
 }
@@ -96,7 +96,7 @@ pub(crate) struct HardStateWriter {
     forced_recovery: Option<ForcedRecovery>,
     /// It calls for no save of its own. A vote is saved at once, and an entry or a commit soon.
     in_use_at: u64,
-    /// These go only into the memo.
+    /// These call for no save of their own.
     aged_logs: AgedLogs,
     /// When no power loss can take this node back to an earlier epoch. It is `None` until the term has been synced.
     epoch_aged_at: Option<Time>,

@@ -162,15 +162,16 @@ pub enum Reply {
         /// Its disk is not full.
         has_room: bool,
     },
-    /// Since version 2: an answer, and its [`Answer::aged_logs`].
-    AnswerWithAgedLogs(Box<Answer>, AgedLogs),
+    /// Since version 2: an answer, and its [`Answer::aged_logs`] and [`Answer::last_saved`].
+    AnswerWithAgedLogs(Box<Answer>, AgedLogs, Option<TermIndex>),
 }
 
 impl From<Answer> for Reply {
     fn from(mut answer: Answer) -> Reply {
+        let last_saved = answer.last_saved.take();
         match std::mem::take(&mut answer.aged_logs) {
             logs if logs.is_empty() => Reply::Answer(Box::new(answer)),
-            logs => Reply::AnswerWithAgedLogs(Box::new(answer), logs),
+            logs => Reply::AnswerWithAgedLogs(Box::new(answer), logs, last_saved),
         }
     }
 }
@@ -262,6 +263,8 @@ pub enum Note {
     FarBehind(u64),
     /// R5, since version 2: from the leader.
     AgedLogs(AgedLogs),
+    /// R5, since version 2: to the leader. The metadata in this directory has named that commit for W.
+    AgedMetadata(DirectoryId, TermIndex),
 }
 
 /// What a repair asks a peer for (R2, R8).

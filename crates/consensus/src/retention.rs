@@ -16,8 +16,8 @@ pub struct Retention {
 }
 
 impl Retention {
-    /// `pins` are what peers still need of this node.
-    pub fn do_chores(&mut self, pins: &[Pin], evidence: Option<Evidence>, cx: &mut Context) {
+    /// `pins` are what peers still need of this node. Returns whether a resting copy of the metadata was refreshed.
+    pub fn do_chores(&mut self, pins: &[Pin], evidence: Option<Evidence>, cx: &mut Context) -> bool {
         age_checkpoints(cx);
         let aged = cx.log.aged_checkpoint();
         if cx.log.is_anchored() && !cx.is_halted() {
@@ -27,9 +27,9 @@ impl Retention {
                 cx.schedule.look_at(cx.now + cx.config.election_timeout);
             }
         }
-        if let Some(refresh) = cx.schedule.take_save(cx.now, &cx.config) {
-            cx.save_one_copy(refresh, evidence);
-        }
+        let Some(refresh) = cx.schedule.take_save(cx.now, &cx.config) else { return false };
+        cx.save_one_copy(refresh, evidence);
+        refresh
     }
 
     /// Deletes below both the trim point and this node's own `aged` checkpoint. Returns whether some of that is kept.

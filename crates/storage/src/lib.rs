@@ -31,6 +31,7 @@ mod metadata;
 mod reader;
 mod renamed;
 mod reserve;
+mod saved;
 mod scan;
 mod segments;
 mod spare;

@@ -11,6 +11,7 @@
 
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
+use crate::saved::Saved;
 use crate::scan::file_length;
 use crate::{ClusterId, Disk, File, Origin, subvolume};
 use caulk_consensus::{AckBound, DirectoryId, Metadata, Offset, Records, Version};
@@ -115,10 +116,9 @@ fn read_once(disk: &dyn Disk, copy: usize) -> io::Result<Option<Copy>> {
 /// This does not look beyond the envelope.
 pub fn read_file(disk: &dyn Disk, file: &dyn File, copy: usize) -> io::Result<Option<Copy>> {
     let bytes = envelope::read(file, 0, disk.block_bytes())?.unwrap_or_default();
-    let Some((version, stored)) = envelope::open_any::<MetadataFile>(Purpose::MetadataFile { copy }, &bytes)
-    else {
-        return Ok(None);
-    };
+    let opened = envelope::open_with_rest::<MetadataFile>(Purpose::MetadataFile { copy }, &bytes);
+    let Some((version, mut stored, rest)) = opened else { return Ok(None) };
+    stored.metadata.hard_state.aged_logs = postcard::from_bytes(rest).unwrap_or_default();
     let copied = !file.origin()?.may_be(stored.origin) || subvolume::is_elsewhere(disk, stored.directory)?;
     Ok(Some(Copy { number: copy, version, stored, copied, overlong: false, length: bytes.len() as u64 }))
 }
@@ -137,6 +137,9 @@ pub struct Writer {
     version: Version,
     /// `stored.metadata` is the node's own.
     has_saved: bool,
+    marked: Saved,
+    /// Metadata as old as `marked` could deny a promise.
+    is_mark_due: bool,
 }
 
 struct Summary {
@@ -172,7 +175,14 @@ impl Summary {
 
 impl Writer {
     /// `stored.metadata` is never written: `save` comes first, and replaces it.
-    pub fn new(mut stored: MetadataFile, found: &[Copy], moved: bool, rests_one: bool) -> Writer {
+    pub fn new(
+        mut stored: MetadataFile,
+        found: &[Copy],
+        marked: Saved,
+        moved: bool,
+        rests_one: bool,
+    ) -> Writer {
+        stored.sequence = stored.sequence.max(marked.0);
         let (machine, mut copies) = (stored.machine, [const { None }; COPIES]);
         if moved {
             // Every copy counts as unknown, so none will rest. One that kept its run id would let the other machine's
@@ -185,7 +195,19 @@ impl Writer {
                 copies[copy.number] = Some(Summary::of(&copy.stored, copy.length));
             }
         }
-        Writer { stored, copies, rests_one, machine, version: Version::FIRST, has_saved: false }
+        // The last run may have ended before it came to that.
+        let is_mark_due =
+            copies.iter().flatten().any(|copy| !Records::default().may_stand_for(&copy.records));
+        Writer {
+            stored,
+            copies,
+            rests_one,
+            machine,
+            version: Version::FIRST,
+            has_saved: false,
+            marked,
+            is_mark_due,
+        }
     }
 
     pub fn version(&self) -> Version {
@@ -215,6 +237,7 @@ impl Writer {
             |copy: &usize| self.copies[*copy].as_ref().is_some_and(|it| it.may_stand_for(&metadata));
         let resting = self.oldest_first().into_iter().filter(|&copy| copy != BUSY).find(may_rest);
         let resting = resting.filter(|_| self.rests_one);
+        self.is_mark_due |= self.copies.iter().flatten().any(|copy| !copy.may_stand_for(&metadata));
         self.set(metadata);
         self.oldest_first()
             .into_iter()
@@ -232,9 +255,24 @@ impl Writer {
         if !metadata.hard_state.promises_the_same(&self.stored.metadata.hard_state) {
             return self.save(disk, metadata);
         }
+        if refresh && self.is_mark_due && metadata.acked_at_most.is_none() {
+            self.mark(disk)?;
+        }
         self.set(metadata);
         let oldest = self.oldest_first().into_iter().find(|&copy| copy != BUSY).filter(|_| refresh);
         oldest.into_iter().chain([BUSY]).try_for_each(|copy| self.write(disk, copy))
+    }
+
+    /// Before a refresh, every copy has aged but the busy one, and that was written with the newest of the others.
+    fn mark(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
+        let oldest = self.copies.iter().map(|copy| copy.as_ref().map(|known| Saved(known.sequence))).min();
+        let Some(saved) = oldest.flatten().filter(|&saved| saved > self.marked) else { return Ok(()) };
+        match saved.mark(disk, self.marked) {
+            Ok(()) => (self.marked, self.is_mark_due) = (saved, false),
+            Err(failure) if failure.is_disk_full() => {}
+            Err(failure) => return Err(failure),
+        }
+        Ok(())
     }
 
     pub fn last_written(&self) -> (Origin, u64) {
@@ -300,6 +338,16 @@ impl Writer {
         order
     }
 
+    /// From version 2, how far the voters' logs have aged follows the record, if that makes the file no longer.
+    fn seal(&self, copy: usize, length: u64) -> Vec<u8> {
+        let (purpose, logs) = (Purpose::MetadataFile { copy }, &self.stored.metadata.hard_state.aged_logs);
+        if !logs.is_empty() && envelope::unpadded_length(&(&self.stored, logs)) <= length {
+            envelope::seal_at(self.version, purpose, &(&self.stored, logs), length)
+        } else {
+            envelope::seal_at(self.version, purpose, &self.stored, length)
+        }
+    }
+
     fn write(&mut self, disk: &dyn Disk, copy: usize) -> Result<(), Failure> {
         let mut before = self.copies[copy].take().map(|known| known.length);
         let file = match disk.open(&name(copy)) {
@@ -310,8 +358,7 @@ impl Writer {
             opened => opened,
         }?;
         self.stored.origin = file.origin()?;
-        let sealed =
-            |length| envelope::seal_at(self.version, Purpose::MetadataFile { copy }, &self.stored, length);
+        let sealed = |length| self.seal(copy, length);
         // The file is half a block longer than it need be, so that the metadata can still grow when the disk is full.
         let (needed, block) = (envelope::unpadded_length(&self.stored), disk.block_bytes());
         let mut length = (needed + block / 2).next_multiple_of(block);

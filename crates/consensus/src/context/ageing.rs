@@ -17,14 +17,30 @@ pub struct Retraction {
 
 #[derive(Default)]
 pub struct LogAgeing {
-    aged: EntryId,
-    /// Later ends of the chain, in order. Each has the time at which its span began, and at which it will have aged.
-    ageing: VecDeque<(EntryId, Time, Time)>,
+    /// What a commit may count on (R13).
+    pub entries: Ends,
+    /// What the metadata says of the log (R5).
+    pub metadata: Ends,
     /// The `synced_to` of metadata that is about to be synced.
     pub named: Option<EntryId>,
 }
 
 impl LogAgeing {
+    /// The chain has been replaced, and ages afresh.
+    pub fn reset(&mut self) {
+        *self = LogAgeing::default();
+    }
+}
+
+/// Ends of the chain that have been synced.
+#[derive(Default)]
+pub struct Ends {
+    aged: EntryId,
+    /// Later ends of the chain, in order. Each has the time at which its span began, and at which it will have aged.
+    ageing: VecDeque<(EntryId, Time, Time)>,
+}
+
+impl Ends {
     /// An entry of the chain, or one before its start.
     pub fn aged(&self, now: Time) -> EntryId {
         self.ageing
@@ -32,11 +48,6 @@ impl LogAgeing {
             .take_while(|(.., aged_at)| *aged_at <= now)
             .last()
             .map_or(self.aged, |(entry, ..)| *entry)
-    }
-
-    /// The chain has been replaced, and ages afresh.
-    pub fn reset(&mut self) {
-        *self = LogAgeing::default();
     }
 
     pub fn on_synced(&mut self, end: EntryId, now: Time, window: Duration) {

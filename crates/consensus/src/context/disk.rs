@@ -287,7 +287,10 @@ impl Context {
         let end = if self.hard.records().has_permits() { named } else { Some(self.log.end()) };
         // An unproven node's chain is only what it means to fetch.
         if let Some(end) = end.filter(|_| is_proven) {
-            self.ageing.on_synced(end, now, self.config.fsync_window);
+            self.ageing.entries.on_synced(end, now, self.config.fsync_window);
+        }
+        if let Some(named) = named.filter(|_| is_proven) {
+            self.ageing.metadata.on_synced(named, now, self.config.fsync_window);
         }
         self.hard.on_synced(now + self.config.fsync_window);
         if let Some(retraction) = &mut self.retraction {

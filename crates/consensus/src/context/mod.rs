@@ -211,8 +211,23 @@ impl Context {
 
     /// How far this node's log is beyond the reach of a power loss, if it has been synced up to `upto`.
     pub fn aged_up_to(&self, upto: EntryId) -> EntryId {
-        let aged = self.ageing.aged(self.now);
+        let aged = self.ageing.entries.aged(self.now);
         if !self.rules.waits_to_age() || aged.end >= upto.end { upto } else { aged }
+    }
+
+    /// The newest commit that the metadata names, beyond the reach of a power loss.
+    pub fn aged_in_metadata(&self) -> Option<TermIndex> {
+        let (named, commit) = (self.ageing.metadata.aged(self.now), self.log.commit());
+        self.log.chain().contains(commit).then(|| named.term_index().min(commit.term_index()))
+    }
+
+    /// R5. Only a leader that publishes aged logs knows of this note.
+    pub fn tell_of_aged_metadata(&mut self, leader: Member) {
+        let directory = self.config.own.directory;
+        let Some(known) = self.hard.aged_logs().of(self.config.me, directory) else { return };
+        if let Some(named) = self.aged_in_metadata().filter(|&named| named > known.named) {
+            self.note(leader, Note::AgedMetadata(directory, named));
+        }
     }
 
     /// Whether this node has waited for a commit for an election timeout, beyond any time that every commit takes.

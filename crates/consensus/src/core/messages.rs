@@ -188,8 +188,8 @@ impl Consensus {
     fn on_reply(&mut self, from: Member, term: Term, reply: Reply) {
         match (reply, self.health.role_mut()) {
             (Reply::Answer(answer), _) => self.on_answer(from, term, *answer),
-            (Reply::AnswerWithAgedLogs(answer, aged_logs), _) => {
-                self.on_answer(from, term, Answer { aged_logs, ..*answer })
+            (Reply::AnswerWithAgedLogs(answer, aged_logs, last_saved), _) => {
+                self.on_answer(from, term, Answer { aged_logs, last_saved, ..*answer })
             }
             (reply, Some(role)) => role.on_reply(from, term, reply, &mut self.follower, &mut self.cx),
             (_, None) => {}
@@ -261,6 +261,11 @@ impl Consensus {
             }
             Note::FarBehind(bytes) => self.source.on_far_behind(from, bytes, &mut self.cx),
             Note::AgedLogs(news) => _ = self.cx.learn_aged_logs(&news),
+            Note::AgedMetadata(directory, named) => {
+                if let Some(leader) = self.health.leader_mut() {
+                    leader.publisher.on_aged_metadata(from, directory, named);
+                }
+            }
             Note::Halt(halt) => self.halt(halt),
             Note::Fetch { request, pin, urgent } => {
                 self.source.on_fetch(from, request, pin, urgent, &mut self.cx)

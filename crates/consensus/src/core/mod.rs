@@ -182,7 +182,12 @@ impl Consensus {
         let followers = self.health.leader().into_iter().flat_map(|leader| leader.needed_entries(&self.cx));
         let followers = followers.map(|log_after| Pin { log_after, checkpoint: None });
         let pins: Vec<Pin> = self.source.pins(self.cx.now).map(clamp).chain(followers).collect();
-        self.retention.do_chores(&pins, self.health.evidence(), &mut self.cx);
+        // A refresh comes about W after the last one, until the metadata has stopped changing.
+        if self.retention.do_chores(&pins, self.health.evidence(), &mut self.cx)
+            && let Some((leader, _)) = self.follower.leader()
+        {
+            self.cx.tell_of_aged_metadata(leader);
+        }
         self.review_health();
     }
 

@@ -246,6 +246,7 @@ impl Consensus {
             commit: log.commit(),
             configurations: log.configurations().clone(),
             aged_logs: hard.aged_logs().clone(),
+            last_saved: evidence.last_saved(),
         }
     }
 

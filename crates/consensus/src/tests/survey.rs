@@ -18,6 +18,7 @@ fn holding(intact: &[u64]) -> Answer {
     let unbroken = (1..).take_while(|index| intact.contains(index)).last().unwrap_or(0);
     Answer {
         aged_logs: Default::default(),
+        last_saved: None,
         serving: None,
         is_repairing: false,
         written_at_least: e(0).term_index(),

@@ -46,12 +46,24 @@ impl Node {
     /// What a leader tells its followers: the newest commit that has aged on each voter.
     pub fn ages(&self, env: &Environment) -> AgedLogs {
         let aged = |y: Promise| self.disk.log.id[env.tree.index(self.commit).min(y.aged as usize)];
-        self.promises.map(|promise| promise.map_or((0, (0, 0)), |y| (y.name, env.tree.term_index(aged(y)))))
+        self.promises.map(|promise| {
+            promise.map_or_else(Default::default, |y| (y.name, env.tree.term_index(aged(y)), y.named))
+        })
+    }
+
+    pub(super) fn aged_in_metadata(&self, env: &Environment) -> TermIndex {
+        let young = self.synced.iter().rposition(|&(at, _)| at + W <= env.now);
+        let saved = young.and_then(|aged| self.synced[aged..].iter().map(|(_, disk)| disk.saved).min()?);
+        let named = saved.filter(|&saved| env.tree.extends(self.known_commit, saved));
+        named.map(|named| env.tree.term_index(named)).unwrap_or_default()
     }
 
     pub fn hear_of_ages(&mut self, theirs: AgedLogs) {
         for (own, theirs) in self.aged_logs.iter_mut().zip(theirs) {
-            *own = std::cmp::max_by_key(theirs, *own, |aged| aged.1);
+            *own = match own.0 == theirs.0 {
+                true => (own.0, own.1.max(theirs.1), own.2.max(theirs.2)),
+                false => std::cmp::max_by_key(theirs, *own, |aged| aged.1),
+            };
         }
     }
 
@@ -59,7 +71,12 @@ impl Node {
     pub(super) fn distrust_images(&mut self, env: &Environment) {
         for n in (0..N).filter(|_| !env.on(Switch::ImagesDeny)) {
             let Some(a) = self.answers[n].filter(|a| !a.serving) else { continue };
-            let exposes = |b: &Answer| b.aged_logs[n].0 == a.name && a.acked_at_most < b.aged_logs[n].1;
+            let exposes = |b: &Answer| {
+                let (name, aged, named) = b.aged_logs[n];
+                let is_old =
+                    a.saved.is_some_and(|saved| saved < named) && !env.on(Switch::OnlyLogsShowImages);
+                name == a.name && (a.acked_at_most < aged || is_old)
+            };
             if self.answers.iter().flatten().any(exposes) {
                 if n == self.me && self.disk.permits != Trios::MAX {
                     self.disk.permits = Trios::MAX;

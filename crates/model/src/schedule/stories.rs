@@ -240,9 +240,19 @@ pub(super) fn old_image(w: &mut World) -> Check {
     }
     (0..2).try_for_each(|_| work(w, trio))?;
     w.crash(n)?;
+    // Where its metadata gives it away, it has lost its log too.
+    let shows = |aged: &AgedLogs| {
+        let is_old = image.saved.is_some_and(|saved| w.env.tree.term_index(saved) < aged[n].2);
+        aged[n].0 == image.name && is_old
+    };
+    let is_known_old = members(voters & !trio).all(|m| shows(&w.nodes[m].aged_logs));
+    let bare = Disk { log: Log::default(), synced_to: 0, open_ended: true, ..image };
+    let image = if is_known_old && n.is_multiple_of(2) { bare } else { image };
     let imaged = Node::boot(n, image, vec![(w.env.now, image)], false, &mut w.env);
     let bound = imaged.answer(&w.env).acked_at_most;
-    let knows = |m: usize| w.nodes[m].aged_logs[n].0 == image.name && bound < w.nodes[m].aged_logs[n].1;
+    let knows = |m: usize| {
+        is_known_old || w.nodes[m].aged_logs[n].0 == image.name && bound < w.nodes[m].aged_logs[n].1
+    };
     if !members(voters & !trio).all(knows) || w.changes() {
         return Ok(());
     }

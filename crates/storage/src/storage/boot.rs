@@ -16,6 +16,7 @@ use crate::identify::{self, NO_DIRECTORY, Refusal};
 use crate::memo::StoredMemo;
 use crate::metadata::{self, BUSY, COPIES, Copy, MetadataFile, Owner};
 use crate::reserve::SEGMENT_RESERVE;
+use crate::saved::Saved;
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY, is_temporary};
 use crate::unread::{self, UnreadMetadata};
@@ -131,6 +132,7 @@ impl Storage {
             files = disk.list().map_err(Failure::Write)?;
         }
         let known = identify::directory(&files, cluster, &mut copies);
+        Saved::marked(&files).expose(&mut copies);
         let is_copy =
             identify::is_copy(&copies) || subvolume::is_elsewhere(&*disk, known).map_err(Failure::Write)?;
         let directory = known.filter(|_| !is_copy).or(fallback.directory).unwrap_or(NO_DIRECTORY);
@@ -283,7 +285,7 @@ impl Storage {
             || identify::is_copy(copies);
         Storage {
             log,
-            metadata: metadata::Writer::new(stored, copies, moved, settings.may_lie),
+            metadata: metadata::Writer::new(stored, copies, Saved::marked(files), moved, settings.may_lie),
             unread: UnreadMetadata::default(),
             checkpoints: Checkpoints::new(disk, cluster),
             marked: version::marked(files),

@@ -6,7 +6,7 @@ use crate::metadata::{self, COPIES};
 use crate::reserve::SEGMENT_RESERVE;
 use crate::segments::{self, TEMPORARY};
 use crate::writer::{REPAIR_JOURNAL, REPAIR_RESERVE};
-use crate::{Disk, Memory, guard, subvolume, unread, version};
+use crate::{Disk, Memory, guard, saved, subvolume, unread, version};
 
 impl Storage {
     /// Deletes the memo, and the files that tie the directory to its cluster. The caller must know that the log is empty,
@@ -18,6 +18,7 @@ impl Storage {
                 || (0..COPIES).any(|copy| name == metadata::name(copy))
                 || name.starts_with(version::MARKER_PREFIX)
                 || name.starts_with(subvolume::MARKER_PREFIX)
+                || name.starts_with(saved::MARKER_PREFIX)
                 || name.starts_with(unread::PREFIX)
                 || name == REPAIR_JOURNAL
         };

@@ -63,7 +63,7 @@ pub struct Leader {
     /// When followers are told of the commit, unless an append does it first.
     announce_at: Time,
     brake: Brake,
-    publisher: Publisher,
+    pub publisher: Publisher,
     transfer: Option<Transfer>,
     /// It does not transfer the leadership of its own accord before this.
     stays_until: Time,

@@ -4,16 +4,22 @@ use super::progress::Progress;
 use crate::aged_logs::AgedLog;
 use crate::context::Context;
 use crate::message::Note;
-use crate::{AckBound, AgedLogs, EntryId, Members, PerMember, Time, Version};
+use crate::{AckBound, AgedLogs, DirectoryId, EntryId, Member, Members, PerMember, TermIndex, Time, Version};
 
 #[derive(Default)]
 pub struct Publisher {
     due_at: Time,
     /// Those who were sent the latest, and have been alive since. So an idle cluster sends nothing.
     told: Members,
+    /// What each follower last said of its metadata.
+    named: PerMember<Option<(DirectoryId, TermIndex)>>,
 }
 
 impl Publisher {
+    pub fn on_aged_metadata(&mut self, from: Member, directory: DirectoryId, named: TermIndex) {
+        self.named[from] = Some((directory, named));
+    }
+
     /// The leader has `synced` its own log that far.
     pub fn on_heartbeat(
         &mut self,
@@ -39,7 +45,11 @@ impl Publisher {
                 ack => ack.map(|ack| ack.aged).unwrap_or_default(),
             };
             let aged = AckBound::of(aged).min(AckBound::of(cx.log.commit()));
-            Some(AgedLog { member, directory, aged })
+            let named = match self.named[member].filter(|&(of, _)| of == directory) {
+                _ if member == cx.config.me => cx.aged_in_metadata(),
+                told => told.map(|(_, named)| named),
+            };
+            Some(AgedLog { member, directory, aged, named: named.unwrap_or_default() })
         };
         let news = AgedLogs(cx.voters().all().iter().filter_map(log_of).collect());
         if cx.learn_aged_logs(&news) {
