@@ -10,7 +10,7 @@ Before `caulk finalize`, the leader's own copy of just one later write shows not
 
 **Why no fix can exist.** No recovery can tell the two histories apart. The only way out is to acknowledge nothing until no disk
 can forget it, which adds `--fsync-window` to every write. `--survive-power-loss-of all` does that, and is too slow to be the
-default. A client's receipt from `caulk log append` does reveal the loss. The write's revision [is not used again](w81-revisions-are-used-again.md).
+default. A client's receipt from `caulk log append` does reveal the loss. The write's revision [is not used again](w81-revisions-are-used-again.md), but for [K13](k13-a-deposed-leader-has-the-same-revisions.md).
 
 **Test,** expected to fail:
 [`k01_four_disks_drop_a_write`](../../crates/sim/open-bugs/k01_four_disks_drop_a_write).

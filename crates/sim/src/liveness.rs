@@ -47,6 +47,7 @@ impl World {
     pub fn write_on_after_a_lost_write(&mut self) -> Check {
         note!(self, Story, "== a write is lost, and from here on only revisions are judged");
         let (everyone, until) = (self.setup.everyone(), self.now + RESUME_WITHIN);
+        self.allow_for_deposed_leaders()?;
         let enough = self.judge_revisions_alone()?.writes + 3;
         self.calm();
         // The step that showed the loss was cut short, and its process would wait for ever for what that should have done.

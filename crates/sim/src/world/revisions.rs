@@ -15,6 +15,8 @@ use std::collections::BTreeSet;
 pub struct Revisions {
     judged: BTreeSet<(LeaderId, Index)>,
     highest: Revision,
+    /// K13: leaderships that a later one had followed when the histories parted. What they wrote last cannot be given other revisions.
+    deposed: BTreeSet<LeaderId>,
     /// How many of them went to writes.
     pub writes: u64,
 }
@@ -32,11 +34,11 @@ impl Revisions {
             {
                 let (revision, used) = (effects.revision(), self.highest);
                 require!(
-                    revision > used,
+                    revision > used || self.deposed.contains(&entry.id.leader_id),
                     "revisions are used again: {:?} has {revision:?}, after {used:?}",
                     entry.id
                 );
-                self.highest = revision;
+                self.highest = revision.max(used);
                 self.writes += u64::from(!effects.changes().is_empty());
             }
         }
@@ -45,6 +47,16 @@ impl Revisions {
 }
 
 impl World {
+    /// Called as a write is found to be lost.
+    pub fn allow_for_deposed_leaders(&mut self) -> Check {
+        self.judge_revisions_alone()?;
+        let newest = self.oracle.newest_commit().leader_id.term;
+        let revisions = self.eras().revisions_alone.get_or_insert_default();
+        revisions.deposed =
+            revisions.judged.iter().map(|&(id, _)| id).filter(|id| id.term < newest).collect();
+        Ok(())
+    }
+
     /// From the first call on, nothing else is judged.
     pub fn judge_revisions_alone(&mut self) -> Check<&Revisions> {
         let revisions = self.eras.get_or_insert_default().revisions_alone.get_or_insert_default();

@@ -1,0 +1,16 @@
+# K13: after a lost write, a deposed leader's last writes can have its revision
+
+**Status: open.** Usual seed 1370 of the simulator found it, when [L81](l81-an-image-whose-log-is-gone.md) gave that seed other dice.
+
+**How it shows.** It takes [K1](k01-every-disk-drops-a-write.md) within W of an election. A leader is cut off, with writes that it cannot commit. The others elect another, acknowledge writes, lose power, and all drop both the election and those writes.
+The old leader's writes are then committed, with revisions that clients saw for the lost ones. The [gap](../revision-gaps.md) comes only after them.
+
+**Cause.** A write gets its revision before it is in the log, and a new leader goes on from the last that it has.
+
+**Why no fix can close it.** For all that the recovery can tell, the old leader's writes were acknowledged. So it may neither cut them nor number them anew. It could be prevented in two ways, and each costs every failover:
+
+- A gap in the revisions whenever the old leader has not voted. Clients that count on consecutive revisions would meet that often.
+- No acknowledgement until the election has aged, which adds W. `--survive-power-loss-of all` does that.
+
+**Test,** expected to fail: [`k13_a_deposed_leader_has_the_same_revisions`](../../crates/sim/open-bugs/k13_a_deposed_leader_has_the_same_revisions).
+After an excused lost write, the simulator's seeds now pass over the entries of leaderships that had committed and been followed by another. All later entries are judged as before.
