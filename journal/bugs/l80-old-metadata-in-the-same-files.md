@@ -1,6 +1,6 @@
 # L80: old metadata in the same files was believed
 
-**Status: fixed,** in either version. A second reader of the simulator's changes found it. It was part of [K5](k05-an-image-looks-like-a-power-loss.md).
+**Status: fixed.** The fix works in either version. A second reader of the simulator's changes found it. It was part of [K5](k05-an-image-looks-like-a-power-loss.md).
 
 **How it showed.** Three acknowledged a write alone, and lost power. The metadata of one was put back in place, to before they ran alone. It cut the write, which it held intact, and went on with the other two.
 
