@@ -83,6 +83,13 @@ impl Copy {
     }
 }
 
+/// If all the `copies` are older than what had been `saved`, they were put back. Fewer are just writes that the disk has misplaced.
+pub fn expose_old(copies: &mut [Copy], saved: Saved) {
+    if copies.iter().all(|copy| copy.stored.sequence < saved.0) {
+        copies.iter_mut().for_each(|copy| copy.copied = true);
+    }
+}
+
 pub fn name(copy: usize) -> String {
     format!("meta-{copy}")
 }

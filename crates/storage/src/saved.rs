@@ -5,7 +5,6 @@
 
 use crate::Disk;
 use crate::failure::{Failure, sync_file, sync_names};
-use crate::metadata::Copy;
 
 pub const MARKER_PREFIX: &str = "saved-";
 
@@ -19,13 +18,6 @@ impl Saved {
         let named = files.iter().filter_map(|(name, _)| name.strip_prefix(MARKER_PREFIX)?.parse().ok());
         // A node counts on from here, so it must be far from the end of the numbers.
         named.filter(|&sequence| sequence < u64::MAX / 2).map(Saved).max().unwrap_or_default()
-    }
-
-    /// If all the `copies` are older than this, they were put back. Fewer are just writes that the disk has misplaced.
-    pub fn expose(self, copies: &mut [Copy]) {
-        if copies.iter().all(|copy| copy.stored.sequence < self.0) {
-            copies.iter_mut().for_each(|copy| copy.copied = true);
-        }
     }
 
     /// Makes its marker, durably, out of that of `old` if there is one.

@@ -132,7 +132,7 @@ impl Storage {
             files = disk.list().map_err(Failure::Write)?;
         }
         let known = identify::directory(&files, cluster, &mut copies);
-        Saved::marked(&files).expose(&mut copies);
+        metadata::expose_old(&mut copies, Saved::marked(&files));
         let is_copy =
             identify::is_copy(&copies) || subvolume::is_elsewhere(&*disk, known).map_err(Failure::Write)?;
         let directory = known.filter(|_| !is_copy).or(fallback.directory).unwrap_or(NO_DIRECTORY);
