@@ -25,3 +25,8 @@ and a file of its own.
   [remembered](w75-found-damage-was-forgotten.md) for the next opening.
 - Rack seed 911001306 fails at 54e14104. Four members serve, and a wiped one has refilled only 2,436 of 3,016 entries after 30 s. With units of 2 kB and syncs of 31 ms,
   that may be all that it can do. It was not traced further, nor tried at 778d5a8a.
+
+## Two seeds of c49639e3, traced
+
+- **Harsh 911003709.** Two of three are wiped, and the third crashes as `recover` begins. The operator accepts a plan that keeps nothing. The third then returns, halts with "two histories", and keeps its data. That is right, and the oracle calls it a needless refusal.
+- **Rack 911004804.** Three lose power, and both survivors have damaged checkpoints. One of the three decides last, and leaps the term, which leaves a needless gap in the revisions. Probably the survivors had taken targets, and no longer counted as proven. Nothing is lost or used twice.

@@ -686,7 +686,8 @@ fn outlook(consensus: &Consensus) -> Outlook {
         _ if consensus.leader().is_some() => Outlook::Led,
         Condition::Serving => Outlook::Serving,
         Condition::Repairing | Condition::Recovering => Outlook::Repairing,
-        Condition::Waiting(_) | Condition::Unmounted(_) | Condition::Learning => Outlook::Waiting,
-        Condition::Lost(_) => Outlook::Lost,
+        Condition::Waiting(_) | Condition::Learning => Outlook::Waiting,
+        // Only a person can end either, even where a plan finds every member on the directory that it knows of.
+        Condition::Lost(_) | Condition::Unmounted(_) => Outlook::Lost,
     }
 }
