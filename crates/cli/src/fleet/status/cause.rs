@@ -18,6 +18,17 @@ pub enum Section {
 }
 
 impl Section {
+    pub fn title(self) -> &'static str {
+        match self {
+            Section::NeedsYou => "Needs you",
+            Section::Degraded => "Degraded",
+            Section::Mending => "Mending",
+            Section::ToApply => "To apply",
+            Section::Drift => "Drift",
+            Section::Note => "Notes",
+        }
+    }
+
     pub fn exit(self) -> Exit {
         match self {
             Section::NeedsYou => Exit::NeedsPerson,
@@ -63,14 +74,7 @@ impl Cause {
 
 /// Of causes that share a section.
 pub fn section(causes: &[Cause]) -> String {
-    let mut text = String::from(match causes[0].section {
-        Section::NeedsYou => "NEEDS YOU",
-        Section::Degraded => "DEGRADED",
-        Section::Mending => "MENDING",
-        Section::ToApply => "TO APPLY",
-        Section::Drift => "DRIFT",
-        Section::Note => "NOTES",
-    });
+    let mut text = causes[0].section.title().to_uppercase();
     for cause in causes {
         text += &format!("\n  {}", cause.what);
         text.extend(cause.actions.iter().map(|action| format!("\n      {action}")));

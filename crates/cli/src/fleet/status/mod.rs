@@ -4,11 +4,12 @@ mod cause;
 mod drift;
 mod held;
 mod outages;
+mod page;
 mod tables;
 mod troubles;
 
 use super::census::{Reach, Seen, census};
-use super::files::Misuse;
+use super::files::{Misuse, write_whole};
 use super::scope::{Exit, Scope, count};
 use super::work::Work;
 use crate::status::{render::CLEAR, screen};
@@ -18,6 +19,7 @@ use cause::{Cause, Section};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::io::{IsTerminal, Write, stdout};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tables::Grouping;
 
@@ -34,6 +36,9 @@ pub struct StatusArgs {
     /// Ask again and again, with this pause, and redraw a terminal
     #[arg(long, value_name = "TIME", value_parser = parse_duration, num_args = 0..=1, default_missing_value = "1s")]
     watch: Option<Duration>,
+    /// Also write a page for a browser, which needs no other file. With --watch it is kept up to date
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
     #[command(flatten)]
     reach: Reach,
 }
@@ -60,6 +65,11 @@ impl StatusArgs {
                     stdout().flush()?;
                 } else {
                     scope.print(&text, &json)?;
+                }
+                if let Some(path) = &self.html {
+                    let (headline, refresh) =
+                        (text.lines().next().unwrap_or_default(), self.watch.filter(|_| !is_last));
+                    write_whole(path, &page::page(headline, &clusters, &causes, refresh))?;
                 }
             }
             if is_last {

@@ -15,12 +15,12 @@ pub enum Grouping {
 
 #[derive(Default, Serialize)]
 pub struct Row<'a> {
-    members: usize,
-    silent: usize,
-    serving: usize,
-    leaders: usize,
-    lacking_bytes: u64,
-    builds: BTreeSet<&'a str>,
+    pub members: usize,
+    pub silent: usize,
+    pub serving: usize,
+    pub leaders: usize,
+    pub lacking_bytes: u64,
+    pub builds: BTreeSet<&'a str>,
 }
 
 pub fn rows<'a>(clusters: &'a [Seen], grouping: Grouping) -> BTreeMap<&'a String, Row<'a>> {

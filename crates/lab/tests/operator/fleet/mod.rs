@@ -35,6 +35,10 @@ fn a_fleet_loses_nothing_through_outages_moves_and_a_rolling_restart() -> Result
     trial.order("power-off rack=r1")?;
     let screen = trial.comes_to_say(1, "fleet status", "0 stopped, 3 with slow writes")?;
     ensure!(screen.contains("Rack r1 is dark") && screen.contains("Whoever runs the rack"), "{screen}");
+    trial.caulk(1, "fleet status --html fleet.html")?;
+    let page = std::fs::read_to_string(trial.path("fleet.html"))?;
+    let tiles = ["Rack r1 is dark", "<b>m2</b>all 3 silent", "<b>m3</b>3 serve"];
+    ensure!(tiles.iter().all(|tile| page.contains(tile)), "{page}");
     let one = trial.comes_to_say(1, "fleet status --only cluster=cell-1", "0 more may fail")?;
     ensure!(one.contains("\nm1 ") && one.lines().all(|line| !line.starts_with('?')), "{one}");
     trial.order("power-on rack=r1 --except m2")?;
