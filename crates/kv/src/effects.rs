@@ -105,6 +105,11 @@ impl Effects {
         }
     }
 
+    /// Where the entry was written.
+    pub fn offset(&self) -> LogOffset {
+        self.offset
+    }
+
     /// What the entry does apart from changing keys.
     pub fn action(&self) -> &Action {
         &self.action

@@ -12,12 +12,14 @@
 //! forwards, as far as where the list begins.
 //!
 //! The old versions can be as large as all the log, however small the store is now. So a search has an allowance of memory.
-//! One for a listing seeks no versions, and reads the log only for the deletions that are no longer remembered.
+//! One for a listing seeks no versions, and reads the log only for the deletions that are no longer remembered. One for
+//! a page starts from such a listing, and so needs no deletions at all.
 
-use crate::api::Revision;
+use crate::api::{Keys, Revision};
 use crate::codec::Malformed;
 use crate::deletions::Deletions;
 use crate::effects::{Effects, PrevVersion};
+use crate::links::Link;
 use crate::record::{Header, LogOffset, Record};
 use crate::view::{HistoricalView, Rewind};
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,10 +50,7 @@ impl Search {
     /// `deletions` must end where the store stood that `rewind` was made from. This looks at each key of the range.
     pub fn new(rewind: Rewind, deletions: &Deletions, allowance: u64) -> Search {
         let HistoricalView { revision, keys, tree, is_listing, .. } = rewind.view.clone();
-        let (sought, trails, located, version_bytes, list_bytes) = Default::default();
-        let (reached, floor) = (revision, deletions.floor);
-        let mut search =
-            Search { rewind, sought, trails, located, reached, floor, version_bytes, list_bytes, allowance };
+        let mut search = Search::seeking_nothing(rewind, deletions.floor, allowance);
         for record in keys.select(&tree).filter(|record| record.revision() > revision) {
             if record.header().created > revision {
                 // An earlier key of this name may have existed then. If so, it is found as a deleted one.
@@ -61,12 +60,30 @@ impl Search {
             }
         }
         for (key, offset) in deletions.since(&keys, revision) {
-            if is_listing { search.list(key) } else { search.follow(key.into(), offset) }
+            if is_listing { search.list(key, offset) } else { search.follow(key.into(), offset) }
         }
         if keys.is_single() && !search.sought.is_empty() {
             search.floor = revision;
         }
         search
+    }
+
+    /// For some of the keys of `listing`, at its revision. This looks at each of them.
+    pub fn for_page(listing: &HistoricalView, keys: &Keys, allowance: u64) -> Search {
+        let HistoricalView { revision, ref tree, .. } = *listing;
+        assert!(listing.lists(keys, revision));
+        let mut search =
+            Search::seeking_nothing(Rewind::from_tree(tree, keys, revision), revision, allowance);
+        for record in keys.select(tree).filter(|record| record.revision() > revision) {
+            search.follow(record.key().into(), record.offset());
+        }
+        search
+    }
+
+    fn seeking_nothing(rewind: Rewind, floor: Revision, allowance: u64) -> Search {
+        let (sought, trails, located, version_bytes, list_bytes) = Default::default();
+        let reached = rewind.view.revision;
+        Search { rewind, sought, trails, located, reached, floor, version_bytes, list_bytes, allowance }
     }
 
     /// Whether it has exceeded its allowance. It then keeps nothing more, and is of no further use.
@@ -100,14 +117,11 @@ impl Search {
             }
             match prev {
                 PrevVersion::None => self.settle(record.key(), None),
-                _ if self.rewind.view.is_listing => self.list(record.key()),
+                _ if self.rewind.view.is_listing => self.list(record.key(), effects.offset),
                 PrevVersion::Inline(old) => self.settle(record.key(), Some(old.clone())),
                 PrevVersion::At(offset) => {
                     self.settle(record.key(), None);
-                    let key = Arc::<[u8]>::from(record.key());
-                    self.list_bytes += bytes_to_list(&key);
-                    self.located.insert((*offset, key.clone()));
-                    self.sought.insert(key, *offset);
+                    self.locate(record.key().into(), *offset);
                 }
                 PrevVersion::Forgotten => return Err(Malformed),
             }
@@ -151,6 +165,29 @@ impl Search {
         if self.next_backwards() < Some(effects.offset) { Ok(()) } else { Err(Malformed) }
     }
 
+    /// In place of a step backwards, moves the newest trail on by as many links as there are. Returns whether it has moved.
+    /// `first_change` is the offset of the entry that led on from the old revision.
+    pub fn skip_backwards(
+        &mut self,
+        first_change: LogOffset,
+        mut link_of: impl FnMut(&[u8], LogOffset) -> Option<Link>,
+    ) -> bool {
+        let Some((start, key)) = self.trails.last().cloned() else { return false };
+        let (revision, mut at) = (self.rewind.view.revision, start);
+        while at >= first_change {
+            match link_of(&key, at).filter(|link| !link.has_copy_for(revision) && link.offset < at) {
+                Some(link) => at = link.offset,
+                None if at == start => return false,
+                None => {
+                    self.follow(key, at);
+                    return true;
+                }
+            }
+        }
+        self.locate(key, at);
+        true
+    }
+
     /// The entries that are known to hold old versions, in order. Read them last, when they can be read together.
     pub fn located(&self) -> BTreeSet<LogOffset> {
         self.located.iter().map(|&(offset, _)| offset).collect()
@@ -182,10 +219,18 @@ impl Search {
         }
     }
 
-    /// Notes that `key` existed.
-    fn list(&mut self, key: &[u8]) {
+    fn locate(&mut self, key: Arc<[u8]>, offset: LogOffset) {
+        self.stop_seeking(&key);
+        self.list_bytes += bytes_to_list(&key);
+        self.located.insert((offset, key.clone()));
+        self.sought.insert(key, offset);
+    }
+
+    /// Notes that `key` existed, and that the entry at `offset` has changed it since.
+    fn list(&mut self, key: &[u8], offset: LogOffset) {
+        let header = Header { modified: Revision(i64::MAX), offset, ..Header::default() };
         match self.rewind.view.tree.get(key).cloned() {
-            None => self.settle(key, Some(Record::new(Header::default(), key, &[]))),
+            None => self.settle(key, Some(Record::new(header, key, &[]))),
             Some(_) if self.is_too_large() => {}
             present => {
                 self.list_bytes += bytes_to_list(key);

@@ -6,6 +6,9 @@ use crate::store::Store;
 use crate::tree::Tree;
 use std::sync::{Arc, Weak};
 
+/// A slot in a leaf that is half full.
+const TREE_BYTES_PER_KEY: u64 = 48;
+
 /// A range of keys as it was at one revision. It never goes out of date, and a clone costs O(1).
 #[derive(Clone)]
 pub struct HistoricalView {
@@ -14,7 +17,8 @@ pub struct HistoricalView {
     /// Right only within `keys`, and holds little else.
     pub(crate) tree: Tree<Record>,
     /// A *listing* is right only about which keys existed. It is for a range that has changed too much to keep its old
-    /// versions: it gives a read its count, and tells the few keys of which that needs a real view.
+    /// versions: it gives a read its count, and tells the few keys of which that needs a real view. A record in it that is
+    /// newer than `revision` stands for an old version, to which the way backwards leads from that record's entry.
     pub(crate) is_listing: bool,
     /// Shared by the clones, so that they can be counted.
     pub(crate) own_bytes: Arc<u64>,
@@ -46,6 +50,11 @@ impl HistoricalView {
         Arc::strong_count(&self.own_bytes) > 1
     }
 
+    /// The most that its tree takes, apart from the records.
+    pub fn tree_bytes(&self) -> u64 {
+        TREE_BYTES_PER_KEY * self.tree.len() as u64
+    }
+
     /// The most that it can keep alive. It shares with the store whatever has not changed. This looks at each key.
     pub fn bytes(&self) -> u64 {
         self.tree.iter().map(Record::bytes).sum()
@@ -62,7 +71,11 @@ pub struct Rewind {
 impl Rewind {
     /// Starts from `store`, to find `keys` as they were at `revision`.
     pub fn new(store: &Store, keys: &Keys, revision: Revision) -> Rewind {
-        let tree = store.keys.excerpt(keys.ranks(&store.keys));
+        Rewind::from_tree(&store.keys, keys, revision)
+    }
+
+    pub(crate) fn from_tree(tree: &Tree<Record>, keys: &Keys, revision: Revision) -> Rewind {
+        let tree = tree.excerpt(keys.ranks(tree));
         let (keys, own_bytes) = (keys.detached(), Arc::default());
         let view = HistoricalView { revision, keys, tree, is_listing: false, own_bytes };
         Rewind { view, undone: Tree::default() }
@@ -72,6 +85,14 @@ impl Rewind {
     pub fn into_listing(mut self) -> Rewind {
         self.view.is_listing = true;
         self
+    }
+
+    /// Whether the old versions would take more than `bytes`, if each is as large as the one that replaced it. This may look at each key.
+    pub fn seems_larger_than(&self, bytes: u64) -> bool {
+        let HistoricalView { revision, keys, tree, .. } = &self.view;
+        let replaced = |record: &&Record| (record.header().created..record.revision()).contains(revision);
+        let mut sizes = keys.select(tree).filter(replaced).map(Record::memory_bytes);
+        sizes.try_fold(bytes, u64::checked_sub).is_none()
     }
 
     /// Whether a change to `key` matters: the key is in the range, and no earlier change to it has been undone.

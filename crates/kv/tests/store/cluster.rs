@@ -164,16 +164,52 @@ impl Cluster {
         self.complete(Rewind::new(&self.follower, keys, revision).into_listing(), revision, || true).0
     }
 
+    /// A page of `listing`. It goes by the links of those stretches of the log that it finds `is_known`.
+    pub fn page(
+        &self,
+        listing: &HistoricalView,
+        keys: &Keys,
+        revision: Revision,
+        mut is_known: impl FnMut() -> bool,
+    ) -> (HistoricalView, usize) {
+        const STRETCH_BYTES: u64 = 200;
+        let read = |(_, payload): (_, &Vec<u8>)| Effects::decode(payload).unwrap();
+        let first_change =
+            self.log.iter().find(|(_, payload)| Effects::revision_of(payload).unwrap() > revision);
+        let mut link_of = |key: &[u8], at: u64| {
+            let stretch = at - at % STRETCH_BYTES..(at / STRETCH_BYTES + 1) * STRETCH_BYTES;
+            is_known().then(|| Links::of(stretch.clone(), self.log.range(stretch).map(read)))?.get(key, at)
+        };
+        let (mut search, mut reads) = (Search::for_page(listing, keys, u64::MAX), 0);
+        while let Some(offset) = search.next_backwards() {
+            if !search.skip_backwards(*first_change.unwrap().0, &mut link_of) {
+                search.step_backwards(&Effects::decode(&self.log[&offset]).unwrap()).unwrap();
+                reads += 1;
+            }
+        }
+        let (view, more_reads) = self.finish(search, revision, || true);
+        (view, reads + more_reads)
+    }
+
     fn complete(
         &self,
         rewind: Rewind,
+        revision: Revision,
+        goes_backwards: impl FnMut() -> bool,
+    ) -> (HistoricalView, usize) {
+        self.finish(Search::new(rewind, &self.deletions, u64::MAX), revision, goes_backwards)
+    }
+
+    pub fn finish(
+        &self,
+        mut search: Search,
         revision: Revision,
         mut goes_backwards: impl FnMut() -> bool,
     ) -> (HistoricalView, usize) {
         let read = |payload: &Vec<u8>| Effects::decode(payload).unwrap();
         let later = self.log.values().filter(|payload| Effects::revision_of(payload).unwrap() > revision);
         let mut forwards = later.map(read).filter(|effects| effects.revision_before().is_some());
-        let (mut search, mut reads) = (Search::new(rewind, &self.deletions, u64::MAX), 0);
+        let mut reads = 0;
         while search.next_forwards().is_some() {
             reads += 1;
             match search.next_backwards().filter(|_| goes_backwards()) {

@@ -77,3 +77,48 @@ fn a_listing_and_a_view_of_one_page_give_the_models_answer() {
         }
     }
 }
+
+#[test]
+fn a_page_is_found_from_a_listing_that_was_made_earlier_by_any_way_and_with_any_of_the_links() {
+    for seed in 0..60 {
+        let mut run = Run::new(seed);
+        run.cluster.deletions = Deletions::new(Revision(1), [0, 100, 1000, 1 << 20][seed as usize % 4]);
+        for _ in 0..200 {
+            let revision = Revision(run.random.rng.i64(run.model.compacted.max(1)..=run.model.revision().0));
+            let is_old = matches!(
+                run.cluster.follower.read(&range_at(&Keys::all(), revision), &[]),
+                Err(NotRun::Needs(..))
+            );
+            let listing = is_old.then(|| run.cluster.listing(&Keys::all(), revision));
+            (0..4).for_each(|_| run.step());
+            let Some(listing) = listing else { continue };
+            let keys = if run.random.rng.bool() { Keys::all() } else { run.random.keys() };
+            let (command, cluster, rng) = (range_at(&keys, revision), &run.cluster, &mut run.random.rng);
+            if !matches!(cluster.follower.read(&command, &[]), Err(NotRun::Needs(..))) {
+                continue;
+            }
+            let due = run.model.run(&command).unwrap();
+            for share in [0, 1, 2] {
+                let linked = cluster.page(&listing, &keys, revision, || rng.u8(..2) < share);
+                let plain = cluster
+                    .finish(Search::for_page(&listing, &keys, u64::MAX), revision, || rng.u8(..2) < share);
+                for (view, _) in [linked, plain] {
+                    assert_eq!(cluster.follower.read(&command, &[view]).as_ref(), Ok(&due), "seed {seed}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn with_links_a_page_reads_one_entry_for_each_changed_key_even_if_the_deletions_are_forgotten() {
+    let mut cluster = Cluster::new();
+    ["a1", "a2", "a3"].into_iter().for_each(|key| _ = cluster.op(put(key, "old")));
+    let revision = cluster.follower.revision();
+    (0..50).for_each(|_| ["a1", "a2", "z"].into_iter().for_each(|key| _ = cluster.op(put(key, "new"))));
+    cluster.op(delete("a2", "")).unwrap();
+    cluster.deletions = Deletions::new(cluster.follower.revision(), 200);
+    let listing = cluster.listing(&Keys::all(), revision);
+    let reads = |has_links| cluster.page(&listing, &keys("a", "b"), revision, || has_links).1;
+    assert_eq!((reads(false), reads(true)), (51 + 2, 2));
+}

@@ -213,7 +213,7 @@ impl Service {
         handlers.deliver_own_messages(&mut cx);
         handlers.calls.serve_reads(&mut cx);
         handlers.watches.step(handlers.calls, &mut cx);
-        cx.views.forget_unused(cx.applier.state().map_or(0, |state| state.store.bytes()), cx.out, cx.now);
+        cx.views.forget_unused(cx.applier.state(), cx.out, cx.now);
 
         self.forwarder.flush(self.config.io_unit_bytes, |to, batch| replica.send_forward_batch(to, batch));
         self.applier.shrink_recent(&self.config, &mut self.out);

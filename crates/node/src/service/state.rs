@@ -1,7 +1,7 @@
 //! The store as of one committed entry, and what each kind of entry does to it.
 
 use caulk_consensus::{EntryId, Index, LeaderId, leaps_in_doubt};
-use caulk_kv::{Change, Deletions, Effects, Malformed, Store};
+use caulk_kv::{Change, Deletions, Effects, Malformed, Record, Store};
 use caulk_storage::{Content, Entry};
 use std::collections::VecDeque;
 
@@ -15,6 +15,8 @@ pub(super) struct State {
     pub store: Store,
     /// Ends where `store` stands.
     pub deletions: Deletions,
+    /// The size of all versions that have been replaced in it since it was loaded. A snapshot keeps those alive that go after it was taken.
+    pub replaced_bytes: u64,
     /// The last entry applied.
     pub at: EntryId,
     /// No record of the log service lies after this entry.
@@ -42,7 +44,14 @@ pub(super) enum Fate {
 impl State {
     pub fn new(store: Store, at: EntryId, io_unit: u64) -> State {
         let deletions = Deletions::new(store.revision(), IO_UNITS_OF_DELETIONS * io_unit);
-        State { store, deletions, at, last_record: at.index, leadership_ends: VecDeque::new() }
+        State {
+            store,
+            deletions,
+            replaced_bytes: 0,
+            at,
+            last_record: at.index,
+            leadership_ends: VecDeque::new(),
+        }
     }
 
     /// Stops before the first entry that cannot be applied, and names it. `known` spares the leader decoding its
@@ -101,6 +110,7 @@ impl State {
                 let effects = effects.ok_or(Malformed)?;
                 self.store.apply(&effects, |change| {
                     self.deletions.note(&change);
+                    self.replaced_bytes += change.previous.as_ref().map_or(0, Record::bytes);
                     observe(change);
                 })?;
                 if effects.calls_for_checkpoint() {

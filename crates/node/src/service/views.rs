@@ -5,36 +5,37 @@
 //! one pool of memory. Nothing tells a view's size beforehand: a job is allowed what is free, and one that outgrows that
 //! is run again once there is more. A read that outgrows the whole pool is refused. But most want only a page of
 //! their range. So if a first try shows the view to be large, a read is given a listing of its keys, and comes back for those
-//! that it looks at.
+//! that it looks at. The listing serves all pages of the list, and the small view of each page is dropped once that has been read.
 //!
 //! A view also counts against the [`MemoryShare`] of the client for which it is made, and is allowed no more than is free there.
 //! A job is charged for what it has taken so far. Most take little of their allowance, and the client may need the rest.
 
-use super::history::History;
+use super::history::{History, LinkCache, Shortcut};
 use super::outbox::Outbox;
+use super::state::State;
 use super::{Context, Finished};
 use crate::api::{Error, MemoryShare};
 use crate::config::Config;
 use crate::job::Priority;
 use crate::log::Replica;
 use caulk_consensus::Time;
-use caulk_kv::{self as kv, HistoricalView, Keys, Revision, Rewind, Search};
+use caulk_kv::{self as kv, Deletions, HistoricalView, Keys, Revision, Rewind, Search};
 use caulk_storage::ReadError;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 /// A view keeps alive the versions in its range that have been replaced since it was made, at worst all of them. So
-/// beyond the newest few, views are kept only while they add up to no more than that many whole states.
+/// beyond the newest few, views are kept only while what they may be keeping alive adds up to no more than that many whole states.
 const WHOLE_STATES_KEPT: usize = 4;
 const MAX_KEPT: usize = 128;
 /// Each has a copy of its range, which may be as long as a request.
 const MAX_OUTGROWN: usize = 16;
 const KEPT_UNUSED: Duration = Duration::from_secs(3);
 /// A range with more keys than this is wide. Only one job at a time works on a wide one, which may take long and hold
-/// much memory. The second job keeps it from delaying narrow ones.
+/// much memory. The other jobs keep it from delaying narrow ones.
 const WIDE_KEYS: usize = 16_384;
-const MAX_JOBS: usize = 2;
+const MAX_JOBS: usize = 3;
 /// The most changes and keys in memory that the node's thread goes through in one step. Further views are left to jobs.
 const VISITS_PER_STEP: usize = 32_768;
 /// What any view counts for.
@@ -50,7 +51,7 @@ const SMALL_POOL_BYTES: u64 = 64 << 20;
 const IDLE_SMALL_BYTES: u64 = 64 << 20;
 const TRIFLE_BYTES: u64 = 16 << 10;
 /// A larger view is made only for a read that has had a listing, and still wants it.
-const FIRST_TRY_BYTES: u64 = 32 << 20;
+const IO_UNITS_OF_FIRST_TRY: u64 = 8;
 /// What is free of a client's share counts in these steps, so that a job is not run again for each few bytes more.
 const SHARE_STEP_BYTES: u64 = 16 << 20;
 
@@ -61,6 +62,8 @@ pub(super) struct ViewCache {
     /// In the order of their last use. A large one stays here for as long as any call has it.
     kept: Vec<Kept>,
     running: Vec<Wanted>,
+    /// For the pages of listings. It goes with the last view.
+    links: Option<LinkCache>,
     /// The sizes of the small views that jobs have made, and what calls held of them when this step began.
     small: Vec<Weak<u64>>,
     small_bytes_held: u64,
@@ -73,13 +76,34 @@ pub(super) struct ViewCache {
 
 struct Kept {
     view: HistoricalView,
-    /// The most that it can keep alive.
-    bytes: u64,
+    weight: Weight,
     used: Time,
     /// It was made for a call that has yet to come for it.
     is_awaited: bool,
     /// In the share of that call's client.
     charge: Option<Box<dyn Send + Sync>>,
+}
+
+/// What a view keeps alive of the state from which it was made.
+#[derive(Clone, Copy)]
+struct Weight {
+    /// Once all its keys have been replaced.
+    most_bytes: u64,
+    tree_bytes: u64,
+    /// That of the state, when the view was taken from it. A page has none: it is taken from a listing.
+    replaced_bytes: Option<u64>,
+}
+
+impl Weight {
+    fn beside(self, state: Option<&State>) -> u64 {
+        let since =
+            state.zip(self.replaced_bytes).and_then(|(state, then)| state.replaced_bytes.checked_sub(then));
+        since.map_or(self.most_bytes, |replaced| self.most_bytes.min(self.tree_bytes + replaced))
+    }
+
+    fn is_of_a_page(self) -> bool {
+        self.replaced_bytes.is_none()
+    }
 }
 
 /// The view that a job makes.
@@ -92,10 +116,16 @@ struct Wanted {
     allowance: u64,
 }
 
+/// What it makes that from.
+enum Start {
+    Present(Rewind, Deletions),
+    Listing(HistoricalView),
+}
+
 pub(super) struct Rewound {
     wanted: Wanted,
-    /// With the view's bytes. `None` if it has outgrown its allowance.
-    result: Result<Option<(HistoricalView, u64)>, ReadError>,
+    /// `None` if it has outgrown its allowance.
+    result: Result<Option<(HistoricalView, Weight)>, ReadError>,
     charge: Option<JobCharge>,
 }
 
@@ -148,22 +178,24 @@ pub(super) fn find(
         return Found::Later;
     };
     let (store, cache) = (&state.store, &mut *cx.views);
-    let is_wide = store.count(keys) > WIDE_KEYS;
-    let may_list = held.is_some_and(|held| !held.iter().any(|view| view.lists(keys, revision)));
+    let listing = held.unwrap_or_default().iter().find(|view| view.lists(keys, revision));
+    let (is_wide, may_list) = (store.count(keys) > WIDE_KEYS, held.is_some() && listing.is_none());
+    let replaced_bytes = listing.is_none().then_some(state.replaced_bytes);
     let known = cache.kept.iter().position(|kept| kept.view.covers(keys, revision));
     let listed = || cache.kept.iter().position(|kept| may_list && kept.view.lists(keys, revision));
     let known = known.or_else(listed);
-    let known = known.map(|at| cache.kept.remove(at)).map(|kept| (kept.view, kept.bytes, kept.charge));
+    let known = known.map(|at| cache.kept.remove(at)).map(|kept| (kept.view, kept.weight, kept.charge));
     let from_memory = || {
         let (recent, measured) = (cx.applier.recent(), if is_wide { 0 } else { store.count(keys) });
         let visits = cache.visits_in_this_step + VISITS_PER_VIEW + recent.count_after(revision) + measured;
         let view = (visits <= VISITS_PER_STEP).then(|| recent.rewind(store, keys, revision))??;
         cache.visits_in_this_step = visits;
-        let bytes = if is_wide { store.bytes() } else { view.bytes() };
-        Some((view, bytes, None))
+        let most_bytes = if is_wide { store.bytes() } else { view.bytes() };
+        let weight = Weight { most_bytes, tree_bytes: view.tree_bytes(), replaced_bytes };
+        Some((view, weight, None))
     };
-    if let Some((view, bytes, charge)) = known.or_else(from_memory) {
-        cache.kept.push(Kept { view: view.clone(), bytes, used: cx.now, is_awaited: false, charge });
+    if let Some((view, weight, charge)) = known.or_else(from_memory) {
+        cache.kept.push(Kept { view: view.clone(), weight, used: cx.now, is_awaited: false, charge });
         return Found::Ready(view);
     }
     let holds = held.unwrap_or_default().iter().map(small_bytes).sum::<u64>();
@@ -183,19 +215,35 @@ pub(super) fn find(
     if let Some(held) = held {
         wanted.is_listing = may_list && cx.views.too_little_for(&wanted).is_some();
         wanted.allowance = match cx.views.allowance(&wanted, held, pool, share, cx.out) {
-            Ok(Some(allowance)) if may_list && !wanted.is_listing => allowance.min(FIRST_TRY_BYTES),
+            Ok(Some(allowance)) if may_list && !wanted.is_listing => {
+                allowance.min(IO_UNITS_OF_FIRST_TRY * cx.config.io_unit_bytes)
+            }
             Ok(Some(allowance)) => allowance,
             Ok(None) => return Found::Later,
             Err(error) => return Found::Refused(error),
         };
     }
     wanted.keys = keys.detached();
-    let (rewind, deletions) = (Rewind::new(store, keys, revision), state.deletions.clone());
-    let rewind = if wanted.is_listing { rewind.into_listing() } else { rewind };
+    let start = match listing {
+        Some(listing) => Start::Listing(listing.clone()),
+        None => Start::Present(Rewind::new(store, keys, revision), state.deletions.clone()),
+    };
+    let shortcut = (listing.is_some() && !is_wide)
+        .then(|| Shortcut::new(cx.views.links.get_or_insert_default(), revision));
     cx.views.running.push(wanted.clone());
     let mut charge = share.cloned().map(JobCharge::new);
     cx.out.spawn("rewind", Priority::Client, move |_| {
-        let result = history.rewind(Search::new(rewind, &deletions, wanted.allowance), |search| {
+        let search = match start {
+            Start::Listing(listing) => Search::for_page(&listing, &wanted.keys, wanted.allowance),
+            Start::Present(rewind, deletions) if wanted.is_listing => {
+                Search::new(rewind.into_listing(), &deletions, wanted.allowance)
+            }
+            Start::Present(rewind, _) if may_list && rewind.seems_larger_than(wanted.allowance) => {
+                return Finished::HistoricalView(Rewound { wanted, result: Ok(None), charge });
+            }
+            Start::Present(rewind, deletions) => Search::new(rewind, &deletions, wanted.allowance),
+        };
+        let result = history.rewind(search, shortcut, |search| {
             if let Some(charge) = &mut charge
                 && !search.is_too_large()
                 && !charge.grow_to(search.bytes())
@@ -203,7 +251,12 @@ pub(super) fn find(
                 search.allow_at_most(charge.bytes);
             }
         });
-        let result = result.map(|view| view.map(|view| (view.clone(), view.bytes())));
+        let weigh = |view: &HistoricalView| Weight {
+            most_bytes: view.bytes(),
+            tree_bytes: view.tree_bytes(),
+            replaced_bytes,
+        };
+        let result = result.map(|view| view.map(|view| (view.clone(), weigh(&view))));
         Finished::HistoricalView(Rewound { wanted, result, charge })
     });
     Found::Later
@@ -280,10 +333,10 @@ impl ViewCache {
             self.running.remove(at);
         }
         match result {
-            Ok(Some((view, bytes))) => {
+            Ok(Some((view, weight))) => {
                 self.small.extend((small_bytes(&view) > 0).then(|| view.own_bytes_while_alive()));
                 let charge = charge.map(|charge| charge.share.hold(view.own_bytes()));
-                self.kept.push(Kept { view, bytes, used: replica.now(), is_awaited: true, charge })
+                self.kept.push(Kept { view, weight, used: replica.now(), is_awaited: true, charge })
             }
             Ok(None) => {
                 if let Some(charge) = charge.filter(|charge| charge.fell_short) {
@@ -301,8 +354,24 @@ impl ViewCache {
         }
     }
 
-    pub fn forget_unused(&mut self, state_bytes: u64, out: &mut Outbox, now: Time) {
+    pub fn forget_unused(&mut self, state: Option<&State>, out: &mut Outbox, now: Time) {
         self.visits_in_this_step = 0;
+        let has_been_read = |kept: &mut Kept| {
+            kept.weight.is_of_a_page()
+                && pooled_bytes(&kept.view) == 0
+                && !kept.is_awaited
+                && !kept.view.is_shared()
+        };
+        let pages = Vec::from_iter(self.kept.extract_if(.., has_been_read));
+        if !pages.is_empty() {
+            out.discard(pages);
+        }
+        if self.kept.is_empty()
+            && self.running.is_empty()
+            && let Some(links) = self.links.take()
+        {
+            out.discard(links);
+        }
         self.small.retain(|bytes| bytes.strong_count() > 0);
         let alive: u64 = self.small.iter().filter_map(Weak::upgrade).map(|bytes| *bytes).sum();
         let idle = self.kept.iter().filter(|kept| !kept.view.is_shared()).map(|kept| small_bytes(&kept.view));
@@ -317,9 +386,9 @@ impl ViewCache {
             });
             out.discard(Vec::from_iter(oldest));
         }
-        let mut bytes = 0;
+        let (mut bytes, state_bytes) = (0, state.map_or(0, |state| state.store.bytes()));
         let worth_keeping = self.kept.iter().rev().take(MAX_KEPT).enumerate().take_while(|(newer, kept)| {
-            bytes += kept.bytes;
+            bytes += kept.weight.beside(state);
             let has_room = *newer < WHOLE_STATES_KEPT || bytes <= WHOLE_STATES_KEPT as u64 * state_bytes;
             has_room && now < kept.used + KEPT_UNUSED
         });

@@ -4,10 +4,12 @@
 
 mod changes;
 mod left_in_log;
+mod link_cache;
 mod rewind;
 mod writes;
 
 pub(super) use changes::Versions;
+pub(super) use link_cache::{LinkCache, Shortcut};
 pub(super) use writes::Committed;
 
 use super::Context;

@@ -1,0 +1,111 @@
+//! The [`Links`] of those stretches of the log that the pages of lists have gone backwards through.
+//!
+//! The other pages of a list pass through the same stretches, and so do all lists at about the same time. So whichever job
+//! comes first reads a whole stretch, and the others find a key's old version with one read, however often it has changed.
+//! Committed log never changes, but in a forced recovery, which forgets this with the views.
+
+use super::{History, effects};
+use caulk_kv::{Links, LogOffset, Revision, Search};
+use caulk_storage::{ReadError, entries};
+use std::collections::BTreeMap;
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+
+/// Some 1.4 million changes.
+const IO_UNITS_OF_LINKS: u64 = 32;
+/// A place in the map, and the allocator's rounding.
+const BYTES_PER_STRETCH: u64 = 64;
+const MAX_REVISIONS: usize = 1024;
+const NO_PANIC: &str = "a panic ends the process";
+
+/// Clones share it.
+#[derive(Clone, Default)]
+pub(in crate::service) struct LinkCache(Arc<RwLock<Known>>);
+
+#[derive(Default)]
+struct Known {
+    /// By where each begins. All are as long as a short read.
+    stretches: BTreeMap<LogOffset, Links>,
+    bytes: u64,
+    /// Where the entry was written that led on from each.
+    first_changes: BTreeMap<Revision, LogOffset>,
+}
+
+impl LinkCache {
+    fn known(&self) -> RwLockReadGuard<'_, Known> {
+        self.0.read().expect(NO_PANIC)
+    }
+
+    /// The oldest stretches make way, since every search begins with the newest.
+    fn keep(&self, start: LogOffset, links: Links, most_bytes: u64) {
+        let bytes = |links: Links| links.bytes() + BYTES_PER_STRETCH;
+        let known = &mut *self.0.write().expect(NO_PANIC);
+        known.bytes += links.bytes() + BYTES_PER_STRETCH;
+        known.bytes -= known.stretches.insert(start, links).map_or(0, bytes);
+        while known.bytes > most_bytes {
+            known.bytes -= known.stretches.pop_first().map_or(0, |(_, oldest)| bytes(oldest));
+        }
+    }
+}
+
+/// Takes one search backwards through the cache.
+pub(in crate::service) struct Shortcut {
+    cache: LinkCache,
+    revision: Revision,
+    first_change: Option<LogOffset>,
+}
+
+impl Shortcut {
+    pub fn new(cache: &LinkCache, revision: Revision) -> Shortcut {
+        Shortcut { cache: cache.clone(), revision, first_change: None }
+    }
+
+    /// Moves the trail that stands at `offset` on, if it can, and returns how many bytes of log it has read for that.
+    pub(super) fn take(
+        &mut self,
+        offset: LogOffset,
+        search: &mut Search,
+        log: &History,
+    ) -> Result<Option<u64>, ReadError> {
+        let first_change = match self.first_change {
+            Some(known) => known,
+            None => *self.first_change.insert(self.find_first_change(log)?),
+        };
+        let read = if offset >= first_change { self.read_stretch(offset, log) } else { 0 };
+        let known = self.cache.known();
+        let link_of = |key: &[u8], at| known.stretches.get(&(at - at % log.short_read()))?.get(key, at);
+        Ok(search.skip_backwards(first_change, link_of).then_some(read))
+    }
+
+    fn find_first_change(&self, log: &History) -> Result<LogOffset, ReadError> {
+        if let Some(&offset) = self.cache.known().first_changes.get(&self.revision) {
+            return Ok(offset);
+        }
+        let (_, first) =
+            log.revisions_from(Revision(self.revision.0 + 1))?.next().ok_or(ReadError::Absent)??;
+        let first_changes = &mut self.cache.0.write().expect(NO_PANIC).first_changes;
+        if first_changes.len() >= MAX_REVISIONS {
+            first_changes.pop_first();
+        }
+        first_changes.insert(self.revision, first.offset());
+        Ok(first.offset())
+    }
+
+    /// Returns the bytes read: none if the stretch around `offset` is known, is still being written, or would not be kept.
+    fn read_stretch(&self, offset: LogOffset, log: &History) -> u64 {
+        let (start, most_bytes) = (offset - offset % log.short_read(), IO_UNITS_OF_LINKS * log.io_unit);
+        let stretch = start..start + log.short_read();
+        let is_wanted = |known: &Known| {
+            let has_room =
+                known.bytes < most_bytes / 8 * 7 || known.stretches.range(..start).next().is_some();
+            has_room && !known.stretches.contains_key(&start)
+        };
+        if stretch.end > log.end.end || !is_wanted(&self.cache.known()) {
+            return 0;
+        }
+        // Damage only leaves links out. If the search needs such an entry, it reads that, and finds out.
+        let batch = log.reader.span(stretch.clone()).ok();
+        let changes = batch.iter().flat_map(entries).filter_map(|entry| effects(&entry.content).ok()?);
+        self.cache.keep(start, Links::of(stretch, changes), most_bytes);
+        batch.map_or(0, |batch| batch.bytes.len() as u64)
+    }
+}
