@@ -14,12 +14,12 @@ use super::history::{History, LinkCache, Shortcut};
 use super::outbox::Outbox;
 use super::state::State;
 use super::{Context, Finished};
-use crate::api::{Error, MemoryShare};
+use crate::api::{Error, MemoryShare, Request};
 use crate::config::Config;
 use crate::job::Priority;
 use crate::log::Replica;
 use caulk_consensus::Time;
-use caulk_kv::{self as kv, Deletions, HistoricalView, Keys, Revision, Rewind, Search};
+use caulk_kv::{self as kv, Command, Deletions, HistoricalView, Keys, Op, Revision, Rewind, Search};
 use caulk_storage::ReadError;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -51,7 +51,9 @@ const SMALL_POOL_BYTES: u64 = 64 << 20;
 const IDLE_SMALL_BYTES: u64 = 64 << 20;
 const TRIFLE_BYTES: u64 = 16 << 10;
 /// A larger view is made only for a read that has had a listing, and still wants it.
-const IO_UNITS_OF_FIRST_TRY: u64 = 8;
+const IO_UNITS_OF_FIRST_TRY: u64 = 32;
+/// The same for an [`Extent::Page`].
+const IO_UNITS_OF_FIRST_TRY_FOR_A_PAGE: u64 = 1;
 /// What is free of a client's share counts in these steps, so that a job is not run again for each few bytes more.
 const SHARE_STEP_BYTES: u64 = 16 << 20;
 
@@ -156,6 +158,34 @@ impl JobCharge {
     }
 }
 
+/// How much of its range a request is likely to look at.
+#[derive(Clone, Copy)]
+pub(super) enum Extent {
+    Page,
+    Whole,
+}
+
+impl Extent {
+    /// A transaction may hold only a few views, so it is spared listings as long as can be.
+    pub fn of(request: &Request) -> Extent {
+        match request {
+            Request::Kv { command: Command::Op(Op::Range(range)), .. }
+                if range.limit > 0 =>
+            {
+                Extent::Page
+            }
+            _ => Extent::Whole,
+        }
+    }
+
+    fn first_try_bytes(self, config: &Config) -> u64 {
+        match self {
+            Extent::Page => IO_UNITS_OF_FIRST_TRY_FOR_A_PAGE * config.io_unit_bytes,
+            Extent::Whole => IO_UNITS_OF_FIRST_TRY * config.io_unit_bytes,
+        }
+    }
+}
+
 pub(super) enum Found {
     Ready(HistoricalView),
     /// Ask again when a job has finished, or more has been applied.
@@ -170,6 +200,7 @@ pub(super) enum Found {
 pub(super) fn find(
     keys: &Keys,
     revision: Revision,
+    extent: Extent,
     held: Option<&[HistoricalView]>,
     share: Option<&Share>,
     cx: &mut Context,
@@ -213,11 +244,15 @@ pub(super) fn find(
     let pool = POOL_BYTES * (1 + store.memory_bytes() / (4 * POOL_BYTES));
     let mut wanted = Wanted { keys: keys.clone(), revision, is_wide, is_listing: false, allowance: u64::MAX };
     if let Some(held) = held {
+        let bytes_per_key = store.memory_bytes() / store.count(&Keys::all()).max(1) as u64;
+        let is_small_page = listing.is_some() && store.count(keys) as u64 * bytes_per_key <= SMALL_BYTES;
         wanted.is_listing = may_list && cx.views.too_little_for(&wanted).is_some();
         wanted.allowance = match cx.views.allowance(&wanted, held, pool, share, cx.out) {
             Ok(Some(allowance)) if may_list && !wanted.is_listing => {
-                allowance.min(IO_UNITS_OF_FIRST_TRY * cx.config.io_unit_bytes)
+                allowance.min(extent.first_try_bytes(cx.config))
             }
+            // Or the jobs for pages, which follow each other closely, would always have claimed the pool.
+            Ok(Some(_)) if is_small_page && cx.views.too_little_for(&wanted).is_none() => SMALL_BYTES,
             Ok(Some(allowance)) => allowance,
             Ok(None) => return Found::Later,
             Err(error) => return Found::Refused(error),

@@ -13,7 +13,7 @@
 
 use super::super::forwarder::WireReply;
 use super::super::history::{Committed, History};
-use super::super::views::{self, Found};
+use super::super::views::{self, Extent, Found};
 use super::super::{Context, Finished};
 use super::kind::{Rebuild, Write};
 use super::{Call, Calls, Stage};
@@ -139,7 +139,7 @@ impl Calls {
                 Err(NotRebuilt::Mismatch) => break Err(Error::OutcomeUnknown),
                 Err(NotRebuilt::Needs(keys, revision)) => (keys, revision),
             };
-            match views::find(&keys, revision, None, None, cx) {
+            match views::find(&keys, revision, Extent::Whole, None, None, cx) {
                 Found::Ready(view) => views.push(view),
                 Found::Refused(_) => break Err(Error::OutcomeUnknown),
                 // Each try may fail other reads of old revisions too, so history that is gone is not tried for long.

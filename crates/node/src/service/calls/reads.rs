@@ -13,7 +13,7 @@ use super::super::applier::Applier;
 use super::super::forwarder::{ForwardRequest, WireReply};
 use super::super::history::History;
 use super::super::state::State;
-use super::super::views::{self, Found};
+use super::super::views::{self, Extent, Found};
 use super::super::{Context, Finished};
 use super::effort::{Effort, ReadResult};
 use super::kind::Read;
@@ -406,7 +406,8 @@ impl Calls {
             }
             ReadResult::Needs(keys, revision) => {
                 let call = &self.calls[&number];
-                match views::find(&keys, revision, Some(&call.read().views), call.share.as_ref(), cx) {
+                let (extent, held) = (Extent::of(&call.request), &call.read().views);
+                match views::find(&keys, revision, extent, Some(held), call.share.as_ref(), cx) {
                     Found::Ready(view) => {
                         self.calls.get_mut(&number).expect("it is being served").read_mut().views.push(view);
                         self.block(number, cx);

@@ -178,5 +178,5 @@ impl Proposer {
 
 fn find_view(keys: &Keys, revision: Revision, work: &QueuedWrite, cx: &mut Context) -> views::Found {
     let share = cx.share_of(work.write.client);
-    views::find(keys, revision, Some(&work.views), share.as_ref(), cx)
+    views::find(keys, revision, views::Extent::Whole, Some(&work.views), share.as_ref(), cx)
 }
