@@ -13,6 +13,9 @@ pub struct Usage {
     pub peak_memory_bytes: u64,
     /// From the device: what the page cache supplied is not counted.
     pub disk_read_bytes: u64,
+    /// From files, whatever supplied them.
+    #[serde(default)]
+    pub file_read_bytes: u64,
     /// Sent to the device, or made dirty in the page cache. The file system's own journal is not counted.
     pub disk_written_bytes: u64,
 }
@@ -26,6 +29,7 @@ impl Usage {
             memory_bytes: field(&status, "VmRSS:")? * 1024,
             peak_memory_bytes: field(&status, "VmHWM:")? * 1024,
             disk_read_bytes: field(&io, "read_bytes:")?,
+            file_read_bytes: field(&io, "rchar:")?,
             disk_written_bytes: field(&io, "write_bytes:")?,
         })
     }
@@ -39,6 +43,7 @@ impl Usage {
                 memory_bytes: all.memory_bytes.max(one.memory_bytes),
                 peak_memory_bytes: all.peak_memory_bytes.max(one.peak_memory_bytes),
                 disk_read_bytes: all.disk_read_bytes + one.disk_read_bytes,
+                file_read_bytes: all.file_read_bytes + one.file_read_bytes,
                 disk_written_bytes: all.disk_written_bytes + one.disk_written_bytes,
             })
         })

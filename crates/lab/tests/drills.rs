@@ -61,6 +61,15 @@ fn far_past_saturation_load_is_shed_in_bounded_memory() -> Result<()> {
     Ok(())
 }
 
+/// H187. A page has 1 MB. One that makes a view of its whole list anew reads tens of those.
+#[test]
+fn a_page_at_an_old_revision_reads_little_of_the_log_however_many_lists_there_are() -> Result<()> {
+    let report = lab("old-pages --keys 30000 --uniform --rate 1500 --lists 12 --age 3s --duration 4s")?;
+    assert_eq!(report["wrong_pages"], 0);
+    assert!(report["read_bytes_per_page"].as_u64().is_some_and(|bytes| bytes < 5_000_000), "{report}");
+    Ok(())
+}
+
 #[test]
 fn comparisons_can_be_merged_and_plotted() -> Result<()> {
     let (dir, caulk) = (tempfile::tempdir()?, program("caulk")?);

@@ -11,6 +11,8 @@ pub enum Priority {
     Batch,
     /// A client waits for it, or soon will. Never held back.
     Client,
+    /// The same, for the old versions of one page of a list. It mostly waits for short reads, so more run at once.
+    Page,
     /// It gives a cluster its quorum back. The node that lacked least when its repair began goes first.
     Quorum {
         /// What the node lacked when its repair began.

@@ -40,7 +40,7 @@ pub const PRIORITY_NAMES: [&str; 5] = ["client", "quorum", "repair", "checkpoint
 /// A priority's position in [`PRIORITY_NAMES`].
 pub fn priority_class(priority: Priority) -> usize {
     match priority {
-        Priority::Batch | Priority::Client => 0,
+        Priority::Batch | Priority::Client | Priority::Page => 0,
         Priority::Quorum { .. } => 1,
         Priority::Repair | Priority::Loading { .. } => 2,
         Priority::Checkpoint => 3,

@@ -67,6 +67,7 @@ pub struct Report {
     wrong_pages: usize,
     /// Of all nodes, with the writes meanwhile.
     cpu_ms_per_page: f64,
+    read_bytes_per_page: u64,
     writes_per_second: f64,
     memory_before_bytes: u64,
     peak_memory_bytes: u64,
@@ -132,6 +133,7 @@ pub async fn run(args: Args) -> Result<Report> {
         median_ms: times[times.len() / 2].as_secs_f64() * 1e3,
         wrong_pages: lists.iter().map(|list| list.wrong_pages(&prefix, args.page_keys as usize)).sum(),
         cpu_ms_per_page: (after.cpu_seconds - before.cpu_seconds) * 1e3 / times.len() as f64,
+        read_bytes_per_page: (after.file_read_bytes - before.file_read_bytes) / times.len() as u64,
         writes_per_second: written as f64 / seconds,
         memory_before_bytes: before.memory_bytes,
         peak_memory_bytes: after.peak_memory_bytes,
@@ -235,11 +237,12 @@ impl fmt::Display for Report {
             writes_per_second,
             ..
         } = self;
-        let [before, peak] = [self.memory_before_bytes, self.peak_memory_bytes].map(format_size);
+        let [read, before, peak] =
+            [self.read_bytes_per_page, self.memory_before_bytes, self.peak_memory_bytes].map(format_size);
         write!(
             f,
             "{pages_per_second:.0} pages/s, {wrong_pages} wrong; median {median_ms:.1} ms, slowest {slowest_ms:.0} ms; \
-             {cpu_ms_per_page:.2} ms of CPU a page; {writes_per_second:.0} writes/s; memory {before}, at its peak {peak}"
+             {cpu_ms_per_page:.2} ms of CPU and {read} read a page; {writes_per_second:.0} writes/s; memory {before}, at its peak {peak}"
         )
     }
 }

@@ -1,6 +1,6 @@
 //! The store as of one committed entry, and what each kind of entry does to it.
 
-use caulk_consensus::{EntryId, Index, LeaderId, leaps_in_doubt};
+use caulk_consensus::{EntryId, Index, LeaderId, Offset, leaps_in_doubt};
 use caulk_kv::{Change, Deletions, Effects, Malformed, Record, Store};
 use caulk_storage::{Content, Entry};
 use std::collections::VecDeque;
@@ -9,6 +9,9 @@ use std::collections::VecDeque;
 const LEADERSHIPS_KEPT: usize = 16;
 /// Some 150,000 deletions of keys of 40 bytes.
 const IO_UNITS_OF_DELETIONS: u64 = 8;
+/// An entry with more of either is bulky.
+const BULKY_BYTES: u64 = 4 << 20;
+const BULKY_CHANGES: usize = 16_384;
 
 #[derive(Clone)]
 pub(super) struct State {
@@ -17,6 +20,8 @@ pub(super) struct State {
     pub deletions: Deletions,
     /// The size of all versions that have been replaced in it since it was loaded. A snapshot keeps those alive that go after it was taken.
     pub replaced_bytes: u64,
+    /// Where the last entry ends that takes much memory to decode, of those that were applied since it was loaded.
+    pub bulky_entry_end: Offset,
     /// The last entry applied.
     pub at: EntryId,
     /// No record of the log service lies after this entry.
@@ -48,6 +53,7 @@ impl State {
             store,
             deletions,
             replaced_bytes: 0,
+            bulky_entry_end: 0,
             at,
             last_record: at.index,
             leadership_ends: VecDeque::new(),
@@ -113,6 +119,9 @@ impl State {
                     self.replaced_bytes += change.previous.as_ref().map_or(0, Record::bytes);
                     observe(change);
                 })?;
+                if effects.changes().len() > BULKY_CHANGES || entry.id.end - entry.parent.end > BULKY_BYTES {
+                    self.bulky_entry_end = entry.id.end;
+                }
                 if effects.calls_for_checkpoint() {
                     tasks.checkpoint = Some((entry.id, self.store.clone()));
                 }

@@ -19,7 +19,7 @@ use crate::config::Config;
 use crate::job::Priority;
 use crate::log::Replica;
 use caulk_consensus::Time;
-use caulk_kv::{self as kv, Command, Deletions, HistoricalView, Keys, Op, Revision, Rewind, Search};
+use caulk_kv::{self as kv, Command, Deletions, HistoricalView, Keys, Op, Revision, Rewind, Search, Store};
 use caulk_storage::ReadError;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -33,9 +33,11 @@ const MAX_KEPT: usize = 128;
 const MAX_OUTGROWN: usize = 16;
 const KEPT_UNUSED: Duration = Duration::from_secs(3);
 /// A range with more keys than this is wide. Only one job at a time works on a wide one, which may take long and hold
-/// much memory. The other jobs keep it from delaying narrow ones.
+/// much memory. The second job keeps it from delaying narrow ones.
 const WIDE_KEYS: usize = 16_384;
-const MAX_JOBS: usize = 3;
+const MAX_JOBS: usize = 2;
+/// Besides those, for small pages. None is used while the log may have a bulky entry, for each job might decode that.
+const MAX_PAGE_JOBS: usize = 8;
 /// The most changes and keys in memory that the node's thread goes through in one step. Further views are left to jobs.
 const VISITS_PER_STEP: usize = 32_768;
 /// What any view counts for.
@@ -115,13 +117,37 @@ struct Wanted {
     revision: Revision,
     is_wide: bool,
     is_listing: bool,
+    priority: Priority,
     allowance: u64,
+}
+
+impl Wanted {
+    /// Whether it would be a small view even if all its keys had changed, to judge by the store's average key.
+    fn seems_small(&self, store: &Store) -> bool {
+        let bytes_per_key = store.memory_bytes() / store.count(&Keys::all()).max(1) as u64;
+        !self.is_wide && store.count(&self.keys) as u64 * bytes_per_key <= SMALL_BYTES
+    }
 }
 
 /// What it makes that from.
 enum Start {
     Present(Rewind, Deletions),
     Listing(HistoricalView),
+}
+
+impl Start {
+    /// `None` if the view is not worth a try, since its read `may_list` instead.
+    fn search(self, wanted: &Wanted, may_list: bool) -> Option<Search> {
+        let Wanted { ref keys, is_listing, allowance, .. } = *wanted;
+        Some(match self {
+            Start::Listing(listing) => Search::for_page(&listing, keys, allowance),
+            Start::Present(rewind, deletions) if is_listing => {
+                Search::new(rewind.into_listing(), &deletions, allowance)
+            }
+            Start::Present(rewind, _) if may_list && rewind.seems_larger_than(allowance) => return None,
+            Start::Present(rewind, deletions) => Search::new(rewind, &deletions, allowance),
+        })
+    }
 }
 
 pub(super) struct Rewound {
@@ -169,11 +195,7 @@ impl Extent {
     /// A transaction may hold only a few views, so it is spared listings as long as can be.
     pub fn of(request: &Request) -> Extent {
         match request {
-            Request::Kv { command: Command::Op(Op::Range(range)), .. }
-                if range.limit > 0 =>
-            {
-                Extent::Page
-            }
+            Request::Kv { command: Command::Op(Op::Range(range)), .. } if range.limit > 0 => Extent::Page,
             _ => Extent::Whole,
         }
     }
@@ -233,26 +255,36 @@ pub(super) fn find(
     if holds > TRIFLE_BYTES && cache.small_bytes_held > SMALL_POOL_BYTES {
         return Found::Refused(Error::Overloaded);
     }
+    let mut wanted = Wanted {
+        keys: keys.clone(),
+        revision,
+        is_wide,
+        is_listing: false,
+        priority: Priority::Client,
+        allowance: u64::MAX,
+    };
+    let is_small_page =
+        listing.is_some() && wanted.seems_small(store) && cache.too_little_for(&wanted).is_none();
+    if is_small_page && state.bulky_entry_end <= cx.replica.trim().end {
+        wanted.priority = Priority::Page;
+    }
     let is_in_the_way =
         |job: &Wanted| job.revision == revision && job.keys.covers(keys) || job.is_wide && is_wide;
-    if cache.running.len() >= MAX_JOBS || cache.running.iter().any(is_in_the_way) {
+    if !cache.has_job_for(wanted.priority) || cache.running.iter().any(is_in_the_way) {
         return Found::Later;
     }
     let Some(history) = History::of(cx).filter(|_| cx.now >= cx.views.retry_at) else {
         return Found::Unavailable;
     };
     let pool = POOL_BYTES * (1 + store.memory_bytes() / (4 * POOL_BYTES));
-    let mut wanted = Wanted { keys: keys.clone(), revision, is_wide, is_listing: false, allowance: u64::MAX };
     if let Some(held) = held {
-        let bytes_per_key = store.memory_bytes() / store.count(&Keys::all()).max(1) as u64;
-        let is_small_page = listing.is_some() && store.count(keys) as u64 * bytes_per_key <= SMALL_BYTES;
         wanted.is_listing = may_list && cx.views.too_little_for(&wanted).is_some();
         wanted.allowance = match cx.views.allowance(&wanted, held, pool, share, cx.out) {
             Ok(Some(allowance)) if may_list && !wanted.is_listing => {
                 allowance.min(extent.first_try_bytes(cx.config))
             }
             // Or the jobs for pages, which follow each other closely, would always have claimed the pool.
-            Ok(Some(_)) if is_small_page && cx.views.too_little_for(&wanted).is_none() => SMALL_BYTES,
+            Ok(Some(_)) if is_small_page => SMALL_BYTES,
             Ok(Some(allowance)) => allowance,
             Ok(None) => return Found::Later,
             Err(error) => return Found::Refused(error),
@@ -267,16 +299,9 @@ pub(super) fn find(
         .then(|| Shortcut::new(cx.views.links.get_or_insert_default(), revision));
     cx.views.running.push(wanted.clone());
     let mut charge = share.cloned().map(JobCharge::new);
-    cx.out.spawn("rewind", Priority::Client, move |_| {
-        let search = match start {
-            Start::Listing(listing) => Search::for_page(&listing, &wanted.keys, wanted.allowance),
-            Start::Present(rewind, deletions) if wanted.is_listing => {
-                Search::new(rewind.into_listing(), &deletions, wanted.allowance)
-            }
-            Start::Present(rewind, _) if may_list && rewind.seems_larger_than(wanted.allowance) => {
-                return Finished::HistoricalView(Rewound { wanted, result: Ok(None), charge });
-            }
-            Start::Present(rewind, deletions) => Search::new(rewind, &deletions, wanted.allowance),
+    cx.out.spawn("rewind", wanted.priority, move |_| {
+        let Some(search) = start.search(&wanted, may_list) else {
+            return Finished::HistoricalView(Rewound { wanted, result: Ok(None), charge });
         };
         let result = history.rewind(search, shortcut, |search| {
             if let Some(charge) = &mut charge
@@ -306,6 +331,11 @@ fn small_bytes(view: &HistoricalView) -> u64 {
 }
 
 impl ViewCache {
+    fn has_job_for(&self, priority: Priority) -> bool {
+        let most = if priority == Priority::Page { MAX_PAGE_JOBS } else { MAX_JOBS };
+        self.running.iter().filter(|job| job.priority == priority).count() < most
+    }
+
     /// The largest allowance that this view has outgrown.
     fn too_little_for(&self, wanted: &Wanted) -> Option<u64> {
         let tried = self.outgrown.iter().filter(|job| {
@@ -485,7 +515,14 @@ mod tests {
     #[test]
     fn a_view_is_allowed_no_more_than_is_free_in_its_clients_share() {
         let (keys, revision) = (Keys::default(), Revision(1));
-        let wanted = Wanted { keys, revision, is_wide: false, is_listing: false, allowance: 64 << 20 };
+        let wanted = Wanted {
+            keys,
+            revision,
+            is_wide: false,
+            is_listing: false,
+            priority: Priority::Client,
+            allowance: 64 << 20,
+        };
         let mut cache = ViewCache::default();
         let allowance = |cache: &mut ViewCache, free| {
             let share: Share = share_with(free);

@@ -12,6 +12,7 @@ use std::sync::{Arc, mpsc};
 use tokio::sync::Semaphore;
 
 const THREADS_PER_CLASS: usize = 4;
+const THREADS_FOR_PAGES: usize = 8;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -19,16 +20,17 @@ pub(crate) struct Jobs {
     budget: Budget,
     /// The last is for clients. What queues here is bounded by the node, which counts its jobs.
     threads: [Arc<Semaphore>; CLASSES + 1],
+    pages: Arc<Semaphore>,
     batches: OnceCell<mpsc::Sender<Task>>,
 }
 
 impl Jobs {
     /// What the runtime's pool of blocking threads must be able to give.
-    pub const MAX_THREADS: usize = (CLASSES + 1) * THREADS_PER_CLASS;
+    pub const MAX_THREADS: usize = (CLASSES + 1) * THREADS_PER_CLASS + THREADS_FOR_PAGES;
 
     pub fn new(budget: Budget) -> Jobs {
         let threads = std::array::from_fn(|_| Arc::new(Semaphore::new(THREADS_PER_CLASS)));
-        Jobs { budget, threads, batches: OnceCell::new() }
+        Jobs { budget, threads, pages: Arc::new(Semaphore::new(THREADS_FOR_PAGES)), batches: OnceCell::new() }
     }
 
     pub fn start(&self, job: Job, finish: impl FnOnce(Done) + Send + 'static) {
@@ -41,7 +43,10 @@ impl Jobs {
                 .send(Box::new(run))
                 .expect("a panic ends the process");
         }
-        let threads = self.threads[class_of(priority).unwrap_or(CLASSES)].clone();
+        let threads = match priority {
+            Priority::Page => self.pages.clone(),
+            _ => self.threads[class_of(priority).unwrap_or(CLASSES)].clone(),
+        };
         tokio::spawn(async move {
             let permit = threads.acquire_owned().await;
             tokio::task::spawn_blocking(move || {

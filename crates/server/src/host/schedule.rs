@@ -39,7 +39,7 @@ const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
 /// `None` for work that a client waits for, which never queues.
 pub(super) fn class_of(priority: Priority) -> Option<usize> {
     match priority {
-        Priority::Batch | Priority::Client => None,
+        Priority::Batch | Priority::Client | Priority::Page => None,
         Priority::Quorum { lacking_bytes } => Some(QUORUM + rank(lacking_bytes >> 20, QUORUM_CLASSES)),
         Priority::Repair => Some(REPAIR),
         Priority::Loading { behind_bytes } => Some(REPAIR + rank(behind_bytes >> 24, FOLLOWER_CLASSES)),
