@@ -110,7 +110,7 @@ pub async fn run(args: Args) -> Result<Report> {
     let mut prefix = Prefix::empty("listed", args.keys, args.value_bytes);
     prefix.fill(&connect().await).await?;
 
-    let start = Instant::now() + args.age + Duration::from_secs(1);
+    let start = Instant::now() + args.age + Duration::from_secs(3);
     let run = Arc::new(Run { end: start + args.duration, args, prefix, writes: Mutex::default() });
     let writer = tokio::spawn(run.clone().write(connect().await));
     sleep_until(start).await;
