@@ -1,6 +1,6 @@
 //! A call: its names, its function with the message types hidden, and its counters.
 
-use super::client::{Charge, Client, too_many_requests};
+use super::client::{Charge, Client, LARGE_BYTES, too_many_requests};
 use super::record::CallMetrics;
 use crate::admission::Resource;
 use crate::api::services::outline::Outline;
@@ -21,12 +21,35 @@ const OFFLOAD_BYTES: usize = 1 << 20;
 static OFFLOAD_THREADS: Semaphore = Semaphore::const_new(4);
 
 pub type Messages = BoxStream<'static, Answer<Bytes>>;
-/// It is given the room that has been reserved for its answer, if any.
-pub type UnaryFn = Box<dyn Fn(Arc<Backend>, Arc<Client>, Bytes, Option<Charge>) -> Running + Send + Sync>;
+pub type UnaryFn = Box<dyn Fn(Arc<Backend>, Bytes, Recipient) -> Running + Send + Sync>;
 pub type Running = BoxFuture<'static, Answer<Ran>>;
 /// Only the piece that begins a message has a prefix.
 pub type Pieces = BoxStream<'static, Answer<(Bytes, Piece)>>;
 pub type StreamFn = Box<dyn Fn(Arc<Backend>, Messages) -> Pieces + Send + Sync>;
+
+/// Where the answer of a unary call goes.
+pub struct Recipient {
+    pub client: Arc<Client>,
+    pub dialect: Dialect,
+    /// The room that it has waited for.
+    pub reserved: Option<Charge>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Dialect {
+    Grpc,
+    Json,
+}
+
+impl Dialect {
+    /// A list is held in both forms while it is translated, and base64 is a third longer.
+    fn room_for(self, length: usize) -> usize {
+        match self {
+            Dialect::Json if length >= LARGE_BYTES => length / 3 * 7,
+            _ => length,
+        }
+    }
+}
 
 /// How a run of a unary call has ended.
 pub enum Ran {
@@ -111,15 +134,14 @@ impl Call {
         A: Message + 'static,
         F: Future<Output = Answer<A>> + Send + 'static,
     {
-        let function =
-            Function::Unary(Box::new(move |backend, client, request, reserved| match decode(request) {
-                Ok(request) => {
-                    let only_reads = only_reads(&request);
-                    let encode = move |response| encode_offloaded(response, client, reserved, only_reads);
-                    function(backend, request).and_then(encode).boxed()
-                }
-                Err(error) => future::err(error).boxed(),
-            }));
+        let function = Function::Unary(Box::new(move |backend, request, recipient| match decode(request) {
+            Ok(request) => {
+                let only_reads = only_reads(&request);
+                let encode = move |response| encode_offloaded(response, recipient, only_reads);
+                function(backend, request).and_then(encode).boxed()
+            }
+            Err(error) => future::err(error).boxed(),
+        }));
         Call::new(name, paths, function)
     }
 
@@ -225,18 +247,18 @@ pub(super) async fn offload<T: Send + 'static>(bytes: usize, work: impl FnOnce()
 
 async fn encode_offloaded(
     response: impl Message + 'static,
-    client: Arc<Client>,
-    reserved: Option<Charge>,
+    Recipient { client, dialect, reserved }: Recipient,
     only_reads: bool,
 ) -> Answer<Ran> {
     let length = response.encoded_len();
-    match client.room_for(length, reserved) {
+    let bytes = dialect.room_for(length);
+    match client.room_for(bytes, reserved) {
         Some(room) => {
             offload(length, move || Ok(Ran::Answered(room.carry(frame(response, length, length)?)))).await
         }
-        None if only_reads => Ok(Ran::NeedsRoom(length)),
+        None if only_reads => Ok(Ran::NeedsRoom(bytes)),
         None => {
-            client.drop_answer(length);
+            client.drop_answer(bytes);
             Err(errors::status(Error::TimedOut))
         }
     }

@@ -26,7 +26,7 @@ use tonic::Status;
 
 /// A smaller answer, such as most writes have, is never dropped. It counts as an open call, which takes about as much memory.
 const SMALL_BYTES: usize = 4 << 10;
-const LARGE_BYTES: usize = 4 << 20;
+pub(super) const LARGE_BYTES: usize = 4 << 20;
 /// A connection with no more than this unread is taken to be reading.
 const READING_BYTES: usize = 4 << 20;
 /// What it costs to queue one message of a stream, besides its bytes.

@@ -4,7 +4,7 @@
 //! each wrapped in `result`.
 
 use super::body::{self, respond};
-use super::call::{Call, Function, Messages, PREFIX_BYTES, offload};
+use super::call::{Call, Dialect, Function, Messages, PREFIX_BYTES, offload};
 use super::outgoing::Framing;
 use super::reader::Reader;
 use super::to_json::{self, DESCRIPTORS};
@@ -66,7 +66,7 @@ where
     let (function, requests) = match &call.function {
         Function::Unary(function) => {
             let request = only_object(reader, input, limit);
-            let response = transports.unary(call, function, head, request).await?;
+            let response = transports.unary(call, function, Dialect::Json, head, request).await?;
             // It keeps its room until the JSON is charged, or a read that waits would take that.
             let json = translate(method.output(), response.clone(), Piece::Whole, ["", ""]).await?;
             return Ok(respond(StatusCode::OK, "application/json", json.into()));

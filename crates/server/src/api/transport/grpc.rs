@@ -1,7 +1,7 @@
 //! gRPC over HTTP/2: messages behind a five-byte prefix, and the status in the trailers.
 
 use super::body::respond;
-use super::call::{Function, Messages, PREFIX_BYTES};
+use super::call::{Dialect, Function, Messages, PREFIX_BYTES};
 use super::compression::{Encoding, expand};
 use super::outgoing::Framing;
 use super::reader::Reader;
@@ -39,7 +39,7 @@ where
     let reader = transports.reader(request.into_body());
     let body = match &call.function {
         Function::Unary(function) => {
-            match transports.unary(call, function, head, only_message(reader, form)).await {
+            match transports.unary(call, function, Dialect::Grpc, head, only_message(reader, form)).await {
                 Ok(response) => Body { trailers: Some(trailers(None)), ..response.into() },
                 Err(error) => return error.into_http(),
             }

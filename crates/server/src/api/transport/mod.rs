@@ -26,7 +26,7 @@ use super::services::{Answer, Backend, Piece, errors};
 use crate::admission::{Admitted, Claim, Resource};
 use crate::tls::Tls;
 use bytes::Bytes;
-use call::{Messages, Pieces, Ran, Running, StreamFn, UnaryFn};
+use call::{Dialect, Messages, Pieces, Ran, Recipient, Running, StreamFn, UnaryFn};
 use caulk_node::Error;
 use client::too_many_requests;
 use futures_util::{StreamExt, stream};
@@ -124,6 +124,7 @@ impl Transports {
         &self,
         call: &Call,
         function: &UnaryFn,
+        dialect: Dialect,
         Head { backend, needs_leader, deadline }: Head,
         request: impl Future<Output = Answer<(Bytes, Claim)>>,
     ) -> Answer<Bytes> {
@@ -143,7 +144,8 @@ impl Transports {
             }
             let (timeout, mut reserved) = (self.settings.request_timeout, None);
             loop {
-                let run = || function(backend.clone(), self.client.clone(), request.clone(), reserved);
+                let recipient = Recipient { client: self.client.clone(), dialect, reserved };
+                let run = || function(backend.clone(), request.clone(), recipient);
                 let ran = if call.waits_for_others {
                     run().await
                 } else {
