@@ -91,6 +91,7 @@ The entries assume that you know Raft and etcd, and these six things.
 
 - [Entries record effects, and history lives in the log](history.md)
 - [Reading an old revision without reading all that was written since](reading-old-revisions.md)
+- [Many lists in pages, each at an old revision](pages-at-old-revisions.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
 - [A write outlives its leader](writes-in-flight.md)
 - [A token is a random number, and the log says whose it is](tokens.md)

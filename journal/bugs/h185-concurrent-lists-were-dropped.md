@@ -9,7 +9,8 @@ dropped". etcd answered all. Transactions that only read failed alike, as "reque
 that was meant for those who do not read.
 
 **Fix.** The answer is still dropped, but the call stays. It waits in its address's line for room of that size, and reads again.
-That goes for every call that only reads. Connections take turns in the line, and one that reads may pass one that does not.
+That goes for every call that only reads. Connections take turns in the line, and one that reads may pass one that does not. A list that goes out as JSON
+now counts for both its forms: otherwise thirty of them took a node to within 4 MB of the 512 that clients may cost it.
 
 **Cost.** A read that has waited is computed twice. A client that does not read is refused after 7 s, and not at once. The line counts as standing while no
 whole answer leaves, so a connection that takes 192 MiB of answers side by side, at under 27 MB/s, still has its further ones refused. The answer to a write cannot be made

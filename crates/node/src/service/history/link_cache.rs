@@ -8,39 +8,38 @@ use super::{History, effects};
 use caulk_kv::{Links, LogOffset, Revision, Search};
 use caulk_storage::{ReadError, entries};
 use std::collections::BTreeMap;
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Some 1.4 million changes.
 const IO_UNITS_OF_LINKS: u64 = 32;
 /// A place in the map, and the allocator's rounding.
 const BYTES_PER_STRETCH: u64 = 64;
 const MAX_REVISIONS: usize = 1024;
-const NO_PANIC: &str = "a panic ends the process";
 
-/// Clones share it.
+/// Clones share it. It is locked only for a moment at a time, since on a busy machine all jobs would wait for one that is not running.
 #[derive(Clone, Default)]
-pub(in crate::service) struct LinkCache(Arc<RwLock<Known>>);
+pub(in crate::service) struct LinkCache(Arc<Mutex<Known>>);
 
 #[derive(Default)]
 struct Known {
     /// By where each begins. All are as long as a short read.
-    stretches: BTreeMap<LogOffset, Links>,
+    stretches: BTreeMap<LogOffset, Arc<Links>>,
     bytes: u64,
     /// Where the entry was written that led on from each.
     first_changes: BTreeMap<Revision, LogOffset>,
 }
 
 impl LinkCache {
-    fn known(&self) -> RwLockReadGuard<'_, Known> {
-        self.0.read().expect(NO_PANIC)
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.0.lock().expect("a panic ends the process")
     }
 
     /// The oldest stretches make way, since every search begins with the newest.
     fn keep(&self, start: LogOffset, links: Links, most_bytes: u64) {
-        let bytes = |links: Links| links.bytes() + BYTES_PER_STRETCH;
-        let known = &mut *self.0.write().expect(NO_PANIC);
+        let bytes = |links: Arc<Links>| links.bytes() + BYTES_PER_STRETCH;
+        let known = &mut *self.known();
         known.bytes += links.bytes() + BYTES_PER_STRETCH;
-        known.bytes -= known.stretches.insert(start, links).map_or(0, bytes);
+        known.bytes -= known.stretches.insert(start, links.into()).map_or(0, bytes);
         while known.bytes > most_bytes {
             known.bytes -= known.stretches.pop_first().map_or(0, |(_, oldest)| bytes(oldest));
         }
@@ -71,8 +70,14 @@ impl Shortcut {
             None => *self.first_change.insert(self.find_first_change(log)?),
         };
         let read = if offset >= first_change { self.read_stretch(offset, log) } else { 0 };
-        let known = self.cache.known();
-        let link_of = |key: &[u8], at| known.stretches.get(&(at - at % log.short_read()))?.get(key, at);
+        let mut last: Option<(LogOffset, Arc<Links>)> = None;
+        let link_of = |key: &[u8], at| {
+            let start = at - at % log.short_read();
+            if last.as_ref().is_none_or(|&(known, _)| known != start) {
+                last = Some((start, self.cache.known().stretches.get(&start)?.clone()));
+            }
+            last.as_ref()?.1.get(key, at)
+        };
         Ok(search.skip_backwards(first_change, link_of).then_some(read))
     }
 
@@ -82,7 +87,7 @@ impl Shortcut {
         }
         let (_, first) =
             log.revisions_from(Revision(self.revision.0 + 1))?.next().ok_or(ReadError::Absent)??;
-        let first_changes = &mut self.cache.0.write().expect(NO_PANIC).first_changes;
+        let first_changes = &mut self.cache.known().first_changes;
         if first_changes.len() >= MAX_REVISIONS {
             first_changes.pop_first();
         }
