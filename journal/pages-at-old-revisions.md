@@ -33,14 +33,23 @@ With even writes, that is 130 reads of about 8 kB, and 1 MB a page. At an estima
 
 ## Figures
 
-One node, and eight lists. **The machine was very busy,** with a load of 60 to 190 on 32 cores, and these are single runs. Trust the CPU, and not the pages. etcd is 3.5.1, which counts
+One node, and eight lists. **The machine was very busy,** with a load of 60 to 230 on 32 cores, and these are single runs. Trust the CPU, and not the pages. etcd is 3.5.1, which counts
 the rest of the range for each page, and so does worse on a busy machine. A newer one was not at hand. Files were in memory, unless it says otherwise.
 
 | Pages a second (ms of CPU for each) | etcd | Before | Now |
 |---|---|---|---|
-TABLE
+| 100,000 keys of 2 kB, 10 s old, skewed writes | 33 (37) | 72 (10.7) | 203 (4.3) |
+| Even writes | 43 (46) | 36 (51) | 174 (5.0) |
+| The same on a disk | 15 (60); 26 (54) | 5 (190) | 109 (6.7) |
+| 1 s old, skewed | 20 (54) | 132 (6.0) | 140 (3.7) |
+| Values of 100 B, even | 27 (57) | 167 (5.8) | 464 (1.6) |
+| A million keys of 430 B, even | 5 (289) | 167 (5.9) | 322 (1.9) |
+| Values of 430 B, 4 minutes old, even | 16 (87) | Timed out | 155 (11) |
 
-With even writes of 2 kB, the CPU is under twice the roofline. The profile is flat, and half of it is the jobs'.
+Only the first row's runs were side by side. In the others, "now" mostly had the higher load, and from the third on it lacked the last change to the lock. At a load of 60 to 90, etcd got 120 in the first row.
+The slowest page of that row fell from 8.9 s to 0.4.
+
+With even writes of 2 kB, the CPU is twice the roofline. The profile is flat, and half of it is the jobs'.
 
 What each change gains was not measured apart, except for these two:
 
@@ -53,6 +62,8 @@ What each change gains was not measured apart, except for these two:
 
 - **We guessed that whole views were better for small values,** since one sweep finds them all. But wide views are made one at a time, so the eighth list waited for seconds.
 - **An early listing for every read** would have doubled the views that a transaction needs, of which it may have 16. So only a lone range with a `limit` gets one.
+- **Two runs got only 22 and 26 pages a second,** at a load of 180. Jobs then held a lock for reading while they followed a trail, and we suspect that they queued behind one that
+  was not running. It is now held for one look-up. That is not proven: the old lock got 188 in a later run, beside the new one's 203.
 - **The first test passed without the fix.** With few changes, the old code read only 3.4 MB a page.
 
 ## What stays slow
