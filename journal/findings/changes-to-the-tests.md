@@ -416,3 +416,4 @@ The rack drills of `drills.rs` pass `--lasting 3s`. The drill now watches the fu
 |---|---|---|
 | Four scripts in `forced_recovery/` name another voter in an election. In `row2_three_serving_nodes`, the leader has noticed after 1 s that it cannot commit. H26's link is slower, 1,500 ms for 1,100 | L81's messages draw other dice. H26's script had begun to pass by luck | |
 | After an excused lost write, seeds no longer judge the revisions in a deposed leader's entries | Usual seed 1370 met K13, which no recovery can prevent. Its own script still fails | |
+| Two scripts in `away/` about a slow leader print 35 ms for 34, and another voter in an election | Their load has paged reads at old revisions, which run other jobs since H187, and so probably draw other dice. The stories and their outcomes are the same | |
