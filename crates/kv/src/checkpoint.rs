@@ -18,6 +18,7 @@ use crate::codec::{Malformed, Sink, Source};
 use crate::gaps::Gaps;
 use crate::leases::{Lease, MAX_TTL_SECONDS};
 use crate::record::Record;
+use crate::sorted::{SortedKeys, Stretch};
 use crate::store::Store;
 use crate::trim_units::TrimUnits;
 use std::sync::Arc;
@@ -105,10 +106,34 @@ fn cut<T>(
     })
 }
 
+/// A chunk on its way to a [`Loader`]. Making one is most of the work of loading, and any thread can do it.
+pub struct Decoded(Contents);
+
+enum Contents {
+    Keys(Stretch),
+    /// As it came.
+    Other(Vec<u8>),
+}
+
+impl Decoded {
+    /// It needs no other chunk.
+    pub fn new(chunk: &[u8]) -> Result<Decoded, Malformed> {
+        let Some(records) = chunk.strip_prefix(&[KEYS]) else {
+            return Ok(Decoded(Contents::Other(chunk.into())));
+        };
+        let (from, mut stretch) = (&mut Source(records), Stretch::default());
+        while !from.is_empty() {
+            stretch.push(Record::decode(from)?)?;
+        }
+        Ok(Decoded(Contents::Keys(stretch)))
+    }
+}
+
 /// Makes a store from its chunks, given in order.
 #[derive(Default)]
 pub struct Loader {
     store: Store,
+    keys: SortedKeys,
     /// How many leases, keys, and users, roles and tokens the first chunk announced.
     expected: Option<(u64, u64, u64)>,
 }
@@ -116,6 +141,19 @@ pub struct Loader {
 impl Loader {
     /// Takes the next chunk.
     pub fn push(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        self.push_decoded(Decoded::new(chunk)?)
+    }
+
+    /// Takes the next chunk, of which the slow part has been done elsewhere.
+    pub fn push_decoded(&mut self, chunk: Decoded) -> Result<(), Malformed> {
+        match chunk.0 {
+            Contents::Keys(stretch) if self.expected.is_some() => self.keys.append(stretch, &mut self.store),
+            Contents::Keys(_) => Err(Malformed),
+            Contents::Other(chunk) => self.push_other(&chunk),
+        }
+    }
+
+    fn push_other(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         let (&kind, rest) = chunk.split_first().ok_or(Malformed)?;
         let (from, store) = (&mut Source(rest), &mut self.store);
         match (kind, self.expected) {
@@ -134,17 +172,12 @@ impl Loader {
                     store.gaps = Gaps::decode(from)?;
                 }
             }
-            (LEASES, Some(_)) if store.key_count() == 0 => {
+            (LEASES, Some(_)) if self.keys.is_empty() => {
                 while !from.is_empty() {
                     let (id, ttl_seconds) = (LeaseId(from.signed()?), from.natural()?.min(MAX_TTL_SECONDS));
                     let (deadline, fresh) = (from.number()?, from.number()?.checked_sub(1));
                     let fresh = fresh.map(u32::try_from).transpose().or(Err(Malformed))?.map(Margin);
                     store.leases.insert(Lease::new(id, ttl_seconds, deadline, fresh));
-                }
-            }
-            (KEYS, Some(_)) => {
-                while !from.is_empty() {
-                    store.set(Record::decode(from)?);
                 }
             }
             (AUTH, Some(_)) => {
@@ -158,7 +191,8 @@ impl Loader {
     }
 
     /// The store, unless chunks are missing.
-    pub fn finish(self) -> Result<Store, Malformed> {
+    pub fn finish(mut self) -> Result<Store, Malformed> {
+        self.keys.finish(&mut self.store);
         let whole = self.expected
             == Some((self.store.lease_count(), self.store.key_count(), self.store.auth.count()));
         if whole { Ok(self.store) } else { Err(Malformed) }

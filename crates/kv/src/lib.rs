@@ -32,6 +32,7 @@ mod rebuild;
 mod recent;
 mod record;
 mod search;
+mod sorted;
 mod store;
 mod tree;
 mod trim_units;
@@ -41,7 +42,7 @@ mod write_id;
 
 pub use api::*;
 pub use auth::Grants;
-pub use checkpoint::Loader;
+pub use checkpoint::{Decoded, Loader};
 pub use codec::Malformed;
 pub use deletions::Deletions;
 pub use effects::{Action, Effects, PrevVersion};

@@ -24,8 +24,8 @@ const LEASE_MEMORY_BYTES: u64 = 320;
 pub struct Store {
     pub(crate) keys: Tree<Record>,
     /// The size of the records in `keys`, and the sum of their [`Record::memory_bytes`].
-    record_bytes: u64,
-    record_memory_bytes: u64,
+    pub(crate) record_bytes: u64,
+    pub(crate) record_memory_bytes: u64,
     pub(crate) leases: Leases,
     /// The lease clock, in milliseconds.
     pub(crate) clock: u64,

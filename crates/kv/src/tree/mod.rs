@@ -7,6 +7,10 @@
 //! A look-up's time goes into missing the cache. So keys that lie outside their items are seldom compared: a
 //! leaf has a hash of each, and a branch eight bytes of each. And [`Tree::warm`] lets many look-ups wait together.
 
+mod bulk;
+
+pub(crate) use bulk::{Builder, Run};
+
 use std::borrow::Borrow;
 use std::hint::black_box;
 use std::ops::Range;
@@ -175,6 +179,11 @@ impl<T: Item> Tree<T> {
             }
             level = level.iter().flat_map(Child::children).cloned().collect();
         }
+        Tree::above(level)
+    }
+
+    /// The tree of these nodes, which are in order and of one height.
+    fn above(mut level: Vec<Child<T>>) -> Tree<T> {
         while level.len() > 1 {
             let (count, parents, mut rest) = (level.len(), level.len().div_ceil(WIDTH), level.into_iter());
             let parent = |at| Branch::new(rest.by_ref().take((count + at) / parents).collect());
@@ -301,7 +310,7 @@ impl<T: Item> Node<T> {
                 at + 1
             }
         };
-        // Keys that arrive in order, as from a checkpoint, would otherwise leave every node half empty.
+        // Keys that arrive in order would otherwise leave every node half empty.
         (None, self.split_if_wide(if grew_at == WIDTH { WIDTH * 3 / 4 } else { WIDTH / 2 }))
     }
 
@@ -477,10 +486,10 @@ mod tests {
     use std::collections::BTreeSet;
     use std::fmt::Debug;
 
-    type Key = Arc<[u8]>;
+    pub type Key = Arc<[u8]>;
 
     /// Keys that are prefixes of each other, that differ only far in, and that end in zeros.
-    fn key(number: u16) -> Key {
+    pub fn key(number: u16) -> Key {
         let stems: [&[u8]; 4] = [b"", b"\0", b"/registry/pods/", b"/registry/pods/of/one/long/name/"];
         let digits =
             std::iter::successors(Some(number / 4), |rest| Some(rest / 3)).take_while(|&rest| rest > 0);
@@ -488,7 +497,7 @@ mod tests {
     }
 
     /// Returns the height.
-    fn check_shape<T: Item>(node: &Node<T>, is_root: bool) -> usize {
+    pub(super) fn check_shape<T: Item>(node: &Node<T>, is_root: bool) -> usize {
         assert!(node.width() <= WIDTH && (is_root || node.width() >= WIDTH / 4));
         let Node::Branch(Branch { children, .. }) = node else { return 0 };
         let heights: BTreeSet<usize> = children.iter().map(|child| check_shape(&child.node, false)).collect();
