@@ -49,7 +49,7 @@ pub trait Pace {
     }
 
     /// Pays for each of `reads`, and gives it to `apply`, until that returns false. With a thread to spare, the next
-    /// few are read meanwhile.
+    /// few are read meanwhile, and with more, several are [decoded](Read::decode) at once.
     fn read_ahead(
         &mut self,
         reads: &mut dyn Iterator<Item = Read>,
@@ -77,21 +77,68 @@ impl Pace for Unpaced {
 pub struct Read {
     /// Its size on the disk.
     pub bytes: u64,
-    found: Box<dyn Any + Send>,
+    found: Found,
+    decoder: Option<Box<dyn FnOnce(Found) -> Found + Send>>,
+}
+
+type Found = Box<dyn Any + Send>;
+
+impl Read {
+    /// Whether [`Read::decode`] has anything to do.
+    pub fn is_raw(&self) -> bool {
+        self.decoder.is_some()
+    }
+
+    /// Does the work on it that depends on no other read. If this is not called, that is done as it is applied.
+    pub fn decode(self) -> Read {
+        let Some(decoder) = self.decoder else { return self };
+        Read { bytes: self.bytes, found: decoder(self.found), decoder: None }
+    }
 }
 
 /// [`Pace::read_ahead`] for reads of one type, each with its size. It stops at the first error.
 pub(crate) fn read_ahead<T: Any + Send, E: Send>(
     pace: &mut dyn Pace,
     reads: impl Iterator<Item = (T, u64)>,
+    apply: impl FnMut(T) -> Result<(), E> + Send,
+) -> Result<(), E> {
+    apply_reads(
+        pace,
+        reads.map(|(found, bytes)| Read { bytes, found: Box::new(found), decoder: None }),
+        apply,
+    )
+}
+
+/// The same, for reads that each go through `decode` first. That may happen to several at once.
+pub(crate) fn decode_ahead<T: Any + Send, U: Any + Send, E: Send>(
+    pace: &mut dyn Pace,
+    reads: impl Iterator<Item = (T, u64)>,
+    decode: impl Fn(T) -> U + Clone + Send + 'static,
+    apply: impl FnMut(U) -> Result<(), E> + Send,
+) -> Result<(), E> {
+    let reads = reads.map(|(found, bytes)| {
+        let decode = decode.clone();
+        let decoder = Box::new(move |found| Box::new(decode(unbox(found))) as Found);
+        Read { bytes, found: Box::new(found), decoder: Some(decoder) }
+    });
+    apply_reads(pace, reads, apply)
+}
+
+fn apply_reads<T: Any, E: Send>(
+    pace: &mut dyn Pace,
+    mut reads: impl Iterator<Item = Read>,
     mut apply: impl FnMut(T) -> Result<(), E> + Send,
 ) -> Result<(), E> {
     let mut result = Ok(());
-    pace.read_ahead(&mut reads.map(|(found, bytes)| Read { bytes, found: Box::new(found) }), &mut |read| {
-        result = apply(*read.found.downcast().expect("it was boxed just above"));
+    pace.read_ahead(&mut reads, &mut |read| {
+        result = apply(unbox(read.decode().found));
         result.is_ok()
     });
     result
+}
+
+fn unbox<T: Any>(found: Found) -> T {
+    *found.downcast().expect("it was boxed as that type")
 }
 
 /// Run it on any thread, in any order with other jobs, and hand the result to `Node::handle_done`.

@@ -13,7 +13,8 @@
 //! SHA-256 of all the above
 //! ```
 
-use caulk_node::kv::{LeaseId, Loader, Revision, Store};
+use crate::pipeline;
+use caulk_node::kv::{Decoded, LeaseId, Loader, Revision, Store};
 use caulk_node::storage::Unsupported;
 use caulk_node::{Snapshot, Version, Versions};
 use sha2::{Digest, Sha256};
@@ -190,14 +191,22 @@ pub struct Backup {
     pub digest: Vec<u8>,
 }
 
-/// Verifies the file and loads it. Another thread reads and hashes while this one loads.
+/// Verifies the file and loads it. One thread reads and hashes while others load.
 pub fn load(path: &Path) -> Result<Backup, BackupError> {
     let file = File::open(path)?;
     let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
     let reader = thread::spawn(move || read(file, |chunk| _ = sender.send(chunk)));
     let (mut loader, mut chunks) = (Loader::default(), chunks.into_iter());
-    let mut state = chunks.by_ref().take_while(|chunk| !chunk.is_empty());
-    let loaded = state.try_for_each(|chunk| loader.push(&chunk));
+    let (state, mut loaded) = (chunks.by_ref().take_while(|chunk| !chunk.is_empty()), Ok(()));
+    pipeline::run(
+        state,
+        pipeline::usual_decoders(),
+        |chunk| Decoded::new(&chunk),
+        |chunk| {
+            loaded = chunk.and_then(|chunk| loader.push_decoded(chunk));
+            loaded.is_ok()
+        },
+    );
     let ended = Vec::from_iter(chunks.take_while(|_| loaded.is_ok()).flatten());
     let (version, digest) = reader.join().expect("reading does not panic")?;
     Unsupported::check("the backup", version, Versions::SUPPORTED)?;

@@ -29,6 +29,7 @@ pub mod metrics;
 mod net;
 mod password;
 mod peer;
+mod pipeline;
 pub mod proto;
 mod reissue;
 mod restore;

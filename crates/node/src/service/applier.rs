@@ -26,12 +26,12 @@ use super::outbox::Outbox;
 use super::state::{LogTasks, State};
 use crate::api::{Level, Output};
 use crate::config::Config;
-use crate::job::{Pace, Priority, read_ahead};
+use crate::job::{Pace, Priority, decode_ahead, read_ahead};
 use crate::log::Replica;
 use crate::status::LoadProgress;
 use bytes::Bytes;
 use caulk_consensus::{EntryId, Loaded, Time};
-use caulk_kv::{Effects, Loader, Malformed, Recent, Revision, Store};
+use caulk_kv::{Decoded, Effects, Loader, Malformed, Recent, Revision, Store};
 use caulk_storage::{Content, Entry, ReadError, Reader, entries};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -439,11 +439,16 @@ impl Loading {
             }
             (!unit.is_empty()).then_some((unit, bytes))
         });
-        let loaded = read_ahead(pace, reads.take(units as usize), |unit| {
+        let reads = reads
+            .take(units as usize)
+            .inspect(|(_, bytes)| self.bytes_left = self.bytes_left.saturating_sub(*bytes));
+        let decode = |unit: Vec<Result<Bytes, ReadError>>| {
+            Vec::from_iter(unit.into_iter().map(|chunk| chunk.map(|chunk| Decoded::new(&chunk))))
+        };
+        let loaded = decode_ahead(pace, reads, decode, |unit| {
             unit.into_iter().try_for_each(|chunk| {
-                let chunk = chunk.map_err(Failure::Unreadable)?;
-                self.bytes_left = self.bytes_left.saturating_sub(chunk.len() as u64);
-                self.loader.push(&chunk).map_err(|Malformed| Failure::Malformed(at))
+                let pushed = chunk.map_err(Failure::Unreadable)?.and_then(|it| self.loader.push_decoded(it));
+                pushed.map_err(|Malformed| Failure::Malformed(at))
             })
         });
         let store = match loaded {

@@ -8,12 +8,13 @@
 use super::schedule::{STARTING, Schedule, class_of};
 use super::{Monotonic, RunDir};
 use crate::metrics::{Metrics, priority_class};
+use crate::pipeline;
 use caulk_node::{Clock, Pace, Priority, Read};
 use parking_lot::Mutex;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -35,8 +36,6 @@ const PORTION_BYTES: i64 = 256 << 10;
 /// A job pays ahead, perhaps for bytes that never reach this disk. That credit is bounded, or it would hide the
 /// clients' bytes from the schedule for long.
 const MOST_CREDIT_BYTES: i64 = 8 << 20;
-/// How many reads may wait for the job that applies them.
-const READS_AHEAD: usize = 2;
 
 #[derive(Clone)]
 pub(crate) struct Budget {
@@ -255,13 +254,9 @@ impl Pace for Claim<'_> {
         reads: &mut dyn Iterator<Item = Read>,
         apply: &mut (dyn FnMut(Read) -> bool + Send),
     ) {
-        let (sender, receiver) = mpsc::sync_channel(READS_AHEAD);
-        std::thread::scope(|scope| {
-            // The new thread is the one that applies, because the allocator lets others reuse a thread's memory once
-            // it has ended. Each thread of the pool would otherwise keep room for a state of its own.
-            scope.spawn(move || receiver.into_iter().all(apply));
-            _ = reads.inspect(|read| self.spend(read.bytes)).try_for_each(move |read| sender.send(read));
-        });
+        let mut reads = reads.inspect(|read| self.spend(read.bytes)).peekable();
+        let decoders = if reads.peek().is_some_and(Read::is_raw) { pipeline::usual_decoders() } else { 0 };
+        pipeline::run(reads, decoders, Read::decode, apply);
     }
 }
 
