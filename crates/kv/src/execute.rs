@@ -10,6 +10,7 @@ use crate::meter::{BYTES_PER_VISIT, Cost, Meter};
 use crate::read::{NotRun, Plan, nested};
 use crate::record::{Header, LogOffset, Record};
 use crate::store::Store;
+use crate::trim_units::CheckpointInterval;
 use crate::view::HistoricalView;
 use crate::write_id::WriteTag;
 use bytes::Bytes;
@@ -91,10 +92,14 @@ impl Store {
         self.note(Action::LogRecord(record), context)
     }
 
-    /// An entry that begins a trim unit, and calls for a checkpoint if one is due. It may be put off while replaying the
-    /// log since the last would take less time than reading `replay_bytes`.
-    pub fn begin_trim_unit(&mut self, anchor: Bytes, replay_bytes: u64, context: ExecContext) -> Effects {
-        let checkpoint = self.trim_units.is_checkpoint_due(context.offset, self.bytes(), replay_bytes);
+    /// An entry that begins a trim unit, and calls for a checkpoint if one is due.
+    pub fn begin_trim_unit(
+        &mut self,
+        anchor: Bytes,
+        interval: CheckpointInterval,
+        context: ExecContext,
+    ) -> Effects {
+        let checkpoint = self.trim_units.is_checkpoint_due(context.offset, self.bytes(), interval);
         self.note(Action::TrimUnit { checkpoint, anchor }, context)
     }
 

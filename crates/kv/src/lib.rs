@@ -56,7 +56,7 @@ pub use recent::Recent;
 pub use record::{Change, LogOffset, Record};
 pub use search::Search;
 pub use store::Store;
-pub use trim_units::TrimUnit;
+pub use trim_units::{CheckpointInterval, TrimUnit};
 pub use view::{HistoricalView, Rewind};
 pub use watch::{CatchUp, Delivery, LeftInLog, WatchNews, WatchResponse, Watchers};
 pub use write_id::{WriteId, WriteTag};

@@ -78,6 +78,9 @@ fn parted_blocks(front_bytes: usize, value_bytes: usize) -> usize {
 }
 
 impl Record {
+    /// What [`Record::bytes`] counts besides the key and the value.
+    pub(crate) const HEADER_BYTES: u64 = KEY_AT as u64;
+
     pub(crate) fn new(header: Header, key: &[u8], value: &[u8]) -> Record {
         let Header { created, modified, version, lease, offset } = header;
         let words = [created.0, modified.0, version, lease.0, offset.cast_signed(), key.len() as i64];

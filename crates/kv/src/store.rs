@@ -128,6 +128,11 @@ impl Store {
         self.record_bytes + 32 * self.lease_count()
     }
 
+    /// The size of the keys and values alone.
+    pub fn data_bytes(&self) -> u64 {
+        self.record_bytes - Record::HEADER_BYTES * self.key_count()
+    }
+
     /// About what the keys, leases, users, roles and tokens take up in memory. The quota limits this, and not the size
     /// of a checkpoint, because a key of ten bytes takes up some twenty times that.
     pub fn memory_bytes(&self) -> u64 {
@@ -192,9 +197,20 @@ impl Store {
         self.trim_units.start()
     }
 
-    /// The trim units to whose start the log may be trimmed, oldest first.
-    pub fn trim_points(&self) -> &[TrimUnit] {
+    /// That unit, unless the log has had only one.
+    pub fn current_trim_unit(&self) -> Option<&TrimUnit> {
+        self.trim_units.current()
+    }
+
+    /// The trim units to whose start the log may be trimmed, oldest first. Each comes with the unit where history would then
+    /// begin.
+    pub fn trim_points(&self) -> impl Iterator<Item = (&TrimUnit, &TrimUnit)> {
         self.trim_units.trim_points()
+    }
+
+    /// The oldest unit whose changes can all be undone, if history begins later than it once did.
+    pub fn first_unit_of_history(&self) -> Option<&TrimUnit> {
+        self.trim_units.first_of_history().filter(|_| self.trim_units.floor > self.history_began)
     }
 
     /// The first revision that a watch can start from, at or after `start`.

@@ -29,6 +29,15 @@ pub struct TrimUnit {
     pub(crate) revision: Revision,
 }
 
+/// How much log the leader wants between two checkpoints.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CheckpointInterval {
+    /// A costly one is put off until a replay would take as long as reading this much.
+    pub replay_bytes: u64,
+    /// None comes after less log than this.
+    pub least_bytes: u64,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct TrimUnits {
     /// Those that are wholly in the log, oldest first.
@@ -56,9 +65,17 @@ impl TrimUnits {
         self.list.iter().nth_back(REACH).map_or(self.floor, |unit| unit.revision.max(self.floor))
     }
 
-    /// The units to whose start the log can be trimmed and still leave some history.
-    pub fn trim_points(&self) -> &[TrimUnit] {
-        &self.list[..self.list.len().saturating_sub(REACH)]
+    pub fn current(&self) -> Option<&TrimUnit> {
+        self.list.last()
+    }
+
+    /// The units to whose start the log can be trimmed and still leave some history, and those where that would begin.
+    pub fn trim_points(&self) -> impl Iterator<Item = (&TrimUnit, &TrimUnit)> {
+        self.list.iter().zip(self.list.iter().skip(REACH))
+    }
+
+    pub fn first_of_history(&self) -> Option<&TrimUnit> {
+        self.list.iter().find(|unit| unit.revision >= self.floor)
     }
 
     /// Whether a unit that begins at `offset` should call for a checkpoint. Each costs the disk as much as the state is
@@ -66,7 +83,13 @@ impl TrimUnits {
     ///
     /// So one that adds more than an eighth to the log since the last is put off, until a replay would take as long as
     /// reading `replay_bytes`. Even then it may at most double what is written, or add a quarter after a single unit.
-    pub fn is_checkpoint_due(&self, offset: LogOffset, state_bytes: u64, replay_bytes: u64) -> bool {
+    pub fn is_checkpoint_due(
+        &self,
+        offset: LogOffset,
+        state_bytes: u64,
+        interval: CheckpointInterval,
+    ) -> bool {
+        let CheckpointInterval { replay_bytes, least_bytes } = interval;
         let log_bytes = offset.saturating_sub(self.checkpointed);
         let can_wait = log_bytes + REPLAY_BYTES_PER_CHANGE * self.changes_to_replay < replay_bytes;
         let states_of_log = match (can_wait, self.checkpointed == self.start()) {
@@ -74,7 +97,7 @@ impl TrimUnits {
             (false, true) => 4,
             (false, false) => 1,
         };
-        log_bytes >= states_of_log * state_bytes
+        log_bytes >= least_bytes.max(states_of_log * state_bytes)
     }
 
     /// An entry that changes no key takes about as long to replay as one change.
@@ -127,7 +150,8 @@ mod tests {
         let mut points = (1..).filter(|&number| {
             let start = number * UNIT_BYTES;
             units.note_entry((UNIT_BYTES / entry_bytes) as usize);
-            let is_due = units.is_checkpoint_due(start, state_bytes, 600_000_000);
+            let interval = CheckpointInterval { replay_bytes: 600_000_000, least_bytes: 0 };
+            let is_due = units.is_checkpoint_due(start, state_bytes, interval);
             units.begin(TrimUnit { start, anchor: Bytes::new(), revision: Revision(1) }, is_due);
             is_due
         });

@@ -51,6 +51,14 @@ pub struct Config {
     pub segment_bytes: u64,
     /// How much of the log is kept, for watches and reads of old revisions.
     pub retain_bytes: u64,
+    /// `--retain-time`: more is kept until the history reaches this far back.
+    // Zero by default, since the disk must then be larger. For its gain, and when to set it, see the flag in
+    // crates/server/src/settings/args.rs, and journal/scaled-units.md.
+    pub retain_time: Duration,
+    /// The most log that is kept for the sake of that.
+    pub max_retain_bytes: u64,
+    /// With more keys and values than this, trim units are scaled to the state.
+    pub large_state_bytes: u64,
     /// Checkpoints are put off until replaying the log since the last would take as long as reading this much.
     pub replay_bytes: u64,
     /// The most log that pins may keep below the trim point.
@@ -104,13 +112,32 @@ impl Config {
         self.replay_bytes.min(self.retain_bytes / 10 * 3)
     }
 
-    /// The log is trimmed by about this much at a time.
+    /// The disk that a member needs for so much log, and so many bytes of keys and values. The runbook gives the reasons.
+    pub fn needed_disk_bytes(&self, retained_bytes: u64, data_bytes: u64) -> u64 {
+        let parts = [retained_bytes, retained_bytes / 2, self.pin_bytes, data_bytes.saturating_mul(6)];
+        parts.into_iter().fold(17 * self.segment_bytes, u64::saturating_add)
+    }
+
+    /// `retain_bytes`, or what `retain_time` may keep if that is more.
+    pub fn most_retained_bytes(&self) -> u64 {
+        if self.retain_time.is_zero() {
+            self.retain_bytes
+        } else {
+            self.retain_bytes.max(self.max_retain_bytes)
+        }
+    }
+
+    pub(crate) fn is_large(&self, data_bytes: u64) -> bool {
+        data_bytes > self.large_state_bytes
+    }
+
+    /// The log is trimmed by about this much at a time, unless the state is large.
     pub(crate) fn trim_unit_bytes(&self) -> u64 {
         self.retain_bytes / 16
     }
 
     /// Room for all the segments of one trim, which the log takes up again before the next. More would only sit idle.
-    fn recyclable_bytes(&self) -> u64 {
+    pub(crate) fn recyclable_bytes(&self) -> u64 {
         self.trim_unit_bytes().min(256 * self.io_unit_bytes) + 2 * self.segment_bytes
     }
 
@@ -135,6 +162,9 @@ impl Config {
             background_batch_commands: 128,
             segment_bytes: 16 << 20,
             retain_bytes: 2_000_000_000,
+            retain_time: Duration::ZERO,
+            max_retain_bytes: 16_000_000_000,
+            large_state_bytes: 100_000_000,
             replay_bytes: 600_000_000,
             pin_bytes: 1 << 30,
             far_units: 8,

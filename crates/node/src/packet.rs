@@ -40,6 +40,10 @@ pub enum Packet {
         #[serde(skip)]
         forwarded: Bytes,
     },
+    /// From a leader, since version 2: how much can your disk hold?
+    AskCapacity,
+    /// The answer to that, in bytes.
+    Capacity(u64),
     /// What the made-up version 3 of the test of upgrades sends for a `ForwardBatch` of the first era.
     #[cfg(feature = "next-version")]
     FirstEraBatch(Bytes),

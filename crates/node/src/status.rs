@@ -134,6 +134,11 @@ pub struct Status {
     pub state_bytes: u64,
     /// The quota on that.
     pub quota_bytes: u64,
+    /// How many seconds back the log's history reaches, whatever clients have compacted. `None` until a trim has cut it
+    /// short, and for what was written at version 1.
+    pub history_s: Option<u64>,
+    /// Its `--retain-time`.
+    pub retain_time_s: u64,
     /// Clients need permission, by the state that this node has. False while it has none.
     pub auth_enabled: bool,
     /// Requests that it has taken and not yet answered.

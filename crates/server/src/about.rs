@@ -68,9 +68,11 @@ impl ServeArgs {
             ("election-timeout", format!("{:?}", tuning.election_timeout)),
             ("heartbeat-interval", format!("{:?}", tuning.heartbeat_interval)),
             ("max-request-bytes", tuning.max_request_bytes.to_string()),
+            ("max-retain-bytes", storage.max_retain_bytes.to_string()),
             ("max-txn-ops", tuning.max_txn_ops.to_string()),
             ("quota-backend-bytes", tuning.quota_backend_bytes.to_string()),
             ("retain-bytes", storage.retain_bytes.to_string()),
+            ("retain-time", format!("{:?}", storage.retain_time)),
         ]);
         settings.extend(self.agreed_settings());
         settings

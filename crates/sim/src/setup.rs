@@ -299,7 +299,13 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
         if config.io_unit_bytes <= 2 << 10 { 2 } else { config.background_batch_commands };
     // With the largest, checkpoints are put off as they are in a log of the usual size.
     let replay_bytes = if config.io_unit_bytes > 4 << 10 { config.retain_bytes } else { 0 };
-    Config { background_batch_commands, replay_bytes, ..config }
+    let config = Config { background_batch_commands, replay_bytes, ..config };
+    if config.chunk_bytes > 128 {
+        return config;
+    }
+    // With the smallest chunks a state of a few keys is large, and some of those clusters keep their log by time.
+    let retain_time = if config.pin_bytes > 32 << 10 { 10 * election_timeout } else { Duration::ZERO };
+    Config { large_state_bytes: 256, retain_time, max_retain_bytes: 3 * config.retain_bytes, ..config }
 }
 
 /// The last three letters are for nodes that may be added.

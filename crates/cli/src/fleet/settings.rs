@@ -48,12 +48,13 @@ impl Server for ThisProgram {
     /// By the rules of the manual, under "Disk space" and "The quota", for a cluster that has filled its quota.
     fn profile(&self, settings: &Settings) -> Result<Profile, String> {
         let args = self.parse(settings)?;
-        let (storage, quota) = (&args.storage, args.tuning.quota_backend_bytes);
+        let config = args.config().map_err(|error| format!("{error:#}"))?;
+        let quota = config.quota_bytes;
         if quota == i64::MAX as u64 {
             return Err("members that share machines need a --quota-backend-bytes".into());
         }
         Ok(Profile {
-            disk: storage.retain_bytes * 3 / 2 + storage.pin_bytes + 6 * quota + 17 * storage.segment_bytes,
+            disk: config.needed_disk_bytes(config.most_retained_bytes(), quota),
             memory: quota * 5 / 4 + 512_000_000,
             agreed: args.agreed_settings(),
         })

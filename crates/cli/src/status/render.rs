@@ -1,6 +1,7 @@
 //! Reports, as text for a terminal.
 
 use super::diagnosis::{Condition, NodeReport, Report};
+use super::warning::minutes;
 use caulk_node::{Damage, State, Status, Versions};
 use caulk_server::units::format_size;
 use std::fmt::Debug;
@@ -126,10 +127,16 @@ fn row(node: &NodeReport) -> [String; 9] {
         },
         status.term.to_string(),
         status.commit_index.to_string(),
-        format_size(status.log_bytes),
+        log(status),
         version(status),
         damage.join("; "),
     ]
+}
+
+/// Its size, and how far back its history reaches if some has been trimmed.
+fn log(status: &Status) -> String {
+    let history = status.history_s.map(|seconds| format!(" ({})", minutes(seconds)));
+    format_size(status.log_bytes) + &history.unwrap_or_default()
 }
 
 /// The cluster's version as this node knows it, and what its program supports if that is more.

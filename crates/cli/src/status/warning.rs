@@ -8,6 +8,8 @@ use std::fmt;
 
 /// Of five members, this many are a majority.
 const CROWDED_RACK: usize = 3;
+/// Kubernetes compacts every five minutes, and counts on what is newer.
+const EXPECTED_HISTORY_S: u64 = 300;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
@@ -18,6 +20,7 @@ pub enum Warning {
     CertificateExpires { members: Vec<String>, left_s: i64 },
     SettingDiffers { setting: String, values: BTreeMap<String, Vec<String>> },
     LongRevision,
+    ShortHistory { history_s: u64, retain_time_s: u64 },
     RestartIsUnsafe { members: Vec<String> },
     NoMemo { member: String, error: String },
     CommitsSetAside { member: String, entries: u64 },
@@ -46,6 +49,7 @@ pub fn warnings(nodes: &[&Status], members: &[MemberStatus], removed: &[&Status]
         .filter_map(warning)
         .chain((voters.len() == 4).then_some(Warning::FourVoters))
         .chain(nodes.iter().any(has_long_revision).then_some(Warning::LongRevision))
+        .chain(short_history(nodes))
         .chain(unsafe_restarts(nodes))
         .chain(nodes.iter().filter_map(no_memo))
         .chain(nodes.iter().filter_map(commits_set_aside))
@@ -57,6 +61,22 @@ pub fn warnings(nodes: &[&Status], members: &[MemberStatus], removed: &[&Status]
 
 fn has_long_revision(node: &&Status) -> bool {
     node.revision >= LONG_REVISION.cast_signed()
+}
+
+/// All members have the same history, but for those that are behind.
+fn short_history(nodes: &[&Status]) -> Option<Warning> {
+    let newest = nodes.iter().max_by_key(|node| (node.takes_writes, node.applied_index))?;
+    let (history_s, retain_time_s) = (newest.history_s?, newest.retain_time_s);
+    (history_s < retain_time_s.max(EXPECTED_HISTORY_S))
+        .then_some(Warning::ShortHistory { history_s, retain_time_s })
+}
+
+/// As in "1.3 min".
+pub fn minutes(seconds: u64) -> String {
+    match seconds {
+        ..600 => format!("{}.{} min", seconds / 60, seconds % 60 / 6),
+        _ => format!("{} min", seconds / 60),
+    }
 }
 
 fn unsafe_restarts(nodes: &[&Status]) -> Option<Warning> {
@@ -129,6 +149,19 @@ impl fmt::Display for Warning {
                  and their watches miss changes. To restore a backup with a shorter one, give --bump-revision \
                  {LONG_REVISION}."
             ),
+            &Warning::ShortHistory { history_s, retain_time_s } if history_s < retain_time_s => write!(
+                f,
+                "The history reaches back only {}, and --retain-time is {}. Unless that has just been set, raise \
+                 --max-retain-bytes, or make room on the smallest disk.",
+                minutes(history_s),
+                minutes(retain_time_s)
+            ),
+            &Warning::ShortHistory { history_s, .. } => write!(
+                f,
+                "The history reaches back only {}. A watcher that is further behind must list again, and Kubernetes \
+                 expects five. Give every member --retain-time 5m, and the disk for that.",
+                minutes(history_s)
+            ),
             Warning::RestartIsUnsafe { members } => write!(
                 f,
                 "Do not restart {} yet: the last copy of some writes may be in memory there. It is saved by itself, if \
@@ -178,6 +211,18 @@ fn a_revision_that_lua_would_round_is_warned_of() {
     let at = |revision| warnings(&[&Status { revision, ..Status::default() }], &[], &[]);
     assert_eq!(at(99_999_999_999_999), []);
     assert_eq!(at(100_000_000_000_000), [Warning::LongRevision]);
+}
+
+#[test]
+fn a_history_of_under_five_minutes_or_under_what_was_asked_for_is_warned_of() {
+    let words = |history_s, retain_time_s| {
+        let found = warnings(&[&Status { history_s, retain_time_s, ..Status::default() }], &[], &[]);
+        found.iter().map(Warning::to_string).collect::<String>()
+    };
+    assert_eq!([words(None, 600), words(Some(300), 0), words(Some(600), 600)], ["", "", ""]);
+    assert!(words(Some(299), 0).contains("only 4.9 min. A watcher"));
+    assert!(words(Some(78), 60).contains("--retain-time 5m"));
+    assert!(words(Some(599), 600).contains("only 9.9 min, and --retain-time is 10 min"));
 }
 
 #[test]

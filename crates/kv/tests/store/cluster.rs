@@ -89,13 +89,17 @@ impl Cluster {
     }
 
     pub fn begin_trim_unit(&mut self) {
-        let effects = self.leader.begin_trim_unit(Bytes::from_static(b"anchor"), 0, self.exec_context());
+        let effects = self.leader.begin_trim_unit(
+            Bytes::from_static(b"anchor"),
+            Default::default(),
+            self.exec_context(),
+        );
         self.commit(effects);
     }
 
     /// As far as is allowed.
     pub fn trim(&mut self) {
-        if let Some(to) = self.leader.trim_points().last().map(|unit| unit.start).filter(|&to| to > 0) {
+        if let Some(to) = self.leader.trim_points().last().map(|(unit, _)| unit.start).filter(|&to| to > 0) {
             self.both(|store| store.apply_trim(to));
             self.log = self.log.split_off(&to);
         }

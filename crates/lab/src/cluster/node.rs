@@ -238,6 +238,18 @@ impl Node {
         status_at(&self.endpoint())
     }
 
+    /// These series of `GET /metrics`, each named with its labels.
+    pub fn metrics<const N: usize>(&self, series: [&str; N]) -> Result<[f64; N]> {
+        let page = HTTP.get(format!("{}/metrics", self.endpoint())).call()?.body_mut().read_to_string()?;
+        let mut values = [0.0; N];
+        for (name, value) in series.iter().zip(&mut values) {
+            let found =
+                page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok());
+            *value = found.with_context(|| format!("{} has no metric {name}", self.name))?;
+        }
+        Ok(values)
+    }
+
     /// Whether `GET /readyz` passes.
     pub fn is_ready(&self) -> bool {
         HTTP.get(format!("{}/readyz", self.endpoint())).call().is_ok()

@@ -1,9 +1,11 @@
 //! `caulk-lab full-log`: what a full log costs in restarts, memory, disk and repair, beside the limits that
 //! caulk is designed to keep.
 
+mod backup;
 mod probes;
 mod restart;
 mod soak;
+mod steady;
 mod transfer;
 
 use crate::Findings;
@@ -12,6 +14,7 @@ use crate::grpc::{self, Endpoint};
 use crate::load::{self, Checks, Keys, Load, Pace, Plan, Shape, State, Threads};
 use crate::page::{rounded, table};
 use anyhow::{Context, Result};
+use caulk_node::Config;
 use caulk_server::units::parse_size;
 use clap::ValueEnum;
 use serde::Serialize;
@@ -20,15 +23,31 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// Long enough to read a large state and a whole log.
+const PATIENCE: Duration = Duration::from_secs(300);
+const FULL_SPEED: Pace = Pace::Closed { clients: 500 };
+
 /// Measure restarts, memory, disk use and repair with a full log
 #[derive(clap::Args)]
 pub struct Args {
-    /// [default: all]
+    /// [default: `steady` if --keys is given, and otherwise all but that and `backup`]
     #[arg(long, value_enum, value_delimiter = ',')]
     trials: Vec<Trial>,
+    /// Keys in the state, in place of the usual 100,000
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1000..))]
+    keys: Option<u32>,
+    /// The average length of their values. A key's name takes 18 bytes more
+    #[arg(long, default_value_t = State::Usual.shape().value_bytes as u32, value_parser = clap::value_parser!(u32).range(24..=100_000))]
+    value_bytes: u32,
+    /// Members in `steady`. Fewer than four run with --fsync-window=0, since every write would wait that out
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(1..=5))]
+    nodes: u8,
+    /// How long `steady` waits for the next checkpoint. After that it hurries, and counts no bytes
+    #[arg(long, default_value = "10m")]
+    cycle: humantime::Duration,
     #[arg(long, default_value = "2GB", value_parser = parse_size)]
     log_size: u64,
-    /// Writes a second during the soak and the transfers
+    /// Writes a second during the soak, the transfers and `steady`
     #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// How long the soak lasts
@@ -43,7 +62,8 @@ pub struct Args {
     /// What each connection to the receiver of a transfer carries in a second
     #[arg(long, default_value = "12MB", value_parser = parse_size)]
     link: u64,
-    /// Where the nodes keep their data. The large state needs about 45 GB there, the other trials 12 GB
+    /// Where the nodes keep their data. The large state needs about 45 GB there, the other trials 12 GB. With --keys, each
+    /// node needs --log-size and six times its keys and values
     #[arg(long, default_value = "/var/tmp", env = "TMPDIR")]
     dir: PathBuf,
     /// Write the soak's plots as a page that needs nothing else
@@ -64,6 +84,10 @@ enum Trial {
     Soak,
     /// Repairs, and transfers to a wiped node, that race trimming over a slow link
     Transfers,
+    /// Bytes, traffic and latency from one checkpoint to the next, and a cold start at the worst moment
+    Steady,
+    /// The time and memory in which one node is loaded, restarted, backed up and restored
+    Backup,
 }
 
 impl fmt::Display for Trial {
@@ -135,15 +159,26 @@ struct Subject {
 
 impl Subject {
     fn found(trial: Trial, args: &Args) -> Result<Subject> {
-        let (usual, whole) = (State::Usual.shape(), args.log_size);
+        let keys = args.keys.unwrap_or(State::Usual.shape().keys);
+        let (usual, whole) = (Shape { keys, value_bytes: args.value_bytes as usize }, args.log_size);
         let (shape, log_bytes) = match trial {
             Trial::ShortRestart => (usual, whole / 10),
-            Trial::Restart | Trial::Soak => (usual, whole),
+            Trial::Restart | Trial::Soak | Trial::Steady | Trial::Backup => (usual, whole),
             Trial::LargeRestart => (Shape { keys: args.large_keys, ..State::Large.shape() }, whole),
             Trial::Transfers => (usual, args.transfer_log_size),
         };
+        let nodes = match trial {
+            Trial::Steady => args.nodes.into(),
+            Trial::Backup => 1,
+            _ => Options::default().nodes,
+        };
+        let quota = Config::DEFAULT_QUOTA_BYTES.max(4 * shape.live_bytes());
+        let mut flags = vec![format!("--retain-bytes={log_bytes}"), format!("--quota-backend-bytes={quota}")];
+        flags.push("--verify-on-start=tail".into());
+        flags.extend((nodes < 4).then(|| "--fsync-window=0".into()));
         let cluster = Cluster::found(&Options {
-            args: vec![format!("--retain-bytes={log_bytes}"), "--verify-on-start=tail".into()],
+            nodes,
+            args: flags,
             links: matches!(trial, Trial::Transfers),
             parent: args.dir.clone(),
             ..Options::default()
@@ -158,7 +193,7 @@ impl Subject {
         let ordinary_bytes = self.log_bytes / 4;
         load::fill_log(&self.endpoints, self.log_bytes - ordinary_bytes).await?;
         load::populate(&self.endpoints, &self.keys).await?;
-        let (mut load, mut written) = (self.load(&self.endpoints, Pace::Closed { clients: 500 }).await, 0);
+        let (mut load, mut written) = (self.load(&self.endpoints, FULL_SPEED).await, 0);
         while written < ordinary_bytes {
             tokio::time::sleep(Duration::from_millis(200)).await;
             let window = load.take_window();
@@ -174,11 +209,15 @@ impl Subject {
     }
 
     async fn measure(&mut self, trial: Trial, args: &Args) -> Result<Vec<Figure>> {
-        self.fill().await?;
+        if !matches!(trial, Trial::Steady | Trial::Backup) {
+            self.fill().await?;
+        }
         let figures = match trial {
             Trial::ShortRestart | Trial::Restart | Trial::LargeRestart => restart::measure(self).await?,
             Trial::Soak => soak::measure(self, args).await?,
             Trial::Transfers => transfer::measure(self, args).await?,
+            Trial::Steady => steady::measure(self, args).await?,
+            Trial::Backup => backup::measure(self).await?,
         };
         self.checks.add(&Checks::read_back(&self.endpoints, &self.keys).await?);
         Ok(figures)
@@ -188,7 +227,14 @@ impl Subject {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<Report> {
     let mut report = Report::default();
-    for &trial in if args.trials.is_empty() { Trial::value_variants() } else { &args.trials } {
+    let trials: &[Trial] = match (&args.trials[..], args.keys) {
+        ([], Some(_)) => &[Trial::Steady],
+        ([], None) => {
+            &[Trial::ShortRestart, Trial::Restart, Trial::LargeRestart, Trial::Soak, Trial::Transfers]
+        }
+        (trials, _) => trials,
+    };
+    for &trial in trials {
         eprintln!("== {trial}");
         let mut subject = Subject::found(trial, &args)?;
         let measured =

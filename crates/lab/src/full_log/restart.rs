@@ -1,21 +1,19 @@
 //! What a restart reads, how long a cold one takes, how much memory it all needs, and what a flipped bit costs.
 
-use super::{Figure, Subject};
+use super::{Figure, PATIENCE, Subject};
 use crate::cluster::{Node, PROMISED_RECOVERY};
 use crate::disk::damage::{Files, Harm, Spot};
 use crate::load::{self, State};
 use crate::usage::{Usage, evict};
 use anyhow::{Context, Result, ensure};
 use caulk_node::Status;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 const READ_BEFORE_VOTING_MB: f64 = 16.0;
 const USUAL_MEMORY_MB: f64 = 256.0;
 const USUAL_RESTART_SECONDS: f64 = 2.0;
 /// "Kilobytes, not a segment": a few blocks of the log, or a few chunks of a checkpoint.
 const FLIP_REPAIR_KB: f64 = 256.0;
-/// Long enough to read a large state and a whole log.
-const PATIENCE: Duration = Duration::from_secs(300);
 
 pub(super) async fn measure(subject: &mut Subject) -> Result<Vec<Figure>> {
     let (all, cluster) = (subject.cluster.all(), &mut subject.cluster);

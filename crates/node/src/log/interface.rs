@@ -245,6 +245,11 @@ impl Replica {
         self.consensus()?.trimmable()
     }
 
+    /// Segments of so many `bytes` beyond the usual may wait to be recycled.
+    pub fn expect_trims_of(&mut self, bytes: u64) {
+        self.context.scaled_trim_bytes = bytes;
+    }
+
     /// A `Content::Trim` was applied.
     pub fn handle_trim(&mut self, to: EntryId) {
         let now = self.now();

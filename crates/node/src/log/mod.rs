@@ -7,6 +7,7 @@
 //! A failed write or sync leaves the disk in an unknown state. The replica does not try to work around that: it drops
 //! all that it knew, and opens the disk again as it would after a crash.
 
+mod capacities;
 mod door;
 mod failed;
 mod founding;
@@ -32,6 +33,7 @@ mod version;
 mod words;
 mod work;
 
+pub use capacities::Capacity;
 pub use door::{Caller, SealedCard};
 pub use given_up::Preview;
 pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};
@@ -43,6 +45,7 @@ use crate::job::Pace;
 use crate::packet::{Outgoing, Packet, Stamp};
 use crate::status::Counters;
 use bytes::Bytes;
+use capacities::Capacities;
 use caulk_consensus::{
     self as consensus, Configuration, Consensus, DirectoryId, EntryId, LeaderId, Link, Loaded, Loss, Member,
     Rng, Term, Time, Unchained, Version,
@@ -120,6 +123,9 @@ struct Context {
     /// Until there may be room again.
     ran_out: Option<RanOut>,
     unsaved_damage: UnsavedDamage,
+    capacities: Capacities,
+    /// How much one trim may free, if trim units are scaled. Otherwise zero.
+    scaled_trim_bytes: u64,
 }
 
 /// The state of the disk.
@@ -190,6 +196,8 @@ impl Replica {
             lacks_memo: false,
             ran_out: None,
             unsaved_damage: UnsavedDamage::default(),
+            capacities: Capacities::default(),
+            scaled_trim_bytes: 0,
         };
         let (life, door) = (Life::Blank(Blank::default()), Door::new(context.now()));
         let mut replica = Replica {
@@ -250,6 +258,8 @@ impl Replica {
                 self.pass_on(commit);
                 return Some(forwarded);
             }
+            Packet::AskCapacity if is_ours => self.measure_capacity_for(from),
+            Packet::Capacity(bytes) if is_ours => self.context.capacities.on_answer(from, bytes),
             _ => {}
         }
         None

@@ -25,6 +25,7 @@ mod lost_revisions;
 mod outbox;
 mod proposer;
 mod state;
+mod trimming;
 #[cfg(test)]
 mod version_1;
 mod views;
@@ -202,6 +203,7 @@ impl Service {
         }
         if let Some(state) = self.applier.state() {
             replica.follow_authentication(state.at.index, state.store.is_auth_enabled());
+            trimming::inform(&state.store, &self.config, replica);
         }
         self.lend_watchers_if_busy(replica);
         self.commit_lag.observe(replica, &self.config);
@@ -282,6 +284,7 @@ impl Service {
         status.takes_writes &= status.loaded;
         (status.revision, status.auth_enabled) = (self.revision().0, self.is_auth_enabled());
         status.quota_bytes = self.config.quota_bytes;
+        status.retain_time_s = self.config.retain_time.as_secs();
         status.watches = self.watches.count() as u64;
         status.pending_requests = self.calls.count() as u64;
         status.counters.requests_failed = self.out.requests_failed;
@@ -293,6 +296,7 @@ impl Service {
             status.keys = state.store.key_count();
             status.leases = state.store.lease_count();
             status.state_bytes = state.store.memory_bytes();
+            status.history_s = trimming::history_age(&state.store, replica).map(|age| age.as_secs());
         }
     }
 

@@ -87,6 +87,8 @@ fn condition(page: &mut Page, status: &Status) {
 fn progress(page: &mut Page, status: &Status) {
     let counters = &status.counters;
     page.one("caulk_log_bytes", "The size of the retained log.", status.log_bytes);
+    page.family("caulk_history_seconds", "How far back the log's history reaches. Absent until some is trimmed.");
+    status.history_s.into_iter().for_each(|seconds| page.sample("", seconds));
     page.one("caulk_first_index", "The oldest retained entry.", status.first_index);
     page.one("caulk_last_index", "The newest entry.", status.last_index);
     page.one("caulk_checkpoint_index", "Where the newest checkpoint was cut.", status.checkpoint_index);

@@ -140,6 +140,15 @@ pub struct StorageArgs {
     /// How much log to keep
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
     pub retain_bytes: u64,
+    /// Keep more log, until its history reaches this far back
+    // Gives watchers and lists a known time to come back in: 2 GB are only 1.6 minutes of 8,000 writes of 2 kB a second.
+    // Off because ten such minutes take 11 GB of disk. Set it when `caulk status` warns of a short history. See
+    // journal/scaled-units.md.
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "0s")]
+    pub retain_time: Duration,
+    /// The most log to keep for --retain-time, if every member's disk has room for it
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "16GB")]
+    pub max_retain_bytes: u64,
     /// How much history clients may read: a time (a bare number is hours), or a count of revisions; 0 is all that
     /// --retain-bytes holds
     // Ends history on etcd's schedule. It frees no space, and no other gain was measured. Off, as in etcd, because

@@ -125,6 +125,8 @@ impl ServeArgs {
             batch_interval: tuning.batch_interval,
             segment_bytes: storage.segment_bytes,
             retain_bytes: storage.retain_bytes,
+            retain_time: storage.retain_time,
+            max_retain_bytes: storage.max_retain_bytes,
             pin_bytes: storage.pin_bytes,
             io_unit_bytes: storage.io_unit_bytes.next_multiple_of(4096),
             verify_on_start: storage.verify_on_start,

@@ -147,13 +147,14 @@ impl Story {
 
     /// Writes enough to fill segments, or to bring on checkpoints and trimming.
     pub fn fill(&mut self, puts: u64, bytes: u64, keys: u64) -> Result<()> {
-        for number in 0..puts {
-            let value = signed(self.world.clients.next_id(), &vec![b'.'; bytes as usize]);
-            let put = Put { key: format!("fill{}", number % keys).into(), value, ..Put::default() };
-            self.call(self.server(NodeSet::default())?, linearizable(Op::Put(put)))?;
-            self.world.run_for(millis(100))?;
-        }
-        Ok(())
+        (0..puts).try_for_each(|number| self.fill_key(number % keys, bytes))
+    }
+
+    pub fn fill_key(&mut self, key: u64, bytes: u64) -> Result<()> {
+        let value = signed(self.world.clients.next_id(), &vec![b'.'; bytes as usize]);
+        let put = Put { key: format!("fill{key}").into(), value, ..Put::default() };
+        self.call(self.server(NodeSet::default())?, linearizable(Op::Put(put)))?;
+        Ok(self.world.run_for(millis(100))?)
     }
 
     /// Opens a watch on each node. Nobody reads it, or opens it again once it has ended.

@@ -16,6 +16,7 @@ mod records;
 mod shares;
 mod story;
 mod tokens;
+mod trimming;
 mod upgrades;
 
 use super::outcome::Stop;
@@ -130,6 +131,7 @@ impl Story {
                 args.number("bytes")?.unwrap_or(284),
                 args.number("keys")?.unwrap_or(8),
             )?,
+            "follow-log" => return self.follow_log(args),
             "links-accept" => world.network.most_bytes = args.number("bytes")?.map(|bytes| bytes as usize),
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
             "traffic" => {

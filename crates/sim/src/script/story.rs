@@ -58,6 +58,9 @@ impl Story {
         config.io_unit_bytes = args.number("io-unit")?.unwrap_or(config.io_unit_bytes);
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
+        config.retain_time = args.time("retain-time")?.unwrap_or(config.retain_time);
+        config.max_retain_bytes = args.number("max-retain")?.unwrap_or(config.max_retain_bytes);
+        config.large_state_bytes = args.number("large")?.unwrap_or(config.large_state_bytes);
         let mut story = Story {
             world: World::new(setup, Rng::with_seed(0), Detail::Story),
             values: BTreeMap::new(),

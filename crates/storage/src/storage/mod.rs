@@ -361,6 +361,11 @@ impl Storage {
         disk.rename(&name, &kept).or_else(|_| self.delete_checkpoint(&name))
     }
 
+    /// Replaces [`Settings::recyclable_bytes`], from the next trim on.
+    pub fn set_recyclable_bytes(&mut self, bytes: u64) {
+        self.settings.recyclable_bytes = bytes;
+    }
+
     /// How much of the disk is free, if it can tell.
     pub fn free_bytes(&self) -> Option<u64> {
         self.log.segments.disk.free_bytes()

@@ -29,6 +29,8 @@ enum Outcome {
     Prepared(Result<Spare, Failure>),
     Scrubbed(Scrubbed),
     Removed,
+    /// Who asked for the disk's capacity, and what that is.
+    Measured(Member, Option<u64>),
 }
 
 impl Replica {
@@ -116,6 +118,7 @@ impl Open {
             Outcome::Prepared(spare) => self.on_prepared(context, spare)?,
             Outcome::Scrubbed(scrubbed) => self.on_scrubbed(context, scrubbed)?,
             Outcome::Removed => {}
+            Outcome::Measured(asker, bytes) => self.on_measured(context, asker, bytes),
         }
         Ok(())
     }

@@ -7,7 +7,8 @@ use super::{Outcome, pay};
 use crate::api::Level;
 use crate::job::Priority;
 use crate::log::{Context, Open};
-use caulk_consensus::{Offset, Task, Time};
+use crate::packet::Packet;
+use caulk_consensus::{Member, Offset, Task, Time};
 use caulk_storage::{Failure, Spare};
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,6 +36,8 @@ pub struct Room {
     lacks_for_checkpoint: bool,
     /// Fetches that wait for room, at most one for each peer.
     held_fetches: Vec<Task>,
+    /// A job is finding out the disk's capacity.
+    is_measuring: bool,
 }
 
 /// A full disk is noticed half a segment before it matters.
@@ -126,6 +129,9 @@ impl Open {
                 Some(0)
             });
             self.consensus.set_can_grow(self.room.is_left() && self.storage.can_grow());
+            self.storage.set_recyclable_bytes(
+                context.config.recyclable_bytes().saturating_add(context.scaled_trim_bytes),
+            );
             self.room.lacks_for_checkpoint &= !self.consensus.log().is_whole();
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
@@ -134,6 +140,29 @@ impl Open {
             }
         }
         Ok(())
+    }
+
+    /// Finds out how much the node's files could take up. A disk that cannot tell has no limit, until it is full.
+    pub(in crate::log) fn measure_capacity(&mut self, context: &mut Context, asker: Member) {
+        if std::mem::replace(&mut self.room.is_measuring, true) {
+            return;
+        }
+        let (disk, is_full) = (context.machine.disk.clone(), !self.room.is_left());
+        self.start(context, "measure", Priority::Client, move |_| {
+            let free = if is_full { 0 } else { disk.free_bytes().unwrap_or(u64::MAX) };
+            let with_files =
+                |files: Vec<(String, u64)>| files.iter().fold(free, |sum, it| sum.saturating_add(it.1));
+            Outcome::Measured(asker, disk.list().ok().map(with_files))
+        });
+    }
+
+    pub(super) fn on_measured(&mut self, context: &mut Context, asker: Member, bytes: Option<u64>) {
+        self.room.is_measuring = false;
+        match bytes {
+            Some(bytes) if asker == context.roster.me() => context.capacities.on_answer(asker, bytes),
+            Some(bytes) if context.roster.is_peer(asker) => context.send(asker, Packet::Capacity(bytes)),
+            _ => {}
+        }
     }
 
     /// Whether fetches must wait until the log from before a jump is gone. One that did not fit would close the disk, and

@@ -7,6 +7,7 @@
 use super::super::Context;
 use super::super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::super::lease_clock::LeaseClock;
+use super::super::trimming::Trimming;
 use super::super::views::Found;
 use super::lanes::Kind;
 use super::promises::Promise;
@@ -245,15 +246,13 @@ impl BatchBuilder {
             self.push(effects);
             return;
         }
-        let (end, trim) = (cx.replica.end(), trim_point(&self.speculative, cx));
+        let trim = trim_point(&self.speculative, cx);
+        let trimming = Trimming::new(&self.speculative, cx.config, cx.replica.capacity());
+        let unit = trimming.new_unit(cx.replica.end(), self.draft.version(), cx.replica.wall_clock());
         // A batch that trims begins no unit. With small units, each trim would otherwise call for another.
-        if trim.is_none() && end.end - self.speculative.trim_unit_start() >= cx.config.trim_unit_bytes() {
-            let anchor = postcard::to_stdvec(&end).expect("an identity can be encoded");
-            let effects = self.speculative.begin_trim_unit(
-                anchor.into(),
-                cx.config.longest_replay_bytes(),
-                self.exec_context(),
-            );
+        if let Some(anchor) = unit.filter(|_| trim.is_none()) {
+            let interval = trimming.checkpoint_interval();
+            let effects = self.speculative.begin_trim_unit(anchor, interval, self.exec_context());
             self.push(effects);
         }
         if let Some(to) = trim {
@@ -360,14 +359,8 @@ fn work(cost: Cost) -> usize {
     cost.visits + 16 * cost.changes + cost.answer_bytes / 64
 }
 
-/// The newest start of a trim unit that leaves `retain_bytes` of log, and that a quorum's checkpoints allow.
+/// Where the log should now be trimmed, if anywhere.
 pub(super) fn trim_point(speculative: &Store, cx: &Context) -> Option<EntryId> {
-    let wanted = cx.replica.end().end.checked_sub(cx.config.retain_bytes)?;
-    // The first is where the log already begins, or too near to that to be worth an entry.
-    let trim_units = speculative
-        .trim_points()
-        .get(1..)
-        .filter(|trim_units| trim_units.first().is_some_and(|unit| unit.start <= wanted))?;
-    let allowed = wanted.min(cx.replica.trimmable()?.end);
-    postcard::from_bytes(&trim_units.iter().rfind(|unit| unit.start <= allowed)?.anchor).ok()
+    let trimming = Trimming::new(speculative, cx.config, cx.replica.capacity());
+    trimming.trim_point(cx.replica.end(), || cx.replica.trimmable(), || cx.replica.wall_clock())
 }

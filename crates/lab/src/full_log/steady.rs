@@ -1,0 +1,215 @@
+//! What a state of some size costs from one checkpoint to the next, and how long a cold start takes at the end of that.
+
+use super::{Args, FULL_SPEED, Figure, PATIENCE, Subject};
+use crate::cluster::{Cluster, Node};
+use crate::load::{self, Load, Pace, Shape, Window};
+use crate::usage::{Usage, directory_bytes, evict};
+use anyhow::{Result, ensure};
+use std::time::{Duration, Instant};
+
+const GLANCE: Duration = Duration::from_millis(100);
+/// What the filling has left behind is over by then.
+const SETTLING: Duration = Duration::from_millis(500);
+/// The newest checkpoint ages, and older files are deleted. That counts as part of it.
+const AFTERMATH: Duration = Duration::from_secs(10);
+
+/// What caulk is designed to keep, for the sizes that it is designed for.
+#[derive(Default)]
+struct Limits {
+    written_per_byte: Option<f64>,
+    traffic_mb_per_s: Option<f64>,
+    p99_ratio: Option<f64>,
+    start_s: Option<f64>,
+}
+
+impl Limits {
+    fn of(shape: Shape) -> Limits {
+        let none = Limits::default();
+        match (shape.keys, shape.value_bytes) {
+            (1_000_000, 400..=430) => Limits { traffic_mb_per_s: Some(12.0), ..none },
+            (1_000_000, 1950..=2048) => Limits { written_per_byte: Some(2.2), start_s: Some(2.0), ..none },
+            (4_000_000, 1950..=2048) => Limits { start_s: Some(4.0), ..none },
+            (10_000_000, ..=100) => Limits { p99_ratio: Some(3.0), start_s: Some(6.0), ..none },
+            _ => none,
+        }
+    }
+}
+
+/// The totals of one node. All write the same log, and take their checkpoints at the same entries.
+#[derive(Clone, Copy)]
+struct Totals {
+    at: Instant,
+    written_bytes: f64,
+    read_bytes: f64,
+    checkpoint_bytes: f64,
+    checkpoints: f64,
+    first_index: f64,
+}
+
+impl Totals {
+    fn of(node: &Node) -> Result<Totals> {
+        let [written_bytes, read_bytes, checkpoint_bytes, checkpoints, first_index] = node.metrics([
+            "caulk_disk_written_bytes_total",
+            "caulk_disk_read_bytes_total",
+            r#"caulk_budget_bytes_total{priority="checkpoint"}"#,
+            "caulk_checkpoints_written_total",
+            "caulk_first_index",
+        ])?;
+        Ok(Totals {
+            at: Instant::now(),
+            written_bytes,
+            read_bytes,
+            checkpoint_bytes,
+            checkpoints,
+            first_index,
+        })
+    }
+}
+
+/// Follows the first node, and notes how large its files get.
+struct Observer<'a> {
+    cluster: &'a Cluster,
+    most_disk_bytes: u64,
+}
+
+impl Observer<'_> {
+    /// Returns the totals once they pass `test`, or `None` at `deadline`.
+    async fn until(
+        &mut self,
+        load: &Load,
+        deadline: Option<Instant>,
+        test: impl Fn(&Totals) -> bool,
+    ) -> Result<Option<Totals>> {
+        let node = &self.cluster[0];
+        while deadline.is_none_or(|deadline| Instant::now() < deadline) {
+            tokio::time::sleep(GLANCE).await;
+            ensure!(load.since_last_write() < PATIENCE, "writes have stopped\n{}", self.cluster.describe());
+            self.most_disk_bytes = self.most_disk_bytes.max(directory_bytes(&node.data_dir)?);
+            if let Some(totals) = Some(Totals::of(node)?).filter(&test) {
+                return Ok(Some(totals));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns as a checkpoint begins. One must just have ended.
+    async fn next_checkpoint(&mut self, load: &Load, deadline: Option<Instant>) -> Result<Option<Totals>> {
+        let before = Totals::of(&self.cluster[0])?.checkpoint_bytes;
+        self.until(load, deadline, |now| now.checkpoint_bytes > before).await
+    }
+
+    async fn end_of_checkpoint(&mut self, load: &Load, since: &Totals) -> Result<()> {
+        self.until(load, None, |now| now.checkpoints > since.checkpoints).await.map(drop)
+    }
+}
+
+/// What the steady load met with.
+struct Cycle {
+    /// Until the checkpoint was written, while it aged, and afterwards.
+    windows: [Window; 3],
+    began: Totals,
+    /// `None` if time ran out before the next checkpoint.
+    ended: Option<Totals>,
+}
+
+pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Figure>> {
+    let (limits, cluster) = (Limits::of(subject.keys.shape), &subject.cluster);
+    let mut observer = Observer { cluster, most_disk_bytes: 0 };
+    load::populate(&subject.endpoints, &subject.keys).await?;
+
+    eprintln!("writing at full speed, until the log has been trimmed and a checkpoint begins");
+    let mut load = subject.load(&subject.endpoints, FULL_SPEED).await;
+    let trimmed =
+        observer.until(&load, None, |now| now.first_index > 1.0).await?.expect("it has no deadline");
+    observer.end_of_checkpoint(&load, &trimmed).await?;
+    observer.next_checkpoint(&load, None).await?;
+    load.finish_calls().await;
+    let began = Totals::of(&cluster[0])?;
+    let mut watchers_behind = load.stop().await;
+
+    eprintln!("writing {} a second, until the next checkpoint", args.rate);
+    let mut load = subject.load(&subject.endpoints, Pace::Open { rate: args.rate }).await;
+    let deadline = Instant::now() + *args.cycle;
+    let settling = load.measure(SETTLING).await;
+    observer.end_of_checkpoint(&load, &began).await?;
+    let during = load.take_window();
+    let aftermath = load.measure(AFTERMATH).await;
+    let ended = observer.next_checkpoint(&load, Some(deadline)).await?;
+    let cycle = Cycle { windows: [during, aftermath, load.take_window()], began, ended };
+    let mut figures = cycle.figures(settling.payload_bytes, &limits);
+
+    if cycle.ended.is_none() {
+        eprintln!(
+            "--cycle has passed, so bytes are not counted; writing at full speed, until the next checkpoint"
+        );
+        watchers_behind += load.stop().await;
+        load = subject.load(&subject.endpoints, FULL_SPEED).await;
+        observer.next_checkpoint(&load, None).await?;
+    }
+    watchers_behind += load.stop().await;
+    figures.extend([
+        Figure::megabytes("keys and values", subject.keys.shape.live_bytes()),
+        Figure::megabytes("most disk", observer.most_disk_bytes),
+        Figure::megabytes("peak memory", Usage::of_all(cluster.pids())?.peak_memory_bytes),
+    ]);
+    subject.checks.watchers_behind += watchers_behind;
+    figures.extend(cold_start(subject, &limits).await?);
+    Ok(figures)
+}
+
+impl Cycle {
+    fn figures(&self, earlier_payload_bytes: u64, limits: &Limits) -> Vec<Figure> {
+        let [during, aftermath, after] = &self.windows;
+        let total = |read: fn(&Window) -> u64| self.windows.iter().map(read).sum::<u64>() as f64;
+        let mut figures = vec![
+            Figure::new("failed calls", total(|window| window.failed_calls)).at_most(0.0),
+            Figure::new("writes a second", after.writes_per_s),
+            Figure::new("a checkpoint takes, s", during.seconds + SETTLING.as_secs_f64()),
+            Figure::new("p99 between checkpoints, ms", after.p99_ms),
+            Figure::new("p99 during a checkpoint, ms", during.p99_ms),
+            Figure::new("p99 in the 10 s after it, ms", aftermath.p99_ms),
+            Figure::new(
+                "the higher of those two, in times the first",
+                during.p99_ms.max(aftermath.p99_ms) / after.p99_ms,
+            )
+            .at_most(limits.p99_ratio),
+        ];
+        let (began, Some(ended)) = (&self.began, &self.ended) else { return figures };
+        let (written, read) =
+            (ended.written_bytes - began.written_bytes, ended.read_bytes - began.read_bytes);
+        let payload = total(|window| window.payload_bytes) + earlier_payload_bytes as f64;
+        let seconds = (ended.at - began.at).as_secs_f64();
+        figures.extend([
+            Figure::new("from one checkpoint to the next, s", seconds),
+            Figure::new("bytes that a node writes for a byte", written / payload)
+                .at_most(limits.written_per_byte),
+            Figure::new("bytes that it reads for a byte", read / payload),
+            Figure::new("its disk traffic, MB/s", (written + read) / seconds / 1e6)
+                .at_most(limits.traffic_mb_per_s),
+        ]);
+        figures
+    }
+}
+
+/// A checkpoint has just begun, so the last one is as old as it gets.
+async fn cold_start(subject: &mut Subject, limits: &Limits) -> Result<Vec<Figure>> {
+    let (all, cluster) = (subject.cluster.all(), &mut subject.cluster);
+    let status = cluster[0].status()?;
+    cluster.power_loss(&all)?;
+    all.iter().try_for_each(|&i| evict(&cluster[i].data_dir))?;
+    let began = Instant::now();
+    cluster.start(&all)?;
+    load::plant(&subject.endpoints, String::new()).await?;
+    let first_write = began.elapsed();
+    cluster.wait_for(&all, "its state loaded", PATIENCE, |status| status.loaded)?;
+    Ok(vec![
+        Figure::new(
+            "entries since the last checkpoint",
+            (status.last_index - status.checkpoint_index) as f64,
+        ),
+        Figure::new("from a cold start to the first write, s", first_write.as_secs_f64())
+            .at_most(limits.start_s),
+        Figure::new("and until every node has loaded, s", began.elapsed().as_secs_f64()),
+        Figure::megabytes("peak memory in restarting", Usage::of_all(cluster.pids())?.peak_memory_bytes),
+    ])
+}
