@@ -42,9 +42,11 @@ pub struct Args {
     /// Members in `steady`. Fewer than four run with --fsync-window=0, since every write would wait that out
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(1..=5))]
     nodes: u8,
-    /// How long `steady` waits for the next checkpoint. After that it hurries, and counts no bytes
-    #[arg(long, default_value = "10m")]
-    cycle: humantime::Duration,
+    /// Let `steady` fill the log with transactions of many keys, and not wait for a whole interval between checkpoints
+    // With 10,000,000 keys of 100 B, that takes minutes in place of an hour. Off because no bytes are then counted, and the
+    // cold start replays fewer entries than ordinary writes would leave. See journal/scaled-units.md.
+    #[arg(long)]
+    hurry: bool,
     #[arg(long, default_value = "2GB", value_parser = parse_size)]
     log_size: u64,
     /// Writes a second during the soak, the transfers and `steady`

@@ -2,7 +2,7 @@
 
 use super::{Args, FULL_SPEED, Figure, PATIENCE, Subject};
 use crate::cluster::{Cluster, Node};
-use crate::load::{self, Load, Pace, Shape, Window};
+use crate::load::{self, Pace, Shape, Window};
 use crate::usage::{Usage, directory_bytes, evict};
 use anyhow::{Result, ensure};
 use std::time::{Duration, Instant};
@@ -12,6 +12,8 @@ const GLANCE: Duration = Duration::from_millis(100);
 const SETTLING: Duration = Duration::from_millis(500);
 /// The newest checkpoint ages, and older files are deleted. That counts as part of it.
 const AFTERMATH: Duration = Duration::from_secs(10);
+/// With `--hurry`, how long the latency between checkpoints is measured.
+const HURRIED_WINDOW: Duration = Duration::from_secs(30);
 
 /// What caulk is designed to keep, for the sizes that it is designed for.
 #[derive(Default)]
@@ -44,17 +46,20 @@ struct Totals {
     checkpoint_bytes: f64,
     checkpoints: f64,
     first_index: f64,
+    last_index: f64,
 }
 
 impl Totals {
     fn of(node: &Node) -> Result<Totals> {
-        let [written_bytes, read_bytes, checkpoint_bytes, checkpoints, first_index] = node.metrics([
-            "caulk_disk_written_bytes_total",
-            "caulk_disk_read_bytes_total",
-            r#"caulk_budget_bytes_total{priority="checkpoint"}"#,
-            "caulk_checkpoints_written_total",
-            "caulk_first_index",
-        ])?;
+        let [written_bytes, read_bytes, checkpoint_bytes, checkpoints, first_index, last_index] = node
+            .metrics([
+                "caulk_disk_written_bytes_total",
+                "caulk_disk_read_bytes_total",
+                r#"caulk_budget_bytes_total{priority="checkpoint"}"#,
+                "caulk_checkpoints_written_total",
+                "caulk_first_index",
+                "caulk_last_index",
+            ])?;
         Ok(Totals {
             at: Instant::now(),
             written_bytes,
@@ -62,6 +67,7 @@ impl Totals {
             checkpoint_bytes,
             checkpoints,
             first_index,
+            last_index,
         })
     }
 }
@@ -73,33 +79,56 @@ struct Observer<'a> {
 }
 
 impl Observer<'_> {
-    /// Returns the totals once they pass `test`, or `None` at `deadline`.
-    async fn until(
-        &mut self,
-        load: &Load,
-        deadline: Option<Instant>,
-        test: impl Fn(&Totals) -> bool,
-    ) -> Result<Option<Totals>> {
+    /// Returns the totals once they pass `test`.
+    async fn until(&mut self, test: impl Fn(&Totals) -> bool) -> Result<Totals> {
         let node = &self.cluster[0];
-        while deadline.is_none_or(|deadline| Instant::now() < deadline) {
+        let mut moved = Totals::of(node)?;
+        loop {
             tokio::time::sleep(GLANCE).await;
-            ensure!(load.since_last_write() < PATIENCE, "writes have stopped\n{}", self.cluster.describe());
             self.most_disk_bytes = self.most_disk_bytes.max(directory_bytes(&node.data_dir)?);
-            if let Some(totals) = Some(Totals::of(node)?).filter(&test) {
-                return Ok(Some(totals));
+            let now = Totals::of(node)?;
+            if test(&now) {
+                return Ok(now);
+            } else if now.last_index > moved.last_index {
+                moved = now;
             }
+            ensure!(moved.at.elapsed() < PATIENCE, "writes have stopped\n{}", self.cluster.describe());
         }
-        Ok(None)
     }
 
-    /// Returns as a checkpoint begins. One must just have ended.
-    async fn next_checkpoint(&mut self, load: &Load, deadline: Option<Instant>) -> Result<Option<Totals>> {
+    /// Returns as a checkpoint begins. None may be under way.
+    async fn next_checkpoint(&mut self) -> Result<Totals> {
         let before = Totals::of(&self.cluster[0])?.checkpoint_bytes;
-        self.until(load, deadline, |now| now.checkpoint_bytes > before).await
+        self.until(|now| now.checkpoint_bytes > before).await
     }
 
-    async fn end_of_checkpoint(&mut self, load: &Load, since: &Totals) -> Result<()> {
-        self.until(load, None, |now| now.checkpoints > since.checkpoints).await.map(drop)
+    async fn end_of_checkpoint(&mut self, since: &Totals) -> Result<Totals> {
+        self.until(|now| now.checkpoints > since.checkpoints).await
+    }
+
+    /// Returns as a checkpoint begins, once the files are as they will be from then on.
+    async fn steady_state(&mut self) -> Result<Totals> {
+        let trimmed = self.until(|now| now.first_index > 1.0).await?;
+        self.end_of_checkpoint(&trimmed).await?;
+        self.next_checkpoint().await
+    }
+}
+
+/// Writes at full speed until `goal` is reached. Returns how many watchers stayed behind.
+async fn rush(subject: &Subject, args: &Args, goal: impl Future<Output = Result<Totals>>) -> Result<u64> {
+    if !args.hurry {
+        let load = subject.load(&subject.endpoints, FULL_SPEED).await;
+        goal.await?;
+        return Ok(load.stop().await);
+    }
+    let rewrite = async {
+        loop {
+            load::populate(&subject.endpoints, &subject.keys).await?;
+        }
+    };
+    tokio::select! {
+        reached = goal => reached.map(|_| 0),
+        failed = rewrite => failed,
     }
 }
 
@@ -108,7 +137,7 @@ struct Cycle {
     /// Until the checkpoint was written, while it aged, and afterwards.
     windows: [Window; 3],
     began: Totals,
-    /// `None` if time ran out before the next checkpoint.
+    /// `None` with `--hurry`.
     ended: Option<Totals>,
 }
 
@@ -118,35 +147,25 @@ pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Fi
     load::populate(&subject.endpoints, &subject.keys).await?;
 
     eprintln!("writing at full speed, until the log has been trimmed and a checkpoint begins");
-    let mut load = subject.load(&subject.endpoints, FULL_SPEED).await;
-    let trimmed =
-        observer.until(&load, None, |now| now.first_index > 1.0).await?.expect("it has no deadline");
-    observer.end_of_checkpoint(&load, &trimmed).await?;
-    observer.next_checkpoint(&load, None).await?;
-    load.finish_calls().await;
-    let began = Totals::of(&cluster[0])?;
-    let mut watchers_behind = load.stop().await;
+    let mut watchers_behind = rush(subject, args, observer.steady_state()).await?;
 
-    eprintln!("writing {} a second, until the next checkpoint", args.rate);
+    eprintln!("writing {} a second", args.rate);
+    let began = Totals::of(&cluster[0])?;
     let mut load = subject.load(&subject.endpoints, Pace::Open { rate: args.rate }).await;
-    let deadline = Instant::now() + *args.cycle;
     let settling = load.measure(SETTLING).await;
-    observer.end_of_checkpoint(&load, &began).await?;
+    observer.end_of_checkpoint(&began).await?;
     let during = load.take_window();
     let aftermath = load.measure(AFTERMATH).await;
-    let ended = observer.next_checkpoint(&load, Some(deadline)).await?;
-    let cycle = Cycle { windows: [during, aftermath, load.take_window()], began, ended };
+    let patience = if args.hurry { HURRIED_WINDOW } else { Duration::MAX };
+    let ended = tokio::time::timeout(patience, observer.next_checkpoint()).await.ok().transpose()?;
+    let windows = [during, aftermath, load.take_window()];
+    let cycle = Cycle { windows, began, ended: ended.filter(|_| !args.hurry) };
     let mut figures = cycle.figures(settling.payload_bytes, &limits);
-
-    if cycle.ended.is_none() {
-        eprintln!(
-            "--cycle has passed, so bytes are not counted; writing at full speed, until the next checkpoint"
-        );
-        watchers_behind += load.stop().await;
-        load = subject.load(&subject.endpoints, FULL_SPEED).await;
-        observer.next_checkpoint(&load, None).await?;
-    }
     watchers_behind += load.stop().await;
+    if ended.is_none() {
+        eprintln!("writing at full speed, until the next checkpoint begins");
+        watchers_behind += rush(subject, args, observer.next_checkpoint()).await?;
+    }
     figures.extend([
         Figure::megabytes("keys and values", subject.keys.shape.live_bytes()),
         Figure::megabytes("most disk", observer.most_disk_bytes),
