@@ -136,6 +136,11 @@ impl Config {
         self.retain_bytes / 16
     }
 
+    /// The least of the log that is history. That begins two units into it.
+    pub(crate) fn history_bytes(&self) -> u64 {
+        self.retain_bytes - 2 * self.trim_unit_bytes()
+    }
+
     /// Room for all the segments of one trim, which the log takes up again before the next. More would only sit idle.
     pub(crate) fn recyclable_bytes(&self) -> u64 {
         self.trim_unit_bytes().min(256 * self.io_unit_bytes) + 2 * self.segment_bytes

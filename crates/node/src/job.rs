@@ -77,11 +77,11 @@ impl Pace for Unpaced {
 pub struct Read {
     /// Its size on the disk.
     pub bytes: u64,
-    found: Found,
-    decoder: Option<Box<dyn FnOnce(Found) -> Found + Send>>,
+    found: Untyped,
+    decoder: Option<Box<dyn FnOnce(Untyped) -> Untyped + Send>>,
 }
 
-type Found = Box<dyn Any + Send>;
+type Untyped = Box<dyn Any + Send>;
 
 impl Read {
     /// Whether [`Read::decode`] has anything to do.
@@ -118,7 +118,7 @@ pub(crate) fn decode_ahead<T: Any + Send, U: Any + Send, E: Send>(
 ) -> Result<(), E> {
     let reads = reads.map(|(found, bytes)| {
         let decode = decode.clone();
-        let decoder = Box::new(move |found| Box::new(decode(unbox(found))) as Found);
+        let decoder = Box::new(move |found| Box::new(decode(unbox(found))) as Untyped);
         Read { bytes, found: Box::new(found), decoder: Some(decoder) }
     });
     apply_reads(pace, reads, apply)
@@ -137,7 +137,7 @@ fn apply_reads<T: Any, E: Send>(
     result
 }
 
-fn unbox<T: Any>(found: Found) -> T {
+fn unbox<T: Any>(found: Untyped) -> T {
     *found.downcast().expect("it was boxed as that type")
 }
 

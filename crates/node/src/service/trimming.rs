@@ -2,7 +2,7 @@
 //!
 //! A change carries a copy of the version that it replaced if that is more than two units old, and a checkpoint costs as
 //! much as the state is large. With units of a fixed size a large state would pay for both many times over. So its units
-//! are *scaled*: each is as long as its keys and values, and every third calls for a checkpoint.
+//! are *scaled*: each is as long as its keys and values, and every third or fourth calls for a checkpoint.
 //!
 //! That makes the log longer, as `--retain-time` does. Both use only the *spare room*: what the smallest of the members'
 //! disks has beyond [`Config::needed_disk_bytes`]. The decisions are in the log, so followers need none of this.
@@ -16,7 +16,10 @@ use caulk_kv::{CheckpointInterval, Store, TrimUnit};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-const UNITS_PER_CHECKPOINT: u64 = 3;
+/// The fewest, and the most. It is the most where the log is long enough for that anyway.
+const UNITS_PER_CHECKPOINT: [u64; 2] = [3, 4];
+/// A start replays the log since the last checkpoint, which longer units would make too slow.
+const LONGEST_UNIT_BYTES: u64 = 500_000_000;
 /// The log has two units before its history begins, and is trimmed once it has a third too many.
 const UNITS_BEYOND_HISTORY: u64 = 3;
 
@@ -66,7 +69,7 @@ pub(super) fn inform(store: &Store, config: &Config, replica: &mut Replica) {
         replica.ask_capacities();
     }
     // A trim that has waited for a checkpoint is of several units.
-    replica.expect_trims_of(last_scaled_bytes(store).saturating_mul(UNITS_PER_CHECKPOINT));
+    replica.expect_trims_of(last_scaled_bytes(store).saturating_mul(UNITS_BEYOND_HISTORY));
 }
 
 /// What the last unit was scaled to, or zero.
@@ -94,7 +97,7 @@ impl<'a> Trimming<'a> {
             // A member that is away must find no longer a log than those that were there with it chose.
             growth = growth.min(last_scaled_bytes(store).saturating_sub(usual));
         }
-        let scaled_bytes = if growth > 0 { data.min(usual + growth) } else { 0 };
+        let scaled_bytes = if growth > 0 { data.min(usual + growth).min(LONGEST_UNIT_BYTES) } else { 0 };
         let left = spare - UNITS_BEYOND_HISTORY * scaled_bytes.saturating_sub(usual);
         let most_retained_bytes = config.most_retained_bytes().min(config.retain_bytes.saturating_add(left));
         Trimming { store, config, scaled_bytes, most_retained_bytes }
@@ -111,8 +114,11 @@ impl<'a> Trimming<'a> {
     }
 
     pub fn checkpoint_interval(&self) -> CheckpointInterval {
+        let [shortest, longest] = UNITS_PER_CHECKPOINT.map(|units| units * self.scaled_bytes);
+        let wanted =
+            self.config.history_bytes().saturating_add(2 * self.scaled_bytes).clamp(shortest, longest);
         // Half a unit less, since the state may have grown a little since the earlier units ended.
-        let least_bytes = UNITS_PER_CHECKPOINT * self.scaled_bytes - self.scaled_bytes / 2;
+        let least_bytes = wanted - self.scaled_bytes / 2;
         CheckpointInterval { replay_bytes: self.config.longest_replay_bytes(), least_bytes }
     }
 
@@ -146,7 +152,7 @@ impl<'a> Trimming<'a> {
         // Longer units must leave as much history as usual ones. The margin is for the last batch of each of those.
         let usual = 2 * config.trim_unit_bytes();
         let has_bytes = history.start <= first.start + usual + config.large_state_bytes / 8
-            || end.end.saturating_sub(history.start) >= config.retain_bytes - usual;
+            || end.end.saturating_sub(history.start) >= config.history_bytes();
         let has_time = || {
             log_bytes >= self.most_retained_bytes
                 || age(history, now()).is_none_or(|age| age >= config.retain_time)
