@@ -90,6 +90,7 @@ The entries assume that you know Raft and etcd, and these six things.
 ## Keys and clients
 
 - [Entries record effects, and history lives in the log](history.md)
+- [Trim units that grow with the state](scaled-units.md)
 - [Reading an old revision without reading all that was written since](reading-old-revisions.md)
 - [Many lists in pages, each at an old revision](pages-at-old-revisions.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
