@@ -116,20 +116,12 @@ impl Observer<'_> {
 
 /// Writes at full speed until `goal` is reached. Returns how many watchers stayed behind.
 async fn rush(subject: &Subject, args: &Args, goal: impl Future<Output = Result<Totals>>) -> Result<u64> {
-    if !args.hurry {
-        let load = subject.load(&subject.endpoints, FULL_SPEED).await;
-        goal.await?;
-        return Ok(load.stop().await);
+    if args.hurry {
+        return load::populate_until(&subject.endpoints, &subject.keys, goal).await.map(|_| 0);
     }
-    let rewrite = async {
-        loop {
-            load::populate(&subject.endpoints, &subject.keys).await?;
-        }
-    };
-    tokio::select! {
-        reached = goal => reached.map(|_| 0),
-        failed = rewrite => failed,
-    }
+    let load = subject.load(&subject.endpoints, FULL_SPEED).await;
+    goal.await?;
+    Ok(load.stop().await)
 }
 
 /// What the steady load met with.

@@ -5,8 +5,9 @@ use super::keys::{Keys, Outcome, Shape};
 use crate::grpc::{Endpoint, Failure, Pool};
 use anyhow::{Context, Result, ensure};
 use caulk_server::proto::etcdserverpb::{self as pb, request_op::Request};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
@@ -80,8 +81,28 @@ pub async fn leader(endpoints: &[Endpoint]) -> Result<usize> {
 
 /// Gives every key a fresh value.
 pub async fn populate(endpoints: &[Endpoint], keys: &Keys) -> Result<()> {
+    put_batches(endpoints, keys, batches(keys, BATCH_KEYS).into_iter()).await
+}
+
+/// Does that again and again, until `goal` is reached. No write is under way when it returns.
+pub async fn populate_until<T>(
+    endpoints: &[Endpoint],
+    keys: &Keys,
+    goal: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let is_over = AtomicBool::new(false);
+    let runs = batches(keys, BATCH_KEYS).into_iter().cycle().take_while(|_| !is_over.load(Relaxed));
+    let goal = goal.inspect(|_| is_over.store(true, Relaxed));
+    Ok(tokio::try_join!(goal, put_batches(endpoints, keys, runs))?.0)
+}
+
+async fn put_batches(
+    endpoints: &[Endpoint],
+    keys: &Keys,
+    runs: impl Iterator<Item = Range<u32>>,
+) -> Result<()> {
     let pool = &connect(endpoints).await;
-    stream::iter(batches(keys, BATCH_KEYS))
+    stream::iter(runs)
         .map(|run| retry(move || put_batch(pool, keys, run.clone())))
         .buffer_unordered(CREATIONS_AT_ONCE)
         .try_collect()

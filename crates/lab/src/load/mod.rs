@@ -13,7 +13,9 @@ mod threads;
 mod users;
 mod watch;
 
-pub use bulk::{fill_log, fill_log_like, first_read, gather, leader, plant, populate, reachable};
+pub use bulk::{
+    fill_log, fill_log_like, first_read, gather, leader, plant, populate, populate_until, reachable,
+};
 pub use calls::revision_of;
 pub use checks::Checks;
 pub use keys::{Keys, Shape};
