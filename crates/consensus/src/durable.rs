@@ -137,6 +137,9 @@ pub struct Found {
     pub has_unread_metadata: bool,
     /// The entries that are intact, as far as the boot has checked.
     pub holdings: Holdings,
+    /// The part of the newest log that the boot has left for later. It is committed, so the bounds below do not depend on it. The node does not
+    /// vote until it has been verified.
+    pub unread: Option<Range<Offset>>,
     /// Intact entries that have no place among those.
     pub unchained: Unchained,
     /// Every configuration in an intact entry that the metadata does not list.

@@ -1,7 +1,8 @@
 //! What consensus asks of its node besides writes and messages, and what it has to tell.
 
 use crate::{
-    Configuration, EntryId, EntryRange, FetchRequest, Grounds, Index, Loss, Member, Members, Offset, Term,
+    Configuration, EntryId, EntryRange, FetchRequest, Grounds, Index, Loss, Member, Members, Offset, Spans,
+    Term,
 };
 use bytes::Bytes;
 use std::sync::Arc;
@@ -42,6 +43,8 @@ pub enum Task {
         /// Writes are waiting for it, so the machine's budget should put it first.
         urgent: bool,
     },
+    /// Verify the held entries that touch these spans, for a peer that lacks them. Answer with `handle_checked`.
+    Check(Spans),
     /// Wait until the machine's budget allows a fetch. Answer with `handle_allowance`.
     Allowance {
         /// The peer that will be asked.
@@ -158,8 +161,13 @@ pub enum Event {
         /// Why it has every commit.
         grounds: Grounds,
     },
-    /// This node holds all of its target, which ends here, and is proven.
-    Recovered(EntryId),
+    /// This node is proven.
+    Recovered {
+        /// Where its target ends.
+        end: EntryId,
+        /// It has yet to repair or to read some commits, and only acknowledges until it has.
+        is_early: bool,
+    },
     /// This node has taken a committed chain, because the log that would lead to it is trimmed (R9).
     Jumped {
         /// Where its chain ended before.

@@ -26,6 +26,7 @@
 //! | `health` | Whether this node may be believed: the boot table, the survey table, and a recovery under way |
 //! | `raft` | The follower's timer, a campaign, a leadership |
 //! | `repair`, `source` | Fetching what the log lacks, and handing out what it holds |
+//! | `checker` | A witness's reading of the commits that a recovering node lacks |
 //! | `retention` | Deleting old log and checkpoints |
 //! | `forced` | `caulk recover`: the fence, and the plan of what to keep |
 //! | `context` | What the parts borrow: the log, the hard state, the outbox, the clock |
@@ -36,6 +37,7 @@
 
 mod aged_logs;
 mod answer;
+mod checker;
 mod config;
 mod configuration;
 mod context;
@@ -85,8 +87,8 @@ pub use hard_state::HardState;
 pub use health::Condition;
 pub use loaded::Loaded;
 pub use log::{
-    Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Skipped, Stage,
-    Unchained,
+    Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Skipped, Spans,
+    Stage, Unchained,
 };
 pub use member::{MAX_PEERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};

@@ -5,12 +5,13 @@
 //! and needs none.
 
 use crate::answer::{Answer, Loss};
+use crate::checker::Check;
 use crate::hard_state::Halt;
 use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
 use crate::quorum::Conditions;
 use crate::{
     AgedLogs, Batch, Chain, Configurations, DirectoryId, EntryId, ForcedRecovery, Index, Introduction,
-    LeaderId, Log, Member, Members, Offset, Term, TermIndex,
+    LeaderId, Log, Member, Members, Offset, Spans, Term, TermIndex,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -230,7 +231,7 @@ pub enum Note {
     Members(Configurations),
     /// To the leader: the sender's name or rack is not the one on record.
     Labels(Introduction),
-    /// The sender has begun to serve and knows of no leader, so a candidate should ask it again.
+    /// The sender has begun to serve, or to acknowledge, so a candidate or a leader should ask it again.
     Serving,
     /// R3: the sender is repairing, and will need this trio afterwards. Its permits can age meanwhile.
     Trio(Members),
@@ -265,6 +266,10 @@ pub enum Note {
     AgedLogs(AgedLogs),
     /// R5, since version 2: to the leader. The metadata in this directory has named that commit for W.
     AgedMetadata(DirectoryId, TermIndex),
+    /// R5, since version 2: asks a witness to verify its own copy of some commits.
+    Check(Check),
+    /// R5, since version 2: the sender has just found these intact on its disk, or knows them to be trimmed.
+    Checked(RecoveryId, Spans),
 }
 
 /// What a repair asks a peer for (R2, R8).

@@ -192,7 +192,7 @@ impl Config {
             io_unit_bytes: self.io_unit_bytes,
             may_lie: !self.fsync_window.is_zero() || self.strict_recovery,
             is_unpacking: false,
-            effort: if self.verify_on_start == VerifyOnStart::Full { Effort::Full } else { Effort::Quick },
+            effort: if self.verify_on_start == VerifyOnStart::Full { Effort::Full } else { Effort::Glance },
             gives_up_unreadable: false,
             only_reads: false,
         }

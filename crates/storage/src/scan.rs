@@ -97,12 +97,14 @@ pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findi
 pub struct Depth {
     /// Of what the metadata lists, the newest so many bytes are checked.
     pub newest_bytes: u64,
+    /// Of those, the ones that it calls committed are left for later.
+    pub puts_off_commits: bool,
     /// Elsewhere, the rest of a segment is taken to be empty after this much unbroken blank space.
     pub blank_bytes: u64,
 }
 
 impl Depth {
-    pub const FULL: Depth = Depth { newest_bytes: u64::MAX, blank_bytes: u64::MAX };
+    pub const FULL: Depth = Depth { newest_bytes: u64::MAX, puts_off_commits: false, blank_bytes: u64::MAX };
 }
 
 /// What the segments hold.
@@ -125,6 +127,8 @@ pub struct Scan {
     pub searched_to: Offset,
     /// Every entry that is held from here on was read.
     pub checked_from: Offset,
+    /// See [`caulk_consensus::Found::unread`].
+    pub unread: Option<Range<Offset>>,
     /// Entries that the metadata does not list. They may never have been synced.
     pub unlisted: Vec<EntryRange>,
     /// The configurations in those entries, and in the unchained ones.
@@ -153,6 +157,7 @@ pub fn scan(
         written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
         searched_to: Offset::MAX,
         checked_from: 0,
+        unread: None,
         unlisted: Vec::new(),
         configurations: Vec::new(),
     };
@@ -162,6 +167,9 @@ pub fn scan(
     // What was written since the metadata counts towards the newest bytes.
     let newest =
         scan.unlisted.last().map_or(listed_to, |range| range.last.end).saturating_sub(depth.newest_bytes);
+    let put_off_to = metadata.filter(|_| depth.puts_off_commits).map_or(0, |it| it.commit.end.min(listed_to));
+    scan.unread = Some(newest..put_off_to).filter(|unread| !unread.is_empty());
+    let newest = newest.max(put_off_to);
     scan.checked_from = newest;
     let missing = gaps(segments.all(), 0..listed_to);
     for span in short.iter().cloned().chain(missing).chain(std::iter::once(newest..listed_to)) {

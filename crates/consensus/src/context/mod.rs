@@ -24,7 +24,7 @@ use crate::quorum::{Conditions, RACK_PATIENCE, Voters};
 use crate::rules::Rules;
 use crate::{
     Config, Configuration, Configurations, EntryId, Event, HardState, Index, LeaderId, Loaded, Log, Member,
-    Members, Message, Rng, Term, TermIndex, Time, Versions,
+    Members, Message, Rng, Term, TermIndex, Time, Version, Versions,
 };
 pub use address_book::AddressBook;
 use ageing::{LogAgeing, Retraction};
@@ -172,6 +172,11 @@ impl Context {
 
     pub fn heard_lately(&self, peer: Member) -> bool {
         self.peers.heard_at(peer).is_some_and(|at| self.now < at + self.config.election_timeout)
+    }
+
+    /// R15: the version that the cluster is known to be at.
+    pub fn version(&self) -> Version {
+        self.log.configurations().committed().map(|logged| logged.configuration.version()).unwrap_or_default()
     }
 
     /// R15: what `member`'s program supports, if it has lately said.

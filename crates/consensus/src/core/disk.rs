@@ -2,7 +2,7 @@
 
 use super::Consensus;
 use crate::{
-    Batch, ChunkSet, Condition, EntryId, EntryRange, Event, FetchResponse, Member, Offset, Stage, Time,
+    Batch, ChunkSet, Condition, EntryId, EntryRange, Event, FetchResponse, Member, Offset, Spans, Stage, Time,
 };
 use std::ops::Range;
 
@@ -18,6 +18,14 @@ impl Consensus {
         } else {
             self.on_damage();
         }
+    }
+
+    /// All that the boot left [unread](crate::Found::unread) has been verified, and any damage there reported.
+    pub fn handle_read(&mut self, now: Time) {
+        self.cx.now = now;
+        self.cx.log.set_unread(None);
+        self.recovery.iter_mut().for_each(|recovery| recovery.ask_again(now));
+        self.review_health();
     }
 
     /// The entries of `range` that would go into holes. A write that shares a block with other entries fails if it cannot
@@ -129,7 +137,8 @@ impl Consensus {
     pub fn handle_allowance(&mut self, now: Time, peer: Member) {
         self.cx.now = now;
         // The machine's budget puts first what writes are waiting for. One of two voters is always waited for.
-        let is_awaited = self.leader().is_none() || self.cx.voters().all().len() <= 2;
+        let is_awaited =
+            self.leader().is_none() || self.cx.voters().all().len() <= 2 || self.is_about_to_acknowledge();
         let urgent = is_awaited && !self.is_serving();
         self.repair.on_allowance(peer, urgent, &mut self.cx);
     }
@@ -144,6 +153,12 @@ impl Consensus {
     ) {
         self.cx.now = now;
         self.source.on_read(peer, response, sequels, &mut self.cx);
+    }
+
+    /// Answers `Task::Check` with its spans, or with `None` if they are not all intact.
+    pub fn handle_checked(&mut self, now: Time, intact: Option<Spans>) {
+        self.cx.now = now;
+        self.checker.on_read(intact, &mut self.cx);
     }
 
     /// Answers `Task::CatchUp`, with `None` if the read failed.

@@ -230,10 +230,14 @@ impl Consensus {
                 }
             }
             Note::Resigned if term >= self.cx.term() => self.follower.on_peer_gone(from, &self.cx),
-            Note::Serving => {
-                if let Some(Role::Candidate(campaign)) = self.health.role_mut() {
-                    campaign.on_peer_serving(&self.cx);
-                }
+            Note::Serving => match self.health.role_mut() {
+                Some(Role::Candidate(campaign)) => campaign.on_peer_serving(&self.cx),
+                Some(Role::Leader(leader)) => leader.ask_again(Members::default().with(from), &self.cx),
+                _ => {}
+            },
+            Note::Check(check) => self.checker.on_request(from, check, &mut self.cx),
+            Note::Checked(id, spans) => {
+                self.recovery.iter_mut().for_each(|recovery| recovery.on_checked(id, &spans, self.cx.now))
             }
             Note::Trio(trio) if self.is_serving() && self.leader().is_none() => {
                 _ = self.cx.aged_permit(Some(trio))

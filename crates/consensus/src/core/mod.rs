@@ -13,6 +13,7 @@ mod recovery;
 
 pub use cards::{Card, Standing};
 
+use crate::checker::Checker;
 use crate::context::{Context, LongWrite};
 use crate::forced::Fence;
 use crate::health::{Health, Recovery};
@@ -40,6 +41,7 @@ pub struct Consensus {
     recovery: Option<Recovery>,
     repair: Repair,
     source: Source,
+    checker: Checker,
     retention: Retention,
     fence: Fence,
     search: Search,
@@ -306,6 +308,15 @@ impl Consensus {
     /// Whether it is proven, has no known damage, and has not halted.
     pub fn is_serving(&self) -> bool {
         self.health.role().is_some()
+    }
+
+    /// Whether it expects to acknowledge in a moment, before it has repaired or read old entries. Until then it leaves those alone.
+    pub fn is_about_to_acknowledge(&self) -> bool {
+        // With no leader an election may need its vote, and so must not be held up for long.
+        let patience =
+            if self.leader().is_some() { self.cx.patience() } else { self.cx.retry_interval() / 2 };
+        let recovery = self.recovery.as_ref().filter(|_| self.quiet_until <= self.cx.now);
+        recovery.is_some_and(|recovery| recovery.expects_to_end_early(patience, &self.cx))
     }
 
     /// Its role in Raft.

@@ -50,7 +50,7 @@ impl Consensus {
         let was_retracting = found.metadata.as_ref().is_some_and(|metadata| metadata.is_retracting);
         let Found { holdings, unchained, checkpoints, searched_to, trim: proposed_trim, ruined_next, .. } =
             found;
-        let log = Log::new(
+        let mut log = Log::new(
             start.synced_to,
             holdings,
             unchained,
@@ -60,6 +60,7 @@ impl Consensus {
             start.configurations,
         )
         .with_skipped(start.skipped);
+        log.set_unread(found.unread);
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
         cx.remembered = start.remembered;
         // Nothing tells how long ago that was, or whether the disk has lost power since.
@@ -76,6 +77,7 @@ impl Consensus {
             recovery: start.proven.is_none().then(|| Recovery::begin(&mut cx)),
             repair: Repair::new(&cx.config, now, found.unnamed),
             source: Default::default(),
+            checker: Default::default(),
             retention: Default::default(),
             fence: Default::default(),
             search: Search {
@@ -235,6 +237,8 @@ impl Consensus {
             searched_to: match log.is_anchored() {
                 true if self.is_proven() => Answer::PROVEN,
                 true => Offset::MAX,
+                // A target that no witness gives rests on what the disks really hold.
+                false if log.unread().is_some() => 0,
                 false => self.search.searched_to,
             },
             checkpoints: log.checkpoints().to_vec(),
@@ -297,6 +301,7 @@ impl Consensus {
             self.repair.drop_unnamed_checkpoints(&mut self.cx);
         }
         let leader = self.follower.leader().map(|(leader, _)| leader);
+        self.repair.put_off_commits(self.is_about_to_acknowledge());
         match self.repair.advance(leader, self.health.evidence(), &mut self.cx) {
             Outcome::Over if self.is_serving() => {
                 self.cx.save_one_copy(false, None);
@@ -356,6 +361,11 @@ impl Consensus {
             self.on_serving();
         } else if recovery.has_target() && self.cx.log.may_serve() && self.quiet_until <= self.cx.now {
             self.finish_recovery();
+            self.repair.rest();
+            self.on_serving();
+        } else if self.quiet_until <= self.cx.now && recovery.may_end_early(&mut self.cx) {
+            self.finish_recovery();
+            self.cx.note_to_all(Note::Serving);
         } else if recovery.advance(&mut self.cx) {
             self.decide();
         }
@@ -364,7 +374,8 @@ impl Consensus {
     pub(super) fn decide(&mut self) {
         let (own, written) = (self.answer(), self.evidence().written_at_least);
         // A second look opens the disk afresh, and so costs the node its target.
-        let may_look_again = !self.search.is_thorough && !self.repair.is_progressing(&self.cx);
+        let is_at_work = self.repair.is_progressing(&self.cx) || self.cx.log.unread().is_some();
+        let may_look_again = !self.search.is_thorough && !is_at_work;
         let Some(recovery) = self.recovery.as_mut().filter(|_| own.serving.is_none()) else { return };
         match recovery.decide(own, written, may_look_again, &mut self.cx) {
             Decision::AwaitCut(Grounds::Witnesses(witnesses)) if self.leader().is_none() => {
@@ -429,15 +440,14 @@ impl Consensus {
 
     /// R5's step 4.
     fn finish_recovery(&mut self) {
-        assert!(self.cx.log.is_anchored() && self.cx.log.may_serve());
+        assert!(self.cx.log.is_anchored());
         self.recovery = None;
         self.health.prove(&self.cx.log);
         self.cx.hard.assume(self.cx.config.assumptions());
         self.cx.hard.owe_everything(self.cx.log.end());
-        self.repair.rest();
+        // The metadata names the commit too, so no boot takes a hole that is left for a dropped write (row 2a).
         self.cx.out.save();
-        self.cx.out.tell(Event::Recovered(self.cx.log.end()));
-        self.on_serving();
+        self.cx.out.tell(Event::Recovered { end: self.cx.log.end(), is_early: !self.is_serving() });
     }
 
     fn on_serving(&mut self) {

@@ -8,11 +8,13 @@
 //! | `Halted` | no | no | yes |
 //!
 //! `boot` decides where a node starts. `recovery` asks the peers what an unproven node must hold, and `survey` is the
-//! table that weighs their `answers`. `blackout` has what it must allow for when too few kept their power.
+//! table that weighs their `answers`. `blackout` has what it must allow for when too few kept their power. `early` lets a
+//! node acknowledge before it has repaired old entries.
 
 pub(crate) mod answers;
 mod blackout;
 pub(crate) mod boot;
+mod early;
 mod recovery;
 pub(crate) mod survey;
 
@@ -27,7 +29,7 @@ pub(crate) enum Health {
     /// It has forgotten no promise, and has no known damage. This is the only state with a [`Role`], which is how
     /// promise 4 is kept: a damaged node has no way to vote or to campaign.
     Serving(Role),
-    /// It has forgotten no promise, but its log has holes, or a checkpoint is damaged.
+    /// It has forgotten no promise, but its log has holes or is yet to be verified, or a checkpoint is damaged.
     Damaged,
     /// It may have forgotten promises, so it makes no new ones.
     Unproven(Evidence),

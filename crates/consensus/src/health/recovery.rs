@@ -5,6 +5,7 @@
 
 use super::Condition;
 use super::answers::{self, Answers};
+use super::early::EarlyProof;
 use super::survey::{self, Verdict};
 use crate::answer::Answer;
 use crate::context::Context;
@@ -12,8 +13,10 @@ use crate::evidence::kept_of;
 use crate::message::Request;
 use crate::nonces::RecoveryId;
 use crate::{
-    Chain, Configurations, EntryId, Event, Grounds, LoggedConfiguration, Loss, Member, Members, Term, Time,
+    Chain, Configurations, EntryId, Event, Grounds, LoggedConfiguration, Loss, Member, Members, Spans, Term,
+    Time,
 };
+use std::time::Duration;
 
 /// How long a survey of everyone waits for a learner, once the voters have answered.
 const LEARNER_PATIENCE: Time = Time::from_secs(10);
@@ -29,6 +32,8 @@ pub struct Recovery {
     survey: Option<Survey>,
     /// The log's chain is a target. That stays so if repair stalls and the node surveys again.
     has_target: bool,
+    /// Only for a target that witnesses have given, and until the next survey.
+    early: Option<EarlyProof>,
     /// A target has made the term leap. This node has been in no quorum since, so once is enough.
     has_leapt: bool,
     /// The loss that this node reports. It stands until there is a target, whoever goes away meanwhile.
@@ -128,6 +133,7 @@ impl Recovery {
             id,
             survey,
             has_target: false,
+            early: None,
             has_leapt: false,
             loss: None,
             waiting_for: None,
@@ -182,9 +188,27 @@ impl Recovery {
     pub fn survey_again(&mut self, cx: &Context) -> bool {
         let begins = self.survey.is_none() && self.since + cx.config.election_timeout / 2 <= cx.now;
         if begins {
-            self.survey = Some(Survey::default());
+            (self.survey, self.early) = (Some(Survey::default()), None);
         }
         begins
+    }
+
+    /// Whether this node may be proven with its log as it is, on a witness's word. It asks for that if need be.
+    #[must_use]
+    pub fn may_end_early(&mut self, cx: &mut Context) -> bool {
+        self.early.as_mut().is_some_and(|early| early.advance(self.id, cx))
+    }
+
+    /// Whether that is to be expected within `patience` of the target, or a target itself within that of the start.
+    pub fn expects_to_end_early(&self, patience: Duration, cx: &Context) -> bool {
+        let may_get_a_target = !cx.log.is_anchored() && cx.now < self.since + patience;
+        self.early.as_ref().map_or(may_get_a_target, |early| early.is_due_within(patience, cx))
+    }
+
+    pub fn on_checked(&mut self, id: RecoveryId, spans: &Spans, now: Time) {
+        if let Some(early) = self.early.as_mut().filter(|_| id == self.id) {
+            early.on_checked(spans, now);
+        }
     }
 
     /// R4: a new round has begun.
@@ -339,6 +363,10 @@ impl Recovery {
         let usable = held.filter(|copy| copy.is_whole() && chain.contains(copy.at)).map(|copy| copy.at);
         let checkpoint = usable.max_by_key(|at| at.end).filter(|_| self.has_target);
         let ends_epoch = !matches!(grounds, Grounds::Witnesses(_)) && !self.has_target;
+        self.early = match grounds {
+            Grounds::Witnesses(witnesses) => Some(EarlyProof::new(witnesses, cx.now)),
+            Grounds::Denials(_) | Grounds::Everyone => None,
+        };
         (self.has_target, self.loss, self.waiting_for, self.since) = (true, None, None, cx.now);
         let (trim, configurations) = (answers::highest_trim(&answers), answers::configurations(&answers));
         let is_blackout = |logged: &LoggedConfiguration| {

@@ -10,6 +10,7 @@ mod configurations;
 mod forced_recovery;
 mod holdings;
 mod skipped;
+mod spans;
 mod unchained;
 mod unreadable;
 
@@ -19,6 +20,7 @@ pub use configurations::Configurations;
 pub use forced_recovery::ForcedRecovery;
 pub use holdings::Holdings;
 pub use skipped::Skipped;
+pub use spans::Spans;
 pub use unchained::Unchained;
 
 use crate::quorum::Voters;
@@ -48,6 +50,8 @@ pub struct Log {
     /// See [`Self::excuse`].
     is_excused: bool,
     unreadable: Unreadable,
+    /// See [`crate::Found::unread`].
+    unread: Option<Range<Offset>>,
     /// Those of the chain, and of every intact entry, that can still matter.
     configurations: Configurations,
     /// The one at the chain's end, or if the log is not anchored the newest. `voters` is derived from it.
@@ -84,6 +88,7 @@ impl Log {
             chain: synced_to,
             anchored: false,
             unreadable: Unreadable::default(),
+            unread: None,
             holdings,
             unchained,
             gaps: Holdings::default(),
@@ -107,9 +112,19 @@ impl Log {
 
     /// The metadata may be older than some of the holdings.
     pub(crate) fn with_skipped(mut self, mut skipped: Skipped) -> Log {
-        self.intact().for_each(|range| skipped.remove(range.span()));
+        self.intact().for_each(|range| skipped.spans.remove(range.span()));
         self.skipped = skipped;
         self
+    }
+
+    /// The commits that must still be verified before this node votes.
+    pub fn unread(&self) -> Option<Range<Offset>> {
+        self.unread.clone()
+    }
+
+    pub(crate) fn set_unread(&mut self, unread: Option<Range<Offset>>) {
+        self.unread = unread;
+        self.refresh();
     }
 
     /// The history that this node answers for, if the log [is anchored](Self::is_anchored).
@@ -223,9 +238,10 @@ impl Log {
         self.holes.is_empty() && self.is_whole()
     }
 
-    /// Whether there is no known [damage](Self::damage), no bad chunk, and a way to rebuild the state.
+    /// Whether there is no known [damage](Self::damage), no bad chunk, nothing [unread](Self::unread), and a way to rebuild the state.
     pub fn is_whole(&self) -> bool {
         self.damage().next().is_none()
+            && self.unread.is_none()
             && self.rebuild_from.is_some()
             && self.checkpoints.iter().all(|checkpoint| checkpoint.lacking().is_none())
     }
@@ -237,7 +253,10 @@ impl Log {
 
     /// R9: whether all that keeps the log from being whole is commits that it skipped, and checkpoints that it has never had.
     pub(crate) fn is_only_behind(&self) -> bool {
-        let Some(had) = self.skipped.checkpoints_after.filter(|_| self.anchored) else { return false };
+        let Some(had) = self.skipped.checkpoints_after.filter(|_| self.anchored && self.unread.is_none())
+        else {
+            return false;
+        };
         let mut unfinished = self.checkpoints.iter().filter(|held| held.lacking().is_some());
         self.holes.iter().all(|hole| self.is_skipped_commit(hole)) && unfinished.all(|held| held.at.end > had)
     }
@@ -339,16 +358,16 @@ impl Log {
 
     /// This disk has never held what it lacks from `start` on.
     pub(crate) fn skip_from(&mut self, start: Offset) {
-        self.skipped.remove(start..Offset::MAX);
+        self.skipped.spans.remove(start..Offset::MAX);
         self.skipped.checkpoints_after.get_or_insert(start);
         for hole in self.lacking_after(self.chain.start()) {
-            self.skipped.push(hole.after.end.max(start)..hole.last.end);
+            self.skipped.spans.insert(hole.after.end.max(start)..hole.last.end);
         }
     }
 
     /// The holes in `span` are damage from now on.
     pub(crate) fn demand(&mut self, span: Range<Offset>) {
-        self.skipped.remove(span);
+        self.skipped.spans.remove(span);
     }
 
     pub(crate) fn lose(&mut self, range: &EntryRange) {
@@ -389,10 +408,10 @@ impl Log {
         for &range in &claimed {
             self.unchained.remove(&range);
             self.holdings.insert(range);
-            self.skipped.remove(range.span());
+            self.skipped.spans.remove(range.span());
         }
-        self.skipped.remove(0..chain.start().end);
-        self.skipped.remove(chain.end().end..Offset::MAX);
+        self.skipped.spans.remove(0..chain.start().end);
+        self.skipped.spans.remove(chain.end().end..Offset::MAX);
         self.chain = chain;
         self.anchored = true;
         self.unreadable = Unreadable::default();
@@ -485,7 +504,7 @@ impl Log {
         assert!(start.end <= self.trim.end);
         self.chain = self.chain.starting_at(start);
         self.holdings.keep(|range| self.chain.overlap(range));
-        self.skipped.remove(0..start.end);
+        self.skipped.spans.remove(0..start.end);
         self.refresh();
     }
 

@@ -45,6 +45,8 @@ pub struct Repair {
     was_damaged: bool,
     /// While it is damaged and has no leader, so that an election may be waiting for it: since when.
     awaited: Option<Time>,
+    /// See [`Self::put_off_commits`].
+    puts_off_commits: bool,
     /// When it may next say that it is far behind.
     far_behind_at: Time,
     /// A damaged checkpoint was given up, and should be replaced from the state in memory.
@@ -78,6 +80,7 @@ impl Repair {
             is_active: false,
             was_damaged: false,
             awaited: None,
+            puts_off_commits: false,
             far_behind_at: now,
             wants_rebuild: false,
             unnamed,
@@ -96,6 +99,11 @@ impl Repair {
         self.restart(now);
         self.witnesses = witnesses;
         self.fetcher.widen();
+    }
+
+    /// R5: while this holds, only entries that are not known to be committed are fetched. Writes may be waiting for those alone.
+    pub fn put_off_commits(&mut self, holds: bool) {
+        self.puts_off_commits = holds;
     }
 
     /// There is nothing left to fetch.

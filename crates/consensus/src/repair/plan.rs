@@ -28,6 +28,14 @@ impl Repair {
         let seeks_one = self.lacks_a_base(log) || self.spared_by(log.end(), log) > config.far_bytes;
         let mut requests = Vec::from_iter(seeks_one.then_some(FetchRequest::AnyCheckpoint));
         let units = self.fetcher.window(config.io_unit_bytes);
+        if self.puts_off_commits {
+            let holes = log.unreadable().yet_to_come(log.lacking_after(log.commit()));
+            return entry_requests(
+                &holes,
+                units * config.io_unit_bytes,
+                Some(MAX_GAP_BYTES.min(config.io_unit_bytes)).filter(|_| self.fetcher.may_span_gaps()),
+            );
+        }
         if self.awaited.is_some() {
             let holes = log.unreadable().yet_to_come(log.inexcusable());
             requests.extend(entry_requests(&holes, units * config.io_unit_bytes, None));

@@ -13,6 +13,7 @@ fn disk_of(size: usize) -> Found {
         (Term(1), chain(3), holdings(&[1, 2, 3]));
     Found {
         unnamed: Vec::new(),
+        unread: None,
         ruined_next: None,
         newest: Default::default(),
         holdings: metadata.holdings.clone(),

@@ -90,6 +90,7 @@ impl Open {
         self.consensus.set_fitness(context.loaded, self.room.is_left());
         self.consensus.set_wall_clock(context.now(), context.machine.clock.wall_clock());
         self.measure_disk(context)?;
+        self.review_unread(context);
         self.consensus.advance(context.now());
         if let Some(configuration) = self.consensus.wanted_entry()
             && let Some(leader_id) = self.consensus.may_propose()

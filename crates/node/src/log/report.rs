@@ -197,6 +197,9 @@ impl Open {
                 status.waiting_for = roster.names(absent);
                 (State::Serving, "healthy, but it hears no leader".into())
             }
+            Condition::Repairing if status.damage.is_empty() => {
+                (State::Repairing, "verifying its newest entries before it votes".into())
+            }
             Condition::Repairing => (State::Repairing, "fetching what is damaged from its peers".into()),
             Condition::Recovering => (State::Recovering, "not yet shown to hold all that it promised".into()),
             Condition::Learning => {
@@ -243,7 +246,7 @@ impl Open {
         }
         if !log.is_anchored() {
             damage.extend(self.damaged_after.map(|after| Damage::Tail { after }));
-        } else if damage.is_empty() && !log.is_whole() {
+        } else if damage.is_empty() && log.rebuild_from().is_none() {
             damage.push(Damage::Checkpoint { index: 0, chunks: 0 });
         }
         damage
@@ -294,7 +297,7 @@ impl Context {
             Event::Voted { .. } => counters.votes_cast += 1,
             Event::Elected { .. } | Event::Follows { .. } => counters.leader_changes += 1,
             Event::Damaged(_) | Event::CheckpointDamaged { .. } => counters.damage_found += 1,
-            Event::Recovered(_) => counters.recoveries += 1,
+            Event::Recovered { .. } => counters.recoveries += 1,
             Event::SetAsideUnseen { first, committed: Some(last), .. } => {
                 counters.commits_set_aside += last.0 + 1 - first.0
             }

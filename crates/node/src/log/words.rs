@@ -77,7 +77,10 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
                 ),
             )
         }
-        Event::Recovered(end) => (Info, format!("recovered: proven up to entry {}", end.index.0)),
+        Event::Recovered { end, is_early } => {
+            let rest = if is_early { "; it votes once older entries are verified and repaired" } else { "" };
+            (Info, format!("recovered: proven up to entry {}{rest}", end.index.0))
+        }
         Event::Jumped { from, to } => (
             Warning,
             format!(

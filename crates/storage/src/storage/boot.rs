@@ -211,6 +211,10 @@ impl Storage {
             copies.len() == 1 && one_rests || metadata.is_some_and(|metadata| metadata.term_may_be_old);
         let remembered = memo.as_ref().filter(|it| it.is_same_directory).and_then(|it| it.file.memo.as_ref());
         let chains = [remembered.map(|memo| &memo.chain), metadata.map(|metadata| &metadata.synced_to)];
+        let has_lost_power = memo.is_none() && !moved && newest.is_some_and(|copy| !copy.copied);
+        if storage.settings.effort == Effort::Glance && !(has_lost_power && storage.may_glance(metadata)) {
+            storage.settings.effort = Effort::Quick;
+        }
         let scan = storage.scan_log(&segments, &files, metadata, chains, term_may_be_old)?;
         if !storage.settings.only_reads {
             storage.empty_old_spares(&files)?;
@@ -229,6 +233,7 @@ impl Storage {
             may_hide_a_copy: copies.len() == 1,
             has_unread_metadata: false,
             holdings: scan.holdings,
+            unread: scan.unread,
             unchained: scan.unchained,
             configurations: scan.configurations,
             tail: scan.tail.acked_at_most,
@@ -328,6 +333,13 @@ impl Storage {
         })
     }
 
+    /// Whether a node that has lost power starts unproven, with peers to ask, and with the same bounds however many commits it reads.
+    fn may_glance(&self, metadata: Option<&Metadata>) -> bool {
+        let was_proven =
+            |it: &Metadata| it.acked_at_most.is_none() && it.synced_to.end().end >= it.commit.end;
+        self.settings.may_lie && metadata.is_some_and(was_proven) && has_peers(metadata)
+    }
+
     /// Finishes what a crash interrupted, finds the entries, and makes what it found durable.
     fn scan_log(
         &mut self,
@@ -343,14 +355,13 @@ impl Storage {
         }
         self.restore_lengths(files, metadata)?;
         let io_unit = self.settings.io_unit_bytes;
-        let quick = Depth { newest_bytes: 8 * io_unit, blank_bytes: io_unit };
-        let known = metadata.and_then(|metadata| metadata.configurations.newest());
-        let has_peers = !known.is_some_and(|it| it.configuration.is_lone());
+        let quick = Depth { newest_bytes: 8 * io_unit, puts_off_commits: false, blank_bytes: io_unit };
         let depth = match self.settings.effort {
+            Effort::Glance => Depth { puts_off_commits: true, ..quick },
             // With no metadata, the tail begins after the last entry that is found, and what it shows is saved for
             // good. So the search must miss nothing. Nor may a lone voter's: if the far end of a torn write were left
             // there, it would later pass for a damaged entry, and no peer could say otherwise.
-            Effort::Quick if metadata.is_some_and(|it| !it.is_stand_in()) && has_peers => quick,
+            Effort::Quick if metadata.is_some_and(|it| !it.is_stand_in()) && has_peers(metadata) => quick,
             Effort::Quick | Effort::SecondLook => Depth { blank_bytes: Depth::FULL.blank_bytes, ..quick },
             Effort::Full => Depth::FULL,
         };
@@ -453,7 +464,7 @@ impl Storage {
 
     /// On a second look, reads again the chunks that the metadata lists as bad. A read error may have passed.
     fn reconsider(&self, known: &Checkpoint) -> Checkpoint {
-        let Some(lacking) = known.lacking().filter(|_| self.settings.effort != Effort::Quick) else {
+        let Some(lacking) = known.lacking().filter(|_| self.settings.effort > Effort::Quick) else {
             return known.clone();
         };
         let mut bad = ChunkSet::default();
@@ -495,6 +506,11 @@ fn can_read_an_old_block(disk: &dyn Disk) -> Result<bool, Failure> {
     let mut block = vec![0; disk.block_bytes() as usize];
     let mut reads = |name: &str| matches!(disk.open(name).and_then(|file| file.read(0, &mut block)), Ok(1..));
     Ok(disk.list()?.iter().any(|(name, _)| reads(name)))
+}
+
+fn has_peers(metadata: Option<&Metadata>) -> bool {
+    let known = metadata.and_then(|metadata| metadata.configurations.newest());
+    !known.is_some_and(|it| it.configuration.is_lone())
 }
 
 fn newest(copies: &[Copy]) -> Option<&Copy> {

@@ -63,8 +63,11 @@ pub struct Settings {
 }
 
 /// How much a boot reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Effort {
+    /// As `Quick`. But a node that has lost power, and so must ask its peers anyway, leaves the newest commits for later: see
+    /// [`caulk_consensus::Found::unread`].
+    Glance,
     /// The metadata and the newest entries. It searches where nothing is listed, but gives up on a segment after a
     /// stretch of blank space.
     Quick,

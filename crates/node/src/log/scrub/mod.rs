@@ -4,6 +4,7 @@
 //! A pass reads the log, then the checkpoints, and now and then the blank space. Each read is a job at the lowest priority, and
 //! `pacing` says when. A job can race with a write, so what it suspects is read again on the node's own thread.
 
+mod newest;
 mod pacing;
 
 use super::{Context, Open};
@@ -38,6 +39,8 @@ pub struct Scrubber {
     pacing: Pacing,
     /// So far in this pass.
     jobs: u64,
+    /// Until then a vote waits for the whole first pass, if it has to wait for the newest log anyway.
+    thorough_until: Time,
 }
 
 /// What a pass has still to read. Each part stops where it ended when the pass came to it, or it would chase the
@@ -81,7 +84,12 @@ pub type ScrubJob = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 impl Scrubber {
     /// The boot has just checked the log from `checked_from` on.
     pub fn new(now: Time, interval: Duration, checked_from: Offset) -> Scrubber {
-        Scrubber { place: Place::Log(0..checked_from), pacing: Pacing::new(now, interval), jobs: 0 }
+        Scrubber {
+            place: Place::Log(0..checked_from),
+            pacing: Pacing::new(now, interval),
+            jobs: 0,
+            thorough_until: now,
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -98,7 +106,8 @@ impl Scrubber {
 }
 
 impl Open {
-    /// Does as much of the first pass as `--verify-on-start` asks for, before the node says a word.
+    /// Does as much of the first pass as `--verify-on-start` asks for, before the node says a word. If the boot has left
+    /// some of the newest log unread, this comes after that, and before a vote.
     pub(super) fn verify_on_start(
         &mut self,
         context: &mut Context,
@@ -115,6 +124,10 @@ impl Open {
                 Time::MAX
             }
         };
+        if self.consensus.log().unread().is_some() {
+            self.scrubber.thorough_until = until;
+            return Ok(());
+        }
         while context.now() < until
             && (until == Time::MAX || pace.allows(context.config.io_unit_bytes))
             && let Some(job) = self.next_job(context, 1)
@@ -128,6 +141,9 @@ impl Open {
 
     /// The next job, if it is time for it.
     pub(super) fn scrub_job_due(&mut self, context: &mut Context) -> Option<ScrubJob> {
+        if self.consensus.log().unread().is_some() {
+            return self.job_before_a_vote(context);
+        }
         let (pacing, now, config) = (&mut self.scrubber.pacing, context.now(), &context.config);
         if now < pacing.due_at() {
             return None;
@@ -341,7 +357,7 @@ impl Open {
         self.flush(context)
     }
 
-    fn examine_log(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {
+    pub(super) fn examine_log(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {
         self.flush(context)?;
         self.report_damage_in(context, span)?;
         self.flush(context)

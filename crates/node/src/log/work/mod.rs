@@ -13,8 +13,9 @@ use super::scrub::Scrubbed;
 use super::{Context, Open, Replica};
 use crate::api::Output;
 use crate::job::{Done, Job, Pace, Priority};
-use caulk_consensus::{Batch, FetchResponse, Member};
+use caulk_consensus::{Batch, FetchResponse, Member, Offset, Spans};
 use caulk_storage::{Failure, ReadError, Spare};
+use std::ops::Range;
 
 struct Finished {
     opening: u64,
@@ -24,6 +25,7 @@ struct Finished {
 enum Outcome {
     CaughtUp(Member, Result<Batch, ReadError>),
     Served(Member, Result<FetchResponse, ReadError>, Vec<Batch>),
+    Checked(Result<Spans, Range<Offset>>),
     Allowed(Member),
     Checkpoint(checkpoints::Outcome),
     Prepared(Result<Spare, Failure>),
@@ -76,9 +78,13 @@ impl Open {
     /// A repair keeps the rank that it began with. If it rose as the repair went on, equal repairs would finish one
     /// after another, and the clients of the first would take the disk from the last.
     fn repair_priority(&self) -> Priority {
+        let unread = self.consensus.log().unread().map_or(0, |span| span.end - span.start);
         match self.consensus.leader() {
+            _ if self.consensus.is_about_to_acknowledge() => Priority::Quorum { lacking_bytes: 0 },
             Some(_) => Priority::Repair,
-            None => Priority::Quorum { lacking_bytes: self.consensus.lacking_bytes() + self.repaired_bytes },
+            None => Priority::Quorum {
+                lacking_bytes: self.consensus.lacking_bytes() + self.repaired_bytes + unread,
+            },
         }
     }
 
@@ -96,7 +102,11 @@ impl Open {
         self.prepare_segment(context);
         self.start_checkpoint(context);
         if let Some(job) = self.scrub_job_due(context) {
-            self.start(context, "scrub", Priority::Scrub, |pace| Outcome::Scrubbed(job(pace)));
+            let (name, priority) = match self.owes_newest_log() {
+                true => ("newest", self.repair_priority()),
+                false => ("scrub", Priority::Scrub),
+            };
+            self.start(context, name, priority, |pace| Outcome::Scrubbed(job(pace)));
         }
     }
 
@@ -112,6 +122,10 @@ impl Open {
                 context.counters.bytes_served +=
                     response.as_ref().map_or(0, size_of_response) + size_of_batches(&sequels);
                 self.consensus.handle_served(context.now(), peer, response, sequels);
+            }
+            Outcome::Checked(checked) => {
+                checked.as_ref().err().cloned().map_or(Ok(()), |span| self.examine_log(context, span))?;
+                self.consensus.handle_checked(context.now(), checked.ok());
             }
             Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
             Outcome::Checkpoint(outcome) => self.finish_checkpoint_job(context, outcome)?,

@@ -6,6 +6,7 @@ use crate::job::{Pace, Priority};
 use crate::log::{Context, Open};
 use caulk_consensus::{Batch, EntryId, FetchRequest, FetchResponse, Member, Offset, Task};
 use caulk_storage::{ReadError, Reader};
+use std::ops::Range;
 
 /// A peer that fetches one leader's entries is also sent those of the leaders that follow, up to this many, to save
 /// round trips.
@@ -24,6 +25,13 @@ impl Open {
             }
             Task::Serve { peer, request, until, urgent } => {
                 self.start_serve(context, peer, request, until, urgent)
+            }
+            Task::Check(spans) => {
+                let (reader, io_unit) = (self.reader(), context.config.io_unit_bytes);
+                self.start(context, "check", priority_for_peer(true), move |pace| {
+                    let checked = spans.iter().try_for_each(|span| verify(&reader, span, io_unit, pace));
+                    Outcome::Checked(checked.map(|()| spans))
+                });
             }
             Task::Allowance { .. } if self.awaits_room(context) => self.room.hold(task),
             Task::Allowance { peer, bytes } => {
@@ -84,6 +92,21 @@ fn priority_for_peer(urgent: bool) -> Priority {
 fn spend_by_units(pace: &mut dyn Pace, bytes: u64, io_unit: u64) {
     let draws = (bytes / io_unit).max(1);
     (0..draws).for_each(|_| pace.spend(bytes.div_ceil(draws)));
+}
+
+/// Fails with the first part of `span` that does not check.
+fn verify(
+    reader: &Reader,
+    mut span: Range<Offset>,
+    io_unit: u64,
+    pace: &mut dyn Pace,
+) -> Result<(), Range<Offset>> {
+    while !span.is_empty() {
+        let unit = span.start..span.end.min(span.start.saturating_add(io_unit));
+        pace.spend(unit.end - unit.start);
+        span.start = reader.verify(unit.clone()).ok_or(unit)?.end;
+    }
+    Ok(())
 }
 
 /// Damage after the first entry or chunk only ends the response early.

@@ -1,0 +1,93 @@
+//! R5: a witness reads its own copy of the commits that a recovering node lacks, so that the node may acknowledge without them.
+//!
+//! A whole rack asks for much the same at once. So there is one read at a time, and what it finds serves them all.
+
+use crate::context::Context;
+use crate::message::Note;
+use crate::nonces::RecoveryId;
+use crate::{Config, EntryId, Member, Offset, PerMember, Spans, Task, Time};
+use serde::{Deserialize, Serialize};
+
+/// The most that one request may name, in I/O units and in spans. A node that lacks more first repairs some of it.
+const MOST_UNITS: u64 = 128;
+const MOST_SPANS: usize = 1024;
+
+/// Which entries a node wants read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Check {
+    /// Echoed, so that a reply to an earlier run counts for nothing.
+    pub recovery: RecoveryId,
+    /// A commit. The spans are of the history that leads there.
+    pub upto: EntryId,
+    pub spans: Spans,
+}
+
+impl Check {
+    pub fn is_within_bounds(spans: &Spans, config: &Config) -> bool {
+        spans.iter().count() <= MOST_SPANS
+            && spans.bytes_in(0..Offset::MAX) <= MOST_UNITS * config.io_unit_bytes
+    }
+}
+
+#[derive(Default)]
+pub struct Checker {
+    /// Each peer's last request, until it is answered or dropped. A peer that still wants it asks again.
+    waiting: PerMember<Option<Check>>,
+    is_reading: bool,
+    /// What has lately been found intact, and when that is too long ago to be told to anyone who asks.
+    intact: Spans,
+    stale_at: Time,
+}
+
+impl Checker {
+    pub fn on_request(&mut self, from: Member, check: Check, cx: &mut Context) {
+        if Check::is_within_bounds(&check.spans, &cx.config) {
+            if self.stale_at <= cx.now && !self.is_reading {
+                self.intact = Spans::default();
+            }
+            self.waiting[from] = Some(check);
+            self.advance(cx);
+        }
+    }
+
+    /// A read has ended. With `None`, it met damage.
+    pub fn on_read(&mut self, intact: Option<Spans>, cx: &mut Context) {
+        let Some(spans) = intact else { return *self = Checker::default() };
+        if self.intact.is_empty() {
+            self.stale_at = cx.now + cx.patience();
+        }
+        spans.iter().for_each(|span| self.intact.insert(span));
+        self.is_reading = false;
+        self.advance(cx);
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        let mut wanted = Spans::default();
+        for peer in cx.book.members().iter() {
+            let Some(check) = self.waiting[peer].take() else { continue };
+            match self.unread(&check, cx) {
+                Some(unread) if unread.is_empty() => {
+                    cx.note(peer, Note::Checked(check.recovery, check.spans))
+                }
+                Some(unread) => {
+                    unread.iter().for_each(|span| wanted.insert(span));
+                    self.waiting[peer] = Some(check);
+                }
+                None => {}
+            }
+        }
+        if !wanted.is_empty() && !std::mem::replace(&mut self.is_reading, true) {
+            cx.out.start(Task::Check(wanted));
+        }
+    }
+
+    /// What is left to read for `check`. `None` if this node does not hold it all.
+    fn unread(&self, Check { upto, spans, .. }: &Check, Context { log, .. }: &Context) -> Option<Spans> {
+        let mut owed = spans.clone();
+        owed.remove(0..log.trim().end);
+        let is_known =
+            log.is_anchored() && log.chain().allows(*upto) && owed.bytes_in(upto.end..Offset::MAX) == 0;
+        (is_known && log.holes().iter().all(|hole| owed.bytes_in(hole.span()) == 0))
+            .then(|| owed.without(&self.intact))
+    }
+}
