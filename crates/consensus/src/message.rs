@@ -165,6 +165,12 @@ pub enum Reply {
     },
     /// Since version 2: an answer, and its [`Answer::aged_logs`] and [`Answer::last_saved`].
     AnswerWithAgedLogs(Box<Answer>, AgedLogs, Option<TermIndex>),
+    /// Since version 2: as `Learner`, but the sender has yet to fetch older log that its checkpoint stands for (R9).
+    LearnerWithoutHistory {
+        own: Box<Introduction>,
+        holds: Offset,
+        has_room: bool,
+    },
 }
 
 impl From<Answer> for Reply {
@@ -259,7 +265,7 @@ pub enum Note {
     /// R9: to the leader. Trimming has overtaken the sender, and will again if the log grows by more than this many bytes
     /// in an election timeout.
     SlowDown(u64),
-    /// R9: the sender has no leader, and must fetch this many bytes of what it skipped before it votes, unless it is offered a
+    /// R9: the sender has no leader or is on a new directory, and must fetch this many bytes of what it skipped before it votes, unless it is offered a
     /// newer checkpoint.
     FarBehind(u64),
     /// R5, since version 2: from the leader.

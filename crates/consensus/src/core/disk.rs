@@ -101,10 +101,10 @@ impl Consensus {
         matches!(self.condition(), Condition::Lost(_))
     }
 
-    /// R9: whether an election would come sooner with a checkpoint of the state in memory, which is `at` this entry and has so
+    /// R9: whether a peer would vote sooner with a checkpoint of the state in memory, which is `at` this entry and has so
     /// many `bytes`. It must be written and read back, in less time than a peer would take to fetch the log that it stands for.
     pub fn is_checkpoint_awaited(&self, at: EntryId, bytes: u64) -> bool {
-        self.leader().is_none()
+        self.follower.leader().is_none()
             && self.is_serving()
             && self.cx.fitness.has_room
             && self.source.spared_by(at, &self.cx) > self.cx.config.far_bytes.max(2 * bytes)

@@ -5,8 +5,8 @@ use crate::hard_state::Halt;
 use crate::health::Recovery;
 use crate::message::{History, Learn, Note, Reply};
 use crate::{
-    AckBound, Change, ChangeError, Configuration, Configurations, Event, LoggedConfiguration, Member, Term,
-    TermIndex, Time, Versions,
+    AckBound, Change, ChangeError, Configuration, Configurations, EntryRange, Event, LoggedConfiguration,
+    Member, Term, TermIndex, Time, Version, Versions,
 };
 use std::sync::Arc;
 
@@ -120,11 +120,15 @@ impl Consensus {
     pub(super) fn introduce(&self) -> Reply {
         let log = &self.cx.log;
         let can_serve = !self.is_proven() && log.is_anchored() && log.rebuild_from().is_some();
-        let holds = log.holes().first().map_or(log.end(), |hole| hole.after).end;
-        Reply::Learner {
-            own: Box::new(self.cx.config.own.clone()),
-            holds: if can_serve { holds } else { 0 },
-            has_room: self.cx.fitness.has_room && self.cx.can_grow,
+        let up_to =
+            |hole: Option<&EntryRange>| if can_serve { hole.map_or(log.end(), |it| it.after).end } else { 0 };
+        let (holds, needed) = (up_to(log.holes().first()), up_to(log.damage().next()));
+        let (own, has_room) =
+            (Box::new(self.cx.config.own.clone()), self.cx.fitness.has_room && self.cx.can_grow);
+        if needed > holds && self.cx.version() >= Version::SECOND {
+            Reply::LearnerWithoutHistory { own, holds: needed, has_room }
+        } else {
+            Reply::Learner { own, holds, has_room }
         }
     }
 
@@ -136,6 +140,7 @@ impl Consensus {
     ) -> Option<Reply> {
         // It says how far it had got before this, so that a learner that keeps up is seen to.
         let reply = self.introduce();
+        self.recovery.iter_mut().for_each(|recovery| recovery.on_called_a_learner(&self.cx));
         if let Some(history) = aged {
             self.learn(history);
         }
@@ -185,7 +190,7 @@ impl Consensus {
         self.raise_term_quietly(end.leader_id.term);
         if goes_on {
             self.cx.extend(chain, trim, &configurations);
-        } else if !self.adopt(chain, trim, &configurations) {
+        } else if !self.skip_to(chain, trim, &configurations) {
             return;
         }
         self.cx.learn_commit(end);

@@ -479,8 +479,10 @@ impl Consensus {
     }
 
     /// `adopt`, with a note of what lies beyond all that this disk can have held. An open-ended node may have held anything,
-    /// and so may one that has lost its metadata or runs on a copy. That is known by its having every permit.
-    fn skip_to(&mut self, chain: Chain, trim: EntryId, theirs: &Configurations) -> bool {
+    /// and so may one that has lost its metadata or runs on a copy. That is known by its having every permit. A new directory has
+    /// held nothing.
+    pub(super) fn skip_to(&mut self, chain: Chain, trim: EntryId, theirs: &Configurations) -> bool {
+        let is_new = self.recovery.as_ref().is_some_and(|recovery| recovery.has_held_nothing(&self.cx));
         let (log, evidence) = (&self.cx.log, self.evidence());
         let known = [log.end().end, evidence.acked_at_most.end, evidence.refilling.end];
         let held_to = log.intact().map(|range| range.last.end).chain(known).fold(0, Offset::max);
@@ -493,6 +495,9 @@ impl Consensus {
             self.cx.log.skip_from(held_to);
             self.cx.schedule.save_soon(self.cx.now);
             self.review_health();
+        } else if is_allowed && is_new && log.end().end > least {
+            self.cx.log.skip_all();
+            self.cx.out.save();
         }
         is_allowed
     }

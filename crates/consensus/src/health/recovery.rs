@@ -43,6 +43,8 @@ pub struct Recovery {
     since: Time,
     /// Until then a leader is teaching this node as a learner, so a survey would give it nothing.
     learns_until: Time,
+    /// A leader has called it a learner while its disk was untouched, so this directory has never counted.
+    is_new_directory: bool,
 }
 
 #[derive(Default)]
@@ -139,6 +141,7 @@ impl Recovery {
             waiting_for: None,
             since: cx.now,
             learns_until: Time::ZERO,
+            is_new_directory: false,
         }
     }
 
@@ -168,6 +171,16 @@ impl Recovery {
     pub fn on_taught(&mut self, cx: &Context) -> bool {
         self.withdraw_report();
         std::mem::replace(&mut self.learns_until, cx.now + cx.patience()) <= cx.now
+    }
+
+    /// Some leader, who may be deposed, does not count this directory.
+    pub fn on_called_a_learner(&mut self, cx: &Context) {
+        self.is_new_directory |= cx.log.is_untouched();
+    }
+
+    /// R9: whether this directory has never held an entry, although it cannot say what its member has acknowledged.
+    pub fn has_held_nothing(&self, cx: &Context) -> bool {
+        self.is_new_directory && cx.log.is_untouched()
     }
 
     /// A leader says that this node is a voter. Returns whether it was a learner, and so needs a new round.

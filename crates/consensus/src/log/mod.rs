@@ -365,6 +365,23 @@ impl Log {
         }
     }
 
+    /// Whether nothing shows that this disk has ever had an entry or a checkpoint.
+    pub(crate) fn is_untouched(&self) -> bool {
+        let names_nothing = self.end() == EntryId::GENESIS && self.commit == EntryId::GENESIS;
+        names_nothing && self.intact().next().is_none()
+    }
+
+    /// This disk has never held anything. It gets no [excuse](Self::excuse), and so does not vote before it has the state.
+    pub(crate) fn skip_all(&mut self) {
+        self.skip_from(0);
+        self.skipped.checkpoints_after = None;
+    }
+
+    /// Whether it has skipped some of the log, and can have no excuse, so that it votes only once it has the state.
+    pub(crate) fn awaits_state(&self) -> bool {
+        self.skipped.checkpoints_after.is_none() && !self.skipped.spans.is_empty() && !self.is_whole()
+    }
+
     /// The holes in `span` are damage from now on.
     pub(crate) fn demand(&mut self, span: Range<Offset>) {
         self.skipped.spans.remove(span);

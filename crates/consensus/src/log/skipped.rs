@@ -24,6 +24,11 @@ impl Skipped {
         self.spans.covers(span)
     }
 
+    /// Where the first place from `start` on lies that is not in the set.
+    pub(crate) fn reach_from(&self, start: Offset) -> Offset {
+        self.spans.iter().find(|span| span.contains(&start)).map_or(start, |span| span.end)
+    }
+
     /// How much of `span` is in the set.
     pub(crate) fn bytes_in(&self, span: Range<Offset>) -> u64 {
         self.spans.bytes_in(span)

@@ -17,6 +17,7 @@ use crate::hard_state::Vote;
 use crate::message::{Note, Reply, VoteRequest};
 use crate::{Event, Index, Member, Members, Term, Time};
 use election::{Ballot, Campaign, Outcome};
+use leader::Learner;
 
 pub(crate) enum Role {
     Follower,
@@ -180,9 +181,12 @@ impl Role {
             (Role::Follower, _) => {}
             // A learner's term promises nothing, so it deposes nobody.
             (Role::Leader(leader), Reply::Learner { own, holds, has_room }) => {
-                leader.on_learner(from, *own, holds, has_room, cx)
+                leader.on_learner(from, Learner { own: *own, holds, has_room, has_history: true }, cx)
             }
-            (_, Reply::Learner { .. }) => {}
+            (Role::Leader(leader), Reply::LearnerWithoutHistory { own, holds, has_room }) => {
+                leader.on_learner(from, Learner { own: *own, holds, has_room, has_history: false }, cx)
+            }
+            (_, Reply::Learner { .. } | Reply::LearnerWithoutHistory { .. }) => {}
             _ if term > cx.term() => {
                 self.resign("a peer has a higher term", follower, cx);
                 follower.follow_nobody(cx);

@@ -95,16 +95,19 @@ impl Repair {
         }
     }
 
-    /// R9: asks for a newer checkpoint, if an election may be waiting for much log that this node skipped. It takes no peer's
+    /// R9: asks for a newer checkpoint, if its vote waits for much log that this node skipped. It takes no peer's
     /// turn to be asked for entries, since none may come of it.
-    pub(super) fn say_if_far_behind(&mut self, cx: &mut Context) {
-        if self.awaited.is_some()
+    pub(super) fn say_if_far_behind(&mut self, leader: Option<Member>, cx: &mut Context) {
+        if self.is_vote_awaited(&cx.log)
             && self.far_behind_at <= cx.now
             && let bytes = self.spared_by(cx.log.end(), &cx.log)
             && bytes > cx.config.far_bytes
         {
             self.far_behind_at = cx.now + cx.config.election_timeout;
-            cx.note_to_all(Note::FarBehind(bytes));
+            match leader {
+                Some(leader) => cx.note(leader, Note::FarBehind(bytes)),
+                None => cx.note_to_all(Note::FarBehind(bytes)),
+            }
         }
     }
 

@@ -173,7 +173,7 @@ impl Repair {
             self.hopeless.clear();
         }
         self.fetcher.expire(cx.book.members(), cx.now);
-        self.say_if_far_behind(cx);
+        self.say_if_far_behind(leader, cx);
         let outcome = self.ask_peers(leader, evidence.is_none(), cx);
         self.drop_needless_checkpoints(evidence, cx);
         // R9: a late reply or a broken link is remembered as a refusal long after the repair has gone on. So a node that lacks

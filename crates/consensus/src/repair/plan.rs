@@ -8,7 +8,7 @@ use super::checkpoints::MAX_UNFINISHED;
 use super::fetcher::MAX_REFUSALS;
 use crate::context::Context;
 use crate::message::Pin;
-use crate::{ChunkSet, Config, EntryId, EntryRange, FetchRequest, Log, Stage};
+use crate::{ChunkSet, Config, EntryId, EntryRange, FetchRequest, LeaderId, Log, Offset, Stage};
 use std::ops::Range;
 
 /// Fetching this much that is not needed takes less time than another round trip and three more syncs.
@@ -31,21 +31,21 @@ impl Repair {
         if self.puts_off_commits {
             let holes = log.unreadable().yet_to_come(log.lacking_after(log.commit()));
             return entry_requests(
-                &holes,
+                holes.iter().map(wanted),
                 units * config.io_unit_bytes,
                 Some(MAX_GAP_BYTES.min(config.io_unit_bytes)).filter(|_| self.fetcher.may_span_gaps()),
             );
         }
         if self.awaited.is_some() {
             let holes = log.unreadable().yet_to_come(log.inexcusable());
-            requests.extend(entry_requests(&holes, units * config.io_unit_bytes, None));
+            requests.extend(entry_requests(holes.iter().map(wanted), units * config.io_unit_bytes, None));
         }
         let in_chain = log.checkpoints().iter().rev().filter(|held| log.chain().contains(held.at));
         let mut unfinished = Vec::from_iter(in_chain.filter_map(|held| Some((held.at, held.lacking()?))));
         let base = self.likeliest_base(log).unwrap_or_default();
         // An election waits for that one, and what it makes needless would take as much of the budget.
         let is_intent =
-            self.awaited.is_some() && matches!(log.stage(base), Some(Stage::Lacking(_) | Stage::Written));
+            self.is_vote_awaited(log) && matches!(log.stage(base), Some(Stage::Lacking(_) | Stage::Written));
         unfinished.retain(|(at, _)| !is_intent || log.skipped().bytes_in(at.end..base.end) == 0);
         unfinished.sort_by_key(|(at, _)| self.hopeless.contains(at));
         for (at, lacking) in unfinished.into_iter().take(MAX_UNFINISHED) {
@@ -53,22 +53,20 @@ impl Repair {
         }
         let holes = log.unreadable().yet_to_come(self.wanted_holes(log));
         let (mut below_trim, mut owed, mut skipped) = (Vec::new(), Vec::new(), Vec::new());
-        for mut hole in holes {
-            let early =
-                EntryRange::between(hole.after, if base.end < hole.last.end { base } else { hole.last });
-            if let Some(early) = early.filter(|early| log.skipped().covers(&early.span())) {
-                skipped.extend((!is_intent).then_some(early));
-                let Some(rest) = EntryRange::between(early.last, hole.last) else { continue };
-                hole = rest;
-            }
-            if hole.last.end <= log.trim().end { below_trim.push(hole) } else { owed.push(hole) }
+        for hole in holes {
+            // A learner's history goes on from what it has skipped, so one hole may be of both kinds.
+            let (leader_id, Range { start, end }) = wanted(&hole);
+            let split = log.skipped().reach_from(start).min(base.end).clamp(start, end);
+            skipped.extend((start < split && !is_intent).then_some((leader_id, start..split)));
+            let rest = if end <= log.trim().end { &mut below_trim } else { &mut owed };
+            rest.extend((split < end).then_some((leader_id, split..end)));
         }
         for holes in [below_trim, owed, skipped] {
             let are_many = holes.len() >= MANY_HOLES;
             let max_gap = if are_many { MAX_GAP_AMONG_MANY_BYTES } else { MAX_GAP_BYTES };
             let max_gap = if self.fetcher.may_span_gaps() { config.io_unit_bytes.min(max_gap) } else { 0 };
             requests.extend(entry_requests(
-                &holes,
+                holes,
                 units * config.io_unit_bytes,
                 (units > 1 || are_many).then_some(max_gap),
             ));
@@ -96,16 +94,22 @@ impl Repair {
         }
     }
 
+    /// Whether a vote waits for this repair: there is no leader, or this is a new directory.
+    pub(super) fn is_vote_awaited(&self, log: &Log) -> bool {
+        self.awaited.is_some() || log.awaits_state()
+    }
+
     fn likeliest_base(&self, log: &Log) -> Option<EntryId> {
         bases(log).filter(|base| !self.hopeless.contains(base)).last()
     }
 
     /// R9: how much less of the log this node would have to fetch before it votes, if it took on a checkpoint `at` this
-    /// entry. It takes on one at a time, or it might chase them for ever. But with no leader the log does not grow.
+    /// entry. It takes on one at a time, or it might chase them for ever. But with no leader the log does not grow,
+    /// and a new directory skips only once.
     pub(super) fn spared_by(&self, at: EntryId, log: &Log) -> u64 {
         let mut unfinished = log.checkpoints().iter().filter(|held| !held.is_whole());
         let count = unfinished.clone().count();
-        let may_take = if self.awaited.is_some() {
+        let may_take = if self.is_vote_awaited(log) {
             // With no base, the oldest makes way.
             count < MAX_UNFINISHED + usize::from(log.rebuild_from().is_none())
         } else {
@@ -182,12 +186,23 @@ fn chunk_requests(at: EntryId, lacking: &ChunkSet, size: u64) -> Vec<FetchReques
     parts.map(|part| FetchRequest::Chunks { at, chunks: part.start as u32..part.end as u32 }).collect()
 }
 
+/// Part of a hole, and whose entries belong there.
+type Wanted = (LeaderId, Range<Offset>);
+
+fn wanted(hole: &EntryRange) -> Wanted {
+    (hole.leader_id(), hole.span())
+}
+
 /// The first requests for `holes`. Those within `max_gap` of each other share one, under the first one's leader id,
 /// because a log of many short terms, or one that is torn in many places, would otherwise take a round trip for each.
-fn entry_requests(holes: &[EntryRange], size: u64, max_gap: Option<u64>) -> Vec<FetchRequest> {
+fn entry_requests(
+    holes: impl IntoIterator<Item = Wanted>,
+    size: u64,
+    max_gap: Option<u64>,
+) -> Vec<FetchRequest> {
     let mut requests = Vec::new();
     for (leader_id, span) in
-        holes.iter().flat_map(|hole| split(hole.span(), size).map(|span| (hole.leader_id(), span)))
+        holes.into_iter().flat_map(|(leader_id, hole)| split(hole, size).map(move |span| (leader_id, span)))
     {
         let is_full = requests.len() == LOOKAHEAD;
         match requests.last_mut() {

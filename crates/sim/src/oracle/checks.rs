@@ -64,13 +64,14 @@ impl Oracle {
 
     /// Known damage stays known until it is repaired, also across a crash. R9 lets a node serve without what it never held,
     /// if its checkpoint stands for that, or if it has long had no leader and knows that to be committed. It may never serve without what
-    /// was `ruined` on its disk.
+    /// was `ruined` on its disk. A directory that `is_new` must have the checkpoint.
     pub(super) fn check_repairs(
         &mut self,
         member: NodeId,
         seen: &Observation,
         status: &Status,
         ruined: &[Rc<Written>],
+        is_new: bool,
     ) -> Check {
         let known = &mut self.nodes[member];
         // The rule's 5 s, on a clock that may run fast.
@@ -103,7 +104,8 @@ impl Oracle {
         {
             let was_damaged = reported_damage.iter().any(|entries| entries.contains(&entry.id.index.0));
             let may_be_skipped = || {
-                entry.id.index.0 <= if is_awaited { status.commit_index } else { status.checkpoint_index }
+                entry.id.index.0
+                    <= if is_awaited && !is_new { status.commit_index } else { status.checkpoint_index }
                     && status.lacking_bytes > 0
                     && ruined.iter().all(|other| other.id != entry.id)
             };

@@ -180,6 +180,9 @@ impl Oracle {
             known.reported_damage.clear();
             known.synced.clear();
         }
+        if matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(None))) {
+            known.gone_with_directory = known.ruined.len();
+        }
         // A copy is another directory, of which the memo knows nothing.
         known.memo_lost |= is_copy;
         if let Cause::DiskDamage(DiskDamage::Remount(earlier)) = cause {

@@ -110,6 +110,8 @@ struct NodeHistory {
     ever_lost_metadata: bool,
     /// The entries that damage has taken from it since it last served.
     ruined: Vec<Rc<Written>>,
+    /// How many of the first of those were on a directory that is gone. Its present one has never held them.
+    gone_with_directory: usize,
     /// Entries that it said it lacked, while their bytes lay beyond a dropped write. It may skip those (R9), and so loses nothing if
     /// those bytes rot before it has fetched all that it skipped.
     overlooked: Vec<EntryId>,
@@ -410,10 +412,11 @@ impl Oracle {
         known.may_be_learner &=
             !status.proven || status.counters.recoveries == seen.before.counters.recoveries;
         known.end_hidden |= known.may_be_learner && !status.proven;
-        let mut ruined = Vec::new();
+        let (mut ruined, mut is_new) = (Vec::new(), false);
         if status.state == State::Serving {
             known.in_old_memo = TermIndex::default();
-            ruined = std::mem::take(&mut known.ruined);
+            let gone = std::mem::take(&mut known.gone_with_directory);
+            (ruined, is_new) = (std::mem::take(&mut known.ruined).split_off(gone), gone > 0);
             if std::mem::take(&mut known.ruined_unseen) || known.has_lied {
                 ruined.clear();
             }
@@ -427,7 +430,7 @@ impl Oracle {
             self.look_before_reopening(member);
         }
         check_standing(member, &seen.before, status)?;
-        self.check_repairs(member, seen, status, &ruined)?;
+        self.check_repairs(member, seen, status, &ruined, is_new)?;
         let has_gap = |status: &Status| status.state == State::Serving && status.lacking_bytes > 0;
         self.tally.add(
             "times that a node began to serve before it had all that it skipped",

@@ -10,8 +10,7 @@ use crate::context::Context;
 use crate::message::{Learn, Request};
 use crate::quorum::Voters;
 use crate::{
-    Change, ChangeError, Configuration, Introduction, MAX_VOTERS, Member, MemberInfo, Members, Offset, Step,
-    Version,
+    Change, ChangeError, Configuration, Introduction, MAX_VOTERS, Member, MemberInfo, Members, Step, Version,
 };
 use std::sync::Arc;
 
@@ -75,17 +74,10 @@ impl Leader {
     }
 
     /// A node has answered `Learn`, or an append that was meant for another directory.
-    pub fn on_learner(
-        &mut self,
-        from: Member,
-        own: Introduction,
-        holds: Offset,
-        has_room: bool,
-        cx: &Context,
-    ) {
-        if own.member() == from && cx.log.configuration().get(from).is_some() {
+    pub fn on_learner(&mut self, from: Member, learner: Learner, cx: &Context) {
+        if learner.own.member() == from && cx.log.configuration().get(from).is_some() {
             let taught = self.lesson.as_ref().map(|history| history.chain.end().end);
-            self.followers[from].on_learner(Learner { own, holds, has_room }, taught, cx.now);
+            self.followers[from].on_learner(learner, taught, cx.now);
         }
     }
 
@@ -102,7 +94,7 @@ impl Leader {
         self.followers.retain(cx.log.configuration().everyone().without(cx.config.me));
         for peer in cx.log.configuration().everyone().without(cx.config.me).iter() {
             if before.directory(peer) != cx.voters().directory(peer) {
-                self.followers[peer] = Progress::new(cx.log.end(), cx.now);
+                self.followers[peer] = Progress::of_newcomer(cx.log.end(), cx.now);
                 if !before.all().contains(peer) {
                     self.followers[peer].on_heard(cx.now);
                 }
@@ -291,9 +283,18 @@ impl Leader {
     /// Whether `member` is a learner on its named directory, and lags by little more than W.
     fn has_caught_up(&self, member: Member, cx: &Context) -> bool {
         let follower = &self.followers[member];
-        let is_named =
-            follower.learner().is_some_and(|it| cx.log.configuration().names(member, it.own.directory));
-        is_named && follower.lags_less_than(cx.patience(), cx.now)
+        let is_fit = |it: &Learner| {
+            cx.log.configuration().names(member, it.own.directory)
+                && (it.has_history || self.has_history_to_spare(cx))
+        };
+        follower.learner().is_some_and(is_fit) && follower.lags_less_than(cx.patience(), cx.now)
+    }
+
+    /// R9: whether the voters that have the whole log would be a majority even among one more. Otherwise, members that are replaced
+    /// one after another could leave the older log with ever fewer copies.
+    pub(super) fn has_history_to_spare(&self, cx: &Context) -> bool {
+        let others = self.alive(cx).filter(|peer| self.followers[peer].fitness().has_history);
+        2 * (others.len() + usize::from(cx.log.is_complete())) > cx.voters().all().len() + 1
     }
 }
 

@@ -20,6 +20,7 @@ use crate::{
 use attendance::RackStalls;
 use brake::Brake;
 pub use brake::{Backlog, MOST_HELD_BYTES};
+pub(super) use progress::Learner;
 use progress::Progress;
 use publisher::Publisher;
 use std::collections::VecDeque;
