@@ -417,3 +417,7 @@ The rack drills of `drills.rs` pass `--lasting 3s`. The drill now watches the fu
 | Four scripts in `forced_recovery/` name another voter in an election. In `row2_three_serving_nodes`, the leader has noticed after 1 s that it cannot commit. H26's link is slower, 1,500 ms for 1,100 | L81's messages draw other dice. H26's script had begun to pass by luck | |
 | After an excused lost write, seeds no longer judge the revisions in a deposed leader's entries | Usual seed 1370 met K13, which no recovery can prevent. Its own script still fails | |
 | Two scripts in `away/` about a slow leader print 35 ms for 34, and another voter in an election | Their load has paged reads at old revisions, which run other jobs since H187, and so probably draw other dice. The stories and their outcomes are the same | |
+| `away/permits_age_while_two_nodes_are_repaired` shows the two as `repairing`, not `recovering` | They are now proven before their repair ends. They still take no write until it has | |
+| `a_former_voter_is_waited_for` and `a_second_look_finds_one_copy_of_the_metadata` found their clusters with `verify-full` | Each needs its damage to be found by the start itself, which now leaves commits for later. Their expected output is the same | |
+| The oracle lets a wiped member serve without entries that its earlier directory had, if its checkpoint stands for them | That is the new rule of R9. What is ruined on the new directory counts as before, and with no leader it is allowed less than other members | |
+| Version 1's shape of `Skipped` names `Spans`, a transparent wrapper of the same list | The set is now used elsewhere too. The pinned bytes of the metadata are the same | |
