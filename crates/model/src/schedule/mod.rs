@@ -160,6 +160,9 @@ fn hostile(w: &mut World) -> Check {
         if w.env.switch.is_next() && w.config().voters.count_ones() == 5 && w.rng.percent(4) {
             shutdown(w)?;
         }
+        if w.env.switch.skips_history() && (w.faults.swaps || w.faults.wipes > 0) && w.rng.percent(30) {
+            newcomers(w)?;
+        }
         if w.env.switch.acks_early() && w.rng.percent(3) {
             late_returner(w)?;
         }

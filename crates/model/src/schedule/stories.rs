@@ -2,6 +2,7 @@
 
 use super::episode::*;
 use super::has_room;
+use crate::liveness::fair_tick;
 use crate::node::Node;
 use crate::types::*;
 use crate::world::*;
@@ -263,4 +264,28 @@ pub(super) fn old_image(w: &mut World) -> Check {
     w.faults.rot = rot;
     w.nodes[n] = Node::boot(n, real.disk, real.synced, false, &mut w.env);
     w.crash(n)
+}
+
+/// One or two members get empty directories, and serve without the older log. The others then fail, or find that log damaged.
+pub(super) fn newcomers(w: &mut World) -> Check {
+    let voters = w.config().voters;
+    let count = (1 + w.rng.below(2)).min(majority(voters) as usize - 1);
+    let new = w.rng.subset(voters, count);
+    work(w, voters)?;
+    members(new).try_for_each(|n| if w.faults.swaps { w.swap(n, false) } else { w.wipe(n) })?;
+    (w.up, w.env.slow_repair) = (voters, true);
+    for _ in 0..60 * W {
+        if w.serving() & w.mounted(&w.config()) & new == new {
+            break;
+        }
+        fair_tick(w)?;
+    }
+    if w.faults.rot > 0 && w.rng.percent(40) {
+        members(voters & !new).try_for_each(|n| w.damage_first_entry(n))?;
+    } else {
+        members(leaders(w)).try_for_each(|n| w.crash(n))?;
+    }
+    let few = w.rng.subset(voters & !new, majority(voters) as usize - count) | new;
+    w.up = w.rng.pick(&[few, voters]);
+    (0..w.rng.below(16) as u32 * W).try_for_each(|_| fair_tick(w))
 }
