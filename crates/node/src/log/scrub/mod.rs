@@ -41,6 +41,8 @@ pub struct Scrubber {
     jobs: u64,
     /// Until then a vote waits for the whole first pass, if it has to wait for the newest log anyway.
     thorough_until: Time,
+    /// When the node was first seen to be proven with that still unread.
+    acknowledges_since: Option<Time>,
 }
 
 /// What a pass has still to read. Each part stops where it ended when the pass came to it, or it would chase the
@@ -89,6 +91,7 @@ impl Scrubber {
             pacing: Pacing::new(now, interval),
             jobs: 0,
             thorough_until: now,
+            acknowledges_since: None,
         }
     }
 

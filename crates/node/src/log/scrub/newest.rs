@@ -2,6 +2,12 @@
 
 use super::{Place, ScrubJob, UNITS_PER_BOUT};
 use crate::log::{Context, Open};
+use caulk_consensus::Time;
+
+/// For how many election timeouts a node that acknowledges leaves a crowded disk to the machine's other starts.
+const TIMEOUTS_OF_COURTESY: u32 = 3;
+/// How many of its own syncs it waits for a leader that has kept its term.
+const SYNCS_FOR_A_LEADER: u32 = 4;
 
 impl Open {
     /// Whether the first pass, which goes backwards, has yet to get past the newest log.
@@ -26,18 +32,32 @@ impl Open {
         }
     }
 
-    /// These make way only for what the node needs in order to acknowledge.
     pub(super) fn job_before_a_vote(&mut self, context: &mut Context) -> Option<ScrubJob> {
         let now = context.now();
         if now < self.scrubber.pacing.due_at() {
             return None;
         }
-        if self.consensus.is_about_to_acknowledge() {
+        if self.consensus.is_about_to_acknowledge() || now < self.makes_way_until(context) {
             self.scrubber.pacing.put_off_until(now + context.config.heartbeat_interval / 8);
             return None;
         }
         let job = self.next_job(context, UNITS_PER_BOUT)?;
         self.scrubber.pacing.begin_job(now);
         Some(job)
+    }
+
+    /// A node that acknowledges needs its vote only if there is to be an election.
+    fn makes_way_until(&mut self, context: &Context) -> Time {
+        let (consensus, config) = (&self.consensus, &context.config);
+        if !consensus.is_proven() {
+            return Time::ZERO;
+        }
+        let since = *self.scrubber.acknowledges_since.get_or_insert(context.now());
+        let longest = config.election_timeout * TIMEOUTS_OF_COURTESY;
+        match consensus.leader() {
+            Some(_) if consensus.recent_congestion().is_zero() => since,
+            Some(_) => since + longest,
+            None => since + (consensus.sync_time() * SYNCS_FOR_A_LEADER).min(longest),
+        }
     }
 }
