@@ -3,30 +3,15 @@
 //! A whole rack asks for much the same at once. So there is one read at a time, and what it finds serves them all.
 
 use crate::context::Context;
-use crate::message::Note;
-use crate::nonces::RecoveryId;
-use crate::{Config, EntryId, Member, Offset, PerMember, Spans, Task, Time};
-use serde::{Deserialize, Serialize};
+use crate::message::{Check, Note};
+use crate::{Config, Member, Offset, PerMember, Spans, Task, Time};
 
 /// The most that one request may name, in I/O units and in spans. A node that lacks more first repairs some of it.
 const MOST_UNITS: u64 = 128;
 const MOST_SPANS: usize = 1024;
 
-/// Which entries a node wants read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Check {
-    /// Echoed, so that a reply to an earlier run counts for nothing.
-    pub recovery: RecoveryId,
-    /// A commit. The spans are of the history that leads there.
-    pub upto: EntryId,
-    pub spans: Spans,
-}
-
-impl Check {
-    pub fn is_within_bounds(spans: &Spans, config: &Config) -> bool {
-        spans.iter().count() <= MOST_SPANS
-            && spans.bytes_in(0..Offset::MAX) <= MOST_UNITS * config.io_unit_bytes
-    }
+pub fn is_within_bounds(spans: &Spans, config: &Config) -> bool {
+    spans.iter().count() <= MOST_SPANS && spans.bytes_in(0..Offset::MAX) <= MOST_UNITS * config.io_unit_bytes
 }
 
 #[derive(Default)]
@@ -41,7 +26,7 @@ pub struct Checker {
 
 impl Checker {
     pub fn on_request(&mut self, from: Member, check: Check, cx: &mut Context) {
-        if Check::is_within_bounds(&check.spans, &cx.config) {
+        if is_within_bounds(&check.spans, &cx.config) {
             if self.stale_at <= cx.now && !self.is_reading {
                 self.intact = Spans::default();
             }

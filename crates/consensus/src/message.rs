@@ -5,7 +5,6 @@
 //! and needs none.
 
 use crate::answer::{Answer, Loss};
-use crate::checker::Check;
 use crate::hard_state::Halt;
 use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
 use crate::quorum::Conditions;
@@ -276,6 +275,16 @@ pub enum Note {
     Check(Check),
     /// R5, since version 2: the sender has just found these intact on its disk, or knows them to be trimmed.
     Checked(RecoveryId, Spans),
+}
+
+/// Which entries a node wants read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Check {
+    /// Echoed, so that a reply to an earlier run counts for nothing.
+    pub recovery: RecoveryId,
+    /// A commit. The spans are of the history that leads there.
+    pub upto: EntryId,
+    pub spans: Spans,
 }
 
 /// What a repair asks a peer for (R2, R8).

@@ -3,9 +3,9 @@
 //! A repair is also what discovers that an entry is ruined everywhere, and that must come before any write. So the node
 //! first names what it lacks or has not read, and a witness reads its own copy of that.
 
-use crate::checker::Check;
+use crate::checker::is_within_bounds;
 use crate::context::Context;
-use crate::message::Note;
+use crate::message::{Check, Note};
 use crate::nonces::RecoveryId;
 use crate::{Members, Offset, Spans, Time, Version};
 use std::time::Duration;
@@ -60,6 +60,6 @@ impl EarlyProof {
         log.rebuild_from().filter(|_| cx.version() >= Version::SECOND)?;
         let mut doubtful = Spans::from_iter(log.damage().map(|hole| hole.span()).chain(log.unread()));
         doubtful.remove(log.commit().end..Offset::MAX);
-        Some(doubtful.without(&self.checked)).filter(|spans| Check::is_within_bounds(spans, &cx.config))
+        Some(doubtful.without(&self.checked)).filter(|spans| is_within_bounds(spans, &cx.config))
     }
 }
