@@ -14,8 +14,6 @@ use crate::{
 };
 use std::time::Duration;
 
-/// Committed batches that stay in memory, in I/O units, for a follower that is a little behind.
-const RECENT_UNITS: u64 = 4;
 /// After a longer pause, the time is saved ahead of the next entry, since a forced recovery may have come in between.
 /// That costs a sync.
 const LONGEST_UNSAVED_PAUSE: Duration = Duration::from_secs(10);
@@ -32,7 +30,7 @@ impl Context {
             self.cut(|_| false);
         }
         self.retraction = None;
-        self.log.append(batch.clone(), RECENT_UNITS * self.config.io_unit_bytes);
+        self.log.append(batch.clone(), self.config.io_unit_bytes);
         self.out.write(Write::Put(batch));
         self.out.update_memo();
         if self.hard.records().has_permits() {

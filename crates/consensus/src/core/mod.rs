@@ -144,6 +144,11 @@ impl Consensus {
         self.cx.fitness = Fitness { loaded: loaded.can_execute_writes(), has_room, ..Fitness::default() };
     }
 
+    /// The state needs no entry up to `applied` any more. Those that arrive stay in memory until then, within a bound.
+    pub fn set_applied(&mut self, applied: crate::Offset) {
+        self.cx.log.set_applied(applied, self.cx.config.io_unit_bytes);
+    }
+
     /// Whether the disk could take another segment. A change of members counts only on those that could.
     pub fn set_can_grow(&mut self, can_grow: bool) {
         self.cx.can_grow = can_grow;

@@ -9,6 +9,7 @@ mod checkpoint;
 mod configurations;
 mod forced_recovery;
 mod holdings;
+mod recent;
 mod skipped;
 mod spans;
 mod unchained;
@@ -19,6 +20,7 @@ pub use checkpoint::{Checkpoint, ChunkSet, Manifest, Stage};
 pub use configurations::Configurations;
 pub use forced_recovery::ForcedRecovery;
 pub use holdings::Holdings;
+pub use recent::Recent;
 pub use skipped::Skipped;
 pub use spans::Spans;
 pub use unchained::Unchained;
@@ -27,7 +29,6 @@ use crate::quorum::Voters;
 use crate::{
     Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset, TermIndex,
 };
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use unreadable::Unreadable;
@@ -64,8 +65,7 @@ pub struct Log {
     commit: EntryId,
     /// Oldest first.
     checkpoints: Vec<Checkpoint>,
-    /// The newest batches, unbroken up to the chain's end, so that replication need not read the disk.
-    recent: VecDeque<Batch>,
+    recent: Recent,
     /// Derived from the rest by `refresh`, since they are asked for at every turn.
     holes: Vec<EntryRange>,
     rebuild_from: Option<EntryId>,
@@ -326,16 +326,19 @@ impl Log {
         self.holdings.with(&self.gaps).lacking(&self.chain.starting_at(entry))
     }
 
-    /// The entries that follow `after`, up to the end of their batch, if they are still in memory.
-    pub fn recent(&self, after: EntryId) -> Option<Batch> {
-        let batch =
-            self.recent.get(self.recent.partition_point(|batch| batch.range.last.end <= after.end))?;
-        let rest = EntryRange { after, last: batch.range.last };
-        (batch.range.after == after || batch.range.contains(after)).then(|| batch.within(&rest))?
+    /// The entries that are still in memory.
+    pub fn recent(&self) -> &Recent {
+        &self.recent
     }
 
-    /// Adds to the end. Committed batches stay in memory up to about `recent_bytes`.
-    pub(crate) fn append(&mut self, batch: Batch, recent_bytes: u64) {
+    /// The state needs no entry up to `applied` any more.
+    pub(crate) fn set_applied(&mut self, applied: Offset, io_unit: u64) {
+        self.recent.set_applied(applied);
+        self.recent.shrink(self.commit.end, io_unit);
+    }
+
+    /// Adds to the end.
+    pub(crate) fn append(&mut self, batch: Batch, io_unit: u64) {
         assert!(self.anchored && self.unchained.ranges().is_empty());
         self.chain.push(batch.range);
         self.holdings.insert(batch.range);
@@ -343,12 +346,8 @@ impl Log {
             batch.configurations.iter().for_each(|logged| self.configurations.insert(logged.clone()));
             self.refresh_configuration();
         }
-        while let Some(oldest) = self.recent.front()
-            && oldest.range.last.end.saturating_add(recent_bytes) <= self.commit.end
-        {
-            self.recent.pop_front();
-        }
-        self.recent.push_back(batch);
+        self.recent.shrink(self.commit.end, io_unit);
+        self.recent.push(batch);
     }
 
     pub(crate) fn fill(&mut self, range: EntryRange) {

@@ -120,7 +120,22 @@ impl Replica {
 
     /// The entries that follow `after`, if they are still in memory. They may go past `commit`.
     pub fn recent(&self, after: EntryId) -> Option<Batch> {
-        self.log()?.recent(after)
+        self.log()?.recent().after(after)
+    }
+
+    /// The entry before the oldest of those.
+    pub fn recent_start(&self) -> Option<EntryId> {
+        self.log()?.recent().start()
+    }
+
+    /// How much has left memory before it was applied, since the disk was opened.
+    pub fn spilled_bytes(&self) -> u64 {
+        self.log().map_or(0, |log| log.recent().spilled_bytes())
+    }
+
+    /// The state needs no entry up to this one any more.
+    pub fn set_applied(&mut self, applied: EntryId) {
+        self.consensus_mut().into_iter().for_each(|consensus| consensus.set_applied(applied.end));
     }
 
     /// Whether the entry after `after` is on this node's disk, as far as it knows.

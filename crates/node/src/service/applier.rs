@@ -6,6 +6,9 @@
 //! the moment of its election. A single entry that is much work, such as the deletion of a million
 //! keys, is also applied by a job, so that the node goes on with heartbeats and replication meanwhile.
 //!
+//! What arrives during the loading waits in memory, so only the log from before is read. A follower's jobs read that with what
+//! the clients leave of the machine's budget.
+//!
 //! A job usually changes a copy of the state, so that the node can go on reading the original. That costs time, and
 //! memory for every version that the job replaces. So a state that has just been loaded, and that nobody has seen
 //! yet, is passed from job to job and changed in place until it is near the end of the log.
@@ -20,10 +23,11 @@
 //! entries can be deferred for a few steps, until the node would otherwise be waiting for its peers.
 
 use super::Finished;
-use super::head_start::HeadStart;
 use super::load_meter::LoadMeter;
 use super::outbox::Outbox;
+use super::spill::Spill;
 use super::state::{LogTasks, State};
+use super::stretch::Stretch;
 use crate::api::{Level, Output};
 use crate::config::Config;
 use crate::job::{Pace, Priority, decode_ahead, read_ahead};
@@ -39,6 +43,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 /// The most that is applied in one step on the node's thread, and in one job.
 const IO_UNITS_PER_STEP: u64 = 4;
 const IO_UNITS_PER_JOB: u64 = 32;
+/// A state that is loading and is further behind than this is left to jobs, even if all that it lacks is in memory.
+const IO_UNITS_OF_A_BACKLOG: u64 = 2 * IO_UNITS_PER_STEP;
 /// An entry is applied by a job if it is larger than this, or if it restarts more leases or changes more keys.
 const IO_UNITS_OF_A_BULK_ENTRY: u64 = 2;
 const LEASES_OF_A_BULK_ENTRY: u64 = 16_384;
@@ -71,7 +77,7 @@ pub(super) struct Applier {
     steps_deferred: u32,
     /// How many checkpoint points have been passed since the state was last `loaded`.
     checkpoint_points_passed: u32,
-    head_start: HeadStart,
+    spill: Spill,
     /// For the job to see.
     leads: Arc<AtomicBool>,
 }
@@ -121,7 +127,7 @@ impl Applier {
             complained: false,
             steps_deferred: 0,
             checkpoint_points_passed: 0,
-            head_start: HeadStart::default(),
+            spill: Spill::default(),
             leads: Arc::default(),
         }
     }
@@ -183,6 +189,7 @@ impl Applier {
     ) {
         (self.wake, self.steps_deferred) = (Time::MAX, 0);
         self.leads.store(leads(replica), Relaxed);
+        self.spill.note(replica.spilled_bytes(), IO_UNITS_PER_JOB * config.io_unit_bytes);
         if self.working {
             return;
         }
@@ -197,7 +204,8 @@ impl Applier {
         }
         let follows = self.apply_from_memory(config, replica, out, known);
         if follows {
-            (self.checkpoint_points_passed, self.head_start) = Default::default();
+            self.checkpoint_points_passed = 0;
+            self.spill.reset();
         } else {
             self.start_job(Replay::OnACopy, config, replica, out);
         }
@@ -230,6 +238,10 @@ impl Applier {
         let Some(state) = &mut self.state else { return false };
         let (commit, mut tasks) = (replica.commit(), LogTasks::default());
         let enough = state.at.end + IO_UNITS_PER_STEP * config.io_unit_bytes;
+        // So many steps would hold up the node's writes.
+        if self.loaded == Loaded::No && commit.end > state.at.end + IO_UNITS_OF_A_BACKLOG * config.io_unit_bytes {
+            return false;
+        }
         let (mut follows, mut failure, mut bulk) = (true, None, None);
         while follows && bulk.is_none() && state.at.index < commit.index && state.at.end < enough {
             let Some(batch) = replica.recent(state.at) else {
@@ -287,15 +299,12 @@ impl Applier {
         let units = if replica.leader().is_some() { IO_UNITS_PER_JOB } else { IO_UNITS_PER_LEADERLESS_JOB };
         let (io_unit, log_after) =
             (config.io_unit_bytes, |at: EntryId| replica.end().end.saturating_sub(at.end));
-        let commit = replica.commit();
-        let (priority, units) = match priority {
-            Priority::Loading { .. } => self.head_start.next_job(priority, commit.end / io_unit, units),
-            _ => (priority, units),
-        };
-        if let Some(state) = self.state.take_if(|state| replica.holds_after(state.at)) {
+        let can_go_on = |state: &mut State| replica.holds_after(state.at) || replica.recent(state.at).is_some();
+        if let Some(state) = self.state.take_if(can_go_on) {
             self.state = (how == Replay::OnACopy).then(|| state.clone());
+            let stretch = Stretch::after(state.at, units * io_unit, reader, replica);
             let work = self.meter.measure(log_after(state.at), move |pace| {
-                Finished::Applying(replay(state, &reader, commit, units, io_unit, pace))
+                Finished::Applying(replay(state, stretch, io_unit, pace))
             });
             self.spawn("replay", priority, out, work);
         } else if let Some(loading) =
@@ -306,8 +315,6 @@ impl Applier {
             let work = self.meter.measure(bytes_left, work);
             self.spawn("load", priority, out, work);
         } else {
-            // What is still to be fetched is repair, and not the clients' doing.
-            self.head_start = HeadStart::default();
             return;
         }
         self.working = true;
@@ -320,10 +327,10 @@ impl Applier {
         out: &mut Outbox,
         work: impl FnOnce(&mut dyn Pace) -> Finished + Send + 'static,
     ) {
-        let leads = self.leads.clone();
+        let (leads, spill) = (self.leads.clone(), self.spill.clone());
         out.spawn(name, priority, move |pace| {
             pace.raise_when(leads, Priority::Client);
-            work(pace)
+            spill.relieve(pace, work)
         });
     }
 
@@ -384,6 +391,9 @@ impl Applier {
         replica: &mut Replica,
         out: &mut Outbox,
     ) {
+        if let Some(state) = &self.state {
+            replica.set_applied(state.at);
+        }
         if let Some((at, store)) = tasks.checkpoint {
             self.checkpoint_points_passed = self.checkpoint_points_passed.saturating_add(1);
             if leads(replica) && would_keep_too_much(&store, at, config, replica) {
@@ -488,31 +498,12 @@ fn apply_bulk(mut state: State, entry: Entry, mut effects: Option<Effects>) -> P
     Progress { loading: None, state: Some(Box::new(state)), changes: Some(changes), tasks, failure }
 }
 
-fn replay(
-    mut state: State,
-    reader: &Reader,
-    commit: EntryId,
-    units: u64,
-    io_unit: u64,
-    pace: &mut dyn Pace,
-) -> Progress {
-    let (start, mut tasks) = (state.at, Box::<LogTasks>::default());
-    let (enough, mut next) = (commit.end.min(start.end + units * io_unit), Some(start));
-    let reads = std::iter::from_fn(|| {
-        let after = next.take().filter(|after| after.end < enough)?;
-        match reader.batch(after, commit.end, io_unit) {
-            Ok(batch) => {
-                let bytes = next.insert(batch.range.last).end - after.end;
-                Some((Ok(batch), bytes))
-            }
-            // More may have been fetched since this reader was made.
-            Err(ReadError::Absent) if after != start => None,
-            Err(error) => Some((Err(error), 0)),
-        }
-    });
-    let replayed = read_ahead(pace, reads, |batch| {
+fn replay(mut state: State, stretch: Stretch, io_unit: u64, pace: &mut dyn Pace) -> Progress {
+    let (commit, mut tasks) = (stretch.commit, Box::<LogTasks>::default());
+    let replayed = read_ahead(pace, stretch.reads(io_unit), |batch| {
         let batch = batch.map_err(Failure::Unreadable)?;
-        state.apply_all(entries(&batch), |_| None, &mut tasks, drop).map_err(Failure::Malformed)
+        let committed = entries(&batch).take_while(|entry| entry.id.index <= commit.index);
+        state.apply_all(committed, |_| None, &mut tasks, drop).map_err(Failure::Malformed)
     });
     Progress { loading: None, state: Some(Box::new(state)), changes: None, tasks, failure: replayed.err() }
 }

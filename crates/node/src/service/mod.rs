@@ -15,7 +15,6 @@ mod calls;
 mod commit_lag;
 mod denials;
 mod forwarder;
-mod head_start;
 mod history;
 mod leader;
 mod lease_clock;
@@ -24,7 +23,9 @@ mod load_meter;
 mod lost_revisions;
 mod outbox;
 mod proposer;
+mod spill;
 mod state;
+mod stretch;
 mod trimming;
 #[cfg(test)]
 mod version_1;

@@ -84,7 +84,7 @@ impl Leader {
             }
             // Memory may reach back to the very first entry, but a follower that shares none may have trimmed that.
             let shares_none = after == EntryId::GENESIS && cx.log.chain().start() != after;
-            match cx.log.recent(after).filter(|_| !shares_none) {
+            match cx.log.recent().after(after).filter(|_| !shares_none) {
                 Some(batch) => self.send_append(peer, AppendPayload::Entries(batch), cx),
                 // Heartbeats queue behind what is read from disk, so less of that is let out at once.
                 None if follower.is_reading() || in_flight >= window / 2 || !cx.heard_lately(peer) => return,
