@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The number is that of the schedule's layout, since a run directory outlasts an upgrade.
-const FILE_NAME: &str = "budget-3";
+const FILE_NAME: &str = "budget-4";
 /// More than any schedule needs, and less than a page, so that a killed process cannot tear one.
 const FILE_BYTES: usize = 512;
 /// A waiting job reads the schedule again this often, in case the run directory was emptied.

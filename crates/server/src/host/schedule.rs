@@ -32,6 +32,10 @@ const CLIENTS_PERCENT: u64 = 75;
 /// Of what they use beyond that share, only this much is carried forward.
 const MOST_OWED_BY_CLIENTS: Duration = Duration::from_millis(250);
 
+/// In a burst they may go beyond their share by this much in all, at the cost of whatever is less urgent than a repair. So they
+/// have the whole disk for four seconds, in which to make up for an outage.
+const CLIENTS_BURST: Duration = Duration::from_secs(1);
+
 /// A repair that a quorum waits for asks for one I/O unit at a time, and has nothing queued while it works on it. For
 /// this long, less urgent work does not take its place.
 const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
@@ -73,6 +77,8 @@ pub(super) struct QueuePosition {
 pub(super) struct Schedule {
     at: u64,
     owed_by_clients: u64,
+    /// How much of their burst they have used. It comes back as they leave some of their share.
+    burst: u64,
     kept_until: u64,
     asked: [u64; CLASSES],
     served: [u64; CLASSES],
@@ -91,9 +97,7 @@ impl Schedule {
         if for_quorum > 0 {
             self.kept_until = now - passed + for_quorum.min(passed) + KEPT_FOR_QUORUM.as_nanos() as u64;
         }
-        let for_clients = self.owed_by_clients.min(passed / 100 * CLIENTS_PERCENT);
-        self.owed_by_clients -= for_clients;
-        let mut left = passed - for_clients;
+        let mut left = passed - self.serve_clients(passed);
         for class in 0..CLASSES {
             left -= self.serve(class, left.min(passed / 100 * floor_percent(class)));
         }
@@ -103,6 +107,18 @@ impl Schedule {
             }
             left -= self.serve(class, left);
         }
+    }
+
+    /// Returns how much of the time that has `passed` was theirs.
+    fn serve_clients(&mut self, passed: u64) -> u64 {
+        let share = passed / 100 * CLIENTS_PERCENT;
+        let for_repairs: u64 = (0..=REPAIR).map(|class| self.backlog(class)).sum();
+        let burst_left = (CLIENTS_BURST.as_nanos() as u64).saturating_sub(self.burst);
+        let beyond = (passed - share).saturating_sub(for_repairs).min(burst_left);
+        let served = self.owed_by_clients.min(share + beyond);
+        self.owed_by_clients -= served;
+        self.burst = (self.burst + served).saturating_sub(share);
+        served
     }
 
     /// The place at the end of a class's queue.
@@ -193,6 +209,23 @@ mod tests {
     fn clients_come_first_but_cannot_stop_a_repair() {
         assert_eq!(compete_with_clients(60, [lacking(0)]), [400]);
         assert_eq!(compete_with_clients(300, [lacking(0)]), [250]);
+    }
+
+    #[test]
+    fn a_burst_of_the_clients_stops_a_loading_but_not_for_ever() {
+        let (mut schedule, loading) = (Schedule::default(), REPAIR + 1);
+        schedule.enqueue(loading, Duration::from_secs(100));
+        // The milliseconds that the loading gets in each second, in which the clients want so many percent.
+        let mut ticks = 1..;
+        let got = [110, 110, 110, 110, 110, 110, 0, 0, 110].map(|percent| {
+            let before = schedule.served[loading];
+            for tick in ticks.by_ref().take(1000) {
+                schedule.charge_clients(SLICE * percent / 100);
+                schedule.advance(SLICE * tick);
+            }
+            (schedule.served[loading] - before) / 1_000_000
+        });
+        assert_eq!(got, [0, 0, 0, 0, 250, 250, 750, 1000, 0]);
     }
 
     #[test]
