@@ -26,6 +26,8 @@ pub enum Priority {
         /// How much of the committed log it has yet to apply.
         behind_bytes: u64,
     },
+    /// Preparing a segment well before the log needs it.
+    Room,
     /// Writing a checkpoint.
     Checkpoint,
     /// Verifying what nobody has asked for.

@@ -43,7 +43,7 @@ pub fn priority_class(priority: Priority) -> usize {
         Priority::Batch | Priority::Client | Priority::Page => 0,
         Priority::Quorum { .. } => 1,
         Priority::Repair | Priority::Loading { .. } => 2,
-        Priority::Checkpoint => 3,
+        Priority::Room | Priority::Checkpoint => 3,
         Priority::Scrub => 4,
     }
 }

@@ -92,6 +92,10 @@ pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findi
     }
 }
 
+/// Once a search has given up on one segment, it gives up so many times sooner on those that follow, unless they show something.
+/// A busy log has several that are yet to be used.
+const GLANCES_PER_LOOK: u64 = 16;
+
 /// How much of the log a scan reads.
 #[derive(Clone, Copy)]
 pub struct Depth {
@@ -247,10 +251,11 @@ impl Scan {
     /// Collects every intact entry that begins in `span`, of whatever history.
     fn search(&mut self, segments: &Segments, span: Range<Offset>, depth: Depth) {
         let (cursor, block, mut at) = (&mut Cursor::new(segments), segments.block_bytes(), span.start);
+        let mut blank_bytes = depth.blank_bytes;
         for segment in segments.within(span.clone()) {
             at = at.max(segment.start);
             let mut blank_from = at;
-            while at < segment.end.min(span.end) && at - blank_from < depth.blank_bytes {
+            while at < segment.end.min(span.end) && at - blank_from < blank_bytes {
                 if at.is_multiple_of(block) && cursor.is_blank(at..at + block) {
                     at += block;
                     continue;
@@ -268,11 +273,12 @@ impl Scan {
                         at + WORD as u64
                     }
                 };
-                blank_from = at;
+                (blank_from, blank_bytes) = (at, depth.blank_bytes);
                 self.written_to = self.written_to.max(at);
             }
             if at < segment.end.min(span.end) {
                 self.searched_to = self.searched_to.min(at);
+                blank_bytes = depth.blank_bytes.div_ceil(GLANCES_PER_LOOK);
             }
         }
     }

@@ -269,12 +269,10 @@ impl Writer {
         self.segments.unbroken_to(self.end) - self.end
     }
 
-    /// The next segment, if it is time to prepare it. That is a little before room runs short, or, if it is wanted
-    /// `early`, as soon as the last one is in use.
-    pub fn spare_wanted(&mut self, early: bool) -> Option<Spare> {
+    /// The next segment, if there is less room than is `wanted`.
+    pub fn spare_wanted(&mut self, wanted: u64) -> Option<Spare> {
         let room = self.room();
-        let short = if early { self.segment_bytes } else { self.segment_bytes * 5 / 8 };
-        self.ordered = (room < short).then(|| self.spare_for(self.end + room));
+        self.ordered = (room < wanted).then(|| self.spare_for(self.end + room));
         self.ordered.clone()
     }
 

@@ -22,7 +22,8 @@ const REPAIR: usize = QUORUM + QUORUM_CLASSES;
 /// Followers that load their state are ranked by how far behind they are: under 16 MiB, and so on to 256 MiB and
 /// over. The first of these classes is that of repair, so that a follower that is only a little behind soon catches up.
 const FOLLOWER_CLASSES: usize = 6;
-const CHECKPOINT: usize = REPAIR + FOLLOWER_CLASSES;
+const ROOM: usize = REPAIR + FOLLOWER_CLASSES;
+const CHECKPOINT: usize = ROOM + 1;
 const SCRUB: usize = CHECKPOINT + 1;
 pub(super) const CLASSES: usize = SCRUB + 1;
 
@@ -47,6 +48,7 @@ pub(super) fn class_of(priority: Priority) -> Option<usize> {
         Priority::Quorum { lacking_bytes } => Some(QUORUM + rank(lacking_bytes >> 20, QUORUM_CLASSES)),
         Priority::Repair => Some(REPAIR),
         Priority::Loading { behind_bytes } => Some(REPAIR + rank(behind_bytes >> 24, FOLLOWER_CLASSES)),
+        Priority::Room => Some(ROOM),
         Priority::Checkpoint => Some(CHECKPOINT),
         Priority::Scrub => Some(SCRUB),
     }

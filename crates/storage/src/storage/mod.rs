@@ -241,10 +241,9 @@ impl Storage {
         self.log.end()..self.log.segments.end()
     }
 
-    /// The next segment, if it is time to prepare it: a little before room runs short, or with `early`, as soon as
-    /// the last one is in use.
-    pub fn spare_wanted(&mut self, early: bool) -> Option<Spare> {
-        self.log.spare_wanted(early)
+    /// The next segment, if there is less [room](Self::room) than is `wanted`.
+    pub fn spare_wanted(&mut self, wanted: u64) -> Option<Spare> {
+        self.log.spare_wanted(wanted)
     }
 
     /// How far the log can grow in the segments that exist.

@@ -257,7 +257,7 @@ proptest! {
 fn a_segment_that_is_made_in_a_hurry_leaves_no_spare_with_the_same_fill() {
     for is_written_first in [false, true] {
         let mut node = filled(1);
-        let mut spare = node.storage.spare_wanted(true).expect("less than a segment is left");
+        let mut spare = node.storage.spare_wanted(SEGMENT).expect("less than a segment is left");
         if is_written_first {
             spare = spare.prepare(&mut |_| {}).unwrap();
         }
@@ -274,7 +274,7 @@ fn a_segment_that_is_made_in_a_hurry_leaves_no_spare_with_the_same_fill() {
 #[test]
 fn where_fill_is_trusted_a_start_empties_the_spare_that_the_last_one_left() {
     let mut node = filled(1);
-    node.storage.spare_wanted(true).expect("less than a segment is left").prepare(&mut |_| {}).unwrap();
+    node.storage.spare_wanted(SEGMENT).expect("less than a segment is left").prepare(&mut |_| {}).unwrap();
     let honest = crate::Settings { may_lie: false, ..settings() };
     Storage::open(Arc::new(node.disk.clone()), &mut node.memory, honest, 2, FALLBACK).unwrap();
     assert!(node.disk.list().unwrap().iter().all(|(name, length)| !name.starts_with("tmp-") || *length == 0));
@@ -295,7 +295,7 @@ fn a_start_leaves_a_persons_files_alone() {
 #[test]
 fn no_block_of_a_spare_that_the_last_start_left_can_deny_an_entry() {
     let mut node = filled(1);
-    let spare = node.storage.spare_wanted(true).expect("less than a segment is left");
+    let spare = node.storage.spare_wanted(SEGMENT).expect("less than a segment is left");
     let Spare { span, .. } = spare.prepare(&mut |_| {}).unwrap();
     node.storage = reopen(&node.disk).storage;
     while node.append(&[900]).range.last.end < span.start + 2 * BLOCK {}
