@@ -77,6 +77,7 @@ pub struct Activity {
     /// The name and the bytes of each segment whose sync failed, from before that spoiled them.
     pub spoiled: Vec<(String, Vec<u8>)>,
     pub read_failed: bool,
+    pub read_bytes: u64,
     /// The blocks, as inode and offset, whose last read failed.
     pub unread: Vec<(u64, u64)>,
     pub memo_deleted: bool,
@@ -285,6 +286,7 @@ impl FaultInjector for Host {
         }
         state.activity.read_failed |= call.is_read() && matches!(fate, Fate::Botched(_));
         if let Call::Read { inode, offset, bytes } = call {
+            state.activity.read_bytes += bytes;
             let unread = &mut state.activity.unread;
             unread.retain(|&block| !overlaps(block, inode, offset..offset + bytes));
             if let Fate::Botched(_) = fate {

@@ -69,6 +69,7 @@
 
 mod absences;
 mod blackout;
+mod budget;
 mod campaign;
 #[cfg(test)]
 mod ceilings;

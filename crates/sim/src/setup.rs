@@ -72,8 +72,6 @@ pub struct Timing {
     pub job: Duration,
     /// How much later jobs start that have the priority of a checkpoint, as on a machine whose budget is used up.
     pub crowding: Duration,
-    /// The same, for those that have the priority of a follower's loading.
-    pub late_loading: Duration,
     /// How far each clock's rate may be off.
     pub drift_percent: u32,
     /// Whether nodes hear of connections that are made and broken.
@@ -154,7 +152,6 @@ impl Setup {
             sync: rng.pick(&[Duration::ZERO, millis(1), millis(1), beat / 8]),
             job: rng.pick(&[millis(1), millis(5), beat]),
             crowding: Duration::ZERO,
-            late_loading: Duration::ZERO,
             drift_percent: rng.pick(&[0, 0, 1, 10]),
             link_hints: rng.percent(70),
         };
@@ -188,7 +185,6 @@ impl Setup {
             sync: millis(1),
             job: millis(1),
             crowding: Duration::ZERO,
-            late_loading: Duration::ZERO,
             drift_percent: 0,
             link_hints: true,
         };

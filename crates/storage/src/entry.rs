@@ -231,6 +231,12 @@ pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
     })
 }
 
+/// Where each entry begins, of verified `bytes` that lie at `start`.
+pub fn starts(start: Offset, bytes: &[u8]) -> impl Iterator<Item = Offset> {
+    let header = move |at: Offset| Header::parse(at, bytes.get((at - start) as usize..)?);
+    std::iter::successors(header(start), move |last| header(last.id.end)).map(|header| header.start)
+}
+
 /// The configurations in a batch that has been verified, in order.
 pub fn configurations(batch: &Batch) -> Vec<LoggedConfiguration> {
     let (mut start, mut rest, mut found) = (batch.range.after.end, &batch.bytes[..], Vec::new());

@@ -23,6 +23,7 @@ mod entry;
 mod envelope;
 mod failure;
 mod guard;
+mod header_map;
 mod identify;
 mod image;
 mod inspect;

@@ -2,11 +2,13 @@
 //!
 //! A new file has to be written with the fill from end to end, which doubles what the log costs the disk. So once the
 //! log is long enough to be trimmed, a trimmed segment's file is *recycled* instead. Most of its blocks hold an old
-//! header, which serves as well as the fill. Only the others, which lay inside large values, are written.
+//! header, which serves as well as the fill. Only the others, which lay inside large values, are written. A
+//! [`HeaderMap`] says which they are. Without one, the file is read to find out.
 
 use crate::File;
 use crate::blank::{self, Blank};
 use crate::failure::{Failure, sync_file};
+use crate::header_map::HeaderMap;
 use crate::segments::Segments;
 use caulk_consensus::Offset;
 use std::ops::Range;
@@ -28,6 +30,8 @@ pub struct Spare {
     pub(crate) span: Range<Offset>,
     /// Where in the log the file began before, if it is recycled.
     pub(crate) recycled_from: Option<Offset>,
+    /// Which of its blocks then got a header, if that is known.
+    pub(crate) headers: Option<HeaderMap>,
     /// Bytes before this are left as zeros. They are a hole that a repair is about to write, and fill there would
     /// claim that the log ended. A recycled file has no such bytes.
     pub(crate) fill_from: Offset,
@@ -58,13 +62,28 @@ impl Spare {
             file.allocate(end - start)?;
         }
         let (first, mut unread_steps) = (if self.is_reserve { start } else { fill_from / block * block }, 0);
+        // A file that has shrunk has lost headers.
+        let has_end = || {
+            file.read(end - start - block, &mut vec![0; block as usize]).is_ok_and(|it| it as u64 == block)
+        };
+        let headers = self.headers.as_ref().filter(|_| self.recycled_from.is_some() && has_end());
         for at in (first..end).step_by(STEP_BYTES as usize) {
             let step = at..end.min(at + STEP_BYTES);
-            spend(step.end - step.start);
-            let parts = if unread_steps > 0 {
+            let parts = if let Some(headers) = headers {
+                let blocks = blank::by_block(step.clone(), block);
+                let parts =
+                    few_parts(blocks.filter(|it| !headers.has_header((it.start - start) / block)), &step);
+                let bytes = parts.as_deref().map_or(step.end - step.start, bytes_in);
+                if bytes > 0 {
+                    spend(bytes);
+                }
+                parts
+            } else if unread_steps > 0 {
+                spend(step.end - step.start);
                 unread_steps -= 1;
                 None
             } else {
+                spend(step.end - step.start);
                 let parts = self.parts_to_fill(&*file, step.clone());
                 unread_steps = if parts.is_some() { 0 } else { UNREAD_STEPS };
                 parts
@@ -94,8 +113,7 @@ impl Spare {
         Ok(disk.create(&self.name)?)
     }
 
-    /// The blocks of `step` that are not blank. `None` if most are not, since one long write then costs less than many
-    /// short ones.
+    /// Reads which blocks of `step` are not blank. `None` if all are to be filled.
     fn parts_to_fill(&self, file: &dyn File, step: Range<Offset>) -> Option<Vec<Range<Offset>>> {
         let recycled_from = self.recycled_from?;
         let (block_bytes, length) = (self.segments.block_bytes(), step.end - step.start);
@@ -106,8 +124,19 @@ impl Spare {
         let blank = Blank { cluster: self.segments.cluster, block_bytes, recycled_after };
         let lacking = blank::by_block(step.clone(), block_bytes)
             .filter(|block| !blank.is_whole(block.clone(), &bytes[(block.start - step.start) as usize..]));
-        let parts = blank::joined(lacking, STEP_BYTES);
-        let lacking_bytes: u64 = parts.iter().map(|part| part.end - part.start).sum();
-        (lacking_bytes <= length - length / 4).then_some(parts)
+        few_parts(lacking, &step)
     }
+}
+
+/// Joins the `lacking` blocks of `step`. `None` if they are most of it, since one long write then costs less than many short ones.
+fn few_parts(
+    lacking: impl Iterator<Item = Range<Offset>>,
+    step: &Range<Offset>,
+) -> Option<Vec<Range<Offset>>> {
+    let (parts, length) = (blank::joined(lacking, STEP_BYTES), step.end - step.start);
+    (bytes_in(&parts) <= length - length / 4).then_some(parts)
+}
+
+fn bytes_in(parts: &[Range<Offset>]) -> u64 {
+    parts.iter().map(|part| part.end - part.start).sum()
 }

@@ -189,7 +189,7 @@ impl Applier {
     ) {
         (self.wake, self.steps_deferred) = (Time::MAX, 0);
         self.leads.store(leads(replica), Relaxed);
-        self.spill.note(replica.spilled_bytes(), IO_UNITS_PER_JOB * config.io_unit_bytes);
+        self.spill.note(replica.spilled_bytes(), 2 * IO_UNITS_PER_JOB * config.io_unit_bytes);
         if self.working {
             return;
         }
@@ -239,7 +239,9 @@ impl Applier {
         let (commit, mut tasks) = (replica.commit(), LogTasks::default());
         let enough = state.at.end + IO_UNITS_PER_STEP * config.io_unit_bytes;
         // So many steps would hold up the node's writes.
-        if self.loaded == Loaded::No && commit.end > state.at.end + IO_UNITS_OF_A_BACKLOG * config.io_unit_bytes {
+        if self.loaded == Loaded::No
+            && commit.end > state.at.end + IO_UNITS_OF_A_BACKLOG * config.io_unit_bytes
+        {
             return false;
         }
         let (mut follows, mut failure, mut bulk) = (true, None, None);
@@ -299,7 +301,8 @@ impl Applier {
         let units = if replica.leader().is_some() { IO_UNITS_PER_JOB } else { IO_UNITS_PER_LEADERLESS_JOB };
         let (io_unit, log_after) =
             (config.io_unit_bytes, |at: EntryId| replica.end().end.saturating_sub(at.end));
-        let can_go_on = |state: &mut State| replica.holds_after(state.at) || replica.recent(state.at).is_some();
+        let can_go_on =
+            |state: &mut State| replica.holds_after(state.at) || replica.recent(state.at).is_some();
         if let Some(state) = self.state.take_if(can_go_on) {
             self.state = (how == Replay::OnACopy).then(|| state.clone());
             let stretch = Stretch::after(state.at, units * io_unit, reader, replica);

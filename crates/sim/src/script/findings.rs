@@ -113,6 +113,18 @@ impl Story {
         )
     }
 
+    /// Whether a node's loading has `read` under so many bytes, and under so many of them `unpaid`, since it was given a budget.
+    pub fn loading_bytes(&self, member: NodeId, args: &Args) -> Result {
+        let budget = self.world[member].budget;
+        let compare = |bytes: u64, key| -> Result {
+            let limit = args.number(key)?.ok_or("under how many?")?;
+            Ok(if bytes < limit { format!("under {limit}") } else { bytes.to_string() })
+        };
+        let read = compare(budget.read_bytes, "read")?;
+        let unpaid = compare(budget.read_bytes.saturating_sub(budget.paid_bytes), "unpaid")?;
+        Ok(format!("{member:?} has read {read} bytes to load, {unpaid} of them ahead of the budget"))
+    }
+
     /// The nodes that have lacked room for a segment at any time.
     pub fn have_been_full(&self) -> String {
         let says_so =

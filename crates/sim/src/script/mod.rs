@@ -19,6 +19,7 @@ mod tokens;
 mod trimming;
 mod upgrades;
 
+use super::budget::LoadingBudget;
 use super::outcome::Stop;
 use super::process::Input;
 use super::setup::{NEW_PROGRAM, OLD_PROGRAM};
@@ -97,6 +98,7 @@ impl Story {
                 return Ok(format!("safe to restart: {safe:?}"));
             }
             "loaded" => return Ok(self.loaded()),
+            "loading-bytes" => return self.loading_bytes(args.node(everyone)?, args),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "openings" => return self.openings(args.node(everyone)?, args),
             "written" => return Ok(self.written()),
@@ -168,7 +170,10 @@ impl Story {
             "heal" => world.calm(),
             "late-jobs" => world.setup.timing.job = args.time("by")?.ok_or("by how much?")?,
             "late-checkpoints" => world.setup.timing.crowding = args.time("by")?.ok_or("by how much?")?,
-            "late-loading" => world.setup.timing.late_loading = args.time("by")?.ok_or("by how much?")?,
+            "loading-budget" => {
+                let bytes_per_second = args.number("rate")?.ok_or("at what rate?")?;
+                world[args.node(everyone)?].budget = LoadingBudget { bytes_per_second, ..Default::default() };
+            }
             "lead" => self.lead(args.node(everyone)?)?,
             "transfer-leadership" => {
                 self.transfer_leadership(args.number("times")?.ok_or("how many times?")?)?

@@ -6,6 +6,7 @@ mod programs;
 mod revisions;
 mod turn;
 
+use super::budget::LoadingBudget;
 use super::clients::Clients;
 use super::dice::Dice;
 use super::fault_kinds::Kill;
@@ -20,7 +21,7 @@ use crate::disk::damage::Backup;
 use crate::disk::{Image, Rng};
 use crate::nodes::{MAX_NODES, NodeId, NodeSet};
 use caulk_consensus::{Link, Member, Members, Versions};
-use caulk_node::{ClusterId, Job, Pace, Role, State, Status};
+use caulk_node::{ClusterId, Job, Role, State, Status};
 pub use eras::Eras;
 use lease_clock::Leaders;
 use programs::Upgrade;
@@ -75,6 +76,7 @@ pub struct Site {
     pub program: Versions,
     /// Jobs of this name do not start until a script says so.
     pub held: Option<(String, Vec<Job>)>,
+    pub budget: LoadingBudget,
 }
 
 impl Site {
@@ -91,6 +93,7 @@ impl Site {
             has_old_flags: false,
             program,
             held,
+            budget: LoadingBudget::default(),
         }
     }
 }
@@ -110,14 +113,6 @@ pub enum Event {
         job: Job,
     },
     Clients,
-}
-
-/// The simulator has no budget: it makes jobs late instead.
-pub struct Unpaced;
-
-impl Pace for Unpaced {
-    fn spend(&mut self, _bytes: u64) {}
-    fn make_way(&mut self) {}
 }
 
 impl World {

@@ -1,6 +1,7 @@
 //! Running the product's code: a node's start, one of its steps or one of its jobs, and what comes out of it.
 
-use super::{Event, Unpaced, World};
+use super::{Event, World};
+use crate::budget::Tab;
 use crate::dice::Dice;
 use crate::host::Activity;
 use crate::network::Packet;
@@ -57,7 +58,8 @@ impl World {
         self[member].life += 1;
         self.oracle.handle_start(member);
         self.look_for_unmarked_entries(member)?;
-        let Some((opened, activity)) = self.enter(member, |_| Node::open(config, machine, &mut Unpaced))?
+        let Some((opened, activity)) =
+            self.enter(member, |_| Node::open(config, machine, &mut Tab::default()))?
         else {
             return Ok(());
         };
@@ -101,12 +103,14 @@ impl World {
                 // A job has a thread of its own, so the time that it takes holds up nothing else.
                 let host = self[member].host.clone();
                 let start = host.state().time.max(self.now);
+                let (name, priority, mut tab) = (job.name, job.priority, Tab::default());
                 let run = |_: Option<&mut Process>| {
-                    let done = job.run(&mut Unpaced);
+                    let done = job.run(&mut tab);
                     (done, std::mem::replace(&mut host.state().time, start))
                 };
-                if let Some(((done, end), _)) = self.enter(member, run)? {
-                    let delay = end - self.now + self.rng.up_to(self.setup.timing.job);
+                if let Some(((done, end), activity)) = self.enter(member, run)? {
+                    let wait = self[member].budget.settle(name, priority, tab, activity.read_bytes);
+                    let delay = end - self.now + wait + self.rng.up_to(self.setup.timing.job);
                     self.hand_in(member, delay, Input::Done(done));
                 }
             }
@@ -278,7 +282,6 @@ impl World {
                 };
                 let crowding = match job.priority {
                     Priority::Checkpoint => self.setup.timing.crowding,
-                    Priority::Loading { .. } => self.setup.timing.late_loading,
                     _ => Duration::ZERO,
                 };
                 let start = at + crowding + self.rng.up_to(slowest);

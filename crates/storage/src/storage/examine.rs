@@ -20,6 +20,7 @@ impl Storage {
     ) -> Result<(Vec<EntryRange>, bool), Failure> {
         self.log.relist()?;
         let findings = self.check(holdings.ranges(), span);
+        findings.holes.iter().for_each(|hole| self.log.headers.forget(hole.span()));
         self.restore_padding(&findings)?;
         self.log.sync()?;
         Ok((findings.holes, !findings.bad_padding.is_empty()))

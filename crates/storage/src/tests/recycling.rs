@@ -1,6 +1,7 @@
 //! Trimmed segments that are used again.
 
 use super::{BLOCK, LEADER, Node, SEGMENT, TestMemory, configuration, each, open, reopen, settings};
+use crate::cursor::Cursor;
 use crate::segments::{Name, parse_name};
 use crate::{Boot, Directory, Disk, HEADER_BYTES, Settings, inspect};
 use caulk_consensus::{AckBound, Batch, Configuration, Introduction, Metadata, Offset, Write};
@@ -104,6 +105,45 @@ fn blocks_with_an_old_header_are_not_written_twice() {
     node.trim_all();
     node.grow_to(4 * SEGMENT, &[10]);
     assert!(node.file_at(4 * SEGMENT) == before);
+}
+
+/// Prepares the next segment, and returns how many bytes it asked to move.
+fn cost_of_a_spare(node: &mut Node) -> u64 {
+    let (spare, mut cost) = (node.storage.spare_wanted(u64::MAX).unwrap(), 0);
+    assert!(spare.recycled_from.is_some());
+    let spare = spare.prepare(&mut |bytes| cost += bytes).unwrap();
+    let span = spare.span.clone();
+    node.storage.install(spare).unwrap();
+    assert_eq!(Cursor::not_blank(&node.segments(), span, u64::MAX), []);
+    cost
+}
+
+#[test]
+fn a_segment_that_was_only_appended_to_is_recycled_without_being_read() {
+    for (earlier, most) in [(&[10][..], 0), (&[10, 200], SEGMENT * 3 / 4), (&[900], SEGMENT)] {
+        let mut node = Node::new();
+        node.grow_to(2 * SEGMENT, earlier);
+        node.trim_all();
+        assert!(cost_of_a_spare(&mut node) <= most, "over {earlier:?}");
+    }
+}
+
+#[test]
+fn a_segment_that_was_damaged_or_cut_or_has_shrunk_is_read_first() {
+    let damage = |node: &mut Node| {
+        node.harm(BLOCK..2 * BLOCK, |block| block.fill(0));
+        assert!(!node.storage.examine(&node.metadata.holdings, 0..SEGMENT).unwrap().0.is_empty());
+    };
+    let cut = |node: &mut Node| node.write(Write::Cut(node.end())).unwrap();
+    let shrink = |node: &mut Node| node.disk.open(&node.segment(0)).unwrap().set_len(2 * BLOCK).unwrap();
+    for (at, event) in [(SEGMENT, damage as fn(&mut Node)), (4 * BLOCK, cut), (SEGMENT, shrink)] {
+        let mut node = Node::new();
+        node.grow_to(at, &[10]);
+        event(&mut node);
+        node.grow_to(2 * SEGMENT, &[10]);
+        node.trim_all();
+        assert_eq!(cost_of_a_spare(&mut node), SEGMENT);
+    }
 }
 
 #[test]

@@ -169,7 +169,12 @@ impl Open {
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
             if self.room.is_left() && self.consensus.is_serving() {
-                self.room.stock.measure(now, self.consensus.log().end().end, segment, self.storage.free_bytes());
+                self.room.stock.measure(
+                    now,
+                    self.consensus.log().end().end,
+                    segment,
+                    self.storage.free_bytes(),
+                );
                 self.storage.renew_reserve()?;
             }
         }
@@ -232,7 +237,8 @@ impl Open {
         self.room.next = NextSegment::Preparing { full: !self.room.is_left() };
         let priority = if room < needed { Priority::Client } else { Priority::Room };
         self.room.prepared_at = (room < needed).then(|| context.now());
-        let (room, is_short, mut unfilled) = (self.room.log_bytes.clone(), self.room.is_short.clone(), segment);
+        let (room, is_short, mut unfilled) =
+            (self.room.log_bytes.clone(), self.room.is_short.clone(), segment);
         self.start(context, "prepare", priority, move |pace| {
             pace.raise_when(is_short, Priority::Client);
             Outcome::Prepared(spare.prepare(&mut |bytes| {

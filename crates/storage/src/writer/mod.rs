@@ -7,30 +7,26 @@
 //! A shared block that cannot be read is not written at all, since the error may pass, and the block may hold the
 //! last copy of an entry. Consensus first fetches those entries from peers, and then gives the block up.
 
-use crate::cluster::WORD;
+mod journal;
+
+pub use journal::{REPAIR_JOURNAL, REPAIR_RESERVE};
+
 use crate::cursor::Cursor;
 use crate::disk::{READ_ATTEMPTS, rename_to_unused};
 use crate::entry::HEADER_BYTES;
-use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
+use crate::header_map::{HeaderMap, HeaderMaps};
 use crate::image::Image;
-use crate::scan::file_length;
 use crate::segments::{Name, Segments, TEMPORARY, UNREADABLE};
 use crate::spare::{STEP_BYTES, Spare};
 use crate::{File, reserve, split};
 use bytes::Bytes;
 use caulk_consensus::{Offset, Rng};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// The name of the repair journal. It is empty except during such a write.
-pub const REPAIR_JOURNAL: &str = "repair-journal";
-/// A full disk has no room for the journal to grow, so this file is kept to stand in for it.
-pub const REPAIR_RESERVE: &str = "repair-reserve";
-/// Enough for the two ends of one write, in their envelope.
-const RESERVE_BLOCKS: u64 = 3;
 /// Segments may be small, and a process may open only so many files.
 const MAX_OPEN_FILES: usize = 32;
 /// How many separate spans may share one use of the repair journal, which holds two blocks for each.
@@ -65,8 +61,9 @@ pub struct Writer {
     open: Vec<(Offset, Box<dyn File>, bool)>,
     /// The spare that was last asked for, which another thread may still be writing.
     ordered: Option<Spare>,
-    /// Trimmed segments that wait to be recycled, oldest first: each one's temporary name, and where it began.
-    recyclable: VecDeque<(String, Offset)>,
+    /// Trimmed segments that wait to be recycled, oldest first: each one's temporary name, where it began, and its headers.
+    recyclable: VecDeque<(String, Offset, Option<HeaderMap>)>,
+    pub headers: HeaderMaps,
     /// There is no reserve, and one is made with the next segment.
     pub wants_reserve: bool,
     /// `renew_reserve` has failed although there was room, as under a quota, and does not try again.
@@ -77,18 +74,18 @@ pub struct Writer {
 impl Writer {
     pub fn new(segments: Segments, segment_bytes: u64, seed: u64) -> Writer {
         assert!(segment_bytes > 0 && segments.is_aligned(&(0..segment_bytes)));
-        let (pending, open) = Default::default();
-        let unacknowledged_from = Offset::MAX;
+        let (pending, open, recyclable, headers) = Default::default();
         Writer {
             segments,
             segment_bytes,
             end: 0,
             written_to: 0,
-            unacknowledged_from,
+            unacknowledged_from: Offset::MAX,
             pending,
             open,
             ordered: None,
-            recyclable: VecDeque::new(),
+            recyclable,
+            headers,
             wants_reserve: false,
             is_reserve_refused: false,
             rng: Rng::new(seed),
@@ -111,6 +108,11 @@ impl Writer {
     pub fn put(&mut self, start: Offset, bytes: Bytes) -> Result<(), Failure> {
         let end = start + bytes.len() as u64;
         self.provide(start..if end < self.unacknowledged_from { end } else { end + HEADER_BYTES as u64 })?;
+        if start == self.end {
+            self.headers.note_append(&self.segments, start, &bytes);
+        } else {
+            self.headers.forget(start..end);
+        }
         if end > self.end {
             self.make_room(end)?;
             self.end = end;
@@ -131,6 +133,7 @@ impl Writer {
     /// Makes the log end at `end`, which may be before or after where it did, and makes what lies beyond blank.
     pub fn cut(&mut self, end: Offset) -> Result<(), Failure> {
         self.flush()?;
+        self.headers.forget(end.min(self.end)..Offset::MAX);
         self.end = end;
         self.make_room(end)?;
         self.restore_fill(end..self.written_to)?;
@@ -152,8 +155,8 @@ impl Writer {
         if let Some(spare) = self.ordered.take_if(is_unsafe) {
             self.cancel(spare)?;
         }
-        let kept = self.recyclable.iter().take_while(|(_, from)| from + self.segment_bytes <= end).count();
-        let mut names: Vec<_> = self.recyclable.drain(kept..).map(|(name, _)| name).collect();
+        let kept = self.recyclable.iter().take_while(|(_, from, _)| from + self.segment_bytes <= end).count();
+        let mut names: Vec<_> = self.recyclable.drain(kept..).map(|(name, ..)| name).collect();
         for segment in self.segments.within(end..Offset::MAX).collect::<Vec<_>>() {
             let from =
                 self.segments.blank_at(segment.start).recycled_after.map(|after| segment.start - after);
@@ -185,6 +188,7 @@ impl Writer {
         let mut image = vec![UNREADABLE; (block.end - block.start) as usize];
         let fill_from = self.end.clamp(block.start, block.end);
         self.segments.cluster.fill(fill_from, &mut image[(fill_from - block.start) as usize..]);
+        self.headers.forget(block.clone());
         self.write_blocks(block.start, &image)
     }
 
@@ -289,6 +293,7 @@ impl Writer {
             "the spare would replace a segment, or lacks fill after the log's end"
         );
         let Segments { cluster, directory, .. } = self.segments;
+        self.headers.forget(spare.span.clone());
         let name = Name { span: spare.span, cluster, directory, recycled_from: spare.recycled_from };
         rename_to_unused(&*self.segments.disk, &spare.name, &name.to_string())?;
         self.segments.insert(name);
@@ -306,10 +311,11 @@ impl Writer {
         let (mut retired, has_renames) = (Vec::new(), !old.is_empty());
         for segment in old {
             let name = self.retire(&self.segments.name(&segment));
+            let headers = self.headers.take(&segment);
             self.segments.remove(&segment);
             self.open.retain(|(start, ..)| *start != segment.start);
             if segment.end - segment.start == self.segment_bytes {
-                self.recyclable.extend(name.map(|name| (name, segment.start)));
+                self.recyclable.extend(name.map(|name| (name, segment.start, headers)));
             } else {
                 retired.extend(name);
             }
@@ -326,7 +332,7 @@ impl Writer {
     /// Gives up the segments that wait to be recycled, beyond so many bytes of them. Returns their names.
     pub fn recycle_at_most(&mut self, bytes: u64) -> Vec<String> {
         let excess = self.recyclable.len().saturating_sub((bytes / self.segment_bytes) as usize);
-        self.recyclable.drain(..excess).map(|(name, _)| name).collect()
+        self.recyclable.drain(..excess).map(|(name, ..)| name).collect()
     }
 
     /// Gives a file a temporary name, and returns that. If it cannot be renamed, it is left for the next boot to
@@ -366,81 +372,6 @@ impl Writer {
         let active = self.segments.at(self.end).map(|segment| segment.start);
         self.open.retain(|(start, ..)| Some(*start) == active);
         Ok(())
-    }
-
-    /// Finishes a write through the repair journal that was interrupted, and makes the files for the next.
-    pub fn open_for_repairs(&mut self, files: &[(String, u64)], is_patient: bool) -> Result<(), Failure> {
-        let disk = self.segments.disk.clone();
-        // A disk that is full already must do without these files.
-        let unless_full =
-            |made: Result<(), Failure>| made.or_else(|it| if it.is_disk_full() { Ok(()) } else { Err(it) });
-        let is_reserve = |name| file_length(files, name) >= Some(RESERVE_BLOCKS * disk.block_bytes());
-        match file_length(files, REPAIR_JOURNAL) {
-            Some(length) => {
-                let journal = self.replay_journal(is_patient && length > 0)?;
-                // Emptied, it would give up blocks that a full disk may not give back.
-                if is_reserve(REPAIR_JOURNAL) && !is_reserve(REPAIR_RESERVE) {
-                    return self.put_reserve_back();
-                }
-                self.clear_journal(&*journal)?;
-            }
-            None => unless_full(disk.create(REPAIR_JOURNAL).map(drop).map_err(Failure::Write))?,
-        }
-        if !is_reserve(REPAIR_RESERVE) {
-            unless_full(self.make_reserve())?;
-        }
-        sync_names(&*disk)
-    }
-
-    fn make_reserve(&self) -> Result<(), Failure> {
-        let reserve = self.segments.disk.create(REPAIR_RESERVE)?;
-        reserve.write(0, &vec![0; (RESERVE_BLOCKS * self.segments.block_bytes()) as usize])?;
-        sync_file(&*reserve)
-    }
-
-    fn replay_journal(&mut self, must_read: bool) -> Result<Box<dyn File>, Failure> {
-        let disk = self.segments.disk.clone();
-        let journal = disk.create(REPAIR_JOURNAL)?;
-        let blocks = match envelope::read(&*journal, 0, disk.block_bytes()) {
-            Err(_) if must_read => return Err(Failure::Unreadable("the repair journal")),
-            read => read.ok().flatten(),
-        };
-        let blocks: Option<Vec<(Offset, Bytes)>> =
-            blocks.and_then(|bytes| envelope::open(Purpose::RepairJournal(self.segments.cluster), &bytes));
-        let size = disk.block_bytes();
-        let is_block =
-            |(start, block): &(Offset, Bytes)| start.is_multiple_of(size) && block.len() as u64 == size;
-        for (start, block) in blocks.into_iter().flatten().filter(is_block) {
-            let block = self.keeping_intact_entries(start, block.into());
-            self.write_blocks(start, &block)?;
-        }
-        Ok(journal)
-    }
-
-    /// A disk can forget that the journal was emptied, and yet keep a later repair of the same block. Replaying the
-    /// journal would undo that repair, so any entry that is intact in the block now is copied into the journal's
-    /// `image`.
-    fn keeping_intact_entries(&self, start: Offset, mut image: Vec<u8>) -> Vec<u8> {
-        let (mut cursor, end) = (Cursor::new(&self.segments), start + image.len() as u64);
-        let first = cursor
-            .starts(0..start)
-            .rev()
-            .find(|&at| cursor.shows_blank(at..at + WORD as u64) || cursor.header(at).is_some());
-        for at in first.into_iter().chain(cursor.starts(start..end)) {
-            let Some(entry) = cursor.intact(at, self.segments.end()) else { continue };
-            let kept = at.max(start)..(at + entry.header.padding_from() as u64).min(end);
-            if !kept.is_empty() {
-                let place = (kept.start - start) as usize..(kept.end - start) as usize;
-                image[place].copy_from_slice(cursor.bytes(kept));
-            }
-        }
-        image
-    }
-
-    fn clear_journal(&mut self, journal: &dyn File) -> Result<(), Failure> {
-        self.sync()?;
-        journal.set_len(0)?;
-        sync_file(journal)
     }
 
     /// Creates whichever segments `span` lacks, on this thread.
@@ -497,16 +428,17 @@ impl Writer {
         let span = self.segments.gap_for(offset, self.segment_bytes);
         let fill_from = self.end.min(self.unacknowledged_from);
         let is_usual = fill_from <= span.start && span.end - span.start == self.segment_bytes;
-        let (name, recycled_from) =
-            match self.recyclable.pop_front_if(|(_, from)| is_usual && *from < span.start) {
-                Some((name, from)) => (name, Some(from)),
-                None => (self.temporary_name(), None),
-            };
+        let recycled = self.recyclable.pop_front_if(|(_, from, _)| is_usual && *from < span.start);
+        let (name, recycled_from, headers) = match recycled {
+            Some((name, from, headers)) => (name, Some(from), headers),
+            None => (self.temporary_name(), None, None),
+        };
         Spare {
             segments: self.segments.clone(),
             name,
             span,
             recycled_from,
+            headers,
             fill_from,
             is_reserve: false,
             cancelled: Default::default(),
@@ -542,6 +474,9 @@ impl Writer {
     ) -> Result<Option<Image>, Failure> {
         let (block, end) = (self.segments.block_bytes(), start + bytes.len() as u64);
         self.found_written_to(end);
+        if content == Content::Blank {
+            self.headers.forget(start..end);
+        }
         let mut shared: Vec<Offset> = [start, end].into_iter().filter(|edge| edge % block != 0).collect();
         if shared.is_empty() {
             return Ok(Some(Image { start, bytes, shared }));
@@ -575,67 +510,6 @@ impl Writer {
         }
         image[place(start, end - start)].copy_from_slice(&bytes);
         Ok(Some(Image { start: first, bytes: image.into(), shared }))
-    }
-
-    /// Any block that is shared with other bytes goes through the repair journal.
-    fn write_images(&mut self, images: &[Image]) -> Result<(), Failure> {
-        let Some(record) = self.journal_for(images) else {
-            return images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes));
-        };
-        let written =
-            self.open_journal().and_then(|journal| Ok(journal.write(0, &record).map(|()| journal)?));
-        let journal = match written {
-            Err(failure) if failure.is_disk_full() => {
-                return images.iter().try_for_each(|image| self.write_on_full_disk(image));
-            }
-            written => written?,
-        };
-        sync_file(&*journal)?;
-        images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes))?;
-        self.clear_journal(&*journal)
-    }
-
-    /// The reserve has the journal's name for as long as the write takes, and so never gives up its blocks.
-    fn write_on_full_disk(&mut self, image: &Image) -> Result<(), Failure> {
-        let Some(record) = self.journal_for(std::slice::from_ref(image)) else {
-            return self.write_blocks(image.start, &image.bytes);
-        };
-        let disk = self.segments.disk.clone();
-        let reserve = disk.create(REPAIR_RESERVE)?;
-        reserve.write(0, &record)?;
-        sync_file(&*reserve)?;
-        disk.rename(REPAIR_RESERVE, REPAIR_JOURNAL)?;
-        sync_names(&*disk)?;
-        self.write_blocks(image.start, &image.bytes)?;
-        self.put_reserve_back()
-    }
-
-    fn put_reserve_back(&mut self) -> Result<(), Failure> {
-        self.sync()?;
-        self.segments.disk.rename(REPAIR_JOURNAL, REPAIR_RESERVE)?;
-        sync_names(&*self.segments.disk)
-    }
-
-    fn open_journal(&self) -> Result<Box<dyn File>, Failure> {
-        let disk = &*self.segments.disk;
-        match disk.open(REPAIR_JOURNAL) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let journal = disk.create(REPAIR_JOURNAL)?;
-                sync_names(disk).map(|()| journal)
-            }
-            opened => Ok(opened?),
-        }
-    }
-
-    /// `None` if no block is shared.
-    fn journal_for(&self, images: &[Image]) -> Option<Vec<u8>> {
-        let block = self.segments.block_bytes();
-        let shared =
-            images.iter().flat_map(|image| image.shared.iter().map(|&at| (at, image.block(at, block))));
-        // Of two images of one block, the later includes the earlier.
-        let blocks = Vec::from_iter(BTreeMap::from_iter(shared));
-        (!blocks.is_empty())
-            .then(|| envelope::seal(Purpose::RepairJournal(self.segments.cluster), &blocks, block))
     }
 
     /// Returns false if the block cannot be read.
