@@ -49,6 +49,8 @@ pub struct Config {
     pub background_batch_commands: usize,
     /// Rounded up to whole blocks.
     pub segment_bytes: u64,
+    /// The most segments that a busy log has ready, beyond the one that it needs next.
+    pub segments_in_stock: u64,
     /// How much of the log is kept, for watches and reads of old revisions.
     pub retain_bytes: u64,
     /// `--retain-time`: more is kept until the history reaches this far back.
@@ -166,6 +168,7 @@ impl Config {
             batch_interval: Duration::from_millis(1),
             background_batch_commands: 128,
             segment_bytes: 16 << 20,
+            segments_in_stock: 2,
             retain_bytes: 2_000_000_000,
             retain_time: Duration::ZERO,
             max_retain_bytes: 16_000_000_000,

@@ -257,6 +257,7 @@ fn small_config(size: usize) -> Config {
     let founders = NodeSet::all(size).iter().map(|member| (member.name(), address(member))).collect();
     Config {
         segment_bytes: 8 << 10,
+        segments_in_stock: 0,
         retain_bytes: 1 << 30,
         replay_bytes: 0,
         pin_bytes: 32 << 10,
@@ -295,7 +296,9 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
         if config.io_unit_bytes <= 2 << 10 { 2 } else { config.background_batch_commands };
     // With the largest, checkpoints are put off as they are in a log of the usual size.
     let replay_bytes = if config.io_unit_bytes > 4 << 10 { config.retain_bytes } else { 0 };
-    let config = Config { background_batch_commands, replay_bytes, ..config };
+    // These logs are always busy, for the size of their segments. Some keep no stock, as a quiet one would not.
+    let segments_in_stock = if config.pin_bytes > 8 << 10 { 2 } else { 0 };
+    let config = Config { background_batch_commands, replay_bytes, segments_in_stock, ..config };
     if config.chunk_bytes > 128 {
         return config;
     }

@@ -92,8 +92,8 @@ pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findi
     }
 }
 
-/// Once a search has given up on one segment, it gives up so many times sooner on those that follow, unless they show something.
-/// A busy log has several that are yet to be used.
+/// Once the search beyond the listed entries has given up on one segment, it gives up so many times sooner on those that follow,
+/// unless they show something. A busy log has several that are yet to be used.
 const GLANCES_PER_LOOK: u64 = 16;
 
 /// How much of the log a scan reads.
@@ -278,7 +278,8 @@ impl Scan {
             }
             if at < segment.end.min(span.end) {
                 self.searched_to = self.searched_to.min(at);
-                blank_bytes = depth.blank_bytes.div_ceil(GLANCES_PER_LOOK);
+                blank_bytes =
+                    depth.blank_bytes.div_ceil(if span.end == segments.end() { GLANCES_PER_LOOK } else { 1 });
             }
         }
     }

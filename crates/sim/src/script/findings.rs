@@ -2,6 +2,7 @@
 
 use super::args::{Args, Result};
 use super::story::{Story, notices};
+use crate::disk::damage::Files;
 use crate::nodes::{NodeId, NodeSet};
 use crate::outcome::Stop;
 use caulk_node::{Role, Status};
@@ -123,6 +124,15 @@ impl Story {
         let read = compare(budget.read_bytes, "read")?;
         let unpaid = compare(budget.read_bytes.saturating_sub(budget.paid_bytes), "unpaid")?;
         Ok(format!("{member:?} has read {read} bytes to load, {unpaid} of them ahead of the budget"))
+    }
+
+    /// How many segments a node has beyond the one in which the newest commit ends.
+    pub fn room(&self, member: NodeId) -> Result {
+        let (end, files) =
+            (self.world.oracle.newest_commit().end, Files::Segments.on(&*self.world[member].host.disk)?);
+        let start_of = |name: &str| u64::from_str_radix(name.split('-').nth(1)?, 16).ok();
+        let ahead = files.iter().filter(|(name, _)| start_of(name) > Some(end)).count();
+        Ok(format!("{member:?} has {} segments ready", if ahead < 2 { "under two" } else { "two or more" }))
     }
 
     /// The nodes that have lacked room for a segment at any time.

@@ -99,6 +99,7 @@ impl Story {
             }
             "loaded" => return Ok(self.loaded()),
             "loading-bytes" => return self.loading_bytes(args.node(everyone)?, args),
+            "room" => return self.room(args.node(everyone)?),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "openings" => return self.openings(args.node(everyone)?, args),
             "written" => return Ok(self.written()),

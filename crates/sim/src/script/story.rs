@@ -56,6 +56,7 @@ impl Story {
         config.background_batch_commands =
             args.number("aside")?.map_or(config.background_batch_commands, |count: u64| count as usize);
         config.io_unit_bytes = args.number("io-unit")?.unwrap_or(config.io_unit_bytes);
+        config.segments_in_stock = args.number("stock")?.unwrap_or(config.segments_in_stock);
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
         config.retain_time = args.time("retain-time")?.unwrap_or(config.retain_time);

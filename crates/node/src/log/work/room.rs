@@ -8,6 +8,7 @@
 
 use super::{Outcome, pay};
 use crate::api::Level;
+use crate::config::Config;
 use crate::job::Priority;
 use crate::log::{Context, Open};
 use crate::packet::Packet;
@@ -20,9 +21,8 @@ use std::time::Duration;
 
 /// A log that takes a segment in less than this leaves no time to prepare the next one gently.
 const BRISK: Duration = Duration::from_millis(800);
-/// Room is kept in stock for the writes of this long, up to so many segments.
+/// Room is kept in stock for the writes of this long.
 const STOCK_LASTS: Duration = Duration::from_secs(8);
-const MOST_SEGMENTS_IN_STOCK: u64 = 2;
 /// None is kept unless so many would fit on the disk.
 const FREE_SEGMENTS_FOR_STOCK: u64 = 16;
 /// A disk that has a quota may not show that it has room again.
@@ -60,14 +60,14 @@ struct Stock {
 }
 
 impl Stock {
-    fn measure(&mut self, now: Time, end: Offset, segment_bytes: u64, free_bytes: Option<u64>) {
+    fn measure(&mut self, now: Time, end: Offset, config: &Config, free_bytes: Option<u64>) {
         let (at, old_end) = *self.measured.get_or_insert((now, end));
         if now >= at + STOCK_LASTS {
             let grown = end.saturating_sub(old_end) as f64 * STOCK_LASTS.div_duration_f64(now - at);
-            self.bytes = (grown as u64).min(MOST_SEGMENTS_IN_STOCK * segment_bytes);
+            self.bytes = (grown as u64).min(config.segments_in_stock * config.segment_bytes);
             self.measured = Some((now, end));
         }
-        if free_bytes.is_some_and(|free| free < FREE_SEGMENTS_FOR_STOCK * segment_bytes) {
+        if free_bytes.is_some_and(|free| free < FREE_SEGMENTS_FOR_STOCK * config.segment_bytes) {
             self.bytes = 0;
         }
     }
@@ -169,12 +169,8 @@ impl Open {
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
             if self.room.is_left() && self.consensus.is_serving() {
-                self.room.stock.measure(
-                    now,
-                    self.consensus.log().end().end,
-                    segment,
-                    self.storage.free_bytes(),
-                );
+                let (end, free) = (self.consensus.log().end().end, self.storage.free_bytes());
+                self.room.stock.measure(now, end, &context.config, free);
                 self.storage.renew_reserve()?;
             }
         }
