@@ -50,7 +50,7 @@ The ledger, with a default of 900 MB/s, and these rules.
 - Whatever a node's disk moves that no job paid for is entered as its clients', afterwards and without waiting, and is
   served first. Clients get three quarters at most, so a budget that is set too low cannot stop a repair.
 - A leader's loading of its state counts as its clients' too, since [every write waits for it](bugs/h83-a-leader-waited-for-the-budget.md).
-- So does a follower's, up to [twice what is committed meanwhile](bugs/h100-a-follower-loads-slowly.md).
+- A follower's waits its turn. That, and a burst for clients, are in [a later entry](a-follower-returns.md).
 - What a node reads as it starts comes before all other recovery, and waits for at most half a second.
 - The least damaged node goes first, by powers of two of what it lacked when its repair began, so that the ledger has a
   fixed size. Followers that load their state come after repairs, and are ranked likewise.

@@ -7,12 +7,12 @@
 **Cause.** It kept pace with the log, but gained ground only with what the clients left of the budget. With a budget of 8 MB/s and 6 MB/s of writes, `/status` showed it gaining 1.5 MB/s.
 Nor did it keep pace while a job waited for the budget, and one such job took over 20 s.
 
-**Fix.** For each MiB that is committed meanwhile, it reads two as the clients' work, which never waits: one to keep pace, and one for what the clients took of the budget. That goes for its checkpoint too.
-A job that waits for the budget begins at 2 MiB, and grows to 32 only while the log grows less.
+**The first fix** let it read two MiB ahead of the budget for each that was committed. That starved the log after a rack outage, and is gone.
 
-In four runs of that case, with 64 MB to replay, it had loaded after 10 to 13 s. In one run before, it had not after 46 s. A budget that other nodes use up, or that is too small for the log, still takes its time.
+**Fix.** It keeps new entries in memory, so that loading is a fixed amount of work. And where clients keep moving more than the whole budget, loading gets as much as that excess too
+([the decision](../a-follower-returns.md)).
 
-**Cost.** A follower that is loading reads up to twice its cluster's rate of writes ahead of the budget, where it read that once. Repairs on the same machine get that much less, down to their quarter. The effect on a
-rack's recovery was not measured.
+**Cost.** Up to 96 MiB of memory while it loads. Clients who use between three quarters of the budget and all of it leave it a quarter. A budget that other nodes use up, or that is too small for the log, still takes its time.
 
-**Test.** `clients_that_use_the_budget_do_not_slow_the_loading` in `crates/node/src/service/head_start.rs`. The program that first showed it depended on timing, and is gone.
+**Tests.** The script [`a_loading_follower_reads_only_the_log_from_before`](../../crates/sim/scripts/catching_up/a_loading_follower_reads_only_the_log_from_before), and
+`a_loading_gets_more_of_a_disk_that_has_shown_that_it_can_do_more` in `crates/server/src/host/schedule.rs`. The program that first showed it depended on timing, and is gone.

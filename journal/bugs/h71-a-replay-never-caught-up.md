@@ -7,8 +7,9 @@ never ready, and its watches and locks timed out.
 
 **Cause.** It replays its own log with what the clients leave of the budget, and that was less than they wrote.
 
-**Fix.** It replays as much as is committed meanwhile as the clients' work, which never waits. The budget pays only for gaining ground, which [H100](h100-a-follower-loads-slowly.md) has since made quicker.
+**Fix.** What is committed meanwhile [waits in memory](../a-follower-returns.md). Whatever does not fit there is read back as the clients' work, which never waits. The budget pays only for the log from before.
 
-**Cost.** Followers that are loading take that much more of the clients' share of the budget. If that share is used up, they go beyond it.
+**Cost.** A follower that takes in more than 96 MiB while it loads then takes that much more of the clients' share of the budget. If that share is used up, it goes beyond it.
 
-**Test.** [`h71_a_replay_never_catches_up`](../../bug-tests/fixed/h71_a_replay_never_catches_up.py).
+**Tests.** [`h71_a_replay_never_catches_up`](../../bug-tests/fixed/h71_a_replay_never_catches_up.py), and the script
+[`a_loading_follower_catches_up_with_less_than_its_clients_write`](../../crates/sim/scripts/catching_up/a_loading_follower_catches_up_with_less_than_its_clients_write).

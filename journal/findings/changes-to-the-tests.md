@@ -421,3 +421,7 @@ The rack drills of `drills.rs` pass `--lasting 3s`. The drill now watches the fu
 | `a_former_voter_is_waited_for` and `a_second_look_finds_one_copy_of_the_metadata` found their clusters with `verify-full` | Each needs its damage to be found by the start itself, which now leaves commits for later. Their expected output is the same | |
 | The oracle lets a wiped member serve without entries that its earlier directory had, if its checkpoint stands for them | That is the new rule of R9. What is ruined on the new directory counts as before, and with no leader it is allowed less than other members | |
 | Version 1's shape of `Skipped` names `Spans`, a transparent wrapper of the same list | The set is now used elsewhere too. The pinned bytes of the metadata are the same | |
+
+The script `loading_makes_up_for_what_the_clients_take`, the two unit tests of `head_start.rs` and the planted bug `loading-has-no-head-start` are gone. They demanded that a loading read ahead of the budget,
+which is what [starved the log](../a-follower-returns.md). The two scripts `catching_up/a_loading_follower_*` replace them, with three planted bugs and three tests of the schedule. They bound the time and also the bytes.
+They do not demand that a follower load whose every job waits 20 s. Scripts keep no segments in stock unless they ask, so that they stage what they did. Two thirds of the seeds do keep them. Not checked yet.

@@ -87,8 +87,8 @@ pub use hard_state::HardState;
 pub use health::Condition;
 pub use loaded::Loaded;
 pub use log::{
-    Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Skipped, Spans,
-    Stage, Unchained,
+    Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Recent, Skipped,
+    Spans, Stage, Unchained,
 };
 pub use member::{MAX_PEERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};

@@ -34,8 +34,8 @@ const CLIENTS_PERCENT: u64 = 75;
 const MOST_OWED_BY_CLIENTS: Duration = Duration::from_millis(250);
 
 /// In a burst they may go beyond their share by this much in all, at the cost of whatever is less urgent than a repair. So they
-/// have the whole disk for four seconds, in which to make up for an outage.
-const CLIENTS_BURST: Duration = Duration::from_secs(1);
+/// have the whole disk for about four seconds, in which to make up for an outage.
+const CLIENTS_BURST: Duration = Duration::from_millis(1500);
 
 /// A repair that a quorum waits for asks for one I/O unit at a time, and has nothing queued while it works on it. For
 /// this long, less urgent work does not take its place.
@@ -81,6 +81,8 @@ pub(super) struct Schedule {
     owed_by_clients: u64,
     /// How much of their burst they have used. It comes back as they leave some of their share.
     burst: u64,
+    /// What `owed_by_clients` would be if they always had the whole budget.
+    overdraft: u64,
     kept_until: u64,
     asked: [u64; CLASSES],
     served: [u64; CLASSES],
@@ -119,6 +121,7 @@ impl Schedule {
         let beyond = (passed - share).saturating_sub(for_repairs).min(burst_left);
         let served = self.owed_by_clients.min(share + beyond);
         self.owed_by_clients -= served;
+        self.overdraft = self.overdraft.saturating_sub(passed);
         self.burst = (self.burst + served).saturating_sub(share);
         served
     }
@@ -139,6 +142,17 @@ impl Schedule {
     pub fn charge_clients(&mut self, cost: Duration) {
         let owed = Duration::from_nanos(self.owed_by_clients) + cost;
         self.owed_by_clients = owed.min(MOST_OWED_BY_CLIENTS).as_nanos() as u64;
+        let overdraft = Duration::from_nanos(self.overdraft) + cost;
+        self.overdraft = overdraft.min(MOST_OWED_BY_CLIENTS).as_nanos() as u64;
+        self.match_excess(overdraft.saturating_sub(MOST_OWED_BY_CLIENTS).as_nanos() as u64);
+    }
+
+    /// Clients have moved this much more than the whole budget. If that outlasts their burst, the budget is far less than the disk
+    /// can do, and a quarter of it would keep followers loading for very long. So those get as much again.
+    fn match_excess(&mut self, excess: u64) {
+        let in_burst = excess.min((CLIENTS_BURST.as_nanos() as u64).saturating_sub(self.burst));
+        self.burst += in_burst;
+        (REPAIR + 1..ROOM).fold(excess - in_burst, |left, class| left - self.serve(class, left));
     }
 
     /// About how long until this position's turn, if nothing more urgent arrives. Zero means now.
@@ -213,21 +227,35 @@ mod tests {
         assert_eq!(compete_with_clients(300, [lacking(0)]), [250]);
     }
 
-    #[test]
-    fn a_burst_of_the_clients_stops_a_loading_but_not_for_ever() {
-        let (mut schedule, loading) = (Schedule::default(), REPAIR + 1);
+    /// The percentage of the budget that a far follower's loading gets in each second, in which the clients move so many percent.
+    fn loading_beside<const N: usize>(clients: [u32; N]) -> [u64; N] {
+        let (mut schedule, loading, mut ticks) = (Schedule::default(), REPAIR + 1, 1..);
         schedule.enqueue(loading, Duration::from_secs(100));
-        // The milliseconds that the loading gets in each second, in which the clients want so many percent.
-        let mut ticks = 1..;
-        let got = [110, 110, 110, 110, 110, 110, 0, 0, 110].map(|percent| {
+        clients.map(|percent| {
             let before = schedule.served[loading];
             for tick in ticks.by_ref().take(1000) {
                 schedule.charge_clients(SLICE * percent / 100);
                 schedule.advance(SLICE * tick);
             }
-            (schedule.served[loading] - before) / 1_000_000
-        });
-        assert_eq!(got, [0, 0, 0, 0, 250, 250, 750, 1000, 0]);
+            (schedule.served[loading] - before) / 10_000_000
+        })
+    }
+
+    #[test]
+    fn a_loading_gets_only_what_the_clients_leave() {
+        assert_eq!(loading_beside([0, 50, 60, 75, 90]), [100, 50, 40, 25, 10]);
+    }
+
+    #[test]
+    fn a_burst_of_the_clients_stops_a_loading_but_not_for_ever() {
+        assert_eq!(loading_beside([100; 8]), [0, 0, 0, 0, 0, 0, 25, 25]);
+        assert_eq!(loading_beside([100, 100, 100, 100, 100, 100, 0, 0, 100])[8], 0, "it comes back");
+    }
+
+    /// H100.
+    #[test]
+    fn a_loading_gets_more_of_a_disk_that_has_shown_that_it_can_do_more() {
+        assert_eq!(loading_beside([150; 5])[3..], [75, 75]);
     }
 
     #[test]

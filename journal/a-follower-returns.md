@@ -1,0 +1,1 @@
+# A follower returns without starving the writes
