@@ -1,1 +1,65 @@
 # A follower returns without starving the writes
+
+## Problem
+
+After a rack outage with full logs, the first write came within a second, and the full rate only after 46 s. It must come within 2 s, and last. The nodes that
+return must also serve watches within 30 s, and have verified everything no later than before, which was 283 s.
+
+## How we knew
+
+From [the rack drill](rack-drill.md). The first fix of [H100](bugs/h100-a-follower-loads-slowly.md) let a loading follower read two bytes ahead of the budget for each that was committed.
+With the log and its fill, that is nearly all of a node's 22.2 MB/s, and the clients' backlog came on top. Without that head start the followers had not loaded after 150 s, since they chased a log that grew.
+
+## The least that a return needs
+
+For one node at the reference load, which adds 4.4 MB/s to the log.
+
+| | Before | Now | The least |
+|---|---|---|---|
+| The checkpoint, and the log from there to the outage | 43 to 293 MB | The same | The same. An index, or a peer's state, would need less |
+| Reading back what arrives meanwhile | 4.4 MB/s, and the backlog | Nothing, for the first 96 MiB | Nothing |
+| The clients' backlog, from 5.7 s without writes | 25 MB | The same | The same |
+| The fill under that backlog | 25 MB, at once | Made beforehand, and made up for afterwards | Nothing |
+| Background work during that backlog | A quarter of the budget, and twice the backlog | Nothing | Nothing |
+
+**The backlog sets the floor.** 25 MB through the 17.8 MB/s that new writes leave take 1.4 s. With a first write after 0.35 s that is 1.6 s in all, and the drill then wants a clean half second. So 2 s is about the
+limit of this disk when the power is off for 5 s, and 1 s is beyond it.
+
+Loading has about 11 MB/s, since the fill or the reading of recycled files goes on. That is 4 s early between two checkpoints, and 27 s just before one. The drill's logs have about 150 MB to load.
+
+## Options
+
+One cluster with logs of 2 GB, seed 1, in which two nodes return. These are single runs, on a machine with a load of 40 to 110 on 32 cores. Each change is on top of the last.
+
+| | Full rate, s | Loaded, s |
+|---|---|---|
+| 778d5a8a | 47.6 | Not measured |
+| No head start, and new entries wait in memory | 7.0 | 16 |
+| Clients may have the whole budget for a burst | 6.0 | 17 |
+| Two segments in stock | 3.0 | Not measured. With seed 2 it was 12 |
+
+The first write took 0.7 to 0.9 s in each.
+
+- **New entries wait in memory** until they are applied, up to 96 MiB. That is 23 s of the load. A loading node's memory peaked at 224 MB. A job applies them, since the node's thread would be held up for a quarter of a second.
+- **What does not fit** is read back as the clients' work, byte for byte and as it is dropped. Without that, [H71](bugs/h71-a-replay-never-caught-up.md) would return for a larger state or a smaller budget.
+- **A burst.** Clients used to be counted for three quarters of the budget at most. Now they may have all of it for about four seconds, as far as no repair waits.
+- **A stock.** Every byte of the backlog needed a byte of fill, just when the disk was short. A busy log now keeps room for eight seconds of its writes, up to two more segments, and prepares those with what the budget has to
+  spare. A start looks at only 64 KiB of each of them, where it would have read a MiB. It costs 32 MiB of disk, and none is kept on a disk with under 256 MiB free.
+- **A budget that is far too small.** In H100's case clients move one and a half times the budget, so the disk can plainly do more. A loading then gets twice what they move beyond the whole budget.
+  That never happens on a disk that is really full, since clients get 17 of its 22 MB/s there, and the budget is 20. H100's program loaded in 15.7 s with the excess matched once, beside 11.8 s with the head start.
+
+Not built:
+
+- **Fetching the state from a survivor's memory.** That is 43 MB over the link, and nothing from this disk, so it would take 2 s. It needs a new transfer in the protocol, and a snapshot on a node that is busy with the backlog.
+- **Writing a large batch without the fill under it.** A tear in it would look like corruption, and so cost refusals.
+
+## What failed
+
+- **We expected [recycling without reading](recycling-segments.md#without-reading) to free a fifth of the disk for the return.** It frees nothing. What it knows is in memory, and the segments that are trimmed in the seven
+  minutes after a start were all written before it.
+- **We took the loading for the whole problem.** With that fixed, 6 s were left, and all of it was the clients' own backlog and its fill.
+- **A stock in every script** changed what eight of them staged. It is now a setting of the node, which scripts ask for and seeds draw.
+
+## Decision
+
+All five changes are kept. A follower's loading is a fixed amount of work, and waits for the budget like any other.

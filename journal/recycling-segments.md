@@ -81,5 +81,11 @@ A trimmed segment's file waits under a temporary name, up to one trim's worth of
 job reads it and writes the fill into the blocks that have no old header. Its new name says where in the log it was
 before, which is what its old headers are checked against. A file with a second hard link is left alone.
 
-Nothing is saved until the log has first been trimmed, which takes seven minutes at the reference load. From then on, a disk reads
-about as many more bytes as it writes fewer: [the results](../docs/results/performance.md) have both.
+Nothing is saved until the log has first been trimmed, which takes seven minutes at the reference load.
+
+## Without reading
+
+At first a disk read about as many more bytes as it wrote fewer. So the writer now keeps a bit for each block that it has appended a header to, which is 512 bytes for a segment. A cut, a repair, or
+damage that is found, ends that knowledge for the segment, and so does a restart. It is then read as before. One block is always read, to see that the file has not shrunk.
+
+The price is that a header may have rotted unnoticed. That block then looks written. If the log ends just there at a power loss, the node takes it to be a block longer.

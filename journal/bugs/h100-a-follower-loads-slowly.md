@@ -9,7 +9,7 @@ Nor did it keep pace while a job waited for the budget, and one such job took ov
 
 **The first fix** let it read two MiB ahead of the budget for each that was committed. That starved the log after a rack outage, and is gone.
 
-**Fix.** It keeps new entries in memory, so that loading is a fixed amount of work. And where clients keep moving more than the whole budget, loading gets as much as that excess too
+**Fix.** It keeps new entries in memory, so that loading is a fixed amount of work. And where clients keep moving more than the whole budget, loading gets twice that excess too
 ([the decision](../a-follower-returns.md)).
 
 **Cost.** Up to 96 MiB of memory while it loads. Clients who use between three quarters of the budget and all of it leave it a quarter. A budget that other nodes use up, or that is too small for the log, still takes its time.

@@ -148,11 +148,11 @@ impl Schedule {
     }
 
     /// Clients have moved this much more than the whole budget. If that outlasts their burst, the budget is far less than the disk
-    /// can do, and a quarter of it would keep followers loading for very long. So those get as much again.
+    /// can do, and a quarter of it would keep followers loading for very long. So those get twice that excess.
     fn match_excess(&mut self, excess: u64) {
         let in_burst = excess.min((CLIENTS_BURST.as_nanos() as u64).saturating_sub(self.burst));
         self.burst += in_burst;
-        (REPAIR + 1..ROOM).fold(excess - in_burst, |left, class| left - self.serve(class, left));
+        (REPAIR + 1..ROOM).fold(2 * (excess - in_burst), |left, class| left - self.serve(class, left));
     }
 
     /// About how long until this position's turn, if nothing more urgent arrives. Zero means now.
@@ -255,7 +255,7 @@ mod tests {
     /// H100.
     #[test]
     fn a_loading_gets_more_of_a_disk_that_has_shown_that_it_can_do_more() {
-        assert_eq!(loading_beside([150; 5])[3..], [75, 75]);
+        assert_eq!(loading_beside([150; 5])[3..], [125, 125]);
     }
 
     #[test]
