@@ -63,3 +63,6 @@ Not built:
 ## Decision
 
 All five changes are kept. A follower's loading is a fixed amount of work, and waits for the budget like any other.
+
+With all of them, everything was verified after 278 s, which left no margin. A fill that is prepared ahead is paid for in full, where one that came in a burst was partly forgiven.
+So the scrubber now takes two thirds of what is left of the budget, where it took half.

@@ -58,4 +58,4 @@ The ledger, with a default of 900 MB/s, and these rules.
   scrubbers would take that time.
 - Strict priority would starve checkpoints, and logs would then grow without bound. So repair and scrubbing keep 5%,
   checkpoints 12% and every other class 1%. These shares are judgement, not measurement.
-- Scrubbing pays double, so that it takes half of what is left, and the disk's queue stays short.
+- Scrubbing pays more than it reads, so that the disk's queue stays short. It took half of what was left, and [now takes two thirds](a-follower-returns.md).

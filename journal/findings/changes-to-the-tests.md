@@ -425,3 +425,5 @@ The rack drills of `drills.rs` pass `--lasting 3s`. The drill now watches the fu
 The script `loading_makes_up_for_what_the_clients_take`, the two unit tests of `head_start.rs` and the planted bug `loading-has-no-head-start` are gone. They demanded that a loading read ahead of the budget,
 which is what [starved the log](../a-follower-returns.md). The two scripts `catching_up/a_loading_follower_*` replace them, with three planted bugs and three tests of the schedule. They bound the time and also the bytes.
 They do not demand that a follower load whose every job waits 20 s. Scripts keep no segments in stock unless they ask, so that they stage what they did. Two thirds of the seeds do keep them. Not checked yet.
+
+Two tests of the schedule expect the scrubber to get two thirds of what is left, where they expected half. That is the new rule. Not checked yet.

@@ -134,9 +134,9 @@ impl Schedule {
     /// A job waits for the work before it, and not for its own. So a lone job never waits for its first I/O unit, and an
     /// urgent one keeps its class busy while it works, where less urgent work would otherwise slip in.
     ///
-    /// Scrubbing pays double. It goes on for minutes, and a disk that is kept full makes every sync wait.
+    /// Scrubbing pays half as much again. It goes on for minutes, and a disk that is kept full makes every sync wait.
     pub fn enqueue(&mut self, class: usize, cost: Duration) {
-        self.asked[class] += cost.as_nanos() as u64 * if class == SCRUB { 2 } else { 1 };
+        self.asked[class] += cost.as_nanos() as u64 * if class == SCRUB { 3 } else { 2 } / 2;
     }
 
     pub fn charge_clients(&mut self, cost: Duration) {
@@ -216,9 +216,9 @@ mod tests {
     }
 
     #[test]
-    fn scrubbing_gets_half_of_what_is_left() {
-        assert_eq!(compete([Priority::Scrub]), [500]);
-        assert_eq!(compete_with_clients(60, [Priority::Scrub]), [200]);
+    fn scrubbing_gets_two_thirds_of_what_is_left() {
+        assert_eq!(compete([Priority::Scrub]), [667]);
+        assert_eq!(compete_with_clients(60, [Priority::Scrub]), [267]);
     }
 
     #[test]
@@ -278,7 +278,7 @@ mod tests {
     #[test]
     fn nothing_starves() {
         let jobs = [Priority::Scrub, Priority::Checkpoint, Priority::Repair, lacking(0)];
-        assert_eq!(compete(jobs), [25, 120, 50, 780]);
+        assert_eq!(compete(jobs), [34, 120, 50, 780]);
     }
 
     #[test]
