@@ -45,8 +45,8 @@ The first write took 0.7 to 0.9 s in each.
 - **A burst.** Clients used to be counted for three quarters of the budget at most. Now they may have all of it for about four seconds, as far as no repair waits.
 - **A stock.** Every byte of the backlog needed a byte of fill, just when the disk was short. A busy log now keeps room for eight seconds of its writes, up to two more segments, and prepares those with what the budget has to
   spare. A start looks at only 64 KiB of each of them, where it would have read a MiB. It costs 32 MiB of disk, and none is kept on a disk with under 256 MiB free.
-- **A budget that is far too small.** In H100's case clients move one and a half times the budget, so the disk can plainly do more. A loading then gets twice what they move beyond the whole budget.
-  That never happens on a disk that is really full, since clients get 17 of its 22 MB/s there, and the budget is 20. H100's program loaded in 15.7 s with the excess matched once, beside 11.8 s with the head start.
+- **A budget that is far less than the disk can do,** as in H100's case. A read that takes under an eighth of its time at the budget's rate shows that. It then gets back what the clients took, so
+  the loading has the whole budget. A disk that is really full gives no such read.
 
 Not built:
 
@@ -58,6 +58,8 @@ Not built:
 - **We expected [recycling without reading](recycling-segments.md#without-reading) to free a fifth of the disk for the return.** It frees nothing. What it knows is in memory, and the segments that are trimmed in the seven
   minutes after a start were all written before it.
 - **We took the loading for the whole problem.** With that fixed, 6 s were left, and all of it was the clients' own backlog and its fill.
+- **We first knew a budget for too small by the clients' moving more than all of it.** That served H100's program, but the audit's `storm-laggards` failed again. A loading gets
+  only 8% beside clients who take three quarters, a checkpoint and the scrubber.
 - **A stock in every script** changed what eight of them staged. It is now a setting of the node, which scripts ask for and seeds draw.
 
 ## Decision

@@ -9,10 +9,10 @@ Nor did it keep pace while a job waited for the budget, and one such job took ov
 
 **The first fix** let it read two MiB ahead of the budget for each that was committed. That starved the log after a rack outage, and is gone.
 
-**Fix.** It keeps new entries in memory, so that loading is a fixed amount of work. And where clients keep moving more than the whole budget, loading gets twice that excess too
+**Fix.** It keeps new entries in memory, so that loading is a fixed amount of work. And where its reads show that the disk can do far more than the budget, it gets back what the clients took
 ([the decision](../a-follower-returns.md)).
 
-**Cost.** Up to 96 MiB of memory while it loads. Clients who use between three quarters of the budget and all of it leave it a quarter. A budget that other nodes use up, or that is too small for the log, still takes its time.
+**Cost.** Up to 96 MiB of memory while it loads. On a disk that is really full, it gets only what the clients leave. A budget that other nodes use up, or that is too small for the log, still takes its time.
 
 **Tests.** The script [`a_loading_follower_reads_only_the_log_from_before`](../../crates/sim/scripts/catching_up/a_loading_follower_reads_only_the_log_from_before), and
-`a_loading_gets_more_of_a_disk_that_has_shown_that_it_can_do_more` in `crates/server/src/host/schedule.rs`. The program that first showed it depended on timing, and is gone.
+`a_loading_on_a_disk_that_can_do_more_has_the_whole_budget_and_no_more` in `crates/server/src/host/schedule.rs`. The program that first showed it depended on timing, and is gone.

@@ -36,6 +36,8 @@ const PORTION_BYTES: i64 = 256 << 10;
 /// A job pays ahead, perhaps for bytes that never reach this disk. That credit is bounded, or it would hide the
 /// clients' bytes from the schedule for long.
 const MOST_CREDIT_BYTES: i64 = 8 << 20;
+/// A read that is so many times quicker than the budget shows that the disk is far from full.
+const QUICKER_ON_A_ROOMY_DISK: u32 = 8;
 
 #[derive(Clone)]
 pub(crate) struct Budget {
@@ -206,26 +208,33 @@ impl Claim<'_> {
         let (flag, priority) = self.raise.as_ref()?;
         (*priority < self.priority && flag.load(Relaxed)).then_some(*priority)
     }
-}
 
-impl Pace for Claim<'_> {
-    fn spend(&mut self, bytes: u64) {
+    fn pay(&mut self, bytes: u64, is_disk_roomy: bool) {
         self.priority = self.raised().unwrap_or(self.priority);
         let Budget { bytes_per_second, metrics, unpaid, .. } = self.budget;
         let meter = priority_class(self.priority);
         if let Some(class) = class_of(self.priority).filter(|_| *bytes_per_second > 0 && bytes > 0) {
             let began = Instant::now();
-            self.budget
-                .wait_for_turn(class, self.budget.cost(bytes), self.give_up, || self.raised().is_some());
+            let cost = self.budget.cost(bytes);
+            let less = is_disk_roomy.then(|| self.budget.with_schedule(|schedule| schedule.refund(cost)));
+            self.budget.wait_for_turn(class, less.flatten().unwrap_or(cost), self.give_up, || {
+                self.raised().is_some()
+            });
             metrics.job_waited_micros[meter].add(began.elapsed().as_micros() as u64);
             if self.raised().is_some() {
-                return self.spend(bytes);
+                return self.pay(bytes, is_disk_roomy);
             }
             unpaid.fetch_sub(bytes as i64, Relaxed);
             unpaid.fetch_max(-MOST_CREDIT_BYTES, Relaxed);
         }
         metrics.job_bytes[meter].add(bytes);
         self.working_since = Instant::now();
+    }
+}
+
+impl Pace for Claim<'_> {
+    fn spend(&mut self, bytes: u64) {
+        self.pay(bytes, false);
     }
 
     fn make_way(&mut self) {
@@ -254,7 +263,13 @@ impl Pace for Claim<'_> {
         reads: &mut dyn Iterator<Item = Read>,
         apply: &mut (dyn FnMut(Read) -> bool + Send),
     ) {
-        let mut reads = reads.inspect(|read| self.spend(read.bytes)).peekable();
+        let paid = std::iter::from_fn(|| {
+            let (began, read) = (Instant::now(), reads.next()?);
+            let is_roomy = began.elapsed() * QUICKER_ON_A_ROOMY_DISK < self.budget.cost(read.bytes);
+            self.pay(read.bytes, is_roomy);
+            Some(read)
+        });
+        let mut reads = paid.peekable();
         let decoders = if reads.peek().is_some_and(Read::is_raw) { pipeline::usual_decoders() } else { 0 };
         pipeline::run(reads, decoders, Read::decode, apply);
     }

@@ -34,8 +34,10 @@ const CLIENTS_PERCENT: u64 = 75;
 const MOST_OWED_BY_CLIENTS: Duration = Duration::from_millis(250);
 
 /// In a burst they may go beyond their share by this much in all, at the cost of whatever is less urgent than a repair. So they
-/// have the whole disk for about four seconds, in which to make up for an outage.
-const CLIENTS_BURST: Duration = Duration::from_millis(1500);
+/// have the whole disk for four seconds, in which to make up for an outage.
+const CLIENTS_BURST: Duration = Duration::from_secs(1);
+/// The most that [`Schedule::refund`] saves up.
+const MOST_REFUNDABLE: Duration = Duration::from_secs(1);
 
 /// A repair that a quorum waits for asks for one I/O unit at a time, and has nothing queued while it works on it. For
 /// this long, less urgent work does not take its place.
@@ -81,8 +83,8 @@ pub(super) struct Schedule {
     owed_by_clients: u64,
     /// How much of their burst they have used. It comes back as they leave some of their share.
     burst: u64,
-    /// What `owed_by_clients` would be if they always had the whole budget.
-    overdraft: u64,
+    /// What they have been served lately, and no loading has had back.
+    refundable: u64,
     kept_until: u64,
     asked: [u64; CLASSES],
     served: [u64; CLASSES],
@@ -121,7 +123,7 @@ impl Schedule {
         let beyond = (passed - share).saturating_sub(for_repairs).min(burst_left);
         let served = self.owed_by_clients.min(share + beyond);
         self.owed_by_clients -= served;
-        self.overdraft = self.overdraft.saturating_sub(passed);
+        self.refundable = (self.refundable + served).min(MOST_REFUNDABLE.as_nanos() as u64);
         self.burst = (self.burst + served).saturating_sub(share);
         served
     }
@@ -142,17 +144,14 @@ impl Schedule {
     pub fn charge_clients(&mut self, cost: Duration) {
         let owed = Duration::from_nanos(self.owed_by_clients) + cost;
         self.owed_by_clients = owed.min(MOST_OWED_BY_CLIENTS).as_nanos() as u64;
-        let overdraft = Duration::from_nanos(self.overdraft) + cost;
-        self.overdraft = overdraft.min(MOST_OWED_BY_CLIENTS).as_nanos() as u64;
-        self.match_excess(overdraft.saturating_sub(MOST_OWED_BY_CLIENTS).as_nanos() as u64);
     }
 
-    /// Clients have moved this much more than the whole budget. If that outlasts their burst, the budget is far less than the disk
-    /// can do, and a quarter of it would keep followers loading for very long. So those get twice that excess.
-    fn match_excess(&mut self, excess: u64) {
-        let in_burst = excess.min((CLIENTS_BURST.as_nanos() as u64).saturating_sub(self.burst));
-        self.burst += in_burst;
-        (REPAIR + 1..ROOM).fold(2 * (excess - in_burst), |left, class| left - self.serve(class, left));
+    /// For a loading on a disk that can do far more than the budget. It gets back what the clients have taken, and so has the whole
+    /// budget at most. Returns what is left to pay of `cost`.
+    pub fn refund(&mut self, cost: Duration) -> Duration {
+        let refund = cost.min(Duration::from_nanos(self.refundable));
+        self.refundable -= refund.as_nanos() as u64;
+        cost - refund
     }
 
     /// About how long until this position's turn, if nothing more urgent arrives. Zero means now.
@@ -248,14 +247,28 @@ mod tests {
 
     #[test]
     fn a_burst_of_the_clients_stops_a_loading_but_not_for_ever() {
-        assert_eq!(loading_beside([100; 8]), [0, 0, 0, 0, 0, 0, 25, 25]);
-        assert_eq!(loading_beside([100, 100, 100, 100, 100, 100, 0, 0, 100])[8], 0, "it comes back");
+        assert_eq!(loading_beside([110, 110, 110, 110, 110, 110]), [0, 0, 0, 0, 25, 25]);
+        assert_eq!(loading_beside([110, 110, 110, 110, 110, 0, 0, 110])[7], 0, "it comes back");
     }
 
     /// H100.
     #[test]
-    fn a_loading_gets_more_of_a_disk_that_has_shown_that_it_can_do_more() {
-        assert_eq!(loading_beside([150; 5])[3..], [125, 125]);
+    fn a_loading_on_a_disk_that_can_do_more_has_the_whole_budget_and_no_more() {
+        for percent in [0, 75, 150] {
+            let (mut schedule, mut units) = (Schedule::default(), 0);
+            let mut position = schedule.next_position(REPAIR);
+            for tick in 1..=100_000 {
+                schedule.charge_clients(SLICE / 10 * percent / 100);
+                schedule.advance(SLICE / 10 * tick);
+                if schedule.wait(position).is_zero() {
+                    let cost = schedule.refund(100 * SLICE);
+                    position = schedule.next_position(REPAIR);
+                    schedule.enqueue(REPAIR, cost);
+                    units += 1;
+                }
+            }
+            assert!((95..=105).contains(&units), "{units} beside {percent}%");
+        }
     }
 
     #[test]
