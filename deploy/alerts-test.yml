@@ -49,6 +49,8 @@ tests:
       - { series: 'caulk_state{state="serving", cluster="passes"}', values: 1x20 0x9 }
       - { series: 'caulk_disk_full{cluster="lasts"}', values: 1x30 }
       - { series: 'caulk_disk_full{cluster="passes"}', values: 0x29 1 }
+      - { series: 'caulk_slow_writes{cluster="lasts"}', values: 1x30 }
+      - { series: 'caulk_slow_writes{cluster="passes"}', values: 0x27 1x2 }
       - { series: 'caulk_overloaded{cluster="lasts"}', values: 1x30 }
       - { series: 'caulk_overloaded{cluster="passes"}', values: 0x27 1x2 }
       - { series: 'caulk_certificate_expiry_timestamp_seconds{cluster="lasts"}', values: 1000000x30 }
@@ -71,6 +73,7 @@ tests:
           - { labels: '{alertname="CaulkDiskFull", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkLeaderChanges", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkRequestsFail", cluster="lasts"}', value: 1 }
+          - { labels: '{alertname="CaulkSlowWrites", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkSlowDisk", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkOverloaded", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkCertificateExpires", cluster="lasts"}', value: 1 }

@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} keeps changing its leader."
           action: "Look for a slow disk, an overloaded machine or a bad link."
+      - alert: CaulkSlowWrites
+        expr: max by (cluster) (caulk_slow_writes) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has so few members up that each write waits out the fsync window."
+          action: "Start or replace those that `caulk status` names."
       - alert: CaulkSlowDisk
         expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket[5m])) > 0.5
         for: 10m

@@ -168,6 +168,9 @@ fn run(command: Command) -> Result<ExitCode> {
                 "Founded cluster {id:x} of {members}. It takes writes; {} leads.",
                 leader.name
             )?;
+            status::outlook(&leader)
+                .iter()
+                .try_for_each(|outlook| writeln!(std::io::stdout(), "{outlook}"))?;
         }
         Command::Dev(dev) => block_on(dev.run())?,
         Command::Status(status) => return run_on(asker::runtime(), status.run()),

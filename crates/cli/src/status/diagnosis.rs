@@ -48,6 +48,8 @@ pub struct Report {
     /// The same in words, if there is any.
     pub action: Option<String>,
     pub warnings: Vec<Warning>,
+    /// Which failure would make writes slow, and what would prevent that.
+    pub outlook: Option<String>,
     pub waiting_for: Vec<String>,
     pub nodes: Vec<NodeReport>,
 }
@@ -147,6 +149,7 @@ pub fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
         summary: sentences.join(" "),
         advice,
         action: (!words.is_empty()).then(|| words.join(" ")),
+        outlook: heard.0.iter().find(|node| node.takes_writes).copied().and_then(super::outlook),
         warnings: [warnings, drift(&heard.0)].concat(),
         waiting_for,
         nodes: answers.into_iter().map(node).collect(),

@@ -6,11 +6,13 @@ pub mod drift;
 pub mod listing;
 pub mod look;
 pub mod render;
+mod slowness;
 mod split;
 mod warning;
 
 pub use advice::Advice;
 pub use diagnosis::{Condition, Report, diagnose};
+pub use slowness::outlook;
 pub use warning::Warning;
 
 use crate::asker::{Answer, Asker};

@@ -25,7 +25,8 @@ pub fn nodes(report: &Report) -> String {
     let rows: Vec<_> = std::iter::once(header).chain(report.nodes.iter().map(row)).collect();
     let details: Vec<_> = report.nodes.iter().filter_map(|node| detail(node, &report.summary)).collect();
     let warnings: Vec<_> = report.warnings.iter().map(|warning| format!("Warning: {warning}")).collect();
-    let parts = [table(&rows), details.join("\n"), warnings.join("\n")];
+    let outlook = report.outlook.iter().map(|outlook| format!("Note: {outlook}")).collect();
+    let parts = [table(&rows), details.join("\n"), warnings.join("\n"), outlook];
     parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
 }
 

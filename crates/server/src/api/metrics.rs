@@ -64,6 +64,8 @@ fn condition(page: &mut Page, status: &Status) {
         page.sample(&format!(r#"state="{state:?}""#).to_lowercase(), u8::from(status.state == state));
     }
     page.flag("caulk_takes_writes", "Whether this node leads and could commit a write now.", status.takes_writes);
+    let slow = status.slow_writes.filter(|slow| slow.cause != caulk_node::SlowWritesCause::Setting);
+    page.flag("caulk_slow_writes", "Whether this node leads, and writes wait out --fsync-window for want of members.", slow.is_some());
     page.flag("caulk_proven", "Whether the node is shown to hold all that it promised.", status.proven);
     page.flag("caulk_verified", "Whether every byte has been checked since the start.", status.verified);
     page.flag("caulk_scrub_overdue", "Whether bytes have gone unread for over --scrub-interval.", status.scrub_overdue);

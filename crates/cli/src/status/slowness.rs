@@ -1,0 +1,102 @@
+//! Says beforehand which failure would make a cluster's writes slow (R13), and what would prevent that.
+
+use super::list;
+use caulk_node::{MemberKind, MemberStatus, Status};
+use std::collections::BTreeSet;
+
+/// `None` if there is nothing to foresee: writes never wait, or always do, or any failure stops them.
+pub fn outlook(leader: &Status) -> Option<String> {
+    let window = leader.settings.get("fsync-window").filter(|window| !window.starts_with("0n"))?;
+    let survives = leader.settings.get("survive-power-loss-of")?;
+    let voters = Vec::from_iter(leader.members.iter().filter(|member| member.kind != MemberKind::Learner));
+    let count = voters.len();
+    if count < 3 || survives == "all" {
+        return None;
+    }
+    let fewest_down = if count == 5 { 2 } else { 1 };
+    let racks = BTreeSet::from_iter(voters.iter().filter_map(|voter| voter.rack.as_ref()));
+    let inside =
+        |rack| Vec::from_iter(voters.iter().copied().filter(|voter| voter.rack.as_ref() == Some(rack)));
+    let has_labels = racks.len() > 1 && voters.iter().all(|voter| voter.rack.is_some());
+    let crowded = racks.iter().find(|&&rack| inside(rack).len() > count / 2).filter(|_| has_labels);
+    let names =
+        |members: &[&MemberStatus]| Vec::from_iter(members.iter().map(|it| it.name_or_address().to_owned()));
+
+    let mut cures = Vec::new();
+    let failure = if survives == "rack" && has_labels {
+        let rack = crowded?;
+        cures.push("no majority in one rack".to_owned());
+        format!("only {}, in rack {rack}, were up", list(&names(&inside(rack))))
+    } else {
+        if count < 5 {
+            cures.push("five voters, of which any one may be down".to_owned());
+        }
+        let labels = if has_labels && crowded.is_none() {
+            ""
+        } else {
+            "a --rack on each member, no majority in one, and "
+        };
+        cures.push(format!("{labels}--survive-power-loss-of rack, if two racks never lose power together"));
+        let pairs = racks.iter().filter(|&&rack| count == 5 && inside(rack).len() == 2);
+        match Vec::from_iter(pairs.map(|rack| rack.as_str())).join(" or ") {
+            _ if fewest_down == 1 => "any one voter were down, even for a restart".to_owned(),
+            pairs if pairs.is_empty() => "any two voters were down".to_owned(),
+            pairs => format!("any two voters were down, as with rack {pairs}"),
+        }
+    };
+    cures.push("--fsync-window 0, if the disks never drop a synced write".to_owned());
+    Some(format!(
+        "Each write would take {window} if {failure}. To prevent that, use {}.",
+        cures.join("; or ")
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each letter is a voter's rack, and `-` is none.
+    fn of(racks: &str, survives: &str, window: &str) -> Option<String> {
+        let member = |(number, rack): (u32, char)| MemberStatus {
+            name: format!("n{number}"),
+            rack: (rack != '-').then(|| rack.into()),
+            ..MemberStatus::default()
+        };
+        let settings = [("fsync-window", window), ("survive-power-loss-of", survives)];
+        outlook(&Status {
+            members: (1..).zip(racks.chars()).map(member).collect(),
+            settings: settings.map(|(name, value)| (name.into(), value.into())).into(),
+            ..Status::default()
+        })
+    }
+
+    #[test]
+    fn it_names_the_smallest_failure_and_the_cures() {
+        for (racks, survives, words) in [
+            (
+                "---",
+                "three",
+                "2s if any one voter were down, even for a restart. To prevent that, use five voters",
+            ),
+            ("---", "rack", "or a --rack on each member"),
+            ("-----", "three", "if any two voters were down. To"),
+            ("aabbc", "three", "as with rack a or b. To prevent that, use --survive-power-loss-of rack"),
+            ("aaabc", "rack", "if only n1, n2 and n3, in rack a, were up. To prevent that, use no majority"),
+        ] {
+            let said = of(racks, survives, "2s").unwrap_or_default();
+            assert!(said.contains(words) && said.contains("--fsync-window 0"), "{said}");
+        }
+    }
+
+    #[test]
+    fn it_is_silent_where_no_failure_slows_writes() {
+        let no_window = format!("{:?}", std::time::Duration::ZERO);
+        let said = [
+            of("abc", "rack", "2s"),
+            of("aabbc", "all", "2s"),
+            of("--", "three", "2s"),
+            of("---", "three", &no_window),
+        ];
+        assert_eq!(said, [None, None, None, None]);
+    }
+}
