@@ -316,6 +316,12 @@ async fn drain(handle: &Handle, listener: &Listener) {
         }
     }
     wait_until(handle, STOP_STEP, |status| status.pending_requests == 0).await;
+    // Writes that must age take longer than that, and their clients could not tell whether to send them again.
+    let slow_commits = handle.ageing().get();
+    if !slow_commits.is_zero() {
+        wait_until(handle, slow_commits, |status| status.pending_requests == 0 || status.leader.is_none())
+            .await;
+    }
     wait_until_saved(handle).await;
 }
 

@@ -35,6 +35,24 @@ fn the_leader_goes_silent_and_no_call_fails() -> Result<()> {
     no_call_fails(|story, leader| story.set_border(&[leader], Link::Silent))
 }
 
+/// H160. Two of five are down, so the write takes 2 s, and the node that has taken it is told to stop meanwhile.
+#[test]
+fn a_clean_stop_answers_a_write_that_is_ageing() -> Result<()> {
+    let mut story = Story::begin_idle(5, &[])?;
+    let [_, stopping, _, down @ ..] = story.cast::<5>()?;
+    story.crash(&down);
+    let mut kv =
+        KvClient::new(BACKGROUND.block_on(Channel::from_shared(story[stopping].endpoint())?.connect())?);
+    let put = pb::PutRequest { key: "slow".into(), ..Default::default() };
+    BACKGROUND.block_on(kv.put(put.clone()))?;
+    let call = BACKGROUND.spawn(async move { kv.put(put).await });
+    story.wait_for(&[stopping], "the write", PROMISED_RECOVERY, |status| status.pending_requests > 0)?;
+    story[stopping].stop().context("it had to be killed")?;
+    BACKGROUND.block_on(call)?.context("the write was cut off")?;
+    story.start(&[stopping, down[0], down[1]])?;
+    story.finish()
+}
+
 /// Whether a given failure leaves a committed write unanswered is chance, so it is repeated until one has.
 fn no_call_fails(fail: impl Fn(&mut Story, usize)) -> Result<()> {
     let mut story = Story::begin_idle(5, &[])?;

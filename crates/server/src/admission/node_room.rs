@@ -38,7 +38,7 @@ impl Ageing {
         self.millis.store(time.as_millis() as u64, Relaxed);
     }
 
-    fn get(&self) -> Duration {
+    pub fn get(&self) -> Duration {
         Duration::from_millis(self.millis.load(Relaxed))
     }
 }
