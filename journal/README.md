@@ -27,6 +27,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A slow node gives its peers more time](overload.md)
 - [Suspecting a silent leader early](quick-suspicion.md)
 - [A leader that is too slow to serve](starved-nodes.md)
+- [From three windows to one: kept terms, inherited entries and the leader's place](three-windows-to-one.md)
 - [Racks, and members that were already down](racks.md)
 - [Permits and away records, on metadata that has four copies](records-in-several-copies.md)
 - [The consensus core, in parts that own their state](core-in-parts.md)

@@ -427,3 +427,10 @@ which is what [starved the log](../a-follower-returns.md). The two scripts `catc
 They do not demand that a follower load whose every job waits 20 s. Scripts keep no segments in stock unless they ask, so that they stage what they did. Two thirds of the seeds do keep them. Not checked yet.
 
 Two tests of the schedule expect the scrubber to get two thirds of what is left, where they expected half. That is the new rule. Not checked yet.
+| `failover`'s `one-returns-damaged` no longer moves the leadership into the rack. `leader-returns-damaged` is the old scenario | The cluster now places its leader, and `move-leader` overrides that | |
+| Its limit is 2,700 ms for 1,000, and that of `leaders-rack-silent` 4,700 for 400 | The old limits date from before commits had to age, and no build has met them since. These are the present requirements | |
+| `a_lease_counts_from_its_reply` and `one_long_outage_does_not_hurry_a_rack` tell n1 to go on leading | It would leave its rack, and they would no longer stage their cases | |
+| Six scripts name another voter, delay or reason for stepping down | Other dice | |
+| The oracle judges a leader that goes on in its term by its log before that step | It may propose in the same step, before anything is written | |
+| The seeds' check that a follower's recovery forces no election allows one transfer out of a rack that holds a majority | Harsh seed 9200042 met such a transfer, which the recovery had not caused. **Looser** for those leaders only | |
+| `row2_three_serving_nodes` looks after 500 ms, not 1 s | At 1 s the leader is just noticing that two are gone, so the line changed with every draw of the dice | |

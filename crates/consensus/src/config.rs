@@ -68,6 +68,11 @@ impl Config {
         (self.pin_bytes / 16).clamp(self.io_unit_bytes.div_ceil(16), self.io_unit_bytes)
     }
 
+    /// R14: a node that usually keeps messages waiting for this long is too slow to lead.
+    pub(crate) fn slow_delay(&self) -> Duration {
+        self.heartbeat_interval / 4
+    }
+
     /// R14: the shortest silence after which a leader or a follower is suspected.
     pub(crate) fn shortest_silence(&self) -> Duration {
         (self.heartbeat_interval * 3 / 2).min(self.election_timeout)

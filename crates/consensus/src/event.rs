@@ -95,6 +95,11 @@ pub enum Event {
         /// How long this node usually keeps a message waiting.
         delay: std::time::Duration,
     },
+    /// This leader's rack holds a majority, so it is transferring its leadership (R13).
+    LeavesRack {
+        /// A voter outside that rack.
+        to: Member,
+    },
     /// This leader spaces its batches out, so that this member can catch up (R9).
     SlowsWrites(Member),
     /// This node has given its vote.
@@ -109,6 +114,13 @@ pub enum Event {
         /// In this term.
         term: Term,
         /// By these votes, its own among them.
+        voters: Members,
+    },
+    /// This node had lost its majority, and leads again with no election (R14).
+    Resumed {
+        /// The term that it has kept.
+        term: Term,
+        /// Those who are there, itself among them.
         voters: Members,
     },
     /// This node has heard from a new leader.

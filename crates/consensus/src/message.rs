@@ -170,6 +170,8 @@ pub enum Reply {
         holds: Offset,
         has_room: bool,
     },
+    /// Since version 2, to a pre-vote: the sender is damaged, and so has no vote. But it would acknowledge a leader's entries.
+    WouldAcknowledge,
 }
 
 impl From<Answer> for Reply {

@@ -171,6 +171,11 @@ impl Voters {
         self.racks.iter().any(|rack| rack.contains_all(members))
     }
 
+    /// R13: the voters of the rack that holds a majority, if there is one, and there are others.
+    pub fn majority_rack(&self) -> Members {
+        self.racks.iter().copied().find(|rack| rack.has_majority_of(self.all)).unwrap_or_default()
+    }
+
     /// R13: how `outage` could take an entry that has not aged from all its `holders`, if it could. One to three voters
     /// cannot do better than to have it on every disk.
     pub fn exposure(&self, holders: Members, outage: Outage) -> Option<Exposure> {

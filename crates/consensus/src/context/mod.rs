@@ -68,6 +68,10 @@ pub(crate) struct Context {
     pub keeps_leading_until: Time,
     /// The last leadership that it tried to give up for that reason.
     pub made_way_in: Option<LeaderId>,
+    /// Until then it does not give one up for being in the wrong rack (R13).
+    pub keeps_place_until: Time,
+    /// The term that it has begun because its leader asked it to.
+    pub asked_to_lead_in: Option<Term>,
     /// R6: the highest entry that this machine knows to have been written, from the memo of a directory that is gone, or from
     /// an answer that it passed on to a client. It may be all that is left of a commit.
     pub remembered: TermIndex,
@@ -100,6 +104,8 @@ impl Context {
             long_write: None,
             keeps_leading_until: Time::ZERO,
             made_way_in: None,
+            keeps_place_until: Time::ZERO,
+            asked_to_lead_in: None,
             remembered: TermIndex::default(),
             fitness,
             loaded: Loaded::No,
@@ -183,6 +189,11 @@ impl Context {
     pub fn versions_of(&self, member: Member) -> Option<Versions> {
         let own = (member == self.config.me).then_some(self.config.own.versions);
         own.or_else(|| self.peers.versions(member, self.now.saturating_sub(self.patience())))
+    }
+
+    /// R15: the version that every member is known to support.
+    pub fn committed_version(&self) -> Option<Version> {
+        self.log.configurations().committed().map(|logged| logged.configuration.version())
     }
 
     /// The peers that this node is connected to, or has heard from lately.

@@ -4,10 +4,10 @@ use super::Consensus;
 use crate::answer::Answer;
 use crate::context::LongWrite;
 use crate::health::Recovery;
-use crate::message::{Append, AppendPayload, Body, History, Note, Offer, Reply, Request};
+use crate::message::{Append, AppendPayload, Body, History, Note, Offer, Reply, Request, VoteRequest};
 use crate::nonces::{ReceiverNonce, RequestNonce};
 use crate::raft::{self, Role};
-use crate::{EntryId, Event, LeaderId, Link, Member, Members, Message, Term, Time};
+use crate::{EntryId, Event, LeaderId, Link, Member, Members, Message, Term, Time, Version};
 use std::time::Duration;
 
 /// R14: for how long the successor of a slow leader does not make way in its turn. If it is slow too, the cause is
@@ -88,6 +88,7 @@ impl Consensus {
     }
 
     fn reply_to(&mut self, from: Member, term: Term, request: Request) -> Option<Reply> {
+        let only_acknowledges = self.is_acknowledging() && !self.is_serving();
         let (follower, cx) = (&mut self.follower, &mut self.cx);
         match request {
             // A disk that has just moved could forget having been here, so it does not answer yet (R6).
@@ -105,6 +106,9 @@ impl Consensus {
             }
             Request::Append(append) => self.on_append(from, term, *append),
             Request::Learn(learn) => self.on_learn(from, term, *learn),
+            Request::Vote(VoteRequest { pre_vote: true, .. }) if only_acknowledges => {
+                (cx.committed_version() >= Some(Version::SECOND)).then_some(Reply::WouldAcknowledge)
+            }
             // A node without a role is silent rather than negative, so that the candidate asks for a trio at once.
             Request::Vote(request) => {
                 Some(self.health.role_mut()?.on_vote_request(from, term, request, follower, cx))
@@ -118,6 +122,7 @@ impl Consensus {
                         cx.keeps_leading_until = cx.now + SUCCESSOR_STAYS;
                     }
                     self.health.role_mut()?.begin_election(trio, follower, cx);
+                    cx.asked_to_lead_in = Some(cx.term());
                 }
                 None
             }

@@ -334,6 +334,11 @@ impl Consensus {
         self.health.leader().map(|leader| (self.cx.config.me, leader.id())).or(self.follower.leader())
     }
 
+    /// R14: this node's own leadership, if that has lost its majority and may yet go on. There is no `leader` meanwhile.
+    pub fn kept_leadership(&self) -> Option<LeaderId> {
+        self.health.role()?.kept_leadership()
+    }
+
     /// Its health, or what stands in its way.
     pub fn condition(&self) -> Condition {
         if let Some(halt) = self.cx.hard.halted() {

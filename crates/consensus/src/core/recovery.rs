@@ -146,7 +146,11 @@ impl Consensus {
         }
         cx.review_members();
         cx.out.save();
-        if cx.hard.vote() == Vote::For(cx.config.me) && cx.log.commit().leader_id.term < cx.term() {
+        // R13: every member is there at the founding, so the first leader can be well placed.
+        let is_ill_placed = cx.term().0 == 0 && cx.voters().majority_rack().contains(cx.config.me);
+        if is_ill_placed
+            || cx.hard.vote() == Vote::For(cx.config.me) && cx.log.commit().leader_id.term < cx.term()
+        {
             self.follower.hold_back(cx);
         }
         self.follower.campaign_soon(cx);
@@ -451,7 +455,7 @@ impl Consensus {
     }
 
     fn on_serving(&mut self) {
-        self.follower.on_serving(self.leader().is_some(), &mut self.cx);
+        self.follower.on_serving(&mut self.cx);
     }
 }
 

@@ -1,5 +1,6 @@
 //! One campaign: asking for pre-votes or for votes, and counting them by R3's quorums.
 
+use super::leader::KeptTerm;
 use crate::context::Context;
 use crate::message::{Attendance, Fitness, Request, VoteRequest};
 use crate::quorum::Conditions;
@@ -36,6 +37,11 @@ pub enum Outcome {
         voters: Members,
         trio: Option<Members>,
     },
+    /// It had kept its term, and a majority are back.
+    Resumed {
+        kept: KeptTerm,
+        voters: Members,
+    },
 }
 
 /// Decides which of two rival candidates goes first: the better log, then the fitter, then the lower member.
@@ -43,11 +49,15 @@ type Merit = (TermIndex, Fitness, Reverse<Member>);
 
 pub struct Campaign {
     ballot: Ballot,
+    /// R14: this node won the present term, and has done nothing but ask for pre-votes since it lost its majority.
+    pub kept: Option<KeptTerm>,
     /// The trio that it asks permits for, once it has given up on a fourth node.
     trio: Option<Members>,
-    /// These three hold replies of the current round only (R4), and never this node's own.
+    /// These four hold replies of the current round only (R4), and never this node's own.
     granted: Members,
     denied: Members,
+    /// They are damaged, so they count only towards going on in a term that was kept.
+    would_acknowledge: Members,
     /// The conditions that came with each grant.
     conditions: PerMember<Conditions>,
     /// The voters that have replied, and so are serving, since the last campaign that timed out.
@@ -57,6 +67,8 @@ pub struct Campaign {
     /// The best rival that is asking for pre-votes too. Both would carry and then split the vote, so the lesser waits.
     /// It does not wait for ever, since the rival may be unable to reach a quorum.
     rival: Option<Merit>,
+    /// One of the rivals led in the present term, and may be about to lead again with no election.
+    has_incumbent: bool,
     /// When this pre-vote first carried, which is when that wait begins.
     carried_at: Option<Time>,
     /// Since when just three have been willing, through all the pre-votes in a row that have found so.
@@ -92,9 +104,11 @@ impl Campaign {
         cx.begin_round();
         Campaign {
             ballot,
+            kept: previous.and_then(|previous| previous.kept).filter(|_| ballot == Ballot::PreVote),
             trio,
             granted: Members::default(),
             denied: Members::default(),
+            would_acknowledge: Members::default(),
             conditions: PerMember::default(),
             heard: previous
                 .filter(|_| ballot == Ballot::Vote)
@@ -102,6 +116,7 @@ impl Campaign {
                 .unwrap_or_default(),
             permits_from,
             rival: None,
+            has_incumbent: false,
             carried_at: None,
             three_since: previous.filter(found_three).and_then(|previous| previous.three_since),
             setbacks,
@@ -121,7 +136,7 @@ impl Campaign {
     }
 
     pub fn forget_votes(&mut self) {
-        (self.granted, self.conditions, self.denied) = Default::default();
+        (self.granted, self.conditions, self.denied, self.would_acknowledge) = Default::default();
     }
 
     pub fn ask_now(&mut self, cx: &Context) {
@@ -133,8 +148,9 @@ impl Campaign {
         (self.ask_at, self.ask_every) = (cx.now, cx.config.heartbeat_interval / 4);
     }
 
-    pub fn note_rival(&mut self, rival: Member, last: TermIndex, fitness: Fitness) {
+    pub fn note_rival(&mut self, rival: Member, last: TermIndex, fitness: Fitness, is_incumbent: bool) {
         self.rival = self.rival.max(Some((last, fitness, Reverse(rival))));
+        self.has_incumbent |= is_incumbent;
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Outcome {
@@ -175,6 +191,11 @@ impl Campaign {
             self.ask_at = self.ask_at.min(cx.now + cx.retry_interval() / 2);
         }
         self.count_votes(cx)
+    }
+
+    pub fn on_would_acknowledge(&mut self, from: Member, cx: &Context) -> Outcome {
+        self.would_acknowledge = self.would_acknowledge.with(from);
+        self.resumption(cx).unwrap_or(Outcome::Undecided)
     }
 
     pub fn on_denied(&mut self, from: Member, ballot: Ballot, cx: &mut Context) {
@@ -230,7 +251,10 @@ impl Campaign {
         }
         let (others, three_since) =
             (cx.voters().all().except(willing), *self.three_since.get_or_insert(cx.now));
-        let soonest = self.permits_from.max(self.began_at + cx.config.heartbeat_interval);
+        // If the silent two are in one rack, that has probably failed. No rack's outage can make these permits hold anything up.
+        let is_rack_down = cx.voters().share_a_rack(others) && !cx.voters().share_a_rack(willing);
+        let permits_from = if is_rack_down { Time::ZERO } else { self.permits_from };
+        let soonest = permits_from.max(self.began_at + cx.config.heartbeat_interval);
         let ask_at = match () {
             () if !self.denied.is_empty() => self.began_at + cx.patience(),
             () if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
@@ -244,8 +268,17 @@ impl Campaign {
         }
     }
 
+    fn resumption(&self, cx: &Context) -> Option<Outcome> {
+        let all = cx.voters().all();
+        let voters = self.willing(cx).union(self.would_acknowledge).filter(|voter| all.contains(voter));
+        self.kept.filter(|_| voters.has_majority_of(all)).map(|kept| Outcome::Resumed { kept, voters })
+    }
+
     fn count_votes(&mut self, cx: &mut Context) -> Outcome {
         assert!(cx.is_voter() && !self.granted.contains(cx.config.me));
+        if let Some(resumed) = self.resumption(cx) {
+            return resumed;
+        }
         let own = cx.conditions(self.attendance(cx), (self.ballot == Ballot::Vote).then_some(Index(0)));
         let conditions = |voter| if voter == cx.config.me { own } else { self.conditions[voter] };
         let Some(quorum) = cx.voters().quorums(self.willing(cx), conditions).next() else {
@@ -265,11 +298,13 @@ impl Campaign {
     }
 
     /// Whether a pre-vote that has carried should wait for a rival. This node's merit may have risen since it heard of
-    /// that one, who then waits for it in turn.
+    /// that one, who then waits for it in turn. An incumbent needs only one round trip, if it has kept its term at all.
     fn yields(&mut self, cx: &Context) -> bool {
         let own = (cx.log.end().term_index(), cx.fitness.with(&cx.log), Reverse(cx.config.me));
-        let until = *self.carried_at.get_or_insert(cx.now) + cx.patience();
+        let carried_at = *self.carried_at.get_or_insert(cx.now);
+        let until = carried_at + cx.patience();
         self.ends_at = self.ends_at.max(until + cx.config.election_timeout);
         self.rival > Some(own) && cx.now < until
+            || self.has_incumbent && cx.now < carried_at + cx.retry_interval()
     }
 }

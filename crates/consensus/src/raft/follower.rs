@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::hard_state::Halt;
 use crate::message::{Ack, Append, AppendPayload, Note, Reply};
 use crate::repair::Repair;
-use crate::{Batch, Configurations, EntryId, EntryRange, Event, LeaderId, Member, Time};
+use crate::{Batch, Configurations, EntryId, EntryRange, Event, LeaderId, Member, Term, Time};
 use std::time::Duration;
 
 /// R14: a suspicion was false if the leader is heard again within this time.
@@ -16,6 +16,8 @@ const CALM_AFTER: Duration = Duration::from_secs(600);
 pub struct Follower {
     /// It is never this node.
     leader: Option<KnownLeader>,
+    /// The last that it followed, and in which term.
+    followed: Option<(Member, Term)>,
     /// Raft's timeout: when to forget the leader and, if serving, to campaign.
     until: Time,
     /// The leader that was last suspected, and when.
@@ -46,6 +48,7 @@ impl Follower {
     pub fn stopped() -> Follower {
         Follower {
             leader: None,
+            followed: None,
             until: Time::MAX,
             suspected: None,
             doublings: (0, Time::ZERO),
@@ -59,6 +62,10 @@ impl Follower {
 
     pub fn leader(&self) -> Option<(Member, LeaderId)> {
         self.leader.map(|leader| (leader.member, leader.id))
+    }
+
+    pub fn has_followed(&self, member: Member, term: Term) -> bool {
+        self.followed == Some((member, term))
     }
 
     pub fn is_counted(&self) -> bool {
@@ -114,6 +121,7 @@ impl Follower {
         cx: &mut Context,
     ) {
         assert_ne!(member, cx.config.me);
+        self.followed = Some((member, id.term));
         let (doublings, changed_at) = self.doublings;
         let own_silence = cx.config.shortest_silence() * (1 << doublings);
         if self
@@ -162,8 +170,8 @@ impl Follower {
         (self.leader, self.until) = (None, cx.election_deadline());
     }
 
-    /// R14: this node's last campaign or leadership ended with its process, before it had committed anything. If it went
-    /// on being the first to campaign, each of its elections would put off the others' for another timeout.
+    /// Lets the others campaign first. R14: this node's last campaign or leadership may have ended with its process, before it had
+    /// committed anything. If it went on being the first, each of its elections would put off the others' for another timeout.
     pub fn hold_back(&mut self, cx: &Context) {
         if !cx.fellow_voters().is_empty() {
             self.holds_back_until = cx.now + cx.config.election_timeout * 2;
@@ -195,15 +203,13 @@ impl Follower {
         }
     }
 
-    /// This node has begun to serve. If there is no leader, those who were serving already are told, and campaign first.
+    /// This node has begun to serve. The others are told. If there is no leader, those who were serving already campaign first.
     /// Where saving a term is slow, a second pre-vote would carry before the first candidate had asked for a vote, and
     /// the two would depose each other.
-    pub fn on_serving(&mut self, has_leader: bool, cx: &mut Context) {
+    pub fn on_serving(&mut self, cx: &mut Context) {
         let delay = cx.rng.up_to(cx.config.heartbeat_interval / 2);
         self.campaign_within(delay + cx.lag.allowance(cx.now) / 2, cx);
-        if !has_leader {
-            cx.note_to_all(Note::Serving);
-        }
+        cx.note_to_all(Note::Serving);
     }
 
     /// `peer` is known to be down, or has resigned. If it led, the others campaign in turn, so as not to split the vote.
@@ -214,9 +220,11 @@ impl Follower {
     }
 }
 
-/// How long this node lets the voters that come between `leader` and it campaign first.
+/// How long this node lets the voters that come between `leader` and it campaign first. Those in a rack that holds a majority
+/// come last (R13).
 fn turn_after(leader: Member, cx: &Context) -> Duration {
-    let distance = |voter: Member| u32::from(voter).wrapping_sub(leader.into());
+    let rack = cx.voters().majority_rack();
+    let distance = |voter: Member| (rack.contains(voter), u32::from(voter).wrapping_sub(leader.into()));
     let before = cx.voters().all().without(leader).filter(|voter| distance(voter) < distance(cx.config.me));
     cx.config.heartbeat_interval / 8 * before.len() as u32
 }

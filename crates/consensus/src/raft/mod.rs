@@ -15,7 +15,7 @@ pub use leader::{Backlog, MOST_HELD_BYTES};
 use crate::context::Context;
 use crate::hard_state::Vote;
 use crate::message::{Note, Reply, VoteRequest};
-use crate::{Event, Index, Member, Members, Term, Time};
+use crate::{Event, Index, LeaderId, Member, Members, Term, Time};
 use election::{Ballot, Campaign, Outcome};
 use leader::Learner;
 
@@ -45,10 +45,17 @@ impl Role {
         }
     }
 
+    /// The leadership that it has lost its majority in, and may yet go on with.
+    pub fn kept_leadership(&self) -> Option<LeaderId> {
+        if let Role::Candidate(campaign) = self { campaign.kept.map(|kept| kept.id) } else { None }
+    }
+
     /// Interrupts a campaign for pre-votes, and returns it.
     pub fn take_pre_vote(&mut self) -> Option<Role> {
-        let is_pre_vote = matches!(self, Role::Candidate(campaign) if campaign.ballot() == Ballot::PreVote);
-        is_pre_vote.then(|| std::mem::replace(self, Role::Follower))
+        let Role::Candidate(campaign) = self else { return None };
+        // Another has won the same term, which disks that forget can bring about (R4).
+        campaign.kept = None;
+        (campaign.ballot() == Ballot::PreVote).then(|| std::mem::replace(self, Role::Follower))
     }
 
     pub fn deadline(&self, follower: &Follower, cx: &Context) -> Time {
@@ -73,8 +80,16 @@ impl Role {
             }
             Role::Leader(leader) => {
                 if leader.advance(cx).is_err() {
+                    let kept = leader.keep_term(cx);
                     self.resign("it has not heard from a majority", follower, cx);
-                    follower.campaign_soon(cx);
+                    if kept.is_some() {
+                        follower.stop();
+                        let mut campaign = Campaign::begin(Ballot::PreVote, None, None, cx.now, cx);
+                        campaign.kept = kept;
+                        *self = Role::Candidate(Box::new(campaign));
+                    } else {
+                        follower.campaign_soon(cx);
+                    }
                 }
             }
         }
@@ -149,7 +164,7 @@ impl Role {
         }
         if pre_vote {
             if let Role::Candidate(campaign) = self {
-                campaign.note_rival(from, last, fitness);
+                campaign.note_rival(from, last, fitness, follower.has_followed(from, term));
             }
             return Reply::Granted { pre_vote, conditions: cx.conditions(attendance, None) };
         }
@@ -200,6 +215,10 @@ impl Role {
             (Role::Candidate(campaign), Reply::Denied { pre_vote }) => {
                 campaign.on_denied(from, Ballot::of(pre_vote), cx);
             }
+            (Role::Candidate(campaign), Reply::WouldAcknowledge) => {
+                let outcome = campaign.on_would_acknowledge(from, cx);
+                self.act_on(outcome, follower, cx);
+            }
             (Role::Leader(leader), Reply::Ack(ack)) => leader.on_ack(from, *ack, cx),
             (Role::Leader(leader), Reply::Mismatch { attempt, chain }) => {
                 leader.on_mismatch(from, attempt, &chain, cx);
@@ -234,7 +253,12 @@ impl Role {
             Outcome::TimedOut => self.campaign(Ballot::PreVote, None, cx.now, follower, cx),
             Outcome::PreVoteCarried { trio } => self.begin_election(trio, follower, cx),
             Outcome::Elected { voters, trio } => {
-                *self = Role::Leader(Box::new(Leader::new(voters, trio, cx)))
+                cx.out.tell(Event::Elected { term: cx.term(), voters });
+                *self = Role::Leader(Box::new(Leader::new(voters, trio, cx)));
+            }
+            Outcome::Resumed { kept, voters } => {
+                cx.out.tell(Event::Resumed { term: cx.term(), voters });
+                *self = Role::Leader(Box::new(Leader::resume(kept, voters, cx)));
             }
         }
     }

@@ -7,7 +7,7 @@
 //! leader. Every term after the first counts, whatever its reason.
 
 use super::Args;
-use super::testbed::Testbed;
+use super::testbed::{LEADER, Testbed};
 use crate::cluster::{Cluster, Options};
 use crate::disk::Faults;
 use crate::load::{Checks, Load, Shape, State, Threads, Window};
@@ -137,7 +137,7 @@ pub async fn measure(args: &Args, threads: &Threads) -> Result<Elections> {
         cluster[starved_of_cpu(number)].launcher = vec!["taskset".into(), "-c".into(), processor.to_string()];
         cluster[starved_of_disk(number)].program = args.lab_program();
         let mut testbed = Testbed::new(cluster, Shape { keys: KEYS, ..State::Usual.shape() })?;
-        let founded = testbed.found().await;
+        let founded = testbed.found(Some(LEADER)).await;
         testbed.cluster.keep_on_error(founded)?;
         testbeds.push(testbed);
     }

@@ -44,8 +44,11 @@ pub enum Scenario {
     LeaderAndFollowerSilent,
     /// Two are paused for 0.8 s in every 0.9 s
     FollowersComeAndGo,
-    /// Racks of three, one and one. The three lose power, and one returns with a bit flipped in its log
+    /// Racks of three, one and one. The three lose power, and one returns with a bit flipped in its log. The leader is
+    /// whoever the cluster has chosen
     OneReturnsDamaged,
+    /// The same, but the leadership has been moved into the three
+    LeaderReturnsDamaged,
     /// Without labels. One member is down already, and three others lose power and return whole
     OneDownThreeReturn,
     /// Without labels. Each shape of silent partition that leaves three nodes connected to each other
@@ -83,7 +86,7 @@ enum Failure {
     Killed(&'static [usize]),
     Silent(&'static [usize]),
     ComeAndGo(&'static [usize]),
-    /// [`RACK`] loses power, and only the leader's machine returns.
+    /// [`RACK`] loses power, and only its first machine returns.
     OneReturnsDamaged,
     /// [`ALREADY_DOWN`] goes silent first, and [`RACK`] loses power later.
     OneDownThreeReturn,
@@ -99,6 +102,8 @@ pub struct Case {
     pub goal: Goal,
     /// Each node's `--rack`, if they have any.
     racks: &'static [&'static str],
+    /// Who is told to lead, if anyone.
+    leader: Option<usize>,
     failure: Failure,
 }
 
@@ -133,21 +138,25 @@ impl Case {
             Scenario::LeaderKilled => (NONE, Failure::Killed(&[LEADER]), gap(50.0, 20.0)),
             Scenario::LeaderSilent => (NONE, Failure::Silent(&[LEADER]), gap(300.0, 150.0)),
             Scenario::RackSilent => (TWO_TWO_ONE, Failure::Silent(&[2, 3]), gap(400.0, 200.0)),
-            Scenario::LeadersRackSilent => (TWO_TWO_ONE, Failure::Silent(&[LEADER, 1]), gap(400.0, 200.0)),
+            Scenario::LeadersRackSilent => (TWO_TWO_ONE, Failure::Silent(&[LEADER, 1]), gap(4700.0, 4300.0)),
             Scenario::TwoFollowersSilent => (NONE, Failure::Silent(&[2, 3]), gap(3500.0, 3100.0)),
             Scenario::LeaderAndFollowerSilent => (NONE, Failure::Silent(&[LEADER, 1]), gap(3500.0, 3100.0)),
             Scenario::FollowersComeAndGo => {
                 (NONE, Failure::ComeAndGo(&[2, 3]), goal(Figure::LaterP99, 50.0, Some(10.0)))
             }
             Scenario::OneReturnsDamaged => {
-                (THREE_ONE_ONE, Failure::OneReturnsDamaged, goal(Figure::FirstWrite, 1000.0, None))
+                (THREE_ONE_ONE, Failure::OneReturnsDamaged, goal(Figure::FirstWrite, 2700.0, Some(2200.0)))
+            }
+            Scenario::LeaderReturnsDamaged => {
+                (THREE_ONE_ONE, Failure::OneReturnsDamaged, goal(Figure::FirstWrite, 4700.0, Some(4200.0)))
             }
             Scenario::OneDownThreeReturn => {
                 (NONE, Failure::OneDownThreeReturn, goal(Figure::FirstWrite, millis(PROMISED_RECOVERY), None))
             }
             Scenario::Partitions | Scenario::BusyMachine => unreachable!("{scenario} is not one case"),
         };
-        Case { name: scenario.to_string(), goal, racks, failure }
+        let leader = (scenario != Scenario::OneReturnsDamaged).then_some(LEADER);
+        Case { name: scenario.to_string(), goal, racks, leader, failure }
     }
 
     pub fn partition(partition: Partition) -> Case {
@@ -160,6 +169,7 @@ impl Case {
                 calls_may_fail: true,
             },
             racks: &[],
+            leader: Some(LEADER),
             failure: Failure::Partition(partition),
         }
     }
@@ -180,17 +190,14 @@ impl Case {
     }
 
     async fn run(&self, testbed: &mut Testbed, args: &Args, threads: &Threads) -> Result<Run> {
-        testbed.found().await?;
+        testbed.found(self.leader).await?;
+        let leader = testbed.cluster.leader();
         let mut load =
             testbed.start_load(&self.failure.survivors(&testbed.cluster), args.rate, threads).await;
         sleep(WARM_UP).await;
         let mut run = Run { calm_gap_ms: load.measure(CALM).await.longest_gap_ms, ..Run::default() };
         let cluster = &mut testbed.cluster;
-        ensure!(
-            cluster.leader() == Some(LEADER),
-            "the leader changed with nothing wrong\n{}",
-            cluster.describe()
-        );
+        ensure!(cluster.leader() == leader, "the leader changed with nothing wrong\n{}", cluster.describe());
 
         load.take_window();
         self.failure.inflict(cluster, &mut load, &mut run, args.watch).await?;

@@ -1,4 +1,4 @@
-//! A fresh cluster with its keys, led by its first node, so that each scenario can name its victims in advance.
+//! A fresh cluster with its keys, led by its first node as a rule, so that each scenario can name its victims in advance.
 
 use crate::cluster::Cluster;
 use crate::grpc::{self, Endpoint};
@@ -21,13 +21,14 @@ impl Testbed {
         Ok(Testbed { cluster, endpoints, keys: Arc::new(Keys::new(shape)) })
     }
 
-    pub async fn found(&mut self) -> Result<()> {
+    pub async fn found(&mut self, leader: Option<usize>) -> Result<()> {
         self.cluster.start(&self.cluster.all())?;
         self.cluster.init()?;
         load::populate(&self.endpoints, &self.keys).await?;
+        let Some(leader) = leader else { return Ok(()) };
         // It blocks on the lab's own runtime, which no thread of another runtime may do.
         std::thread::scope(|scope| {
-            scope.spawn(|| self.cluster.move_leader_to(LEADER)).join().expect("it does not panic")
+            scope.spawn(|| self.cluster.move_leader_to(leader)).join().expect("it does not panic")
         })
     }
 

@@ -37,6 +37,11 @@ impl Replica {
         self.consensus()?.leader()
     }
 
+    /// This node's own leadership, if that has lost its majority and may yet go on. There is no `leader` meanwhile.
+    pub fn kept_leadership(&self) -> Option<LeaderId> {
+        self.consensus()?.kept_leadership()
+    }
+
     /// The member that this node is.
     pub fn me(&self) -> Member {
         self.context.roster.me()
@@ -203,8 +208,8 @@ impl Replica {
         self.consensus_mut()?.request_confirmation()
     }
 
-    /// Every request for confirmation up to this number is confirmed, and `commit` is one of this leader's own
-    /// entries. Zero if this node does not lead. Each leadership counts from the beginning.
+    /// Every request for confirmation up to this number is confirmed. Zero if this node does not lead. Each leadership
+    /// counts from the beginning.
     pub fn confirmed(&self) -> u64 {
         self.consensus().map_or(0, Consensus::confirmed)
     }

@@ -295,7 +295,9 @@ impl Context {
         match &event {
             Event::Campaigns(_) => counters.campaigns += 1,
             Event::Voted { .. } => counters.votes_cast += 1,
-            Event::Elected { .. } | Event::Follows { .. } => counters.leader_changes += 1,
+            Event::Elected { .. } | Event::Resumed { .. } | Event::Follows { .. } => {
+                counters.leader_changes += 1
+            }
             Event::Damaged(_) | Event::CheckpointDamaged { .. } => counters.damage_found += 1,
             Event::Recovered { .. } => counters.recoveries += 1,
             Event::SetAsideUnseen { first, committed: Some(last), .. } => {

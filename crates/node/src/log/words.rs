@@ -24,8 +24,14 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
         Event::Elected { term, voters } => {
             (Info, format!("leads in term {}, elected by {}", term.0, list(voters)))
         }
+        Event::Resumed { term, voters } => {
+            (Info, format!("leads in term {} again, now that {} are there", term.0, list(voters)))
+        }
         Event::Follows { term, leader } => {
             (Info, format!("follows {} in term {}", roster.name(leader), term.0))
+        }
+        Event::LeavesRack { to } => {
+            (Info, format!("passes the leadership to {}: its own rack holds a majority", roster.name(to)))
         }
         Event::SteppedDown { why } => (Info, format!("steps down: {why}")),
         Event::TrioChanged(Some(trio)) => {

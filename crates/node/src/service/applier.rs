@@ -501,6 +501,17 @@ fn apply_bulk(mut state: State, entry: Entry, mut effects: Option<Effects>) -> P
     Progress { loading: None, state: Some(Box::new(state)), changes: Some(changes), tasks, failure }
 }
 
+/// `state` as it will be if all of `stretch` is committed. What that would leave for the log to do is not done.
+pub(super) fn read_on(
+    state: State,
+    stretch: Stretch,
+    io_unit: u64,
+    pace: &mut dyn Pace,
+) -> Option<Box<State>> {
+    let end = stretch.commit;
+    replay(state, stretch, io_unit, pace).state.filter(|state| state.at == end)
+}
+
 fn replay(mut state: State, stretch: Stretch, io_unit: u64, pace: &mut dyn Pace) -> Progress {
     let (commit, mut tasks) = (stretch.commit, Box::<LogTasks>::default());
     let replayed = read_ahead(pace, stretch.reads(io_unit), |batch| {

@@ -3,10 +3,13 @@
 //! A deposed leader still has replies for the entries that it proposed. It learns from the committed log which
 //! of those survived, and answers each with its response or with "not executed". Most origins could work that
 //! out themselves, but one that is being repaired cannot read the log.
+//!
+//! A leader that has only lost its majority may go on later (R14). It turns requests away like a deposed one, but keeps its
+//! proposer, to which those entries are then merely slow to commit.
 
 use super::Context;
 use super::forwarder::{CallId, ForwardResponse, WireReply};
-use super::proposer::{BatchBuilder, PendingReply, Proposer};
+use super::proposer::{BatchBuilder, Inheritance, PendingReply, Proposer};
 use super::state::Fate;
 use super::write_request::WriteRequest;
 use crate::api::Error;
@@ -35,6 +38,9 @@ impl Leader {
     pub fn handle_write(&mut self, id: CallId, leader_id: LeaderId, write: WriteRequest, cx: &mut Context) {
         self.follow_leadership(cx);
         match &mut self.proposer {
+            _ if cx.replica.kept_leadership() == Some(leader_id) => {
+                cx.forwarder.respond(id, ForwardResponse::NotExecuted)
+            }
             Some(proposer) if proposer.leader_id == leader_id => proposer.admit(id, write, cx),
             _ if self.former.iter().any(|former| former.leader_id == leader_id) => {
                 cx.forwarder.respond(id, ForwardResponse::NotExecuted)
@@ -59,6 +65,13 @@ impl Leader {
         }
     }
 
+    pub fn finish_inheriting(&mut self, inheritance: Inheritance, cx: &mut Context) {
+        match &mut self.proposer {
+            Some(proposer) => proposer.finish_inheriting(inheritance, cx),
+            None => cx.out.discard(inheritance),
+        }
+    }
+
     pub fn take_effects(&mut self, entry: EntryId) -> Option<Effects> {
         self.proposer.as_mut()?.take_effects(entry)
     }
@@ -75,8 +88,10 @@ impl Leader {
 
     pub fn step(&mut self, cx: &mut Context) {
         self.follow_leadership(cx);
-        if let Some(proposer) = &mut self.proposer {
-            proposer.step(cx);
+        match &mut self.proposer {
+            Some(proposer) if cx.replica.kept_leadership().is_some() => proposer.stand_by(cx),
+            Some(proposer) => proposer.step(cx),
+            None => {}
         }
         for former in &mut self.former {
             former.settle(cx);
@@ -98,7 +113,8 @@ impl Leader {
             .replica
             .leader()
             .filter(|&(leader, _)| leader == cx.replica.me())
-            .map(|(_, leader_id)| leader_id);
+            .map(|(_, leader_id)| leader_id)
+            .or(cx.replica.kept_leadership());
         if leader_id != self.proposer.as_ref().map(|proposer| proposer.leader_id) {
             self.step_down(cx);
             self.proposer = leader_id.map(|leader_id| Proposer::new(leader_id, cx));

@@ -36,8 +36,9 @@ pub(super) struct LeaseClock {
 }
 
 impl LeaseClock {
-    pub fn resume(committed: &Store, config: &Config, now: Time) -> LeaseClock {
-        let reading = committed.lease_clock();
+    /// `inherited` is the store as of the leader's first entry.
+    pub fn resume(inherited: &Store, config: &Config, now: Time) -> LeaseClock {
+        let reading = inherited.lease_clock();
         LeaseClock {
             reading,
             read_at: now,
@@ -51,6 +52,11 @@ impl LeaseClock {
             spares_from: None,
             missed_at: reading,
         }
+    }
+
+    /// No renewal can be answered until the leader's first entry is committed, nor while it has no majority.
+    pub fn stand_still(&mut self, now: Time) {
+        self.read_at = now;
     }
 
     pub fn advance(&mut self, committed: &Store, confirmed: u64, missed_a_member_at: Time, now: Time) {

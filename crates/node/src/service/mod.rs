@@ -49,7 +49,7 @@ use commit_lag::CommitLag;
 use forwarder::{ForwardMessage, ForwardRequest, Forwarder};
 use leader::Leader;
 use outbox::Outbox;
-use proposer::BatchBuilder;
+use proposer::{BatchBuilder, Inheritance};
 use state::State;
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,6 +87,7 @@ struct Context<'a> {
 enum Finished {
     Applying(Progress),
     Batch(Box<BatchBuilder>),
+    Inherited(Inheritance),
     Read { call: u64, result: ReadResult },
     HistoricalView(Rewound),
     Search(Searched),
@@ -172,6 +173,10 @@ impl Service {
             Some(Finished::Batch(builder)) => {
                 let (handlers, mut cx) = self.enter(replica);
                 handlers.leader.finish_batch(*builder, &mut cx);
+            }
+            Some(Finished::Inherited(inheritance)) => {
+                let (handlers, mut cx) = self.enter(replica);
+                handlers.leader.finish_inheriting(inheritance, &mut cx);
             }
             Some(Finished::Read { call, result }) => {
                 let (handlers, mut cx) = self.enter(replica);

@@ -18,8 +18,16 @@ pub(super) struct Stretch {
 impl Stretch {
     /// About so many `bytes`.
     pub fn after(start: EntryId, bytes: u64, reader: Reader, replica: &Replica) -> Stretch {
-        let commit = replica.commit();
-        let enough = commit.end.min(start.end + bytes);
+        Stretch::within(start, bytes, replica.commit(), reader, replica)
+    }
+
+    /// All the rest of the log, as if it were committed.
+    pub fn to_the_end(start: EntryId, reader: Reader, replica: &Replica) -> Stretch {
+        Stretch::within(start, u64::MAX, replica.end(), reader, replica)
+    }
+
+    fn within(start: EntryId, bytes: u64, commit: EntryId, reader: Reader, replica: &Replica) -> Stretch {
+        let enough = commit.end.min(start.end.saturating_add(bytes));
         let from_memory = |after: EntryId| (after.end < enough).then(|| replica.recent(after))?;
         let first = from_memory(replica.recent_start().filter(|it| it.end > start.end).unwrap_or(start));
         let kept = std::iter::successors(first, |batch| from_memory(batch.range.last)).collect();

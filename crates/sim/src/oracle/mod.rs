@@ -394,6 +394,8 @@ impl Oracle {
         status: &Status,
     ) -> Check<Vec<Rc<Written>>> {
         let known = &mut self.nodes[member];
+        // A leader that goes on in its term may propose in that very step, so it is judged by the log that it had before.
+        let won_with = if known.end.leader_id == seen.end.leader_id { known.end } else { seen.end };
         (known.end, known.trim) = (seen.end, Index(status.first_index.saturating_sub(1)));
         known.commit = seen.commit;
         let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
@@ -449,7 +451,7 @@ impl Oracle {
         if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)
         {
             self.tally.add("elections won", 1);
-            self.check_winner(member, Term(status.term), seen.end)?;
+            self.check_winner(member, Term(status.term), won_with)?;
         }
         if let Some(index) = self.ledger.fork(seen.commit)? {
             return Err(self.judge_rewrite(index, format!("{member:?} committed {:?}", seen.commit)));

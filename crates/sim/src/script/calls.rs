@@ -78,6 +78,22 @@ impl Story {
         Ok(output)
     }
 
+    /// A client puts through one node, and asks again at once whenever it is refused. Says whether that took `under` some time.
+    pub fn time_put(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let (member, limit, began) =
+            (self.server(nodes)?, args.time("under")?.ok_or("under what?")?, self.world.now);
+        while self.world.now < began + limit * 10 {
+            let value = signed(self.world.clients.next_id(), b"v");
+            let put = Put { key: "timed".into(), value, ..Put::default() };
+            let id = self.call(member, linearizable(Op::Put(put)))?;
+            if matches!(self.world.clients.answer(id), Some(Ok(_))) {
+                break;
+            }
+        }
+        let took = self.world.now - began;
+        Ok(if took < limit { format!("a put took under {limit:?}") } else { format!("a put took {took:?}") })
+    }
+
     /// Removes `member`, while a client writes through it until a write fails.
     pub fn depart(&mut self, member: NodeId) -> Result {
         let other = self.server(self.world.voters().filter(|node| node != member))?;

@@ -72,6 +72,25 @@ impl Story {
         ))
     }
 
+    /// Which nodes say that there is a leader, and whether that is `among` some. With `term`, also whether the term has changed since
+    /// this was last asked.
+    pub fn leader(&mut self, args: &Args) -> String {
+        let world = &self.world;
+        let term = world.running().iter().filter_map(|node| Some(world.status(node)?.term)).max();
+        let who = match (world.leader(), args.nodes_in("among", world.setup.everyone())) {
+            (None, _) => "nobody".into(),
+            (Some(leader), Some(nodes)) if nodes.contains(leader) => format!("one of {nodes:?}"),
+            (Some(leader), _) => format!("{leader:?}"),
+        };
+        let is_same = std::mem::replace(&mut self.term, term) == term;
+        let term = match (args.has("term"), is_same) {
+            (false, _) => "",
+            (true, true) => ", in the same term",
+            (true, false) => ", in a new term",
+        };
+        format!("{who} leads{term}; a leader is known to {:?}", world.those(|status| status.leader.is_some()))
+    }
+
     /// As the leader has them.
     pub fn members(&self) -> Result {
         let configuration = self.world.configuration().ok_or("no leader")?;

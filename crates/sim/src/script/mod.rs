@@ -91,6 +91,8 @@ impl Story {
                 return Ok(format!("gaps: {}, keys: {}", status.revision_gaps.len(), status.keys));
             }
             "status" => return Ok(self.status()),
+            "leader" => return Ok(self.leader(args)),
+            "time-put" => return self.time_put(args, nodes),
             "ready" => return Ok(format!("ready: {:?}", world.those(|status| status.counts))),
             "full" => return Ok(format!("full: {:?}", world.those(|status| status.disk_full))),
             "safe-to-restart" => {

@@ -31,10 +31,12 @@ pub struct Story {
     pub receipts: BTreeMap<String, caulk_node::Receipt>,
     /// The name of the last plan that `plan-recovery` was shown.
     pub plan: Option<caulk_admin::recover::PlanHash>,
+    /// The highest term when `leader` was last asked.
+    pub term: Option<u32>,
 }
 
 impl Story {
-    /// Founds a cluster that n1 leads, and waits until no disk can forget that.
+    /// Founds a cluster that n1 leads, unless it is `left-alone`, and waits until no disk can forget that.
     pub fn begin(args: &Args) -> Result<Story> {
         let mut setup = Setup::plain(args.words().next().ok_or("of how many?")?.parse()?);
         setup.racks = args.get("racks").unwrap_or_default().into();
@@ -67,13 +69,16 @@ impl Story {
             values: BTreeMap::new(),
             lease: None,
             plan: None,
+            term: None,
             promised: None,
             receipts: BTreeMap::new(),
         };
         story.world.clients.wind_down(false);
         story.world.found()?;
         story.world.run_for(millis(1000))?;
-        story.lead(NodeId::new(0))?;
+        if !args.has("left-alone") {
+            story.lead(NodeId::new(0))?;
+        }
         story.world.run_for(millis(6000))?;
         Ok(story)
     }

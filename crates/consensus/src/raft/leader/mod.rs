@@ -1,11 +1,14 @@
 //! Leading: proposing, and heartbeats.
 //!
 //! `replication` gets the log to each follower, and `quorums` works out what their acknowledgements add up to.
-//! `attendance` decides whom to count on, `membership` changes the configuration, and `transfer` passes the leadership on.
+//! `attendance` decides whom to count on, `membership` changes the configuration, and `transfer` passes the leadership on, as `placement` may ask.
+//! `kept_term` lets it outlast the loss of its majority.
 
 mod attendance;
 mod brake;
+mod kept_term;
 mod membership;
+mod placement;
 mod progress;
 mod publisher;
 mod quorums;
@@ -15,11 +18,13 @@ mod transfer;
 use crate::context::Context;
 use crate::message::{Ack, AppendPayload, Attendance, History};
 use crate::{
-    Batch, Configuration, EntryId, Event, Index, Introduction, LeaderId, Member, Members, PerMember, Time,
+    Batch, Configuration, EntryId, Index, Introduction, LeaderId, Member, Members, Offset, PerMember, Time,
 };
 use attendance::RackStalls;
 use brake::Brake;
 pub use brake::{Backlog, MOST_HELD_BYTES};
+pub use kept_term::KeptTerm;
+use placement::Placement;
 pub(super) use progress::Learner;
 use progress::Progress;
 use publisher::Publisher;
@@ -37,6 +42,8 @@ pub struct Leader {
     /// Its term is the node's.
     id: LeaderId,
     since: Time,
+    /// Where the commit was when it last lost its majority.
+    resumed_from: Offset,
     followers: PerMember<Progress>,
     /// How far this node's own log is synced. A leader counts itself only up to here.
     synced: EntryId,
@@ -66,6 +73,7 @@ pub struct Leader {
     brake: Brake,
     pub publisher: Publisher,
     transfer: Option<Transfer>,
+    placement: Placement,
     /// It does not transfer the leadership of its own accord before this.
     stays_until: Time,
     /// A state that was loaded counts as loaded until then, for it falls behind for a moment after a large commit.
@@ -106,6 +114,7 @@ impl Leader {
         let mut leader = Leader {
             id: LeaderId { term: cx.term(), nonce: cx.rng.draw() },
             since: now,
+            resumed_from: 0,
             followers,
             synced: EntryId::GENESIS,
             attendance: Attendance { trio, silent: cx.voters().all().except(voters), away: None },
@@ -124,6 +133,7 @@ impl Leader {
             brake: Brake::default(),
             publisher: Publisher::default(),
             transfer: None,
+            placement: Placement::new(cx),
             stays_until: now + cx.config.heartbeat_interval,
             loaded_until: now,
             configured_at: end,
@@ -138,12 +148,16 @@ impl Leader {
         Leader::stay_if_nobody_took_over(cx);
         leader.begin_round(cx);
         cx.peers.forget_reported_losses();
-        cx.out.tell(Event::Elected { term: cx.term(), voters });
         leader
     }
 
     pub fn id(&self) -> LeaderId {
         self.id
+    }
+
+    /// Whether an entry of its own is committed.
+    pub fn has_committed(&self, cx: &Context) -> bool {
+        cx.log.commit().leader_id == self.id
     }
 
     pub fn deadline(&self, cx: &Context) -> Time {

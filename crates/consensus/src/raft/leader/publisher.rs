@@ -29,7 +29,7 @@ impl Publisher {
         cx: &mut Context,
     ) {
         self.told = self.told.filter(|peer| alive.contains(peer));
-        let version = cx.log.configurations().committed().map(|logged| logged.configuration.version());
+        let version = cx.committed_version();
         if cx.now < self.due_at
             || version < Some(Version::SECOND)
             || !cx.rules.waits_to_age()

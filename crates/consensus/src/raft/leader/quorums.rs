@@ -17,12 +17,9 @@ impl Leader {
         self.read_seq
     }
 
-    /// A read stores nothing that a disk could forget, so any majority confirms it. As in Raft, the leader must also have
-    /// committed an entry of its own, or its commit index could be behind.
+    /// A read stores nothing that a disk could forget, so any majority confirms it. That says nothing of the commit index,
+    /// which could be behind until the leader has committed an entry of its own.
     pub fn confirmed(&self, cx: &Context) -> u64 {
-        if cx.log.commit().leader_id != self.id {
-            return 0;
-        }
         self.majority_reaches(cx.voters().all(), self.read_seq, |ack| ack.read_seq, |&read_seq| read_seq, cx)
     }
 
@@ -43,9 +40,9 @@ impl Leader {
 
     /// Whether a write would find its quorum.
     pub fn takes_writes(&self, cx: &Context) -> bool {
-        let mut quorums =
-            cx.voters().quorums(self.alive(cx).with(cx.config.me), |voter| self.conditions_of(voter, cx));
-        cx.log.commit().leader_id == self.id && quorums.next().is_some()
+        let there = self.alive(cx).filter(|peer| self.followers[peer].has_answered()).with(cx.config.me);
+        let mut quorums = cx.voters().quorums(there, |voter| self.conditions_of(voter, cx));
+        self.has_committed(cx) && quorums.next().is_some()
     }
 
     /// Why a write would have to age before it is committed, if it would, with the followers that keep up now.

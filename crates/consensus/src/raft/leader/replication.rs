@@ -72,7 +72,9 @@ impl Leader {
 
     /// Sends `peer` what it lacks, as far as its window allows.
     pub(super) fn replicate(&mut self, peer: Member, cx: &mut Context) {
-        if cx.voters().directory(peer).is_none() {
+        // One that is still recovering would drop the entries. The next heartbeat would then not join its log, and what it holds would
+        // count only after it had written them all.
+        if cx.voters().directory(peer).is_none() || !self.followers[peer].has_answered() {
             return;
         }
         let window = WINDOW_UNITS * cx.config.io_unit_bytes;

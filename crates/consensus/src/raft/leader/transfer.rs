@@ -1,4 +1,4 @@
-//! Transferring the leadership: on request, or because a follower would serve clients better.
+//! Transferring the leadership: on request, or because a follower would serve clients better, or is better placed.
 
 use super::Leader;
 use crate::context::Context;
@@ -20,8 +20,11 @@ pub(super) struct Transfer {
 }
 
 impl Leader {
-    /// Stops taking entries, and asks `to`, or else the fittest follower, to campaign once it has them all.
+    /// Stops taking entries, and asks `to`, or else the fittest follower, to campaign once it has them all. If `to` is this node, it stays.
     pub fn transfer_to(&mut self, to: Option<Member>, cx: &Context) {
+        if to == Some(cx.config.me) {
+            self.placement.choose_this_node();
+        }
         if let Some(to) = to.or_else(|| self.fittest(cx)).filter(|&to| cx.fellow_voters().contains(to)) {
             self.begin_transfer(to, false, cx);
         }
@@ -40,16 +43,20 @@ impl Leader {
 
     /// A leader whose state is not loaded, whose disk is full, or which is slow, serves clients worse than a follower could.
     pub(super) fn transfer_if_unfit(&mut self, cx: &mut Context) {
+        let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.with(&cx.log) };
+        self.review_placement(own, cx);
         if cx.now < self.stays_until {
             return;
         }
-        let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.with(&cx.log) };
         if let Some(to) = self.fittest(cx).filter(|&peer| self.followers[peer].fitness() > own) {
             self.begin_transfer(to, false, cx);
         } else if let Some(to) = self.much_quicker(own, cx) {
             cx.out.tell(Event::MakesWay { to, delay: cx.lag.usual.at_best() });
             cx.made_way_in = Some(self.id);
             self.begin_transfer(to, true, cx);
+        } else if let Some(to) = self.better_placed(own, cx) {
+            cx.out.tell(Event::LeavesRack { to });
+            self.begin_transfer(to, false, cx);
         }
     }
 
@@ -72,13 +79,16 @@ impl Leader {
             let follower = &self.followers[peer];
             follower.fitness().serving && follower.lags_less_than(cx.config.election_timeout / 2, cx.now)
         });
-        ready.iter().max_by_key(|&peer| (self.followers[peer].fitness(), self.is_in_trio(peer)))
+        let rack = cx.voters().majority_rack();
+        let merit =
+            |&peer: &Member| (self.followers[peer].fitness(), self.is_in_trio(peer), !rack.contains(peer));
+        ready.iter().max_by_key(merit)
     }
 
     /// R14: if this node has been slow for long, the quickest follower that would do far better.
     fn much_quicker(&self, own: Fitness, cx: &Context) -> Option<Member> {
         let delay = cx.lag.usual.at_best();
-        if delay < cx.config.heartbeat_interval / 4 || cx.now < cx.keeps_leading_until {
+        if delay < cx.config.slow_delay() || cx.now < cx.keeps_leading_until {
             return None;
         }
         // A slow leader is slow to learn how far its followers are, so they need only keep up by its own measure.

@@ -297,12 +297,13 @@ impl Calls {
             _ if call.is_abandoned => self.finish(number, Err(Error::TimedOut), cx),
             (Caller::Peer(id), _) if !leading || call.is_write() => self.hand_back(id, number, cx),
             (_, Request::MoveLeader(_)) if !leading => self.finish(number, Err(Error::NotLeader), cx),
-            (_, &Request::MoveLeader(to)) if to == cx.replica.me() => {
-                self.reply(number, Reply::LeaderMoved, cx)
-            }
             (_, &Request::MoveLeader(to)) => {
                 cx.replica.transfer_leadership(Some(to));
-                self.enter(number, Stage::MovingLeader(to), cx);
+                if to == cx.replica.me() {
+                    self.reply(number, Reply::LeaderMoved, cx)
+                } else {
+                    self.enter(number, Stage::MovingLeader(to), cx)
+                }
             }
             (Caller::Client(_), Request::ChangeMembers(_)) => self.ask_for_change(number, cx),
             (Caller::Peer(_), Request::ChangeMembers(change)) => {

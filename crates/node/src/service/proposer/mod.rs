@@ -10,12 +10,14 @@ mod batch;
 mod builder;
 mod distance;
 mod gap;
+mod inheritance;
 mod lanes;
 mod promises;
 mod queueing;
 mod timer;
 
 pub(super) use builder::BatchBuilder;
+pub(super) use inheritance::Inheritance;
 
 use super::Context;
 use super::calls::{MAX_BYTES, MAX_CALLS};
@@ -30,6 +32,7 @@ use gap::BatchGap;
 use lanes::{Kind, Lanes};
 use promises::Promises;
 use std::collections::VecDeque;
+use std::mem::take;
 use timer::{BatchTimer, SMALL_BYTES, log_bytes};
 
 const IO_UNITS_PER_BATCH: u64 = 2;
@@ -37,9 +40,11 @@ const IO_UNITS_PER_BATCH: u64 = 2;
 pub(super) struct Proposer {
     pub leader_id: LeaderId,
     leads_since: Time,
-    /// Cloned from the committed state once that has reached `proposed`. Missing until then, and while a job
-    /// has it.
+    is_standing_by: bool,
+    /// It is inherited, or else cloned from the committed state once that has reached `proposed`. Missing until then, and
+    /// while a job has it.
     speculative: Option<Store>,
+    has_inherited: bool,
     clock: Option<LeaseClock>,
     promises: Promises,
     /// The last entry that the speculative store includes.
@@ -117,7 +122,9 @@ impl Proposer {
         Proposer {
             leader_id,
             leads_since: cx.now,
+            is_standing_by: false,
             speculative: None,
+            has_inherited: false,
             clock: None,
             promises: Promises::default(),
             proposed: cx.replica.end().index,
@@ -199,6 +206,11 @@ impl Proposer {
     }
 
     pub fn step(&mut self, cx: &mut Context) {
+        if take(&mut self.is_standing_by) {
+            self.clock.iter_mut().for_each(|clock| clock.stand_still(cx.now));
+            // A batch that was under way may have taken the speculative store with it.
+            (self.leads_since, self.has_inherited) = (cx.now, false);
+        }
         // Replies leave only when the step ends, so a small batch waits for the next step. It takes in more
         // that way, too.
         let has_answered = self.release(cx);
@@ -248,33 +260,46 @@ impl Proposer {
         self.wake = self.wake.min(self.promises.confirm(cx));
     }
 
-    /// Returns the answers that depend on what becomes of entries. All else can be asked of the next leader.
-    pub fn close(self, cx: &mut Context) -> VecDeque<PendingReply> {
-        let (pending, harmless): (VecDeque<PendingReply>, _) =
-            self.pending.into_iter().partition(|pending| pending.wrote);
-        let queued = self
-            .queue
-            .ready
-            .into_iter()
-            .chain(self.queue.parked)
-            .chain(self.lanes.into_writes())
-            .map(|work| work.id);
-        for id in harmless.into_iter().map(|pending| pending.id).chain(queued) {
-            cx.forwarder.respond(id, ForwardResponse::NotExecuted);
+    /// Takes the place of `step` while this leadership has no majority.
+    pub fn stand_by(&mut self, cx: &mut Context) {
+        // This is every step of a node that may have thousands of replies waiting.
+        if !std::mem::replace(&mut self.is_standing_by, true) {
+            self.turn_away(cx);
         }
+        self.read_index_requests.clear();
+        self.clock.iter_mut().for_each(|clock| clock.stand_still(cx.now));
+        self.wake = Time::MAX;
+    }
+
+    /// Returns the answers that depend on what becomes of entries.
+    pub fn close(mut self, cx: &mut Context) -> VecDeque<PendingReply> {
+        self.turn_away(cx);
         if let Some(speculative) = self.speculative {
             cx.out.discard(speculative);
         }
-        pending
+        self.pending
+    }
+
+    /// Whatever has written nothing can be asked of the next leader.
+    fn turn_away(&mut self, cx: &mut Context) {
+        let harmless: VecDeque<PendingReply>;
+        (self.pending, harmless) = take(&mut self.pending).into_iter().partition(|pending| pending.wrote);
+        self.queue.bytes = self.queue.in_background.map_or(0, |(_, weight)| weight);
+        let queued = take(&mut self.queue.ready).into_iter().chain(take(&mut self.queue.parked));
+        let queued = queued.chain(take(&mut self.lanes).into_writes()).map(|work| work.id);
+        for id in harmless.into_iter().map(|pending| pending.id).chain(queued) {
+            cx.forwarder.respond(id, ForwardResponse::NotExecuted);
+        }
     }
 
     /// Returns whether any write was answered.
     fn release(&mut self, cx: &mut Context) -> bool {
         let (commit, confirmed) = (cx.replica.commit(), cx.replica.confirmed());
+        self.promises.handle_confirmed(confirmed);
+        // As in Raft, the commit index may be behind until then.
         if commit.leader_id != self.leader_id {
             return false;
         }
-        self.promises.handle_confirmed(confirmed);
         let pending_before = self.pending.len();
         let is_confirmed = |asked: Option<u64>| asked.is_some_and(|asked| asked <= confirmed);
         while let Some(pending) = self.pending.pop_front_if(|pending| {
@@ -296,13 +321,16 @@ impl Proposer {
     }
 
     fn follow_state(&mut self, cx: &mut Context) {
-        let Some(state) = cx.applier.state().filter(|state| state.at.leader_id == self.leader_id) else {
+        let Some(state) = cx.applier.state() else {
             self.speculative = None;
             return;
         };
+        self.inherit(state, cx);
+        if state.at.leader_id != self.leader_id {
+            return self.clock.iter_mut().for_each(|clock| clock.stand_still(cx.now));
+        }
         while self.effects.pop_front_if(|(index, _)| *index <= state.at.index).is_some() {}
-        if self.speculative.is_none() && self.queue.in_background.is_none() && state.at.index >= self.proposed
-        {
+        if self.lacks_store() && state.at.index >= self.proposed {
             self.speculative = Some(state.store.clone());
         }
         let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
@@ -312,6 +340,10 @@ impl Proposer {
         if let Some(speculative) = &self.speculative {
             clock.confirm_if_late(speculative, || cx.replica.request_confirmation());
         }
+    }
+
+    fn lacks_store(&self) -> bool {
+        self.speculative.is_none() && self.queue.in_background.is_none()
     }
 
     fn batch_due(&self, cx: &Context) -> Time {

@@ -1,0 +1,45 @@
+//! R14: a leader that loses its majority keeps its term.
+//!
+//! It resigns, so that nobody waits for it or sends it clients, and asks for pre-votes like any other node. But if a majority grant them
+//! and know of no later term, it simply goes on. To them that is no different from appends that were long delayed. So it needs no
+//! votes, and its trio's permits age together with its writes, and not before them.
+
+use super::Leader;
+use crate::context::Context;
+use crate::{LeaderId, Members, Offset};
+
+/// What must go on from where it was. All else is as after an election.
+#[derive(Clone, Copy)]
+pub struct KeptTerm {
+    /// A new id would do for the log. But a member takes the commit of any other id of a term to end that term's leadership, and would
+    /// send its writes a second time.
+    pub id: LeaderId,
+    read_seq: u64,
+    attendance_changes: u32,
+    commit: Offset,
+}
+
+impl Leader {
+    /// One that came back again and again, and never committed, would keep all others from being elected.
+    pub fn keep_term(&self, cx: &Context) -> Option<KeptTerm> {
+        let (Leader { id, read_seq, attendance_changes, .. }, commit) = (self, cx.log.commit().end);
+        let kept = KeptTerm { id: *id, read_seq: *read_seq, attendance_changes: *attendance_changes, commit };
+        (self.has_committed(cx) && commit > self.resumed_from).then_some(kept)
+    }
+
+    /// The `voters` have answered its pre-vote.
+    pub fn resume(kept: KeptTerm, voters: Members, cx: &mut Context) -> Leader {
+        assert_eq!((cx.term(), cx.log.end().leader_id), (kept.id.term, kept.id));
+        // A recovery that foresaw this trio has had its permits ageing already.
+        let trio = Some(voters).filter(|&trio| cx.hard.records().has_given(trio));
+        Leader {
+            id: kept.id,
+            // Its requests left only once all of it was synced.
+            synced: cx.log.end(),
+            read_seq: kept.read_seq,
+            attendance_changes: kept.attendance_changes.saturating_add(1),
+            resumed_from: kept.commit,
+            ..Leader::new(voters, trio, cx)
+        }
+    }
+}
