@@ -57,7 +57,12 @@ impl Open {
         match consensus.leader() {
             Some(_) if consensus.recent_congestion().is_zero() => since,
             Some(_) => since + longest,
-            None => since + (consensus.sync_time() * SYNCS_FOR_A_LEADER).min(longest),
+            None => {
+                since
+                    + (consensus.sync_time() * SYNCS_FOR_A_LEADER)
+                        .max(config.heartbeat_interval / 4)
+                        .min(longest)
+            }
         }
     }
 }
