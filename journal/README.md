@@ -80,6 +80,8 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A rack outage on a disk that is short of bytes](recovery-short-of-bytes.md)
 - [A rack outage on a disk that is short of syncs](recovery-short-of-syncs.md)
 - [Where the time goes before the first write after a rack outage](first-write-after-an-outage.md)
+- [Acknowledging before the repair, and a shorter start](acknowledging-before-repair.md)
+- [A new directory votes once it has the state](new-directories.md)
 - [Load the leader's state first](loading-the-leader-first.md)
 - [A follower returns without starving the writes](a-follower-returns.md)
 - [Sparing a healthy neighbour during a recovery](the-neighbour.md)

@@ -41,6 +41,8 @@ and files that are missing or short, which one directory listing shows. It searc
 its work grows with the damage, not with the log. Every later read verifies what it reads, and a background *scrubber*
 reads the rest at the lowest priority.
 
+After a power loss, the committed part of those 8 MiB is now read [a moment later](acknowledging-before-repair.md), and still before a vote.
+
 A node may thus vote with undiscovered damage in its old log. That is safe: a vote rests on the log's end, and the hole
 is filled or reported when it is found. [The limits](../docs/operating/limits.md) say so.
 
