@@ -39,7 +39,7 @@ pub trait Pace {
     /// Returns once `bytes` may be moved.
     fn spend(&mut self, bytes: u64);
     /// Pauses in proportion to the work done since the last `spend`, so that the log's writes seldom find the
-    /// disk busy with it. A job loses a few seconds at most that way.
+    /// disk busy with it. A job loses a few seconds that way, and more only as it moves more bytes.
     fn make_way(&mut self);
 
     /// Once `flag` is set, the rest of the work has `priority`, even if it is waiting for its turn then.

@@ -1,9 +1,10 @@
 //! One node is loaded, writes a checkpoint and restarts, and its backup is taken and restored. No step may need much more
 //! memory than the state is large.
 
-use super::{FULL_SPEED, Figure, PATIENCE, Subject};
+use super::observer::Observer;
+use super::{Args, Figure, PATIENCE, Subject};
 use crate::cluster::program;
-use crate::load::{self, Checks};
+use crate::load::{self, Checks, Pace};
 use crate::usage::{Usage, evict};
 use anyhow::{Context, Result, ensure};
 use std::process::Command;
@@ -63,7 +64,7 @@ impl Steps {
     }
 }
 
-pub(super) async fn measure(subject: &mut Subject) -> Result<Vec<Figure>> {
+pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Figure>> {
     let (shape, live_bytes) = (subject.keys.shape, subject.keys.shape.live_bytes());
     let has_limit = live_bytes >= LEAST_LIVE_BYTES && shape.value_bytes >= LEAST_VALUE_BYTES;
     let mut steps = Steps {
@@ -73,7 +74,7 @@ pub(super) async fn measure(subject: &mut Subject) -> Result<Vec<Figure>> {
     };
     load::populate(&subject.endpoints, &subject.keys).await?;
     steps.end_of_node("loading", subject)?;
-    write_until_checkpoint(subject).await?;
+    write_until_checkpoint(subject, args).await?;
     steps.end_of_node("writing until there is a checkpoint of all", subject)?;
 
     subject.cluster.power_loss(&[0])?;
@@ -101,14 +102,16 @@ pub(super) async fn measure(subject: &mut Subject) -> Result<Vec<Figure>> {
     Ok(steps.figures)
 }
 
-/// At full speed, so that the snapshot keeps as many old versions alive as it ever does.
-async fn write_until_checkpoint(subject: &mut Subject) -> Result<()> {
-    let loaded = subject.cluster[0].status()?.last_index;
-    let load = subject.load(&subject.endpoints, FULL_SPEED).await;
+/// The log grows at full speed until the checkpoint begins, and at `--rate` while it is written.
+async fn write_until_checkpoint(subject: &mut Subject, args: &Args) -> Result<()> {
+    let (loaded, mut observer) = (subject.cluster[0].status()?.last_index, Observer::new(&subject.cluster));
+    // The last one of the loading may be of only a part.
     while subject.cluster[0].status()?.checkpoint_index < loaded {
-        tokio::time::sleep(10 * GLANCE).await;
-        ensure!(load.since_last_write() < PATIENCE, "writes have stopped\n{}", subject.cluster.describe());
+        let began =
+            load::populate_until(&subject.endpoints, &subject.keys, observer.next_checkpoint()).await?;
+        let load = subject.load(&subject.endpoints, Pace::Open { rate: args.rate }).await;
+        observer.end_of_checkpoint(&began).await?;
+        subject.checks.watchers_behind += load.stop().await;
     }
-    subject.checks.watchers_behind += load.stop().await;
     Ok(())
 }

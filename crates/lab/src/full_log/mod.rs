@@ -2,6 +2,7 @@
 //! caulk is designed to keep.
 
 mod backup;
+mod observer;
 mod probes;
 mod restart;
 mod soak;
@@ -49,7 +50,7 @@ pub struct Args {
     hurry: bool,
     #[arg(long, default_value = "2GB", value_parser = parse_size)]
     log_size: u64,
-    /// Writes a second during the soak, the transfers and `steady`
+    /// Writes a second during the soak, the transfers, `steady` and the checkpoint of `backup`
     #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// How long the soak lasts
@@ -219,7 +220,7 @@ impl Subject {
             Trial::Soak => soak::measure(self, args).await?,
             Trial::Transfers => transfer::measure(self, args).await?,
             Trial::Steady => steady::measure(self, args).await?,
-            Trial::Backup => backup::measure(self).await?,
+            Trial::Backup => backup::measure(self, args).await?,
         };
         self.checks.add(&Checks::read_back(&self.endpoints, &self.keys).await?);
         Ok(figures)

@@ -1,13 +1,12 @@
 //! What a state of some size costs from one checkpoint to the next, and how long a cold start takes at the end of that.
 
+use super::observer::{Observer, Totals};
 use super::{Args, FULL_SPEED, Figure, PATIENCE, Subject};
-use crate::cluster::{Cluster, Node};
 use crate::load::{self, Pace, Shape, Window};
-use crate::usage::{Usage, directory_bytes, evict};
-use anyhow::{Result, ensure};
+use crate::usage::{Usage, evict};
+use anyhow::Result;
 use std::time::{Duration, Instant};
 
-const GLANCE: Duration = Duration::from_millis(100);
 /// What the filling has left behind is over by then.
 const SETTLING: Duration = Duration::from_millis(500);
 /// The newest checkpoint ages, and older files are deleted. That counts as part of it.
@@ -37,83 +36,6 @@ impl Limits {
     }
 }
 
-/// The totals of one node. All write the same log, and take their checkpoints at the same entries.
-#[derive(Clone, Copy)]
-struct Totals {
-    at: Instant,
-    written_bytes: f64,
-    read_bytes: f64,
-    checkpoint_bytes: f64,
-    checkpoints: f64,
-    first_index: f64,
-    last_index: f64,
-}
-
-impl Totals {
-    fn of(node: &Node) -> Result<Totals> {
-        let [written_bytes, read_bytes, checkpoint_bytes, checkpoints, first_index, last_index] = node
-            .metrics([
-                "caulk_disk_written_bytes_total",
-                "caulk_disk_read_bytes_total",
-                r#"caulk_budget_bytes_total{priority="checkpoint"}"#,
-                "caulk_checkpoints_written_total",
-                "caulk_first_index",
-                "caulk_last_index",
-            ])?;
-        Ok(Totals {
-            at: Instant::now(),
-            written_bytes,
-            read_bytes,
-            checkpoint_bytes,
-            checkpoints,
-            first_index,
-            last_index,
-        })
-    }
-}
-
-/// Follows the first node, and notes how large its files get.
-struct Observer<'a> {
-    cluster: &'a Cluster,
-    most_disk_bytes: u64,
-}
-
-impl Observer<'_> {
-    /// Returns the totals once they pass `test`.
-    async fn until(&mut self, test: impl Fn(&Totals) -> bool) -> Result<Totals> {
-        let node = &self.cluster[0];
-        let mut moved = Totals::of(node)?;
-        loop {
-            tokio::time::sleep(GLANCE).await;
-            self.most_disk_bytes = self.most_disk_bytes.max(directory_bytes(&node.data_dir)?);
-            let now = Totals::of(node)?;
-            if test(&now) {
-                return Ok(now);
-            } else if now.last_index > moved.last_index {
-                moved = now;
-            }
-            ensure!(moved.at.elapsed() < PATIENCE, "writes have stopped\n{}", self.cluster.describe());
-        }
-    }
-
-    /// Returns as a checkpoint begins. None may be under way.
-    async fn next_checkpoint(&mut self) -> Result<Totals> {
-        let before = Totals::of(&self.cluster[0])?.checkpoint_bytes;
-        self.until(|now| now.checkpoint_bytes > before).await
-    }
-
-    async fn end_of_checkpoint(&mut self, since: &Totals) -> Result<Totals> {
-        self.until(|now| now.checkpoints > since.checkpoints).await
-    }
-
-    /// Returns as a checkpoint begins, once the files are as they will be from then on.
-    async fn steady_state(&mut self) -> Result<Totals> {
-        let trimmed = self.until(|now| now.first_index > 1.0).await?;
-        self.end_of_checkpoint(&trimmed).await?;
-        self.next_checkpoint().await
-    }
-}
-
 /// Writes at full speed until `goal` is reached. Returns how many watchers stayed behind.
 async fn rush(subject: &Subject, args: &Args, goal: impl Future<Output = Result<Totals>>) -> Result<u64> {
     if args.hurry {
@@ -135,7 +57,7 @@ struct Cycle {
 
 pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Figure>> {
     let (limits, cluster) = (Limits::of(subject.keys.shape), &subject.cluster);
-    let mut observer = Observer { cluster, most_disk_bytes: 0 };
+    let mut observer = Observer::new(cluster);
     load::populate(&subject.endpoints, &subject.keys).await?;
 
     eprintln!("writing at full speed, until the log has been trimmed and a checkpoint begins");

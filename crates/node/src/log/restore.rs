@@ -102,8 +102,11 @@ pub fn restore(
         storage.write(Write::Cut(at.end), memory)?;
         storage.write(Write::Save(Box::new(metadata)), memory)?;
     }
+    // The node loads the state as soon as the backup has lost its name, and a large file takes long to remove.
+    let revision = store.revision();
+    drop(store);
     disk.remove(storage::PACKED_BACKUP).and_then(|()| disk.sync()).map_err(Failure::Write)?;
-    Ok(store.revision())
+    Ok(revision)
 }
 
 /// The machine's memory is the node's, and may still speak of the old cluster.

@@ -31,6 +31,9 @@ const RAISE_WITHIN: Duration = Duration::from_millis(50);
 const PAUSE_PER_WORK: u32 = 15;
 const LONGEST_PAUSE: Duration = Duration::from_millis(10);
 const PAUSES_PER_JOB: Duration = Duration::from_secs(4);
+/// Each byte that it moves adds this to those. Or a large checkpoint would use them up at once, and then keep a processor and
+/// the disk busy without a break.
+const PAUSE_NANOS_PER_BYTE: u64 = 20;
 /// Clients' bytes are charged in portions of this size, so that few writes have to open the schedule's file.
 const PORTION_BYTES: i64 = 256 << 10;
 /// A job pays ahead, perhaps for bytes that never reach this disk. That credit is bounded, or it would hide the
@@ -228,6 +231,7 @@ impl Claim<'_> {
             unpaid.fetch_max(-MOST_CREDIT_BYTES, Relaxed);
         }
         metrics.job_bytes[meter].add(bytes);
+        self.pauses_left += Duration::from_nanos(bytes * PAUSE_NANOS_PER_BYTE);
         self.working_since = Instant::now();
     }
 }

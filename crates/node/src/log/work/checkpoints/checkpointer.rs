@@ -10,21 +10,24 @@ use crate::log::{Context, Open};
 use caulk_consensus::{ChunkSet, EntryId, Time};
 use caulk_storage::Failure;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The same as that of a read for a peer that an election waits for.
 const AWAITED: Priority = Priority::Quorum { lacking_bytes: 0 };
+/// A large state's checkpoint makes way for the log until that has grown by this part of the state.
+const STATE_PER_OLD_VERSIONS: u64 = 16;
 
 /// Writes one checkpoint at a time.
 #[derive(Default)]
 pub struct Checkpointer {
     /// The one to write next. A newer request replaces it.
     next: Option<(EntryId, Chunks)>,
-    writing: bool,
+    /// The entry of the one that is being written.
+    writing: Option<EntryId>,
     /// After a failure, none is asked for until then.
     rests_until: Time,
-    /// Where the committed log ends, for the job to see.
-    committed: Arc<AtomicU64>,
+    /// For the job to see: it should make no pauses.
+    is_urgent: Arc<AtomicBool>,
     /// The size of the state at the last request.
     state_bytes: u64,
     /// For the job to see: an election waits for this checkpoint, or for the next.
@@ -37,11 +40,11 @@ impl Checkpointer {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.next.is_some() && !self.writing
+        self.next.is_some() && self.writing.is_none()
     }
 
     pub fn is_busy(&self) -> bool {
-        self.next.is_some() || self.writing
+        self.next.is_some() || self.writing.is_some()
     }
 
     pub fn is_resting(&self, now: Time) -> bool {
@@ -52,9 +55,12 @@ impl Checkpointer {
 impl Open {
     pub(in crate::log) fn start_checkpoint(&mut self, context: &mut Context) {
         let (commit, bytes) = (self.consensus.log().commit(), self.checkpointer.state_bytes);
-        self.checkpointer.committed.store(commit.end, Relaxed);
+        if let Some(at) = self.checkpointer.writing {
+            self.checkpointer.is_urgent.store(self.is_checkpoint_urgent(at, context), Relaxed);
+        }
         self.checkpointer.is_awaited.store(self.consensus.is_checkpoint_awaited(commit, bytes), Relaxed);
-        let Some((at, chunks)) = self.checkpointer.next.take_if(|_| !self.checkpointer.writing) else {
+        let Some((at, chunks)) = self.checkpointer.next.take_if(|_| self.checkpointer.writing.is_none())
+        else {
             return;
         };
         let log = self.consensus.log();
@@ -63,20 +69,31 @@ impl Open {
             self.checkpointer.rests_until = context.now() + context.config.election_timeout;
             return;
         }
-        self.checkpointer.writing = true;
-        let is_urgent = !self.consensus.is_serving() || !self.room.is_left();
+        self.checkpointer.writing = Some(at);
+        let is_urgent = self.checkpointer.is_urgent.clone();
+        is_urgent.store(self.is_checkpoint_urgent(at, context), Relaxed);
         let (checkpoints, temporary) = (self.storage.checkpoints().clone(), self.storage.temporary_name());
-        let (committed, most) = (self.checkpointer.committed.clone(), context.config.old_version_bytes());
-        let keeps_too_much = move || bytes > most && committed.load(Relaxed) > at.end + most;
         let is_awaited = self.checkpointer.is_awaited.clone();
         let priority = if is_awaited.load(Relaxed) { AWAITED } else { self.checkpoint_priority() };
         self.start_checkpoint_job(context, "checkpoint", priority, move |pace| {
             pace.raise_when(is_awaited.clone(), AWAITED);
-            let spend =
-                &mut |bytes| pay(pace, bytes, is_urgent || is_awaited.load(Relaxed) || keeps_too_much());
+            let spend = &mut |bytes| pay(pace, bytes, is_urgent.load(Relaxed) || is_awaited.load(Relaxed));
             let written = checkpoints.write(at, &temporary, chunks, spend);
             Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
         });
+    }
+
+    /// Whether something waits for the checkpoint `at`, or its snapshot may keep too many old versions alive.
+    fn is_checkpoint_urgent(&self, at: EntryId, context: &Context) -> bool {
+        let (bytes, least) = (self.checkpointer.state_bytes, context.config.old_version_bytes());
+        // A replay may be waiting, from `least` on.
+        let most = if context.loaded.holds_whole_state() {
+            least.max(bytes / STATE_PER_OLD_VERSIONS)
+        } else {
+            least
+        };
+        let keeps_too_much = bytes > least && self.consensus.log().commit().end > at.end + most;
+        !self.consensus.is_serving() || !self.room.is_left() || keeps_too_much
     }
 
     pub(super) fn on_checkpointed(
@@ -85,7 +102,7 @@ impl Open {
         at: EntryId,
         bad: Result<ChunkSet, Failure>,
     ) -> Result<(), Failure> {
-        self.checkpointer.writing = false;
+        self.checkpointer.writing = None;
         self.room.on_checkpoint(bad.as_ref().is_err_and(Failure::is_disk_full));
         // A damaged checkpoint of the same name may have been given up meanwhile, and this file with it.
         self.flush(context)?;
