@@ -60,9 +60,9 @@ impl TrimUnits {
         self.list.last().map_or(0, |unit| unit.start)
     }
 
-    /// A version above this revision is near enough to be pointed at.
+    /// A version above this revision is near enough to be pointed at. It may lie before the history, since no trim passes that unit.
     pub fn horizon(&self) -> Revision {
-        self.list.iter().nth_back(REACH).map_or(self.floor, |unit| unit.revision.max(self.floor))
+        self.list.iter().nth_back(REACH).map_or(self.floor, |unit| unit.revision)
     }
 
     pub fn current(&self) -> Option<&TrimUnit> {
@@ -157,6 +157,19 @@ mod tests {
         });
         let (first, second) = (points.next().unwrap(), points.next().unwrap());
         (second - first) as usize
+    }
+
+    #[test]
+    fn a_change_points_as_far_back_after_a_trim_as_before() {
+        let mut units = TrimUnits::default();
+        for number in 1..=5 {
+            let revision = Revision(10 * number);
+            units.begin(TrimUnit { start: number as u64, anchor: Bytes::new(), revision }, false);
+        }
+        let (furthest, _) = units.trim_points().last().unwrap();
+        assert_eq!((furthest.start, units.horizon()), (3, Revision(30)));
+        units.trim(3, Revision(55));
+        assert_eq!((units.floor, units.horizon()), (Revision(50), Revision(30)));
     }
 
     #[test]

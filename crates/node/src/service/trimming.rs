@@ -2,7 +2,7 @@
 //!
 //! A change carries a copy of the version that it replaced if that is more than two units old, and a checkpoint costs as
 //! much as the state is large. With units of a fixed size a large state would pay for both many times over. So its units
-//! are *scaled*: each is as long as its keys and values, and every third or fourth calls for a checkpoint.
+//! are *scaled*: each is as long as its keys and values, and every fourth calls for a checkpoint.
 //!
 //! That makes the log longer, as `--retain-time` does. Both use only the *spare room*: what the smallest of the members'
 //! disks has beyond [`Config::needed_disk_bytes`]. The decisions are in the log, so followers need none of this.
@@ -16,12 +16,12 @@ use caulk_kv::{CheckpointInterval, Store, TrimUnit};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// The fewest, and the most. It is the most where the log is long enough for that anyway.
-const UNITS_PER_CHECKPOINT: [u64; 2] = [3, 4];
+const UNITS_PER_CHECKPOINT: u64 = 4;
 /// A start replays the log since the last checkpoint, which longer units would make too slow.
 const LONGEST_UNIT_BYTES: u64 = 500_000_000;
-/// The log has two units before its history begins, and is trimmed once it has a third too many.
-const UNITS_BEYOND_HISTORY: u64 = 3;
+/// How much longer the log gets. It has two units before its history, and is trimmed once it has a third too many. Or it
+/// reaches back to the last checkpoint, which with usual units is a state's length.
+const UNITS_OF_GROWTH: u64 = 3;
 
 /// What a trim unit says of the place where it begins.
 struct Anchor {
@@ -69,7 +69,7 @@ pub(super) fn inform(store: &Store, config: &Config, replica: &mut Replica) {
         replica.ask_capacities();
     }
     // A trim that has waited for a checkpoint is of several units.
-    replica.expect_trims_of(last_scaled_bytes(store).saturating_mul(UNITS_BEYOND_HISTORY));
+    replica.expect_trims_of(last_scaled_bytes(store).saturating_mul(UNITS_OF_GROWTH));
 }
 
 /// What the last unit was scaled to, or zero.
@@ -92,13 +92,13 @@ impl<'a> Trimming<'a> {
     pub fn new(store: &'a Store, config: &'a Config, capacity: Capacity) -> Trimming<'a> {
         let (data, usual) = (store.data_bytes(), config.trim_unit_bytes());
         let spare = capacity.least_bytes.saturating_sub(config.needed_disk_bytes(config.retain_bytes, data));
-        let mut growth = if config.is_large(data) { spare / UNITS_BEYOND_HISTORY } else { 0 };
+        let mut growth = if config.is_large(data) { spare / UNITS_OF_GROWTH } else { 0 };
         if !capacity.is_of_all {
             // A member that is away must find no longer a log than those that were there with it chose.
             growth = growth.min(last_scaled_bytes(store).saturating_sub(usual));
         }
         let scaled_bytes = if growth > 0 { data.min(usual + growth).min(LONGEST_UNIT_BYTES) } else { 0 };
-        let left = spare - UNITS_BEYOND_HISTORY * scaled_bytes.saturating_sub(usual);
+        let left = spare - UNITS_OF_GROWTH * scaled_bytes.saturating_sub(usual);
         let most_retained_bytes = config.most_retained_bytes().min(config.retain_bytes.saturating_add(left));
         Trimming { store, config, scaled_bytes, most_retained_bytes }
     }
@@ -114,11 +114,8 @@ impl<'a> Trimming<'a> {
     }
 
     pub fn checkpoint_interval(&self) -> CheckpointInterval {
-        let [shortest, longest] = UNITS_PER_CHECKPOINT.map(|units| units * self.scaled_bytes);
-        let wanted =
-            self.config.history_bytes().saturating_add(2 * self.scaled_bytes).clamp(shortest, longest);
         // Half a unit less, since the state may have grown a little since the earlier units ended.
-        let least_bytes = wanted - self.scaled_bytes / 2;
+        let least_bytes = UNITS_PER_CHECKPOINT * self.scaled_bytes - self.scaled_bytes / 2;
         CheckpointInterval { replay_bytes: self.config.longest_replay_bytes(), least_bytes }
     }
 
