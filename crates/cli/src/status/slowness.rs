@@ -31,10 +31,10 @@ pub fn outlook(leader: &Status) -> Option<String> {
         if count < 5 {
             cures.push("five voters, of which any one may be down".to_owned());
         }
-        let labels = if has_labels && crowded.is_none() {
-            ""
-        } else {
-            "a --rack on each member, no majority in one, and "
+        let labels = match crowded {
+            _ if !has_labels => "a --rack on each member, with no majority in one, and ",
+            Some(_) => "no majority in one rack, and ",
+            None => "",
         };
         cures.push(format!("{labels}--survive-power-loss-of rack, if two racks never lose power together"));
         let pairs = racks.iter().filter(|&&rack| count == 5 && inside(rack).len() == 2);

@@ -191,11 +191,6 @@ impl Context {
         own.or_else(|| self.peers.versions(member, self.now.saturating_sub(self.patience())))
     }
 
-    /// R15: the version that every member is known to support.
-    pub fn committed_version(&self) -> Option<Version> {
-        self.log.configurations().committed().map(|logged| logged.configuration.version())
-    }
-
     /// The peers that this node is connected to, or has heard from lately.
     pub fn reachable(&self) -> Members {
         self.book.members().filter(|peer| self.peers.is_linked(peer) || self.heard_lately(peer))

@@ -107,7 +107,7 @@ impl Consensus {
             Request::Append(append) => self.on_append(from, term, *append),
             Request::Learn(learn) => self.on_learn(from, term, *learn),
             Request::Vote(VoteRequest { pre_vote: true, .. }) if only_acknowledges => {
-                (cx.committed_version() >= Some(Version::SECOND)).then_some(Reply::WouldAcknowledge)
+                (cx.version() >= Version::SECOND).then_some(Reply::WouldAcknowledge)
             }
             // A node without a role is silent rather than negative, so that the candidate asks for a trio at once.
             Request::Vote(request) => {

@@ -29,9 +29,8 @@ impl Publisher {
         cx: &mut Context,
     ) {
         self.told = self.told.filter(|peer| alive.contains(peer));
-        let version = cx.committed_version();
         if cx.now < self.due_at
-            || version < Some(Version::SECOND)
+            || cx.version() < Version::SECOND
             || !cx.rules.waits_to_age()
             || alive.is_empty()
         {
