@@ -95,6 +95,7 @@ The entries assume that you know Raft and etcd, and these six things.
 
 - [Entries record effects, and history lives in the log](history.md)
 - [Trim units that grow with the state](scaled-units.md)
+- [Serving from a local index, before the values are read](local-index.md)
 - [Reading an old revision without reading all that was written since](reading-old-revisions.md)
 - [Many lists in pages, each at an old revision](pages-at-old-revisions.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)

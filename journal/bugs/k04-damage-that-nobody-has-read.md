@@ -7,6 +7,9 @@ reaches the entry.
 
 **Cause.** A start [verifies only the newest log](../lazy-verification.md).
 
+Since nodes [start from an index](../local-index.md), the same holds for the checkpoint and the log after it. A leader used to read those before its first
+write. It now reads them during its first seconds.
+
 **Why no fix can exist.** Nobody knows of a flipped bit before reading it, and one can flip just after it was read.
 `--verify-on-start full` closes the case at a start. But that takes 100 s on a full machine, and so breaks promise 5.
 

@@ -6,7 +6,9 @@ pub enum Loaded {
     /// There is no state, or it cannot follow the log yet.
     #[default]
     No,
-    /// The state exists, and is not held up by anything but the arrival of entries.
+    /// The state follows the log, but some of its values are only on the disk.
+    Cold,
+    /// The state exists with all its values, and is not held up by anything but the arrival of entries.
     Whole,
 }
 

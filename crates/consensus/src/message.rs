@@ -215,14 +215,14 @@ pub struct Fitness {
     pub has_room: bool,
     /// Its state is in memory, so it could answer clients at once.
     pub loaded: bool,
-    /// It has fetched all that it skipped (R9), so it could read old revisions for them.
+    /// It has fetched all that it skipped (R9), so it could read old revisions for them. Nor is its state cold.
     pub has_history: bool,
 }
 
 impl Fitness {
     /// With what depends on the log.
     pub fn with(self, log: &Log) -> Fitness {
-        Fitness { serving: log.is_whole(), has_history: log.is_complete(), ..self }
+        Fitness { serving: log.is_whole(), has_history: self.has_history && log.is_complete(), ..self }
     }
 }
 

@@ -24,10 +24,10 @@ use crate::trim_units::TrimUnits;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
-const SUMMARY: u8 = 1;
-const LEASES: u8 = 2;
-const KEYS: u8 = 3;
-const AUTH: u8 = 4;
+pub(crate) const SUMMARY: u8 = 1;
+pub(crate) const LEASES: u8 = 2;
+pub(crate) const KEYS: u8 = 3;
+pub(crate) const AUTH: u8 = 4;
 
 /// In usual sizes. A damaged chunk is fetched whole, so this bounds what a flipped bit costs. Only a chunk of a single
 /// item is ever longer.
@@ -37,7 +37,7 @@ const LONGEST_CHUNK: u64 = 3;
 const SHORTEST_CHUNK_DIVISOR: u64 = 4;
 
 impl Store {
-    /// Chunks of about `chunk_bytes`, made as they are asked for, from a snapshot taken now.
+    /// Chunks of about `chunk_bytes`, made as they are asked for, from a snapshot taken now. No value may be absent.
     pub fn chunks(&self, chunk_bytes: u64) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         let mut summary = vec![SUMMARY];
         summary.signed(self.revision.0);

@@ -237,6 +237,13 @@ impl Effects {
         Ok(!from.is_empty())
     }
 
+    /// Where a payload says that it lies, without the cost of decoding it.
+    pub(crate) fn offset_of(payload: &[u8]) -> Result<LogOffset, Malformed> {
+        let from = &mut Source(payload);
+        let (_revision, _clock) = (from.natural()?, from.number()?);
+        from.number()
+    }
+
     /// A payload's revision, without the cost of decoding it.
     pub fn revision_of(payload: &[u8]) -> Result<Revision, Malformed> {
         Source(payload).natural().map(Revision)

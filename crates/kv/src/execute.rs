@@ -2,7 +2,9 @@
 //!
 //! What etcd would refuse is checked before the first change. What a command costs shows only as it runs, since
 //! each step sees the changes of those before it. So a command that exceeds a limit or the quota is rolled back.
+//! So is one that needs a value which is absent.
 
+use crate::absent::Absent;
 use crate::api::*;
 use crate::effects::{Action, Effects, PrevVersion};
 use crate::leases::{MAX_LEASES, MAX_TTL_SECONDS, MIN_TTL_SECONDS};
@@ -199,13 +201,14 @@ impl<'a> Execution<'a> {
     fn all_or_nothing(
         &mut self,
         meter: &mut Meter,
-        change: impl FnOnce(&mut Self, &mut Meter) -> Result<Outcome, Error>,
-    ) -> Result<Outcome, Error> {
+        change: impl FnOnce(&mut Self, &mut Meter) -> Result<Outcome, NotRun>,
+    ) -> Result<Outcome, NotRun> {
         let before = self.store.memory_bytes();
         let mut result = change(self, meter);
         if result.is_ok() && before >= meter.quota_bytes && self.store.memory_bytes() > before {
-            result = Err(Error::NoSpace);
+            result = Err(Error::NoSpace.into());
         }
+        let result = result.and_then(|outcome| Ok(self.check_copies().map(|()| outcome)?));
         if result.is_err() {
             for ((record, _), old) in
                 self.effects.changes.drain(..).zip(self.replaced.versions.drain(..)).rev()
@@ -216,6 +219,17 @@ impl<'a> Execution<'a> {
         result
     }
 
+    /// The entry cannot be made without the values that it is to carry.
+    fn check_copies(&self) -> Result<(), Absent> {
+        if !(1..=MAX_INLINE_BYTES).contains(&self.replaced.inline_bytes) {
+            return Ok(());
+        }
+        Absent::check(self.effects.changes.iter().filter_map(|(_, prev)| match prev {
+            PrevVersion::Inline(old) => Some(old),
+            _ => None,
+        }))
+    }
+
     fn op(&mut self, op: &Op, views: &[HistoricalView], meter: &mut Meter) -> Result<Outcome, NotRun> {
         let plan = self.store.plan(op, meter)?;
         let in_txn = matches!(op, Op::Txn(_));
@@ -223,7 +237,7 @@ impl<'a> Execution<'a> {
             if let Plan::Put(put) = step { self.check_put(put, in_txn) } else { Ok(()) }
         })?;
         self.store.check_ranges(&plan, views)?;
-        Ok(self.all_or_nothing(meter, |execution, meter| execution.run(&plan, views, meter))?)
+        self.all_or_nothing(meter, |execution, meter| execution.run(&plan, views, meter))
     }
 
     fn check_put(&self, put: &Put, in_txn: bool) -> Result<(), Error> {
@@ -237,7 +251,7 @@ impl<'a> Execution<'a> {
         }
     }
 
-    fn run(&mut self, plan: &Plan, views: &[HistoricalView], meter: &mut Meter) -> Result<Outcome, Error> {
+    fn run(&mut self, plan: &Plan, views: &[HistoricalView], meter: &mut Meter) -> Result<Outcome, NotRun> {
         match plan {
             Plan::Range(range) => self.store.run_range(range, self.effects.revision, views, meter),
             Plan::Put(put) => self.put(put, meter),
@@ -249,7 +263,7 @@ impl<'a> Execution<'a> {
                 });
                 Ok(Outcome::Txn {
                     succeeded: *succeeded,
-                    responses: responses.collect::<Result<_, Error>>()?,
+                    responses: responses.collect::<Result<_, NotRun>>()?,
                 })
             }
         }
@@ -264,32 +278,37 @@ impl<'a> Execution<'a> {
         }
     }
 
-    fn put(&mut self, put: &Put, meter: &mut Meter) -> Result<Outcome, Error> {
+    fn put(&mut self, put: &Put, meter: &mut Meter) -> Result<Outcome, NotRun> {
         let (old, new) = (self.store.keys.get(&put.key), self.header());
         let was = old.map_or(Header { created: new.modified, ..Header::default() }, Record::header);
         let lease = if put.ignore_lease { was.lease } else { put.lease };
         if lease != was.lease && self.store.leases.get(lease).is_some_and(|it| !it.has_room_for(&put.key)) {
-            return Err(Error::LeaseFull);
+            return Err(Error::LeaseFull.into());
         }
-        let copied = old.filter(|_| put.ignore_value).map(Record::value);
+        let copied = old.filter(|_| put.ignore_value);
         meter.charge(Resource::Changes, 1)?;
-        meter.charge(Resource::CopiedBytes, copied.map_or(0, <[u8]>::len))?;
-        let previous = old.filter(|_| put.prev_kv).map(|old| show(old, meter)).transpose()?;
+        meter.charge(Resource::CopiedBytes, copied.map_or(0, Record::value_len))?;
+        let shown = old.filter(|_| put.prev_kv);
+        shown.map_or(Ok(()), |old| charge_for_showing(old, meter))?;
+        let previous = show(shown.as_slice())?.pop();
+        let copied = copied.map(Absent::value_of).transpose()?;
         let header = Header { created: was.created, version: was.version + 1, lease, ..new };
         self.change(Record::new(header, &put.key, copied.unwrap_or(&put.value)), meter)?;
         Ok(Outcome::Put { previous })
     }
 
-    fn delete_range(&mut self, delete: &Delete, meter: &mut Meter) -> Result<Outcome, Error> {
+    fn delete_range(&mut self, delete: &Delete, meter: &mut Meter) -> Result<Outcome, NotRun> {
         let ranks = delete.keys.ranks(&self.store.keys);
         meter.charge(Resource::Changes, ranks.len())?;
-        let mut previous = Vec::new();
+        let mut shown = Vec::new();
         for record in self.store.keys.slice(ranks.clone()) {
             meter.charge(Resource::DeletedKeyBytes, record.key().len())?;
             if delete.prev_kv {
-                previous.push(show(record, meter)?);
+                charge_for_showing(record, meter)?;
+                shown.push(record);
             }
         }
+        let previous = show(&shown)?;
         let (header, horizon, deleted) = (self.header(), self.store.trim_units.horizon(), ranks.len() as i64);
         let Execution { store, effects, replaced, .. } = self;
         effects.changes.reserve(ranks.len());
@@ -343,7 +362,7 @@ impl<'a> Execution<'a> {
         Ok(Outcome::Granted { lease, ttl_seconds })
     }
 
-    fn revoke(&mut self, id: LeaseId, meter: &mut Meter) -> Result<Outcome, Error> {
+    fn revoke(&mut self, id: LeaseId, meter: &mut Meter) -> Result<Outcome, NotRun> {
         let lease = self.store.leases.get(id).ok_or(Error::LeaseNotFound)?.clone();
         meter.charge(Resource::Changes, lease.keys.len())?;
         meter.charge(Resource::DeletedKeyBytes, lease.key_bytes)?;
@@ -383,8 +402,12 @@ impl<'a> Execution<'a> {
     }
 }
 
-/// A replaced version, for an answer that has `prev_kv`.
-fn show(record: &Record, meter: &mut Meter) -> Result<KeyValue, Error> {
-    meter.charge_answer(record.key().len() + record.value().len())?;
-    Ok(record.to_key_value())
+fn charge_for_showing(record: &Record, meter: &mut Meter) -> Result<(), Error> {
+    meter.charge_answer(record.key().len() + record.value_len())
+}
+
+/// Replaced versions, for an answer that has `prev_kv`.
+fn show(records: &[&Record]) -> Result<Vec<KeyValue>, Absent> {
+    Absent::check(records.iter().copied())?;
+    Ok(records.iter().map(|record| record.to_key_value()).collect())
 }

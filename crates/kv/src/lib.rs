@@ -13,6 +13,7 @@
 
 #![warn(missing_docs)]
 
+mod absent;
 mod api;
 mod auth;
 mod checkpoint;
@@ -21,8 +22,10 @@ mod command;
 mod deletions;
 mod effects;
 mod execute;
+mod filling;
 mod gaps;
 mod import;
+mod index;
 mod keys;
 mod leases;
 mod links;
@@ -40,6 +43,7 @@ mod view;
 mod watch;
 mod write_id;
 
+pub use absent::Absent;
 pub use api::*;
 pub use auth::Grants;
 pub use checkpoint::{Decoded, Loader};
@@ -47,7 +51,9 @@ pub use codec::Malformed;
 pub use deletions::Deletions;
 pub use effects::{Action, Effects, PrevVersion};
 pub use execute::ExecContext;
+pub use filling::{ChunkPlace, fill_from_chunk, fill_from_entry};
 pub use gaps::RevisionGap;
+pub use index::{ColdStore, IndexLoader, IndexPart, IndexedKeys, Trail};
 pub use links::{Link, Links};
 pub use meter::{Cost, Meter};
 pub use read::NotRun;

@@ -1,5 +1,6 @@
 //! Ranges, compares, and the commands that change nothing.
 
+use crate::absent::Absent;
 use crate::api::*;
 use crate::meter::{BYTES_PER_VISIT, Cost, Meter};
 use crate::record::{Header, Record};
@@ -13,6 +14,8 @@ use xxhash_rust::xxh3::Xxh3Default;
 const VISITS_PER_SORTED_KEY: usize = 4;
 /// The most [`HistoricalView`]s that one command may ask for.
 const MAX_VIEWS: usize = 16;
+/// A compare or a hash that meets an absent value asks for those of this many keys.
+const KEYS_ASKED_FOR: usize = 4096;
 
 /// Why a command did not run. It has changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +24,14 @@ pub enum NotRun {
     Refused(Error),
     /// The command reads these keys at an old revision. Try again with a [`HistoricalView`] that covers them.
     Needs(Keys, Revision),
+    /// The command needs values that have yet to be read. Try again once they have been.
+    Absent(Absent),
+}
+
+impl From<Absent> for NotRun {
+    fn from(absent: Absent) -> NotRun {
+        NotRun::Absent(absent)
+    }
 }
 
 impl From<Error> for NotRun {
@@ -88,7 +99,7 @@ impl Store {
                 self.check_readable(at)?;
                 let tree = if at == self.revision { &self.keys } else { find(views, &Keys::all(), at)? };
                 meter.charge(Resource::Visits, tree.len() + self.bytes() as usize / BYTES_PER_VISIT)?;
-                Outcome::Hash { hash: hash(tree), at, compacted: self.compacted }
+                Outcome::Hash { hash: hash(tree)?, at, compacted: self.compacted }
             }
             Command::AuthQuery(query) => Outcome::Auth(self.auth.query(query).map_err(Error::Auth)?),
             _ => unreachable!("{command:?} is not a read"),
@@ -96,7 +107,7 @@ impl Store {
         Ok(Response { revision: self.revision, outcome })
     }
 
-    pub(crate) fn plan<'a>(&self, op: &'a Op, meter: &mut Meter) -> Result<Plan<'a>, Error> {
+    pub(crate) fn plan<'a>(&self, op: &'a Op, meter: &mut Meter) -> Result<Plan<'a>, NotRun> {
         meter.charge(Resource::Visits, 1)?;
         meter.charge_answer(0)?;
         Ok(match op {
@@ -110,7 +121,7 @@ impl Store {
                 }
                 let branch = if succeeded { &txn.success } else { &txn.failure };
                 let steps = branch.iter().map(|op| self.plan(op, meter));
-                Plan::Txn { succeeded, steps: steps.collect::<Result<_, Error>>()? }
+                Plan::Txn { succeeded, steps: steps.collect::<Result<_, NotRun>>()? }
             }
         })
     }
@@ -153,7 +164,7 @@ impl Store {
         present: Revision,
         views: &[HistoricalView],
         meter: &mut Meter,
-    ) -> Result<Outcome, Error> {
+    ) -> Result<Outcome, NotRun> {
         if self.is_as_at(&range.keys, range.revision, present) {
             return range.run(&self.keys, meter);
         }
@@ -166,7 +177,7 @@ impl Store {
         }
     }
 
-    fn run_read(&self, plan: &Plan, views: &[HistoricalView], meter: &mut Meter) -> Result<Outcome, Error> {
+    fn run_read(&self, plan: &Plan, views: &[HistoricalView], meter: &mut Meter) -> Result<Outcome, NotRun> {
         match plan {
             Plan::Range(range) => self.run_range(range, self.revision, views, meter),
             Plan::Txn { succeeded, steps } => {
@@ -174,7 +185,7 @@ impl Store {
                     steps.iter().map(|step| Ok(nested(self.revision, self.run_read(step, views, meter)?)));
                 Ok(Outcome::Txn {
                     succeeded: *succeeded,
-                    responses: responses.collect::<Result<_, Error>>()?,
+                    responses: responses.collect::<Result<_, NotRun>>()?,
                 })
             }
             Plan::Put(_) | Plan::Delete(_) => unreachable!("not a read"),
@@ -210,48 +221,63 @@ fn find<'a>(
     }
 }
 
-fn hash(tree: &Tree<Record>) -> u32 {
-    let (mut hasher, mut bytes) = (Xxh3Default::new(), Vec::new());
-    for record in tree.iter() {
+fn hash(tree: &Tree<Record>) -> Result<u32, Absent> {
+    let (mut hasher, mut bytes, mut records) = (Xxh3Default::new(), Vec::new(), tree.iter());
+    while let Some(record) = records.next() {
+        require_value(record, &mut records)?;
         bytes.clear();
         record.encode_body(&mut bytes);
         hasher.update(&bytes);
         hasher.update(&record.revision().0.to_le_bytes());
     }
-    hasher.digest() as u32
+    Ok(hasher.digest() as u32)
+}
+
+/// If the value of `record` is absent, some of the `rest` are asked for with it.
+fn require_value<'a>(record: &'a Record, rest: impl Iterator<Item = &'a Record>) -> Result<(), Absent> {
+    match record.is_absent() {
+        true => Absent::check([record].into_iter().chain(rest.take(KEYS_ASKED_FOR))),
+        false => Ok(()),
+    }
 }
 
 impl Compare {
-    fn holds(&self, tree: &Tree<Record>, meter: &mut Meter) -> Result<bool, Error> {
+    fn holds(&self, tree: &Tree<Record>, meter: &mut Meter) -> Result<bool, NotRun> {
         let operand_bytes = if let Operand::Value(value) = &self.operand { value.len() } else { 0 };
         let mut records = self.keys.select(tree).peekable();
         if records.peek().is_none() {
             meter.charge(Resource::Visits, 1)?;
-            return Ok(!matches!(self.operand, Operand::Value(_)) && self.holds_for(Header::default(), &[]));
+            let nothing = || self.holds_for(Header::default(), || Ok(&[]));
+            return Ok(!matches!(self.operand, Operand::Value(_)) && nothing()?);
         }
-        for record in records {
+        while let Some(record) = records.next() {
             meter.charge(Resource::Visits, 1 + operand_bytes / BYTES_PER_VISIT)?;
-            if !self.holds_for(record.header(), record.value()) {
+            let value = || require_value(record, &mut records).and_then(|()| Absent::value_of(record));
+            if !self.holds_for(record.header(), value)? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    fn holds_for(&self, header: Header, value: &[u8]) -> bool {
+    fn holds_for<'a>(
+        &self,
+        header: Header,
+        value: impl FnOnce() -> Result<&'a [u8], Absent>,
+    ) -> Result<bool, Absent> {
         let order = match &self.operand {
             Operand::Version(version) => header.version.cmp(version),
             Operand::Create(revision) => header.created.cmp(revision),
             Operand::Mod(revision) => header.modified.cmp(revision),
-            Operand::Value(other) => value.cmp(other),
+            Operand::Value(other) => value()?.cmp(other),
             Operand::Lease(lease) => header.lease.cmp(lease),
         };
-        match self.relation {
+        Ok(match self.relation {
             Relation::Equal => order.is_eq(),
             Relation::Greater => order.is_gt(),
             Relation::Less => order.is_lt(),
             Relation::NotEqual => order.is_ne(),
-        }
+        })
     }
 }
 
@@ -321,7 +347,7 @@ impl Range {
             SortTarget::Version => a.header().version.cmp(&b.header().version),
             SortTarget::Create => a.header().created.cmp(&b.header().created),
             SortTarget::Mod => a.revision().cmp(&b.revision()),
-            SortTarget::Value => a.value().cmp(b.value()),
+            SortTarget::Value => a.value().cmp(&b.value()),
         };
         let order = if self.sort_order == SortOrder::Descend { order.reverse() } else { order };
         order.then_with(|| a.key().cmp(b.key()))
@@ -329,14 +355,17 @@ impl Range {
 
     /// Puts `records`, which are in the order of their keys, into the order asked for, and keeps the first
     /// `limit`. Only those are sorted: a lock asks for the oldest of its many waiters.
-    fn sort_and_cut(&self, records: &mut Vec<&Record>, meter: &mut Meter) -> Result<(), Error> {
+    fn sort_and_cut(&self, records: &mut Vec<&Record>, meter: &mut Meter) -> Result<(), NotRun> {
         if self.sort_target != SortTarget::Key {
             let compared = |record: &&Record| match self.sort_target {
-                SortTarget::Value => record.key().len() + record.value().len(),
+                SortTarget::Value => record.key().len() + record.value_len(),
                 _ => record.key().len(),
             };
             let visits = records.len() + records.iter().map(compared).sum::<usize>() / BYTES_PER_VISIT;
             meter.charge(Resource::Visits, VISITS_PER_SORTED_KEY * visits)?;
+            if self.sort_target == SortTarget::Value {
+                Absent::check(records.iter().copied())?;
+            }
             if records.len() > self.limit() {
                 records.select_nth_unstable_by(self.limit(), |a, b| self.order(a, b));
                 records.truncate(self.limit());
@@ -349,7 +378,7 @@ impl Range {
         Ok(())
     }
 
-    fn run(&self, tree: &Tree<Record>, meter: &mut Meter) -> Result<Outcome, Error> {
+    fn run(&self, tree: &Tree<Record>, meter: &mut Meter) -> Result<Outcome, NotRun> {
         let (count, mut records): (usize, Vec<&Record>) = if self.keys.is_single() {
             let record = tree.get(&self.keys.key);
             (usize::from(record.is_some()), record.into_iter().filter(|_| !self.count_only).collect())
@@ -363,8 +392,10 @@ impl Range {
         let more = records.len() > self.limit();
         self.sort_and_cut(&mut records, meter)?;
         for record in &records {
-            meter
-                .charge_answer(record.key().len() + if self.keys_only { 0 } else { record.value().len() })?;
+            meter.charge_answer(record.key().len() + if self.keys_only { 0 } else { record.value_len() })?;
+        }
+        if !self.keys_only {
+            Absent::check(records.iter().copied())?;
         }
         let show = if self.keys_only { Record::to_key_only } else { Record::to_key_value };
         Ok(Outcome::Range { kvs: records.into_iter().map(show).collect(), more, count: count as i64 })

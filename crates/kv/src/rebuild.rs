@@ -8,6 +8,7 @@
 //! Thousands of writes may be in doubt at once, each at its own revision. The past of one key is cheap to find, and that of all
 //! keys is not. So the copy has only the keys that the command reads.
 
+use crate::absent::Absent;
 use crate::api::{AuthOutcome, Command, Keys, Op, Outcome, Response, Revision};
 use crate::effects::{Action, Effects};
 use crate::execute::ExecContext;
@@ -26,6 +27,8 @@ const MOST_VIEWS: usize = 16;
 pub enum NotRebuilt {
     /// Try again, with a [`HistoricalView`] that covers these keys at this revision.
     Needs(Keys, Revision),
+    /// Try again, once these values have been read.
+    Absent(Absent),
     /// The command does not have these effects.
     Mismatch,
 }
@@ -78,6 +81,7 @@ impl Effects {
         match scratch.execute(command, views, context) {
             Ok((response, Some(again))) if again.has_the_changes_of(self, read) => Ok(response),
             Err(NotRun::Needs(keys, revision)) => Err(NotRebuilt::Needs(keys, revision)),
+            Err(NotRun::Absent(absent)) => Err(NotRebuilt::Absent(absent)),
             _ => Err(NotRebuilt::Mismatch),
         }
     }

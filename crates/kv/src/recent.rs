@@ -83,12 +83,15 @@ impl Recent {
         self.holds_from(first).then(|| self.changes.range(start..))
     }
 
-    /// The keys at `revision`, if every change since then is here. `store` must be the state after the last
-    /// change pushed.
+    /// The keys at `revision`, if every change since then is here, with what it replaced. `store` must be the state after
+    /// the last change pushed.
     pub fn rewind(&self, store: &Store, keys: &Keys, revision: Revision) -> Option<HistoricalView> {
         let mut rewind = Rewind::new(store, keys, revision);
         for change in self.from(Revision(revision.0 + 1))? {
             if rewind.wants(change.record.key()) {
+                if change.lacks_previous() {
+                    return None;
+                }
                 rewind.undo(change.record.key(), change.previous.clone());
             }
         }

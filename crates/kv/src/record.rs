@@ -6,31 +6,43 @@
 //! Most records are a single allocation. But values tend to be at or just under a round size, and the header
 //! and the key would push such a record into the allocator's next size class, which is a quarter larger. Such a
 //! value gets an allocation of its own.
+//!
+//! A record that came from an index has only its value's length. The value is *absent* until it has been read. It is then put
+//! in place once, for every snapshot that shares the record.
 
 use crate::api::{Event, KeyValue, LeaseId, Revision};
 use crate::codec::{Malformed, Sink, Source};
 use crate::tree::Item;
 use bytes::Bytes;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// Where in the log an entry was written.
 pub type LogOffset = u64;
 
 /// One version of one key, or its deletion. In memory it is a header, the key's length, the key and the value.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Record(Body);
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 enum Body {
     Whole(Arc<[u8]>),
     Parted(Arc<Parts>),
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 struct Parts {
     /// All that comes before the value.
     front: Box<[u8]>,
-    value: Box<[u8]>,
+    value: OnceLock<Box<[u8]>>,
+    value_len: usize,
+}
+
+/// A record that lies in a chunk or an entry.
+#[derive(Clone, Copy)]
+pub(crate) struct Borrowed<'a> {
+    pub header: Header,
+    pub key: &'a [u8],
+    pub value: &'a [u8],
 }
 
 /// Lends a record's value to a [`Bytes`].
@@ -38,12 +50,12 @@ struct ValueOf(Record);
 
 impl AsRef<[u8]> for ValueOf {
     fn as_ref(&self) -> &[u8] {
-        self.0.value()
+        self.0.present_value()
     }
 }
 
 /// A deletion has only `modified` and `offset`.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Header {
     pub created: Revision,
     pub modified: Revision,
@@ -77,24 +89,103 @@ fn parted_blocks(front_bytes: usize, value_bytes: usize) -> usize {
     [COUNTS_BYTES + size_of::<Parts>(), front_bytes, value_bytes].map(block_for).iter().sum()
 }
 
+impl Header {
+    fn words(self, key: &[u8]) -> [[u8; 8]; 6] {
+        let Header { created, modified, version, lease, offset } = self;
+        [created.0, modified.0, version, lease.0, offset.cast_signed(), key.len() as i64]
+            .map(i64::to_ne_bytes)
+    }
+}
+
+impl<'a> Borrowed<'a> {
+    pub fn decode(from: &mut Source<'a>) -> Result<Borrowed<'a>, Malformed> {
+        let (modified, offset) = (Revision(from.natural()?), from.number()?);
+        Borrowed::decode_body(from, modified, offset)
+    }
+
+    fn decode_body(from: &mut Source<'a>, modified: Revision, offset: LogOffset) -> Result<Self, Malformed> {
+        let key = from.bytes()?;
+        let header = Header { modified, offset, version: from.natural()?, ..Header::default() };
+        if header.version == 0 {
+            return Ok(Borrowed { header, key, value: &[] });
+        }
+        let header = Header { created: Revision(from.natural()?), lease: LeaseId(from.signed()?), ..header };
+        Ok(Borrowed { header, key, value: from.bytes()? })
+    }
+
+    fn to_record(self) -> Record {
+        Record::new(self.header, self.key, self.value)
+    }
+}
+
+impl PartialEq for Record {
+    fn eq(&self, other: &Record) -> bool {
+        self.front()[..self.value_at()] == other.front()[..other.value_at()]
+            && (self.value_len(), self.value()) == (other.value_len(), other.value())
+    }
+}
+
+impl Eq for Record {}
+
 impl Record {
     /// What [`Record::bytes`] counts besides the key and the value.
     pub(crate) const HEADER_BYTES: u64 = KEY_AT as u64;
 
     pub(crate) fn new(header: Header, key: &[u8], value: &[u8]) -> Record {
-        let Header { created, modified, version, lease, offset } = header;
-        let words = [created.0, modified.0, version, lease.0, offset.cast_signed(), key.len() as i64];
-        let words = words.map(i64::to_ne_bytes);
         if is_better_parted(KEY_AT + key.len(), value.len()) {
-            let front = [words.as_flattened(), key].concat().into();
-            return Record(Body::Parted(Arc::new(Parts { front, value: value.into() })));
+            return Record::parted(header, key, OnceLock::from(Box::from(value)), value.len());
         }
+        let words = header.words(key);
         let mut record: Arc<[u8]> = std::iter::repeat_n(0, KEY_AT + key.len() + value.len()).collect();
         let (head, rest) = Arc::get_mut(&mut record).expect("just made").split_at_mut(KEY_AT);
         head.copy_from_slice(words.as_flattened());
         rest[..key.len()].copy_from_slice(key);
         rest[key.len()..].copy_from_slice(value);
         Record(Body::Whole(record))
+    }
+
+    /// Its value is absent, unless that is empty.
+    pub(crate) fn without_value(header: Header, key: &[u8], value_len: usize) -> Record {
+        match value_len {
+            0 => Record::new(header, key, &[]),
+            _ => Record::parted(header, key, OnceLock::new(), value_len),
+        }
+    }
+
+    fn parted(header: Header, key: &[u8], value: OnceLock<Box<[u8]>>, value_len: usize) -> Record {
+        let front = [header.words(key).as_flattened(), key].concat().into();
+        Record(Body::Parted(Arc::new(Parts { front, value, value_len })))
+    }
+
+    /// Gives it the value of `source`, if it lacks one, and that is the very same version of the same key.
+    pub(crate) fn fill(&self, source: Borrowed) {
+        if let Body::Parted(parts) = &self.0
+            && (self.header(), self.key(), parts.value_len) == (source.header, source.key, source.value.len())
+        {
+            parts.value.get_or_init(|| source.value.into());
+        }
+    }
+
+    /// The same, from another copy.
+    pub(crate) fn fill_from(&self, copy: &Record) {
+        if let Some(source) = self.is_absent().then(|| copy.borrowed()).flatten() {
+            self.fill(source);
+        }
+    }
+
+    /// `None` if its value is absent.
+    fn borrowed(&self) -> Option<Borrowed<'_>> {
+        Some(Borrowed { header: self.header(), key: self.key(), value: self.value()? })
+    }
+
+    /// Whether its value has yet to be read.
+    pub fn is_absent(&self) -> bool {
+        matches!(&self.0, Body::Parted(parts) if parts.value.get().is_none())
+    }
+
+    /// Whether its value is absent, and anything else still has the record.
+    pub fn is_wanted(&self) -> bool {
+        matches!(&self.0, Body::Parted(parts) if parts.value.get().is_none() && Arc::strong_count(parts) > 1)
     }
 
     /// Begins with the header and the key.
@@ -128,10 +219,23 @@ impl Record {
         &self.front()[KEY_AT..self.value_at()]
     }
 
-    pub(crate) fn value(&self) -> &[u8] {
+    /// `None` while it is absent.
+    pub(crate) fn value(&self) -> Option<&[u8]> {
         match &self.0 {
-            Body::Whole(whole) => &whole[self.value_at()..],
-            Body::Parted(parts) => &parts.value,
+            Body::Whole(whole) => Some(&whole[self.value_at()..]),
+            Body::Parted(parts) => parts.value.get().map(|value| &**value),
+        }
+    }
+
+    /// For the last step before a value leaves. The caller has made sure of it, and no mistake there may pass for an empty one.
+    fn present_value(&self) -> &[u8] {
+        self.value().expect("a value that is absent was about to be used")
+    }
+
+    pub(crate) fn value_len(&self) -> usize {
+        match &self.0 {
+            Body::Whole(whole) => whole.len() - self.value_at(),
+            Body::Parted(parts) => parts.value_len,
         }
     }
 
@@ -157,14 +261,18 @@ impl Record {
 
     /// The size of its header, key and value.
     pub fn bytes(&self) -> u64 {
-        (self.value_at() + self.value().len()) as u64
+        (self.value_at() + self.value_len()) as u64
     }
 
     /// What a store spends on it: the allocator's blocks, its share of the tree, and its lease's copy of the key.
+    /// The quota goes by this, so it depends on the lengths alone, and not on how the record was loaded.
     pub(crate) fn memory_bytes(&self) -> u64 {
         let own = match &self.0 {
             Body::Whole(whole) => block_for(COUNTS_BYTES + whole.len()),
-            Body::Parted(parts) => parted_blocks(parts.front.len(), parts.value.len()),
+            Body::Parted(parts) if is_better_parted(parts.front.len(), parts.value_len) => {
+                parted_blocks(parts.front.len(), parts.value_len)
+            }
+            Body::Parted(parts) => block_for(COUNTS_BYTES + parts.front.len() + parts.value_len),
         };
         // A branch has a copy of one key in each leaf, and a leaf has at least eight.
         let in_tree = TREE_BYTES_PER_KEY + self.key().len() / 8;
@@ -175,7 +283,8 @@ impl Record {
         (own + in_tree + in_lease + if_chosen) as u64
     }
 
-    /// The record as clients see it. This shares its memory.
+    /// The record as clients see it. This shares its memory. No entry or event has a record whose value is absent, for which
+    /// this panics.
     pub fn to_key_value(&self) -> KeyValue {
         let Body::Whole(whole) = &self.0 else {
             return KeyValue { value: Bytes::from_owner(ValueOf(self.clone())), ..self.to_key_only() };
@@ -202,7 +311,7 @@ impl Record {
         if !self.is_deletion() {
             out.signed(header.created.0);
             out.signed(header.lease.0);
-            out.bytes(self.value());
+            out.bytes(self.present_value());
         }
     }
 
@@ -211,13 +320,7 @@ impl Record {
         modified: Revision,
         offset: LogOffset,
     ) -> Result<Record, Malformed> {
-        let key = from.bytes()?;
-        let header = Header { modified, offset, version: from.natural()?, ..Header::default() };
-        if header.version == 0 {
-            return Ok(Record::new(header, key, &[]));
-        }
-        let header = Header { created: Revision(from.natural()?), lease: LeaseId(from.signed()?), ..header };
-        Ok(Record::new(header, key, from.bytes()?))
+        Borrowed::decode_body(from, modified, offset).map(Borrowed::to_record)
     }
 
     pub(crate) fn skip_body(from: &mut Source) -> Result<(), Malformed> {
@@ -240,8 +343,7 @@ impl Record {
     }
 
     pub(crate) fn decode(from: &mut Source) -> Result<Record, Malformed> {
-        let (modified, offset) = (Revision(from.natural()?), from.number()?);
-        Record::decode_body(from, modified, offset)
+        Borrowed::decode(from).map(Borrowed::to_record)
     }
 }
 
@@ -277,6 +379,11 @@ impl Change {
         self.record.bytes() + self.previous.as_ref().map_or(0, Record::bytes)
     }
 
+    /// Whether the value of the version before it is absent.
+    pub(crate) fn lacks_previous(&self) -> bool {
+        self.previous.as_ref().is_some_and(Record::is_absent)
+    }
+
     /// The change as clients see it. This takes several times the memory, so it is made only when it is sent.
     pub fn to_event(&self) -> Event {
         Event {
@@ -302,11 +409,33 @@ mod tests {
             let (record, mut encoded) = (record(value), Vec::new());
             let shown = record.to_key_value();
             assert_eq!((&*shown.key, &*shown.value), (&b"key"[..], value));
-            assert_eq!(shown.value.as_ptr(), record.value().as_ptr());
+            assert_eq!(shown.value.as_ptr(), record.value().unwrap().as_ptr());
             assert_eq!(record.bytes() as usize, KEY_AT + 3 + value.len());
             record.encode(&mut encoded);
             assert_eq!(Record::decode(&mut Source(&encoded)), Ok(record));
         }
+    }
+
+    #[test]
+    fn an_absent_value_counts_as_much_and_is_filled_only_from_the_same_version() {
+        for length in [1, 100, 430, 1024, 2000, 2049] {
+            let whole = record(&vec![7; length]);
+            let (absent, source) =
+                (Record::without_value(whole.header(), b"key", length), whole.borrowed().unwrap());
+            assert_eq!((absent.bytes(), absent.memory_bytes()), (whole.bytes(), whole.memory_bytes()));
+            absent.fill(Borrowed { key: b"kez", ..source });
+            absent.fill(Borrowed { value: &source.value[1..], ..source });
+            absent.fill(Borrowed { header: Header { modified: Revision(9), ..source.header }, ..source });
+            assert_eq!(absent.value(), None);
+            absent.clone().fill(source);
+            assert_eq!(absent, whole);
+        }
+    }
+
+    #[test]
+    #[should_panic = "absent"]
+    fn an_absent_value_is_never_shown() {
+        Record::without_value(Header { version: 1, ..Header::default() }, b"key", 1).to_key_value();
     }
 
     #[test]

@@ -197,6 +197,11 @@ impl Store {
         self.trim_units.start()
     }
 
+    /// Where in the log the last checkpoint point lies. Zero if there has been none since the history began.
+    pub fn last_checkpoint_point(&self) -> LogOffset {
+        self.trim_units.checkpointed
+    }
+
     /// That unit, unless the log has had only one.
     pub fn current_trim_unit(&self) -> Option<&TrimUnit> {
         self.trim_units.current()
@@ -255,8 +260,11 @@ impl Store {
         if let Action::Revoke(lease) = effects.action {
             self.leases.revoke(lease);
         }
-        for (record, _) in &effects.changes {
+        for (record, prev) in &effects.changes {
             let previous = self.set(record.clone());
+            if let (Some(previous), PrevVersion::Inline(copy)) = (&previous, prev) {
+                previous.fill_from(copy);
+            }
             observe(Change { record: record.clone(), previous });
         }
         self.conclude(effects);

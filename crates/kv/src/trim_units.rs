@@ -45,7 +45,7 @@ pub(crate) struct TrimUnits {
     /// Every change above this revision can be read from the log and undone.
     pub floor: Revision,
     /// The start of the last unit that called for a checkpoint.
-    checkpointed: LogOffset,
+    pub checkpointed: LogOffset,
     /// Since then, or since this state was loaded. Checkpoints leave it out: only a leader uses it, as an estimate.
     changes_to_replay: u64,
 }

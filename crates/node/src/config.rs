@@ -63,6 +63,9 @@ pub struct Config {
     pub large_state_bytes: u64,
     /// Checkpoints are put off until replaying the log since the last would take as long as reading this much.
     pub replay_bytes: u64,
+    /// The index gets a delta for this much log, or more with a large state. A node that would read less than this anyway has no
+    /// index. With `None`, index files are neither written nor read.
+    pub index_bytes: Option<u64>,
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
     /// A node that lacks more than this many I/O units of the log may pass over them, and fetch them later.
@@ -107,6 +110,11 @@ impl Config {
     /// memory counts for more than time. The usual state is smaller.
     pub(crate) fn old_version_bytes(&self) -> u64 {
         64 * self.io_unit_bytes
+    }
+
+    /// For a start that would otherwise read so many `bytes` of checkpoint and log.
+    pub(crate) fn is_worth_an_index(&self, bytes: u64) -> bool {
+        self.index_bytes.is_some_and(|least| bytes >= least)
     }
 
     /// `replay_bytes`, but less for a short log, which cannot be trimmed beyond its last checkpoint.
@@ -174,6 +182,7 @@ impl Config {
             max_retain_bytes: 16_000_000_000,
             large_state_bytes: 100_000_000,
             replay_bytes: 600_000_000,
+            index_bytes: Some(16 << 20),
             pin_bytes: 1 << 30,
             far_units: 8,
             io_unit_bytes: 1 << 20,

@@ -28,7 +28,7 @@ pub enum Priority {
     },
     /// Preparing a segment well before the log needs it.
     Room,
-    /// Writing a checkpoint.
+    /// Writing a checkpoint, or reading the values that one needs.
     Checkpoint,
     /// Verifying what nobody has asked for.
     Scrub,

@@ -8,7 +8,7 @@ use crate::service::Service;
 use crate::status::{Headline, Status};
 use bytes::Bytes;
 use caulk_consensus::{Configuration, EntryId, Introduction, LeaderId, Link, Member, Time};
-use caulk_kv::{Credential, WatchRequest};
+use caulk_kv::{Credential, Store, WatchRequest};
 use caulk_storage::Refusal;
 use std::sync::Arc;
 use std::time::Duration;
@@ -167,6 +167,11 @@ impl Node {
     /// The newest entry known to be committed, for a checker.
     pub fn commit(&self) -> EntryId {
         self.replica.last_commit()
+    }
+
+    /// The state in memory and its last entry, for a checker. Its values may be absent.
+    pub fn state(&self) -> Option<(EntryId, &Store)> {
+        self.service.state()
     }
 
     /// The last entry that may have been deleted, for a checker.

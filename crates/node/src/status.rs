@@ -114,7 +114,7 @@ pub struct Status {
     pub verified: bool,
     /// The scrubber may have left some bytes unread for longer than `--scrub-interval`.
     pub scrub_overdue: bool,
-    /// The key-value state is in memory and follows the log.
+    /// The key-value state is in memory, with all its values, and follows the log. A node may serve before that.
     pub loaded: bool,
     /// How far the node has come, while it reads that state from its disk.
     pub loading: Option<LoadProgress>,
@@ -427,6 +427,8 @@ pub struct Counters {
     pub commits_set_aside: u64,
     /// Checkpoints that it has written.
     pub checkpoints_written: u64,
+    /// Times that it has loaded its keys from its index.
+    pub starts_from_index: u64,
     /// Requests that it has answered with an error.
     pub requests_failed: u64,
     /// Writes whose leader failed before it answered, that were not in the log, and were sent to the next.

@@ -17,6 +17,9 @@ use std::time::Duration;
 impl World {
     /// The power can also fail on a machine whose node is already down.
     pub fn kill(&mut self, member: NodeId, kill: Kill) -> Check {
+        if self.is_cold(member) && !matches!(kill, Kill::Crash) {
+            self.tally.add("power losses of a cold node", 1);
+        }
         let was_running = self.end_process(member);
         match kill {
             Kill::Crash if was_running => {

@@ -103,7 +103,10 @@ pub struct Hazards {
     /// A stopped node gets an empty directory, or one that it had before.
     pub remount: u32,
     /// The budget long holds up a serving node's fetch of what it skipped, so that other faults find it without that.
+    /// Or it holds up the reading of values, so that they find it cold.
     pub starve: u32,
+    /// Before a start, an index file is damaged or deleted, or one from another time or member is put there.
+    pub index: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -126,7 +129,8 @@ impl Setup {
             (config.segment_bytes, config.retain_bytes, config.replay_bytes) = (4 << 10, 4 << 10, 0);
         }
         if climate == Climate::Drill {
-            config = Config { retain_bytes: rng.pick(&[64, 128, 1024]) << 10, ..small_config(5) };
+            let retain_bytes = rng.pick(&[64, 128, 1024]) << 10;
+            config = Config { retain_bytes, index_bytes: Some(retain_bytes / 128), ..small_config(5) };
         }
         if climate == Climate::Unruly && rng.percent(80) {
             // Only against the product's own times do 30 s mean much.
@@ -173,6 +177,7 @@ impl Setup {
             Climate::Drill => Hazards { lies: true, ..Hazards::default() },
             Climate::Unruly => Hazards { lies: hazards.lies, garbles: hazards.garbles, ..Hazards::default() },
         };
+        let hazards = Hazards { index: if config.chunk_bytes == 512 { 40 } else { 0 }, ..hazards };
         let members = NodeSet::all(config.initial_cluster.len());
         Setup { members, racks, program: NEW_PROGRAM, hazards, config, timing, load }
     }
@@ -296,9 +301,12 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
         if config.io_unit_bytes <= 2 << 10 { 2 } else { config.background_batch_commands };
     // With the largest, checkpoints are put off as they are in a log of the usual size.
     let replay_bytes = if config.io_unit_bytes > 4 << 10 { config.retain_bytes } else { 0 };
+    // With the largest pins, the log is never long enough for an index.
+    let index_bytes =
+        if config.pin_bytes < 128 << 10 { Some(config.pin_bytes / 16) } else { config.index_bytes };
     // These logs are always busy, for the size of their segments. Some keep no stock, as a quiet one would not.
     let segments_in_stock = if config.pin_bytes > 8 << 10 { 2 } else { 0 };
-    let config = Config { background_batch_commands, replay_bytes, segments_in_stock, ..config };
+    let config = Config { background_batch_commands, replay_bytes, segments_in_stock, index_bytes, ..config };
     if config.chunk_bytes > 128 {
         return config;
     }
@@ -338,6 +346,7 @@ fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {
         linger: rng.pick(&[0, 0, 3, 10]),
         remount: rng.pick(&[0, 0, 0, 0, 10]),
         starve: rng.pick(&[0, 100, 100]),
+        index: 0,
     }
 }
 

@@ -300,6 +300,11 @@ impl Checkpoints {
             .map_or(0, |manifest| manifest.chunks.iter().map(|chunk| u64::from(chunk.length)).sum())
     }
 
+    /// `None` if its manifest cannot be read.
+    pub(crate) fn last_chunk(&self, at: EntryId) -> Option<u32> {
+        Some(self.manifest(at)?.chunks.len() as u32)
+    }
+
     /// Which checkpoint a file is, if its manifest can be read.
     pub(crate) fn identify(&self, name: &str, length: u64) -> Option<EntryId> {
         Some(self.read_manifest(name, length)?.at).filter(|&at| self::name(at) == name)

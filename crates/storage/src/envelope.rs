@@ -1,5 +1,5 @@
 //! The checksummed wrapper around everything that is not a log entry: the metadata, the memo, the repair journal, a
-//! checkpoint's manifest, and entries that were set aside.
+//! checkpoint's manifest, the frames of an index, and entries that were set aside.
 //!
 //! ```text
 //! hash (16 bytes)  magic (7)  version (1)  length of the whole (8)  postcard record  zeros
@@ -10,7 +10,7 @@
 
 use crate::disk::READ_ATTEMPTS;
 use crate::{ClusterId, File};
-use caulk_consensus::Version;
+use caulk_consensus::{Hash, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
@@ -35,6 +35,7 @@ pub enum Purpose {
     Manifest(ClusterId),
     /// Not bound to a cluster, so that such a file can be read wherever it is taken.
     Aside,
+    Index(ClusterId),
 }
 
 impl Purpose {
@@ -46,6 +47,7 @@ impl Purpose {
             Purpose::RepairJournal(cluster) => (cluster, 3),
             Purpose::Manifest(cluster) => (cluster, 4),
             Purpose::Aside => (ClusterId(0), 5),
+            Purpose::Index(cluster) => (cluster, 7),
         };
         cluster.hash(place, bytes).0
     }
@@ -80,6 +82,11 @@ pub fn set_version_and_hash(purpose: Purpose, version: Version, bytes: &mut [u8]
     bytes[VERSION_AT] = version.0;
     let hash = purpose.hash(&bytes[HASH_BYTES..]);
     bytes[..HASH_BYTES].copy_from_slice(&hash);
+}
+
+/// The hash that an envelope begins with.
+pub fn hash_of(envelope: &[u8]) -> Hash {
+    Hash(*envelope.first_chunk().expect("it is an envelope"))
 }
 
 /// The length that `seal` would give with a `unit` of 1.

@@ -4,6 +4,7 @@ use crate::checkpoint::{self, Checkpoints};
 use crate::cursor::Cursor;
 use crate::disk::open_with_retry;
 use crate::identify;
+use crate::index::Indexes;
 use crate::metadata::{self, COPIES, Copy};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{self, Segments};
@@ -124,6 +125,7 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
     let term = metadata.as_ref().map(|metadata| metadata.hard_state.term);
     let scan = scan::scan(&segments, metadata.as_ref(), term, &files, Depth::FULL);
     report.check_log(&segments, &files, metadata.as_ref(), &scan);
+    report.note_indexes(&Indexes { disk: disk.clone(), cluster });
     report.check_checkpoints(disk, cluster, &files, metadata.as_ref());
     Ok(report)
 }
@@ -202,6 +204,17 @@ impl Inspection {
             let name = segments.name(&segment);
             if scan::file_length(files, &name).is_some_and(|length| length > segment.end - segment.start) {
                 self.damage.push(format!("{name} is too long"));
+            }
+        }
+    }
+
+    /// A bad one is no damage, since no start depends on it.
+    fn note_indexes(&mut self, indexes: &Indexes) {
+        for (name, length) in indexes.list() {
+            let sections = indexes.read(&name, |_| true, &mut |_| {});
+            if sections.last().is_none_or(|last| last.end.bytes() < length) {
+                self.notes
+                    .push(format!("{name} is not whole, so the next start may take longer; nothing is lost"));
             }
         }
     }

@@ -26,6 +26,7 @@ mod guard;
 mod header_map;
 mod identify;
 mod image;
+mod index;
 mod inspect;
 mod memo;
 mod metadata;
@@ -57,6 +58,7 @@ pub use entry::{Content, Entry, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES, configu
 pub use failure::Failure;
 pub use guard::Guard;
 pub use identify::{HINTS, Membership, PACKED_BACKUP, Refusal};
+pub use index::{IndexEnd, IndexLabel, IndexSection, Indexes};
 pub use inspect::{Inspection, inspect};
 pub use metadata::Owner;
 pub use reader::{ReadError, Reader, Suspect};

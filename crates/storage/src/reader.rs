@@ -86,6 +86,11 @@ impl Reader {
         self.checkpoints.bytes(at)
     }
 
+    /// The number of a checkpoint's last chunk.
+    pub fn last_chunk(&self, at: EntryId) -> Result<u32, ReadError> {
+        self.checkpoints.last_chunk(at).ok_or(ReadError::Suspect(Suspect::Checkpoint { at, chunk: 0 }))
+    }
+
     /// These chunks of a checkpoint, as far as it has them. Chunk 0 is the manifest.
     pub fn chunks(
         &self,

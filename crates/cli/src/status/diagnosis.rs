@@ -410,6 +410,7 @@ impl Heard<'_> {
                 State::Lost => "reports a loss",
                 State::Waiting if self.0.iter().any(|node| node.takes_writes) => "is waiting",
                 State::Serving if !node.damage.is_empty() => "has damage",
+                State::Serving if node.takes_writes && !node.loaded => "is reading its values",
                 State::Serving if node.role == Role::Leader && !node.loaded => "is loading its keys",
                 State::Waiting | State::Serving | State::Removed => return None,
             };

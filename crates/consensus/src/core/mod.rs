@@ -141,7 +141,8 @@ impl Consensus {
     /// Whether the state is loaded and the disk has room. A leader should have both.
     pub fn set_fitness(&mut self, loaded: Loaded, has_room: bool) {
         self.cx.loaded = loaded;
-        self.cx.fitness = Fitness { loaded: loaded.can_execute_writes(), has_room, ..Fitness::default() };
+        let (loaded, has_history) = (loaded.can_execute_writes(), loaded != Loaded::Cold);
+        self.cx.fitness = Fitness { loaded, has_room, has_history, ..Fitness::default() };
     }
 
     /// The state needs no entry up to `applied` any more. Those that arrive stay in memory until then, within a bound.

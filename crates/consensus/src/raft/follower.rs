@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::hard_state::Halt;
 use crate::message::{Ack, Append, AppendPayload, Note, Reply};
 use crate::repair::Repair;
-use crate::{Batch, Configurations, EntryId, EntryRange, Event, LeaderId, Member, Term, Time};
+use crate::{Batch, Configurations, EntryId, EntryRange, Event, LeaderId, Loaded, Member, Term, Time};
 use std::time::Duration;
 
 /// R14: a suspicion was false if the leader is heard again within this time.
@@ -196,8 +196,12 @@ impl Follower {
 
     pub fn campaign_within(&mut self, delay: Duration, cx: &Context) {
         // Voting does not wait for the state to load, but those who have it get a head start.
-        let is_fit = cx.fitness.loaded && cx.fitness.has_room || cx.log.configuration().is_lone();
-        let handicap = if is_fit { Duration::ZERO } else { cx.config.heartbeat_interval };
+        let handicap = match cx.loaded {
+            _ if cx.log.configuration().is_lone() => Duration::ZERO,
+            Loaded::Whole if cx.fitness.has_room => Duration::ZERO,
+            Loaded::Cold if cx.fitness.has_room => cx.config.heartbeat_interval / 2,
+            _ => cx.config.heartbeat_interval,
+        };
         if self.leader.is_none() {
             self.until = self.until.min(self.holds_back_until.max(cx.now + delay + handicap));
         }

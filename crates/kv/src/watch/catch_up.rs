@@ -1,7 +1,7 @@
 //! How unsynced watchers become synced again. Those that can share one pass over history do.
 
 use super::index::Index;
-use super::{LeftInLog, State, WatchNews, Watchers};
+use super::{LeftInLog, State, WatchNews, Watcher, Watchers};
 use crate::api::Revision;
 use crate::recent::Recent;
 use crate::record::Change;
@@ -48,7 +48,7 @@ impl Watchers {
     pub fn start_catch_up(&mut self) -> Option<CatchUp> {
         self.turn = *self.ready.range(self.turn + 1..).next().or(self.ready.first())?;
         let first = self.watchers[&self.turn].next;
-        self.enlist(|next| next >= first)
+        self.enlist(|watcher| watcher.next >= first)
     }
 
     /// Delivers what was read. `changes` are all those that it wants, from its `first` revision to the one
@@ -118,16 +118,15 @@ impl Watchers {
                 self.ready.insert(number);
             }
         }
-        if let Some(catch_up) = self.enlist(|next| recent.holds_from(next)) {
+        if let Some(catch_up) = self.enlist(|it| it.next > it.lacking && recent.holds_from(it.next)) {
             let changes = recent.from(catch_up.first).expect("its members were chosen so");
             self.finish_catch_up(catch_up, changes, Revision(self.revision.0 + 1));
         }
     }
 
-    /// Takes the ready watchers whose next revision passes `test`.
-    fn enlist(&mut self, test: impl Fn(Revision) -> bool) -> Option<CatchUp> {
-        let members: Vec<u64> =
-            self.ready.extract_if(.., |number| test(self.watchers[number].next)).collect();
+    /// Takes the ready watchers that pass `test`.
+    fn enlist(&mut self, test: impl Fn(&Watcher) -> bool) -> Option<CatchUp> {
+        let members: Vec<u64> = self.ready.extract_if(.., |number| test(&self.watchers[number])).collect();
         let first = members.iter().map(|number| self.watchers[number].next).min()?;
         let (mut index, mut with_previous) = (Index::default(), Index::default());
         for &number in &members {

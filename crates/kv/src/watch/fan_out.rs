@@ -35,6 +35,8 @@ struct Budget<'a> {
     /// The revision that is being shown, and its keys in order if it is large.
     revision: Revision,
     large_keys: Vec<&'a [u8]>,
+    /// A value that it replaced is absent.
+    lacks_previous: bool,
 }
 
 /// What a pass does with one watcher and one change.
@@ -44,6 +46,8 @@ enum Verdict {
     /// It becomes unsynced, and waits for its turn or for room in its stream.
     Postpone,
     Block,
+    /// It becomes unsynced, and reads this revision from the log, which has what that replaced.
+    SendToLog,
 }
 
 impl<'a> Budget<'a> {
@@ -53,6 +57,7 @@ impl<'a> Budget<'a> {
         if std::mem::replace(&mut self.revision, revision) != revision {
             let changes = rest.take_while(|change| change.record.revision() == revision);
             self.large_keys.clear();
+            self.lacks_previous = changes.clone().any(Change::lacks_previous);
             if changes.clone().nth(LARGE_REVISION).is_some() {
                 self.large_keys.extend(changes.map(|change| change.record.key()));
                 self.large_keys.sort_unstable();
@@ -90,6 +95,8 @@ impl Watcher {
         let goes_on = if wants { Verdict::Show } else { Verdict::Skip };
         if self.has_begun(budget.revision) {
             goes_on
+        } else if wants && watch.prev_kv && budget.lacks_previous {
+            Verdict::SendToLog
         } else if wants && is_stream_full {
             Verdict::Block
         } else if budget.spend_looks(looks) && (!wants || budget.spend_large_events(&watch.keys)) {
@@ -122,7 +129,13 @@ impl Watchers {
         let [looks, large_events] =
             [WINDOW_BYTES_PER_LOOK, WINDOW_BYTES_PER_LARGE_EVENT].map(|each| (self.window / each) as usize);
         let looks = if self.is_in_background { LOOKS_IN_BACKGROUND * looks } else { looks };
-        let mut budget = Budget { looks, large_events, revision: Revision(0), large_keys: Vec::new() };
+        let mut budget = Budget {
+            looks,
+            large_events,
+            revision: Revision(0),
+            large_keys: Vec::new(),
+            lacks_previous: false,
+        };
         let (mut told, mut left_behind, mut rest) = (Vec::new(), Vec::new(), changes.clone());
         let mut twins = Twins::new(changes);
         while let Some(change) = rest.clone().next().filter(|_| !index.is_empty()) {
@@ -138,6 +151,10 @@ impl Watchers {
                 match watcher.judge(change, self.room.is_full(stream), &mut budget) {
                     Verdict::Skip => continue,
                     Verdict::Postpone => self.waiting.push_back(number),
+                    Verdict::SendToLog => {
+                        watcher.lacking = revision;
+                        self.waiting.push_back(number);
+                    }
                     Verdict::Block => self.room.block(watcher.stream, stream, number),
                     Verdict::Show => {
                         if watcher.gathered.1 >= self.window / 4 && !watcher.has_begun(revision) {

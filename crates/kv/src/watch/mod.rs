@@ -93,6 +93,8 @@ struct Watcher {
     state: State,
     /// It needs nothing older. Not kept up to date while it is synced.
     next: Revision,
+    /// Memory lacked a previous value of this revision, so it must have that from the log.
+    lacking: Revision,
     /// Whole revisions that are about to become a message, and their weight.
     gathered: (Vec<Arc<Change>>, u64),
     /// It has had no events since the last periodic progress.
@@ -283,6 +285,7 @@ impl Watchers {
             watch,
             state: State::Synced,
             next,
+            lacking: Revision(0),
             gathered: (Vec::new(), 0),
             quiet: true,
         };

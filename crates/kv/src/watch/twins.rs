@@ -19,10 +19,12 @@ impl<'a, I: Iterator<Item = &'a Change> + Clone> Twins<'a, I> {
         Twins { changes, firsts: None }
     }
 
-    /// A change at or below `compacted` does not show what it replaced.
+    /// A change at or below `compacted` does not show what it replaced. Nor does one whose previous value is absent, so that
+    /// is only for watchers that do not ask for it.
     pub fn as_event(&mut self, change: &'a Change, compacted: Revision) -> Change {
         let first = if is_second(change) { self.first_to(change).unwrap_or(change) } else { change };
-        let previous = first.previous.clone().filter(|_| change.record.revision() > compacted);
+        let previous =
+            first.previous.clone().filter(|old| change.record.revision() > compacted && !old.is_absent());
         Change { record: change.record.clone(), previous }
     }
 

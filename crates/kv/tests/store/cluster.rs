@@ -1,5 +1,6 @@
 //! A store that executes, another that applies, and the log between them, which really loses what is trimmed.
 
+use crate::index::Files;
 use bytes::Bytes;
 use caulk_kv::*;
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ pub struct Cluster {
     pub log: BTreeMap<LogOffset, Vec<u8>>,
     pub end: LogOffset,
     pub lease_clock: Duration,
+    pub files: Files,
 }
 
 pub fn load(chunks: impl IntoIterator<Item = Vec<u8>>) -> Result<Store, Malformed> {
@@ -27,6 +29,7 @@ impl Cluster {
         let (leader, follower, recent) = (Store::default(), Store::default(), Recent::new(Revision(1)));
         let deletions = Deletions::new(Revision(1), 200);
         Cluster {
+            files: Files::new(&leader),
             leader,
             follower,
             recent,
@@ -67,16 +70,18 @@ impl Cluster {
                 }
                 Err(NotRun::Refused(error)) => return Err(error),
                 Err(NotRun::Needs(keys, revision)) => views.push(self.view(&keys, revision)),
+                Err(NotRun::Absent(absent)) => self.files.fill(absent.records()),
             }
         }
     }
 
     /// The follower must be able to tell what the leader answered.
-    fn check_rebuild(&self, command: &Command, effects: &Effects, response: &Response) {
+    fn check_rebuild(&mut self, command: &Command, effects: &Effects, response: &Response) {
         let mut views = Vec::new();
         loop {
             match effects.rebuild_response(command, &views) {
                 Err(NotRebuilt::Needs(keys, revision)) => views.push(self.view(&keys, revision)),
+                Err(NotRebuilt::Absent(absent)) => self.files.fill(absent.records()),
                 rebuilt => return assert_eq!(rebuilt.as_ref(), Ok(response), "{command:#?}"),
             }
         }
@@ -123,6 +128,7 @@ impl Cluster {
             self.recent.push(change);
         };
         self.follower.apply(&decoded, observe).unwrap();
+        self.files.note(&decoded, &payload);
         let offset = self.end;
         self.end += payload.len() as u64;
         self.log.insert(offset, payload);

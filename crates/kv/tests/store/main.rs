@@ -3,6 +3,7 @@
 mod cluster;
 mod commands;
 mod gaps;
+mod index;
 mod limits;
 mod model;
 mod old_revisions;

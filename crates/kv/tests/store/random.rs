@@ -9,6 +9,8 @@ pub struct Run {
     pub cluster: Cluster,
     pub model: Model,
     pub random: Random,
+    /// Now and then the leader is loaded from a checkpoint, which cannot be made of a cold store.
+    pub reloads: bool,
     /// Reads that the model could answer and the trimmed log could not.
     beyond_history: usize,
 }
@@ -16,7 +18,7 @@ pub struct Run {
 impl Run {
     pub fn new(seed: u64) -> Run {
         let random = Random { rng: fastrand::Rng::with_seed(seed), revision: Revision(1) };
-        Run { cluster: Cluster::new(), model: Model::new(), random, beyond_history: 0 }
+        Run { cluster: Cluster::new(), model: Model::new(), random, reloads: true, beyond_history: 0 }
     }
 
     pub fn step(&mut self) {
@@ -26,6 +28,7 @@ impl Run {
             4 => cluster.trim(),
             5 => cluster.both(Store::apply_leader_change),
             6 => cluster.tick(1),
+            7 if !self.reloads => {}
             7 => cluster.leader = load(cluster.follower.chunks(64)).unwrap(),
             8..30 => cluster.recent.shrink_to(500),
             _ if command.validate(128).is_err() => {}

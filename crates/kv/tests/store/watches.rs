@@ -106,7 +106,9 @@ impl Watching {
     fn read_log(&mut self) {
         if let Some(catch_up) = self.reading.take() {
             let (cluster, first) = (&self.run.cluster, catch_up.first);
-            let hash = cluster.follower.read(&Command::Hash(Revision((first.0 - 1).max(1))), &[]);
+            // A watch may begin at the very revision of a compaction.
+            let before = if first.0 == self.run.model.compacted { first.0 } else { (first.0 - 1).max(1) };
+            let hash = cluster.follower.read(&Command::Hash(Revision(before)), &[]);
             let gone = hash == Err(NotRun::Refused(Error::Compacted)) && !cluster.log.contains_key(&0);
             let next =
                 Revision(if gone { first.0 } else { (first.0 + 10).min(self.watchers.revision().0 + 1) });
@@ -122,8 +124,18 @@ impl Watching {
 
 #[test]
 fn every_watcher_gets_its_events_once_and_in_order() {
+    watch_at_random(false);
+}
+
+#[test]
+fn so_it_does_with_their_previous_values_while_those_are_absent() {
+    watch_at_random(true);
+}
+
+fn watch_at_random(goes_cold: bool) {
     for seed in 0..60 {
-        let (run, watchers, clients) = (Run::new(seed), Watchers::new(WINDOW), BTreeMap::new());
+        let (mut run, watchers, clients) = (Run::new(seed), Watchers::new(WINDOW), BTreeMap::new());
+        run.reloads = !goes_cold;
         let mut test =
             Watching { run, watchers, clients, unsent: [0; 3], reading: None, reads_of_the_log: 0 };
         for _ in 0..2500 {
@@ -134,6 +146,7 @@ fn every_watcher_gets_its_events_once_and_in_order() {
                 4..20 if stream > 0 || test.run.random.one_in(20) => test.drain(stream),
                 20..30 => test.read_log(),
                 30..50 => test.advance(),
+                50 if goes_cold => drop(test.run.cluster.go_cold(false)),
                 _ => test.run.step(),
             }
         }

@@ -9,6 +9,7 @@ mod changes;
 mod damaged_outages;
 mod forced_recovery;
 mod forgetting;
+mod index;
 mod leader_loss;
 mod loss;
 mod moved_disks;

@@ -5,10 +5,10 @@ use crate::api::Chunks;
 use crate::packet::Packet;
 use bytes::Bytes;
 use caulk_consensus::{
-    Batch, Change, ChangeError, Condition, Configuration, Consensus, EntryId, EntryRange, LeaderId, Loaded,
-    Log, Member, Step, Time,
+    Batch, Chain, Change, ChangeError, Condition, Configuration, Consensus, EntryId, EntryRange, LeaderId,
+    Loaded, Log, Member, Step, Time,
 };
-use caulk_storage::{Draft, Failure, Reader, Suspect};
+use caulk_storage::{Draft, Failure, Indexes, Reader, Suspect};
 use std::sync::Arc;
 
 impl Replica {
@@ -230,6 +230,22 @@ impl Replica {
     /// The newest whole checkpoint from which the held log leads on; `EntryId::GENESIS` for the empty state.
     pub fn rebuild_from(&self) -> Option<EntryId> {
         self.log()?.rebuild_from()
+    }
+
+    /// The history from there to the commit.
+    pub fn committed_since_base(&self) -> Option<Chain> {
+        let (log, base) = (self.log()?, self.rebuild_from()?);
+        (base.end <= log.commit().end).then(|| log.chain().up_to(log.commit()).starting_at(base))
+    }
+
+    pub fn indexes(&self) -> Option<Indexes> {
+        self.opened().map(|open| open.storage.indexes())
+    }
+
+    /// The same and a name for a new file, if the disk has so many `bytes` to spare.
+    pub fn room_for_index(&mut self, bytes: u64) -> Option<(Indexes, String)> {
+        let Life::Open(open) = &mut self.life else { return None };
+        open.can_spare(&self.context, bytes).then(|| (open.storage.indexes(), open.storage.temporary_name()))
     }
 
     /// Writes the state after the committed entry `at`, in the background. While one is being written, only

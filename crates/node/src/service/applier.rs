@@ -6,6 +6,9 @@
 //! the moment of its election. A single entry that is much work, such as the deletion of a million
 //! keys, is also applied by a job, so that the node goes on with heartbeats and replication meanwhile.
 //!
+//! If the node has an index, it loads that instead of the checkpoint, and replays only what follows. The state is then cold until the
+//! warmer has read its values.
+//!
 //! What arrives during the loading waits in memory, so only the log from before is read. A follower's jobs read that with what
 //! the clients leave of the machine's budget.
 //!
@@ -23,6 +26,7 @@
 //! entries can be deferred for a few steps, until the node would otherwise be waiting for its peers.
 
 use super::Finished;
+use super::index::{Attempt, IndexWriter, Started, Warmed, Warmer, Warmth};
 use super::load_meter::LoadMeter;
 use super::outbox::Outbox;
 use super::spill::Spill;
@@ -80,6 +84,12 @@ pub(super) struct Applier {
     spill: Spill,
     /// For the job to see.
     leads: Arc<AtomicBool>,
+    pub index: IndexWriter,
+    /// The index files have been tried with this checkpoint.
+    index_tried_with: Option<EntryId>,
+    /// While the state is cold.
+    warmer: Option<Warmer>,
+    warm_at: Time,
 }
 
 pub(super) struct Loading {
@@ -129,6 +139,10 @@ impl Applier {
             checkpoint_points_passed: 0,
             spill: Spill::default(),
             leads: Arc::default(),
+            index: IndexWriter::default(),
+            index_tried_with: None,
+            warmer: None,
+            warm_at: Time::MAX,
         }
     }
 
@@ -140,16 +154,27 @@ impl Applier {
         &self.recent
     }
 
+    /// Whether the state follows the log. It may be cold.
     pub fn is_loaded(&self) -> bool {
-        self.loaded.holds_whole_state()
+        self.loaded.can_execute_writes()
+    }
+
+    /// Whether values may be absent.
+    pub fn is_cold(&self) -> bool {
+        self.warmer.is_some()
+    }
+
+    pub fn warm_state(&self) -> Option<&State> {
+        self.state().filter(|_| !self.is_cold())
     }
 
     pub fn progress(&self) -> Option<LoadProgress> {
-        self.meter.progress()
+        let warming = self.warmer.as_ref().zip(self.state());
+        self.meter.progress().or(warming.map(|(warmer, state)| warmer.progress(state.store.bytes())))
     }
 
     pub fn deadline(&self) -> Time {
-        self.wake
+        self.wake.min(self.warm_at)
     }
 
     /// Later changes are kept afresh.
@@ -198,25 +223,36 @@ impl Applier {
             self.wake = self.retry_at;
             return;
         }
-        if self.state.is_none() && self.loading.is_none() && replica.rebuild_from() == Some(EntryId::GENESIS)
-        {
-            self.adopt(State::new(Store::default(), EntryId::GENESIS, config.io_unit_bytes));
+        self.end_warming(config, replica, out);
+        if self.state.is_none() && self.loading.is_none() {
+            self.try_index(config, replica, out);
+            if !self.working && replica.rebuild_from() == Some(EntryId::GENESIS) {
+                self.adopt(State::new(Store::default(), EntryId::GENESIS, config.io_unit_bytes));
+            }
         }
         let follows = self.apply_from_memory(config, replica, out, known);
         if follows {
             self.checkpoint_points_passed = 0;
             self.spill.reset();
-        } else {
+        } else if !self.working {
             self.start_job(Replay::OnACopy, config, replica, out);
         }
-        if self.is_loaded() != follows {
-            self.loaded = if follows { Loaded::Whole } else { Loaded::No };
-            replica.set_loaded(self.loaded);
+        let loaded = match follows {
+            true if self.is_cold() => Loaded::Cold,
+            true => Loaded::Whole,
+            false => Loaded::No,
+        };
+        if std::mem::replace(&mut self.loaded, loaded) != loaded {
+            replica.set_loaded(loaded);
             if follows {
                 self.meter.reset();
             }
         }
+        if let Some(state) = self.state.as_ref().filter(|_| follows) {
+            self.index.step(state, self.warmer.is_some(), config, replica, out);
+        }
         if let Some(state) = self.state.as_ref().filter(|state| state.at != EntryId::GENESIS)
+            && !self.is_cold()
             && replica.wants_checkpoint(state.at, state.store.bytes())
         {
             if now >= self.offer_at {
@@ -225,6 +261,84 @@ impl Applier {
             }
             self.wake = self.wake.min(self.offer_at);
         }
+    }
+
+    fn try_index(&mut self, config: &Config, replica: &Replica, out: &mut Outbox) {
+        let Some((base, reader)) = replica.rebuild_from().zip(replica.reader()) else { return };
+        let checkpoint_bytes = || if base == EntryId::GENESIS { 0 } else { reader.checkpoint_bytes(base) };
+        if self.index_tried_with.replace(base) != Some(base)
+            && config.is_worth_an_index(replica.end().end - base.end + checkpoint_bytes())
+            && let Some(attempt) = Attempt::new(replica, config.io_unit_bytes)
+        {
+            // An index is small, and leaves little to replay.
+            let priority = loading_priority(0, replica);
+            self.spawn("start", priority, out, move |pace| Finished::Start(attempt.run(pace).map(Box::new)));
+            self.working = true;
+        }
+    }
+
+    pub fn finish_start(
+        &mut self,
+        started: Option<Box<Started>>,
+        config: &Config,
+        replica: &mut Replica,
+        out: &mut Outbox,
+    ) {
+        (self.working, self.wake) = (false, Time::ZERO);
+        let Some(Started { cold, owed, last }) = started.map(|started| *started) else { return };
+        let text = format!(
+            "has {} keys from its index, and reads their values as it serves",
+            cold.store.key_count()
+        );
+        out.push(Output::Notice { level: Level::Info, text });
+        out.starts_from_index += 1;
+        self.warmer = Some(Warmer::new(last.at, cold.absent, owed));
+        self.adopt(State::new(cold.store, last.at, config.io_unit_bytes));
+        self.index.resume(last);
+        self.go_on_unseen(config, replica, out);
+    }
+
+    /// Call it at the end of each step, when commands have said what they lack.
+    pub fn warm(&mut self, config: &Config, replica: &Replica, out: &mut Outbox) {
+        let asked = std::mem::take(&mut out.absent);
+        self.warm_at = self.warmer.as_mut().map_or(Time::MAX, |warmer| {
+            asked.into_iter().for_each(|absent| warmer.ask(absent));
+            warmer.step(self.state.as_ref(), config, replica, out)
+        });
+    }
+
+    /// Returns whether a command that waits for values may now run.
+    pub fn finish_warming(
+        &mut self,
+        warmed: Warmed,
+        config: &Config,
+        replica: &mut Replica,
+        out: &mut Outbox,
+    ) -> bool {
+        let Some(warmer) = &mut self.warmer else {
+            out.discard(warmed);
+            return true;
+        };
+        warmer.finish(warmed, config, replica, out)
+    }
+
+    /// No job may have the state.
+    fn end_warming(&mut self, config: &Config, replica: &mut Replica, out: &mut Outbox) {
+        let Some(mut warmer) = self.warmer.take_if(|warmer| warmer.warmth() != Warmth::Cold) else { return };
+        if warmer.warmth() == Warmth::Contradicted {
+            let text = "its index names a value that its checkpoint and log lack. Nothing is lost, and it loads its \
+                        state again from those; report this as a bug";
+            out.push(Output::Notice { level: Level::Error, text: text.into() });
+            self.index_tried_with = replica.rebuild_from();
+            self.index.give_up();
+            out.discard(self.state.take());
+        } else {
+            out.push(Output::Notice { level: Level::Info, text: "has all its values in memory".into() });
+            if let Some((at, store)) = warmer.owed.take() {
+                write_checkpoint(&store, at, config, replica);
+            }
+        }
+        out.discard(warmer);
     }
 
     /// Returns false if the state is missing, or what it needs next is not in memory and not on its way there.
@@ -287,17 +401,9 @@ impl Applier {
             self.wake = replica.now() + config.heartbeat_interval;
             return;
         }
-        let priority = match replica.leader() {
-            Some((leader, _)) if leader == replica.me() => Priority::Client,
-            Some(_) => {
-                let at = self.state.as_ref().map(|state| state.at).or(replica.rebuild_from());
-                Priority::Loading {
-                    behind_bytes: replica.commit().end.saturating_sub(at.map_or(0, |at| at.end)),
-                }
-            }
-            // This node may be elected, but no election happens before the repairs that make a quorum.
-            None => Priority::Quorum { lacking_bytes: u64::MAX },
-        };
+        let at = self.state.as_ref().map(|state| state.at).or(replica.rebuild_from());
+        let priority =
+            loading_priority(replica.commit().end.saturating_sub(at.map_or(0, |at| at.end)), replica);
         let units = if replica.leader().is_some() { IO_UNITS_PER_JOB } else { IO_UNITS_PER_LEADERLESS_JOB };
         let (io_unit, log_after) =
             (config.io_unit_bytes, |at: EntryId| replica.end().end.saturating_sub(at.end));
@@ -350,7 +456,7 @@ impl Applier {
             return None;
         }
         if let Some(old) = self.state.take() {
-            out.discard(old);
+            out.discard((old, self.warmer.take()));
         }
         let bytes_left = reader.checkpoint_bytes(at);
         Some(Box::new(Loading {
@@ -375,8 +481,15 @@ impl Applier {
             out.discard(old);
         }
         self.conclude(*progress.tasks, progress.failure, config, replica, out);
+        if is_unseen {
+            self.go_on_unseen(config, replica, out);
+        }
+    }
+
+    /// For a state that nobody has seen yet.
+    fn go_on_unseen(&mut self, config: &Config, replica: &mut Replica, out: &mut Outbox) {
         let near_end = replica.commit().end.saturating_sub(IO_UNITS_PER_STEP * config.io_unit_bytes);
-        if is_unseen && self.state.as_ref().is_some_and(|state| state.at.end < near_end) {
+        if self.state.as_ref().is_some_and(|state| state.at.end < near_end) {
             self.start_job(Replay::InPlace, config, replica, out);
         }
     }
@@ -397,9 +510,15 @@ impl Applier {
         if let Some(state) = &self.state {
             replica.set_applied(state.at);
         }
+        // No section is written until the state follows the log, and its snapshot would be kept for that long.
+        let point =
+            tasks.checkpoint.as_ref().filter(|(at, store)| !would_keep_too_much(store, *at, config, replica));
+        self.index.note(point, tasks.changed, config);
         if let Some((at, store)) = tasks.checkpoint {
             self.checkpoint_points_passed = self.checkpoint_points_passed.saturating_add(1);
-            if leads(replica) && would_keep_too_much(&store, at, config, replica) {
+            if let Some(warmer) = &mut self.warmer {
+                warmer.owed.replace((at, store)).into_iter().for_each(|older| out.discard(older));
+            } else if leads(replica) && would_keep_too_much(&store, at, config, replica) {
                 out.discard(store);
             } else {
                 write_checkpoint(&store, at, config, replica);
@@ -427,6 +546,15 @@ impl Applier {
 
 fn write_checkpoint(store: &Store, at: EntryId, config: &Config, replica: &mut Replica) {
     replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes)), store.bytes());
+}
+
+fn loading_priority(behind_bytes: u64, replica: &Replica) -> Priority {
+    match replica.leader() {
+        Some(_) if leads(replica) => Priority::Client,
+        Some(_) => Priority::Loading { behind_bytes },
+        // This node may be elected, but no election happens before the repairs that make a quorum.
+        None => Priority::Quorum { lacking_bytes: u64::MAX },
+    }
 }
 
 fn leads(replica: &Replica) -> bool {

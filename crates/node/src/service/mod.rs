@@ -9,6 +9,7 @@
 //! - A linearizable read asks the leader for a read index, as in Raft, and then runs on this node's state. A
 //!   node that cannot run the read forwards that too.
 //! - [`watches`] follow the state. Whatever is older than memory holds is read from the log, by [`history`].
+//! - A node starts from its [`index`], and reads the values afterwards.
 
 mod applier;
 mod calls;
@@ -16,6 +17,7 @@ mod commit_lag;
 mod denials;
 mod forwarder;
 mod history;
+mod index;
 mod leader;
 mod lease_clock;
 mod lent_watchers;
@@ -44,9 +46,10 @@ use applier::{Applier, Progress};
 use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult, Searched};
 use caulk_consensus::{EntryId, Member, Time};
-use caulk_kv::{Credential, Revision, WatchRequest, Watchers};
+use caulk_kv::{Credential, Revision, Store, WatchRequest, Watchers};
 use commit_lag::CommitLag;
 use forwarder::{ForwardMessage, ForwardRequest, Forwarder};
+use index::{Started, Warmed, Written};
 use leader::Leader;
 use outbox::Outbox;
 use proposer::{BatchBuilder, Inheritance};
@@ -86,6 +89,9 @@ struct Context<'a> {
 /// The result of one of the service's jobs.
 enum Finished {
     Applying(Progress),
+    Start(Option<Box<Started>>),
+    Index(Option<Written>),
+    Warming(Warmed),
     Batch(Box<BatchBuilder>),
     Inherited(Inheritance),
     Read { call: u64, result: ReadResult },
@@ -170,6 +176,17 @@ impl Service {
             Some(Finished::Applying(progress)) => {
                 self.applier.finish(progress, &self.config, replica, &mut self.out)
             }
+            Some(Finished::Start(started)) => {
+                self.applier.finish_start(started, &self.config, replica, &mut self.out)
+            }
+            Some(Finished::Index(written)) => self.applier.index.finish(written, &self.config, replica),
+            Some(Finished::Warming(warmed)) => {
+                let has_filled = self.applier.finish_warming(warmed, &self.config, replica, &mut self.out);
+                if has_filled {
+                    self.calls.handle_view();
+                    self.leader.unblock();
+                }
+            }
             Some(Finished::Batch(builder)) => {
                 let (handlers, mut cx) = self.enter(replica);
                 handlers.leader.finish_batch(*builder, &mut cx);
@@ -204,8 +221,14 @@ impl Service {
 
     pub fn step(&mut self, replica: &mut Replica) {
         self.follow_era(replica);
+        let was_cold = self.applier.is_cold();
         if !(self.has_urgent_work(replica) && self.applier.defer(&self.config, replica)) {
             self.applier.step(&self.config, replica, &mut self.out, |entry| self.leader.take_effects(entry));
+        }
+        if was_cold && !self.applier.is_cold() {
+            // They may have versions that are absent for good, which nothing will now read.
+            self.views.forget_all(&mut self.out);
+            self.calls.handle_view();
         }
         if let Some(state) = self.applier.state() {
             replica.follow_authentication(state.at.index, state.store.is_auth_enabled());
@@ -224,6 +247,7 @@ impl Service {
         cx.views.forget_unused(cx.applier.state(), cx.out, cx.now);
 
         self.forwarder.flush(self.config.io_unit_bytes, |to, batch| replica.send_forward_batch(to, batch));
+        self.applier.warm(&self.config, replica, &mut self.out);
         self.applier.shrink_recent(&self.config, &mut self.out);
         self.out.has_replied = false;
     }
@@ -259,10 +283,14 @@ impl Service {
         parts.into_iter().fold(self.views.deadline(), Time::min)
     }
 
-    /// The last entry applied to the state in memory.
+    /// The last entry applied to the state in memory, unless that is cold.
     pub fn applied(&mut self, replica: &mut Replica) -> Option<EntryId> {
         self.follow_era(replica);
-        self.applier.state().map(|state| state.at)
+        self.applier.warm_state().map(|state| state.at)
+    }
+
+    pub fn state(&self) -> Option<(EntryId, &Store)> {
+        self.applier.state().map(|state| (state.at, &state.store))
     }
 
     /// The newest that a client can have seen here. A write can be answered a moment before it is applied.
@@ -283,17 +311,18 @@ impl Service {
     }
 
     pub fn describe(&self, replica: &Replica, status: &mut Status) {
-        status.restart_is_safe = replica.is_restart_safe(self.applier.state().map(|state| state.at));
-        status.loaded = self.applier.is_loaded();
+        status.restart_is_safe = replica.is_restart_safe(self.applier.warm_state().map(|state| state.at));
+        status.loaded = self.applier.is_loaded() && !self.applier.is_cold();
         status.loading = self.applier.progress();
         // A leader executes each write against its state.
-        status.takes_writes &= status.loaded;
+        status.takes_writes &= self.applier.is_loaded();
         (status.revision, status.auth_enabled) = (self.revision().0, self.is_auth_enabled());
         status.quota_bytes = self.config.quota_bytes;
         status.retain_time_s = self.config.retain_time.as_secs();
         status.watches = self.watches.count() as u64;
         status.pending_requests = self.calls.count() as u64;
         status.counters.requests_failed = self.out.requests_failed;
+        status.counters.starts_from_index = self.out.starts_from_index;
         status.counters.writes_resent = self.out.writes_resent;
         status.counters.responses_rebuilt = self.out.responses_rebuilt;
         if let Some(state) = self.applier.state() {

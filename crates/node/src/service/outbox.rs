@@ -4,7 +4,7 @@ use super::Finished;
 use super::lost_revisions::LostRevisions;
 use crate::api::{Error, Output, Reply, RequestId};
 use crate::job::{Done, Job, Pace, Priority};
-use caulk_kv::{Revision, Store};
+use caulk_kv::{Absent, Revision, Store};
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -18,9 +18,12 @@ pub(super) struct Outbox {
     pub shown: Revision,
     lost_revisions: LostRevisions,
     pub requests_failed: u64,
+    pub starts_from_index: u64,
     /// Of the writes whose leader failed, those that were not in the log, and those that were.
     pub writes_resent: u64,
     pub responses_rebuilt: u64,
+    /// What commands have been found to lack since the last step.
+    pub absent: Vec<Absent>,
     /// A reply has been made since the last step.
     pub has_replied: bool,
 }

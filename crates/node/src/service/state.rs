@@ -1,7 +1,7 @@
 //! The store as of one committed entry, and what each kind of entry does to it.
 
 use caulk_consensus::{EntryId, Index, LeaderId, Offset, leaps_in_doubt};
-use caulk_kv::{Change, Deletions, Effects, Malformed, Record, Store};
+use caulk_kv::{Change, Deletions, Effects, Malformed, Record, Store, Trail};
 use caulk_storage::{Content, Entry};
 use std::collections::VecDeque;
 
@@ -35,6 +35,21 @@ pub(super) struct State {
 pub(super) struct LogTasks {
     pub checkpoint: Option<(EntryId, Store)>,
     pub trim: Option<EntryId>,
+    /// For the index: all that followed `checkpoint`, or else all that was applied.
+    pub changed: Option<Changed>,
+}
+
+/// Every change that the entries between these two made to keys.
+pub(super) struct Changed {
+    pub after: EntryId,
+    pub last: EntryId,
+    pub trail: Trail,
+}
+
+impl Changed {
+    pub fn after(after: EntryId) -> Changed {
+        Changed { after, last: after, trail: Trail::default() }
+    }
 }
 
 /// What became of an entry that this node proposed.
@@ -98,6 +113,7 @@ impl State {
         mut observe: impl FnMut(Change),
     ) -> Result<(), Malformed> {
         assert_eq!(entry.parent, self.at, "the log does not lead on from what was applied");
+        let changed = tasks.changed.get_or_insert_with(|| Changed::after(entry.parent));
         match &entry.content {
             Content::Opening(version) => {
                 self.store.apply_leader_change();
@@ -117,6 +133,7 @@ impl State {
                 self.store.apply(&effects, |change| {
                     self.deletions.note(&change);
                     self.replaced_bytes += change.previous.as_ref().map_or(0, Record::bytes);
+                    changed.trail.note(&change.record);
                     observe(change);
                 })?;
                 if effects.changes().len() > BULKY_CHANGES || entry.id.end - entry.parent.end > BULKY_BYTES {
@@ -124,6 +141,7 @@ impl State {
                 }
                 if effects.calls_for_checkpoint() {
                     tasks.checkpoint = Some((entry.id, self.store.clone()));
+                    *changed = Changed::after(entry.id);
                 }
                 if effects.log_record().is_some() {
                     self.last_record = entry.id.index;
@@ -134,7 +152,7 @@ impl State {
             self.leadership_ends.truncate(LEADERSHIPS_KEPT - 1);
             self.leadership_ends.push_front(self.at);
         }
-        self.at = entry.id;
+        (self.at, changed.last) = (entry.id, entry.id);
         Ok(())
     }
 

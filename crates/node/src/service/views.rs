@@ -468,6 +468,10 @@ impl ViewCache {
         }
     }
 
+    pub fn forget_all(&mut self, out: &mut Outbox) {
+        out.discard(std::mem::take(&mut self.kept));
+    }
+
     pub fn deadline(&self) -> Time {
         self.kept.iter().map(|kept| kept.used + KEPT_UNUSED).fold(Time::MAX, Time::min)
     }

@@ -98,6 +98,7 @@ fn progress(page: &mut Page, status: &Status) {
     page.one("caulk_votes_cast_total", "Votes cast.", counters.votes_cast);
     page.one("caulk_campaigns_total", "Elections stood in.", counters.campaigns);
     page.one("caulk_writes_resent_total", "Lost with a leader, and sent to the next.", counters.writes_resent);
+    page.one("caulk_starts_from_index_total", "Loads of the keys from the index.", counters.starts_from_index);
     page.one("caulk_responses_rebuilt_total", "Lost with a leader, and rebuilt.", counters.responses_rebuilt);
     page.one("caulk_recoveries_total", "Recoveries.", counters.recoveries);
     page.one("caulk_damage_found_total", "Times that damage was found.", counters.damage_found);

@@ -26,6 +26,7 @@ pub enum Files {
     Segments,
     Metadata,
     Checkpoints,
+    Indexes,
 }
 
 impl Files {
@@ -36,6 +37,7 @@ impl Files {
             Files::Segments => "log-",
             Files::Metadata => "meta-",
             Files::Checkpoints => "checkpoint-",
+            Files::Indexes => "index-",
         };
         Ok(disk.list()?.into_iter().filter(|(name, _)| name.starts_with(prefix)).collect())
     }
@@ -164,7 +166,7 @@ impl Backup {
 }
 
 /// Leaves out a file that has gone in the meantime.
-fn contents(disk: &dyn Disk, files: Files) -> io::Result<impl Iterator<Item = (String, Vec<u8>)>> {
+pub fn contents(disk: &dyn Disk, files: Files) -> io::Result<impl Iterator<Item = (String, Vec<u8>)>> {
     Ok(files.on(disk)?.into_iter().filter_map(|(name, len)| {
         let mut bytes = vec![0; len as usize];
         let read = disk.open(&name).and_then(|file| file.read(0, &mut bytes)).ok()?;

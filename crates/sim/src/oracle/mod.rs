@@ -14,6 +14,7 @@
 //! - `duties`: that permits are kept, that commits age when they must, and that a failed sync leaves its node unproven.
 //! - `forced_recovery`: what `caulk recover` should keep.
 //! - `raw_disk`, `format`: how it reads a disk, and the little that it must know about the bytes.
+//! - `state`: what a node that starts from its index should arrive at.
 //! - `aim`: where a fault should strike.
 
 mod aim;
@@ -28,6 +29,7 @@ mod former_voters;
 mod ledger;
 mod losses;
 mod raw_disk;
+mod state;
 
 use super::host::{Activity, Host};
 use super::outcome::{Check, Excuse, Stop, Tally, require};

@@ -154,6 +154,21 @@ impl Story {
         Ok(format!("{member:?} has {} segments ready", if ahead < 2 { "under two" } else { "two or more" }))
     }
 
+    /// Who has an index file, who has started from one, and who has written a checkpoint since it started.
+    pub fn indexes(&self, nodes: NodeSet) -> Result {
+        let has_one =
+            |member| Files::Indexes.on(&*self.world[member].host.disk).is_ok_and(|it| !it.is_empty());
+        let [started, wrote] = [
+            |it: &Status| it.counters.starts_from_index > 0,
+            |it: &Status| it.counters.checkpoints_written > 0,
+        ]
+        .map(|test| nodes.filter(|member| self.world.those(test).contains(member)));
+        Ok(format!(
+            "have an index: {:?}; started from it: {started:?}; wrote a checkpoint: {wrote:?}",
+            nodes.filter(has_one)
+        ))
+    }
+
     /// The nodes that have lacked room for a segment at any time.
     pub fn have_been_full(&self) -> String {
         let says_so =

@@ -142,7 +142,7 @@ impl Story {
         Ok(())
     }
 
-    /// A byte of a key's value, or of that entry's `header`, or the one `after` it, or of every checkpoint, or only of the `newest`; or of the
+    /// A byte of a key's value, or of that entry's `header`, or the one `after` it, or of every `checkpoint` or `index`, or only of the `newest`; or of the
     /// copies of the `metadata` with these digits.
     fn aim(&self, member: NodeId, args: &Args) -> Result<Vec<Spot>> {
         if let Some(copies) = args.get("metadata") {
@@ -151,8 +151,9 @@ impl Story {
                 .map(|copy| Spot { file: format!("meta-{copy}"), offset: 40 })
                 .collect());
         }
-        if let Some(offset) = args.number("checkpoint")? {
-            let mut files = Files::Checkpoints.on(&*self.world[member].host.disk)?;
+        let kind = if args.get("index").is_some() { Files::Indexes } else { Files::Checkpoints };
+        if let Some(offset) = args.number("checkpoint")?.or(args.number("index")?) {
+            let mut files = kind.on(&*self.world[member].host.disk)?;
             files.sort();
             if args.has("newest") {
                 files.drain(..files.len().saturating_sub(1));

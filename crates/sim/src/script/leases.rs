@@ -3,9 +3,10 @@
 use super::args::{Args, Result};
 use super::calls::refusal;
 use super::story::Story;
+use crate::clients::{linearizable, signed};
 use crate::dice::millis;
 use crate::nodes::NodeSet;
-use caulk_node::kv::{Command, LeaseId, Margin, Outcome};
+use caulk_node::kv::{Command, LeaseId, Margin, Op, Outcome, Put};
 use caulk_node::{Reply, Request};
 
 impl Story {
@@ -59,6 +60,16 @@ impl Story {
             Err(error) => refusal(error),
         };
         Ok(format!("{}: {answer}", args.0.name))
+    }
+
+    /// `put-leased`: attaches a key to the lease.
+    pub fn put_leased(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let (key, (lease, _)) = args.get("key").zip(self.lease).ok_or("which key, and which lease?")?;
+        let value = signed(self.world.clients.next_id(), b"leased");
+        let put = Put { key: key.to_owned().into(), value, lease, ..Put::default() };
+        let id = self.call(self.server(nodes)?, linearizable(Op::Put(put)))?;
+        let answer = self.world.clients.answer(id).ok_or("no answer")?;
+        Ok(format!("put {key}: {}", answer.as_ref().map_or_else(refusal, |_| "acknowledged".into())))
     }
 
     /// Waits for the end of the lease, which must come `after` so long from the last reply, and `within` so long.

@@ -65,6 +65,7 @@ impl Story {
         match args.0.name.as_str() {
             "put" => return self.put(args, nodes),
             "put-together" => self.put_together(args, nodes)?,
+            "put-leased" => return self.put_leased(args, nodes),
             "get" => return self.get(args, nodes),
             "hash" => return self.hash(nodes),
             "read-in-a-write" => return self.read_in_a_write(args, nodes),
@@ -99,6 +100,8 @@ impl Story {
                 let safe = world.those(|status| status.restart_is_safe == Some(true));
                 return Ok(format!("safe to restart: {safe:?}"));
             }
+            "cold" => return Ok(format!("cold: {:?}", everyone.filter(|member| world.is_cold(member)))),
+            "indexes" => return self.indexes(nodes),
             "loaded" => return Ok(self.loaded()),
             "loading-bytes" => return self.loading_bytes(args.node(everyone)?, args),
             "room" => return self.room(args.node(everyone)?),

@@ -59,6 +59,7 @@ impl Story {
             args.number("aside")?.map_or(config.background_batch_commands, |count: u64| count as usize);
         config.io_unit_bytes = args.number("io-unit")?.unwrap_or(config.io_unit_bytes);
         config.segments_in_stock = args.number("stock")?.unwrap_or(config.segments_in_stock);
+        config.index_bytes = args.number("index")?.or(config.index_bytes);
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
         config.retain_time = args.time("retain-time")?.unwrap_or(config.retain_time);

@@ -1,6 +1,7 @@
 //! The event loop: it feeds real nodes, carries out what they ask, and shows each step to the oracle.
 
 mod eras;
+mod indexes;
 mod lease_clock;
 mod programs;
 mod revisions;
@@ -52,6 +53,8 @@ pub struct World {
     pub may_lose_to_damage: bool,
     pub upgrade: Upgrade,
     sites: Vec<Site>,
+    /// The names and bytes of some index files that disks have had.
+    old_indexes: Vec<(String, Vec<u8>)>,
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
@@ -137,6 +140,7 @@ impl World {
             now: Duration::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,
+            old_indexes: Vec::new(),
             leaders: Leaders::default(),
             steps: 0,
             slowest_recovery: Duration::ZERO,

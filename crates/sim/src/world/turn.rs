@@ -9,6 +9,7 @@ use crate::nodes::{NodeId, NodeSet};
 use crate::oracle::Observation;
 use crate::outcome::{Check, Stop, require};
 use crate::process::{Input, Milestone, Process, milestones, peers_of};
+use crate::setup::OLD_PROGRAM;
 use crate::trace::{Detail, note, standing};
 use caulk_consensus::{Link, Members};
 use caulk_node::{Config, Job, Level, Node, Output, Priority, Role};
@@ -26,6 +27,7 @@ impl World {
     pub fn start_all(&mut self, members: NodeSet) -> Check {
         members.except(self.running()).iter().try_for_each(|member| {
             self.draw_program(member);
+            self.meddle_with_index(member);
             self.start(member)
         })
     }
@@ -46,6 +48,8 @@ impl World {
             lists_existing_cluster: !self[member].has_old_flags,
             rack: self.setup.rack_of(member),
             versions: self[member].program,
+            // That one leaves the files as they are.
+            index_bytes: self.setup.config.index_bytes.filter(|_| self[member].program != OLD_PROGRAM),
             ..self.setup.config.clone()
         }
     }
@@ -184,6 +188,9 @@ impl World {
             "responses rebuilt from the log",
             new.responses_rebuilt.saturating_sub(old.responses_rebuilt),
         );
+        if outputs.iter().any(|output| matches!(output, Output::Job(job) if job.name == "values")) {
+            tally.add("reads of values that a command waited for", 1);
+        }
         let mut milestones =
             milestones(&observed.before, after, heard.as_ref().map(|packet| packet.from), activity.synced);
         // A leader's lease clock goes by what it has applied, and its state may catch up long after the commit.
@@ -204,6 +211,7 @@ impl World {
         }
         self.clients.trimmed = self.oracle.trim();
         committed.iter().try_for_each(|entry| self.clients.handle_commit(entry, observed.time))?;
+        self.check_state_from_index(member, &observed.before)?;
         if let Some(packet) = heard.filter(|_| activity.synced && self.rng.percent(20)) {
             self.network.remember(packet, &mut self.rng);
         }
@@ -277,6 +285,9 @@ impl World {
                     {
                         self.setup.config.election_timeout * 8
                     }
+                    _ if job.name == "warm" && self.rng.percent(self.setup.hazards.starve) => {
+                        self.setup.config.election_timeout * 2
+                    }
                     _ if self.rng.percent(3) => self.setup.timing.job * 10,
                     _ => self.setup.timing.job,
                 };
@@ -295,7 +306,9 @@ impl World {
                     self.oracle.check_report(member, loss, &format!("{member:?} says: {text}"))?;
                 }
             }
-            Output::Notice { .. } => {}
+            Output::Notice { text, .. } => {
+                require!(!text.contains("report this as a bug"), "{member:?} says: {text}")
+            }
         }
         Ok(())
     }

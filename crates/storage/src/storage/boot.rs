@@ -179,7 +179,8 @@ impl Storage {
         copies: Vec<Copy>,
         memo: Option<StoredMemo>,
     ) -> Result<Boot, Failure> {
-        let was_empty = files.iter().all(|(name, length)| *length == 0 || name.starts_with(identify::HINTS));
+        let is_no_data = |name: &str| name.starts_with(identify::HINTS) || crate::index::is_index(name);
+        let was_empty = files.iter().all(|(name, length)| *length == 0 || is_no_data(name));
         let was_split = !settings.only_reads && split::finish(&mut segments, &files)?;
         if segments.adopt(&files)? || was_split {
             sync_names(&*segments.disk)?;

@@ -6,7 +6,7 @@ use crate::metadata::{self, COPIES};
 use crate::reserve::SEGMENT_RESERVE;
 use crate::segments::{self, TEMPORARY};
 use crate::writer::{REPAIR_JOURNAL, REPAIR_RESERVE};
-use crate::{Disk, Memory, guard, saved, subvolume, unread, version};
+use crate::{Disk, Memory, guard, index, saved, subvolume, unread, version};
 
 impl Storage {
     /// Deletes the memo, and the files that tie the directory to its cluster. The caller must know that the log is empty,
@@ -21,6 +21,7 @@ impl Storage {
                 || name.starts_with(saved::MARKER_PREFIX)
                 || name.starts_with(unread::PREFIX)
                 || name == REPAIR_JOURNAL
+                || index::is_index(name)
         };
         let may_stay = |name: &str| {
             [TEMPORARY, crate::HINTS].iter().any(|prefix| name.starts_with(prefix))

@@ -12,6 +12,7 @@ use crate::aside::{self, Reason};
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
 use crate::guard::Guard;
+use crate::index::{self, Indexes};
 use crate::memo::StoredMemo;
 use crate::metadata;
 use crate::spare::Spare;
@@ -205,6 +206,22 @@ impl Storage {
         &self.checkpoints
     }
 
+    /// The index files.
+    pub fn indexes(&self) -> Indexes {
+        Indexes { disk: self.log.segments.disk.clone(), cluster: self.cluster() }
+    }
+
+    /// Gives those up, because something else needs the space.
+    pub fn release_indexes(&mut self) {
+        if self.settings.only_reads {
+            return;
+        }
+        let files = self.log.segments.disk.list().unwrap_or_default().into_iter().map(|(name, _)| name);
+        let retired =
+            files.filter(|name| index::is_index(name)).map(|name| self.log.retire(&name).unwrap_or(name));
+        self.retired.extend(Vec::from_iter(retired));
+    }
+
     /// Whether there is a file for this checkpoint, whole or not.
     pub fn has_checkpoint_file(&self, at: EntryId) -> bool {
         self.log.segments.disk.open(&checkpoint::name(at)).is_ok()
@@ -231,8 +248,9 @@ impl Storage {
         Some(move || names.iter().for_each(|name| _ = disk.remove(name)))
     }
 
-    /// Gives up the trimmed segments that wait to be recycled, because something else needs the space.
+    /// Gives up the trimmed segments that wait to be recycled, and the index files, because something else needs the space.
     pub fn release_space(&mut self) {
+        self.release_indexes();
         self.retired.extend(self.log.recycle_at_most(0));
     }
 

@@ -7,6 +7,7 @@ mod disk;
 mod file_systems;
 mod flips;
 mod identify;
+mod index;
 mod many_holes;
 mod members;
 mod recycling;

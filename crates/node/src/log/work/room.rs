@@ -29,6 +29,8 @@ const FREE_SEGMENTS_FOR_STOCK: u64 = 16;
 const TRY_FULL_DISK_EVERY: Duration = Duration::from_secs(5);
 /// About what the peers may be sending to a repair at one time, in I/O units.
 const UNITS_IN_FLIGHT: u64 = 8;
+/// Index files have only what is free beyond so many segments.
+const SEGMENTS_BEFORE_AN_INDEX: u64 = 4;
 
 /// What one opening of the disk knows of its space.
 #[derive(Default)]
@@ -151,6 +153,14 @@ impl Open {
             || self.room.lacks_for_checkpoint && !self.consensus.log().is_whole()
     }
 
+    /// Whether so many `bytes` are free that the log and its repair will not soon need. An index has no claim to any others.
+    pub(in crate::log) fn can_spare(&self, context: &Context, bytes: u64) -> bool {
+        let needed = self.consensus.lacking_bytes() + SEGMENTS_BEFORE_AN_INDEX * context.config.segment_bytes;
+        self.room.is_left()
+            && context.ran_out.is_none()
+            && self.storage.free_bytes().is_none_or(|free| free >= needed.saturating_add(bytes))
+    }
+
     /// Tells consensus how much of the disk is free. Others may fill it too, so that is looked up now and then.
     pub(in crate::log) fn measure_disk(&mut self, context: &mut Context) -> Result<(), Failure> {
         if self.room.measure_at <= context.now() {
@@ -168,6 +178,9 @@ impl Open {
             self.room.lacks_for_checkpoint &= !self.consensus.log().is_whole();
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
+            if !self.can_spare(context, 0) {
+                self.storage.release_indexes();
+            }
             if self.room.is_left() && self.consensus.is_serving() {
                 let (end, free) = (self.consensus.log().end().end, self.storage.free_bytes());
                 self.room.stock.measure(now, end, &context.config, free);

@@ -8,7 +8,8 @@
 use super::super::forwarder::{MAX_ANSWER_BYTES, WireReply};
 use crate::api::Error;
 use caulk_kv::{
-    self as kv, Command, Cost, Credential, HistoricalView, Keys, Meter, NotRun, Response, Revision, Store,
+    self as kv, Absent, Command, Cost, Credential, HistoricalView, Keys, Meter, NotRun, Response, Revision,
+    Store,
 };
 use caulk_storage::ReadError;
 
@@ -32,6 +33,7 @@ pub(in crate::service) enum ReadResult {
     /// Its caller lacks a permission.
     Denied(Error),
     Needs(Keys, Revision),
+    Absent(Absent),
     /// It has exceeded the limits that it was tried with.
     NeedsEffort(Effort),
     Unreadable(ReadError),
@@ -43,6 +45,7 @@ impl From<Result<Response, NotRun>> for ReadResult {
             Ok(response) => ReadResult::Done(Ok(WireReply::Kv(response))),
             Err(NotRun::Refused(error)) => ReadResult::Done(Err(error.into())),
             Err(NotRun::Needs(keys, revision)) => ReadResult::Needs(keys, revision),
+            Err(NotRun::Absent(absent)) => ReadResult::Absent(absent),
         }
     }
 }

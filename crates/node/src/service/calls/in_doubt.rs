@@ -118,7 +118,7 @@ impl Calls {
         }
     }
 
-    /// A job has made a view, or failed to.
+    /// A job has made a view, or failed to, or has read values that were absent.
     pub fn handle_view(&mut self) {
         self.unblock();
         if std::mem::take(&mut self.searches.awaits_view) {
@@ -137,6 +137,11 @@ impl Calls {
             let (keys, revision) = match effects.rebuild_response(command, views) {
                 Ok(response) => break Ok(WireReply::Kv(response)),
                 Err(NotRebuilt::Mismatch) => break Err(Error::OutcomeUnknown),
+                Err(NotRebuilt::Absent(_)) if !cx.applier.is_cold() => break Err(Error::OutcomeUnknown),
+                Err(NotRebuilt::Absent(absent)) => {
+                    cx.out.absent.push(absent);
+                    return self.searches.awaits_view = true;
+                }
                 Err(NotRebuilt::Needs(keys, revision)) => (keys, revision),
             };
             match views::find(&keys, revision, Extent::Whole, None, None, cx) {

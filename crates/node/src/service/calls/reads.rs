@@ -21,7 +21,7 @@ use super::{Call, Caller, Calls, Stage};
 use crate::api::{Error, Origin, Reply, Request, Snapshot};
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{AuthQuery, Command, Cost, Meter};
+use caulk_kv::{Absent, AuthQuery, Command, Cost, Meter};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -108,6 +108,13 @@ impl Call {
     pub(super) fn is_serializable(&self) -> bool {
         matches!(*self.request, Request::Kv { serializable: true, .. })
             && !self.kind.read().is_some_and(|read| read.denied_when_stale)
+    }
+
+    /// Whether it needs values that are still on the disk. One that needs them all waits for the state to be warm.
+    fn awaits_values(&self, applier: &Applier) -> bool {
+        let needs_all =
+            matches!(*self.request, Request::Snapshot | Request::Kv { command: Command::Hash(_), .. });
+        applier.is_cold() && (needs_all || self.read().awaits.as_ref().is_some_and(|it| !it.is_filled()))
     }
 
     /// A snapshot is too large to travel, and a hash is asked of one node to compare it with others.
@@ -275,7 +282,7 @@ impl Calls {
         let call = &self.calls[&number];
         let effort = call.read().effort;
         let for_peer = matches!(call.caller, Caller::Peer(_));
-        if effort > Effort::Inline && !self.reads.has_job_for(effort) {
+        if effort > Effort::Inline && !self.reads.has_job_for(effort) || call.awaits_values(cx.applier) {
             return self.block(number, cx);
         }
         // A command is checked as a part of reading it. Any other request takes one look at each role.
@@ -404,6 +411,7 @@ impl Calls {
                 self.block(number, cx);
                 self.unblock();
             }
+            ReadResult::Absent(absent) => self.await_values(number, absent, cx),
             ReadResult::Needs(keys, revision) => {
                 let call = &self.calls[&number];
                 let (extent, held) = (Extent::of(&call.request), &call.read().views);
@@ -419,6 +427,25 @@ impl Calls {
                 }
             }
         }
+    }
+
+    /// A follower's disk is better spent on warming, so it leaves the read to the leader if it can.
+    fn await_values(&mut self, number: u64, absent: Absent, cx: &mut Context) {
+        let follows = self.leader.is_some_and(|(leader, _)| leader != cx.replica.me());
+        let call = self.calls.get_mut(&number).expect("it is being served");
+        let may_leave =
+            matches!(call.caller, Caller::Client(_)) && !call.is_only_for_here() && !call.read().too_large;
+        if !cx.applier.is_cold() {
+            // It ran on a state, or has a view, from when that was cold.
+            call.read_mut().views.clear();
+            self.unblock();
+        } else if follows && may_leave && !call.is_serializable() {
+            return self.forward(number, ForwardRequest::Read, cx);
+        } else {
+            call.read_mut().awaits = Some(absent.clone());
+            cx.out.absent.push(absent);
+        }
+        self.block(number, cx);
     }
 
     fn block(&mut self, number: u64, cx: &Context) {

@@ -14,7 +14,7 @@ use super::{BatchBuilder, PendingReply, Proposer, QueuedWrite};
 use crate::api::Error;
 use crate::job::Priority;
 use caulk_consensus::{Index, least_time_for};
-use caulk_kv::{Keys, Revision};
+use caulk_kv::{Keys, NotRun, Revision};
 use caulk_storage::entries;
 use std::mem::take;
 
@@ -91,7 +91,12 @@ impl Proposer {
     }
 
     fn propose(&mut self, mut builder: BatchBuilder, cx: &mut Context) {
-        self.has_costly_expiry = builder.expire_leases(Kind::Ordinary.limit()).is_err();
+        let expired = builder.expire_leases(Kind::Ordinary.limit());
+        self.has_costly_expiry = matches!(expired, Err(NotRun::Refused(_)));
+        if expired.is_err() && !builder.absent.is_empty() {
+            self.expiry_at = cx.now + cx.config.heartbeat_interval / 4;
+        }
+        cx.out.absent.append(&mut builder.absent);
         self.return_to_lanes(&mut builder, cx);
         let BatchBuilder {
             began,

@@ -16,8 +16,8 @@ use crate::api::{Error, Receipt, Request};
 use crate::veil::veil;
 use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time, Version, gap_end, leaps_in_doubt};
 use caulk_kv::{
-    self as kv, Action, Command, Cost, Effects, ExecContext, Keys, LeaseId, Margin, Meter, NotRun, Revision,
-    Store, WriteId, WriteTag,
+    self as kv, Absent, Action, Command, Cost, Effects, ExecContext, Keys, LeaseId, Margin, Meter, NotRun,
+    Revision, Store, WriteId, WriteTag,
 };
 use caulk_storage::Draft;
 use std::collections::VecDeque;
@@ -42,6 +42,8 @@ pub(in crate::service) struct BatchBuilder {
     /// The writes that were not reached, and those that wait for an old revision to be read.
     pub(super) ready: VecDeque<QueuedWrite>,
     pub(super) parked: Vec<QueuedWrite>,
+    /// The values that those were found to lack.
+    pub(super) absent: Vec<Absent>,
     /// Costly writes that were passed over, and writes that have just turned out to be costly.
     pub(super) skipped: Vec<QueuedWrite>,
     pub(super) found_costly: Vec<QueuedWrite>,
@@ -84,6 +86,7 @@ impl BatchBuilder {
             draft,
             speculative,
             parked: Vec::new(),
+            absent: Vec::new(),
             skipped: Vec::new(),
             found_costly: Vec::new(),
             costly_answer_bytes: 0,
@@ -150,17 +153,24 @@ impl BatchBuilder {
         self.costly_work_left = MAX_WORK;
         self.fill(|_, _| false, |_, _, _| Found::Later);
         self.costly_work_left = 0;
-        self.expire_leases(Cost::UNLIMITED).expect("there is no limit to pass");
+        // There is no limit to pass, and what is absent has been noted.
+        _ = self.expire_leases(Cost::UNLIMITED);
     }
 
     /// Call it after the commands, so that renewals which were held up in the queue still count.
-    /// It stops at a lease whose end costs more than `limit`.
+    /// It stops at a lease whose end costs more than `limit`, or needs absent values.
     pub(super) fn expire_leases(&mut self, limit: Cost) -> Result<(), NotRun> {
         let mut expired = 0;
         let most = if self.clock.is_overdue(&self.speculative) { MAX_OVERDUE_KEYS } else { MAX_EXPIRED_KEYS };
         while let Some(lease) = self.clock.expired(&self.speculative).filter(|_| expired < most) {
             let (revoke, meter) = (Command::Revoke(lease), &mut Meter::new(limit));
-            let (_, effects) = self.speculative.execute_within(&revoke, &[], self.exec_context(), meter)?;
+            let executed = self.speculative.execute_within(&revoke, &[], self.exec_context(), meter);
+            let (_, effects) = executed.inspect_err(|not_run| {
+                if let NotRun::Absent(absent) = not_run {
+                    self.absent.push(absent.clone());
+                    self.absent.extend(self.speculative.absent_in_next_leases(MAX_EXPIRED_KEYS));
+                }
+            })?;
             let effects = effects.expect("a lease has ended");
             expired += effects.changes().len().max(1);
             self.push(effects);
@@ -266,6 +276,9 @@ impl BatchBuilder {
         mut work: QueuedWrite,
         mut find_view: impl FnMut(&Keys, Revision, &QueuedWrite) -> Found,
     ) {
+        if work.awaits.as_ref().is_some_and(|absent| !absent.is_filled()) {
+            return self.parked.push(work);
+        }
         let (result, wrote) = loop {
             if let Some((keys, revision)) = &work.needs {
                 match find_view(keys, *revision, &work) {
@@ -319,6 +332,10 @@ impl BatchBuilder {
                     return self.found_costly.push(QueuedWrite { kind: Kind::Costly, ..work });
                 }
                 Err(NotRun::Refused(error)) => break (Err(error.into()), None),
+                Err(NotRun::Absent(absent)) => {
+                    self.absent.push(absent.clone());
+                    return self.parked.push(QueuedWrite { awaits: Some(absent), ..work });
+                }
                 Err(NotRun::Needs(keys, revision)) => work.needs = Some((keys, revision)),
             }
         };

@@ -26,7 +26,7 @@ use super::lease_clock::LeaseClock;
 use super::write_request::WriteRequest;
 use crate::api::Error;
 use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time};
-use caulk_kv::{Effects, HistoricalView, Keys, Revision, Store};
+use caulk_kv::{Absent, Effects, HistoricalView, Keys, Revision, Store};
 use distance::FollowerDistance;
 use gap::BatchGap;
 use lanes::{Kind, Lanes};
@@ -53,6 +53,8 @@ pub(super) struct Proposer {
     lanes: Lanes,
     /// The next lease to expire has too many keys to be revoked on the node's own thread.
     has_costly_expiry: bool,
+    /// Its end waits for values. It is tried again when those have been read, or at this time.
+    expiry_at: Time,
     /// In the order of execution.
     pending: VecDeque<PendingReply>,
     /// The effects of entries that are proposed and not yet applied, so that the applier need not decode them.
@@ -73,7 +75,7 @@ pub(super) struct Proposer {
 #[derive(Default)]
 struct Queue {
     ready: VecDeque<QueuedWrite>,
-    /// Transactions that wait for an old revision to be read.
+    /// Transactions that wait for an old revision to be read, or for values.
     parked: Vec<QueuedWrite>,
     /// When they are next tried, if no job finishes before.
     retry_at: Time,
@@ -99,6 +101,8 @@ struct QueuedWrite {
     views: Vec<HistoricalView>,
     /// The old revision that it was last found to lack.
     needs: Option<(Keys, Revision)>,
+    /// The values that it was last found to lack.
+    awaits: Option<Absent>,
     arrived: Time,
 }
 
@@ -131,6 +135,7 @@ impl Proposer {
             queue: Queue::default(),
             lanes: Lanes::default(),
             has_costly_expiry: false,
+            expiry_at: Time::ZERO,
             pending: VecDeque::new(),
             effects: VecDeque::new(),
             read_index_requests: VecDeque::new(),
@@ -152,7 +157,8 @@ impl Proposer {
         if is_full || kind == Kind::Large && self.lanes.is_full(kind) {
             return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::Overloaded)));
         }
-        let work = QueuedWrite { id, write, kind, views: Vec::new(), needs: None, arrived: cx.now };
+        let work =
+            QueuedWrite { id, write, kind, views: Vec::new(), needs: None, awaits: None, arrived: cx.now };
         if kind == Kind::Large { self.lanes.push(work) } else { self.enqueue(work, cx) }
     }
 
@@ -192,6 +198,7 @@ impl Proposer {
     }
 
     pub fn unblock(&mut self) {
+        self.expiry_at = Time::ZERO;
         self.queue.parked.drain(..).rev().for_each(|work| self.queue.ready.push_front(work));
     }
 
@@ -365,7 +372,11 @@ impl Proposer {
             || speculative.leaps_in_doubt() > 0
             || builder::trim_point(speculative, cx).is_some()
             || self.promises.due().len() > 0;
-        let wanted = if has_writes || has_housekeeping { Time::ZERO } else { clock.due(speculative) };
+        let wanted = if has_writes || has_housekeeping {
+            Time::ZERO
+        } else {
+            clock.due(speculative).max(self.expiry_at)
+        };
         let under_way = self.proposed > cx.replica.commit().index;
         wanted.max(self.gap.ends(self.queue.log_bytes())).max(if under_way {
             self.timer.due_behind_another(self.queue.log_bytes(), self.distance.is_far())

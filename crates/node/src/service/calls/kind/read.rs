@@ -1,7 +1,7 @@
 //! What a read keeps from one try to the next.
 
 use super::super::effort::Effort;
-use caulk_kv::{HistoricalView, Revision};
+use caulk_kv::{Absent, HistoricalView, Revision};
 
 #[derive(Default)]
 pub(in crate::service::calls) struct Read {
@@ -10,6 +10,8 @@ pub(in crate::service::calls) struct Read {
     /// The highest that it had shown on the read's connection, or else the same.
     pub seen: Revision,
     pub views: Vec<HistoricalView>,
+    /// The values that it was last found to lack.
+    pub awaits: Option<Absent>,
     /// The least that it is known to need.
     pub effort: Effort,
     /// This node has tried it and failed, so the leader should.
@@ -27,6 +29,6 @@ impl Read {
 
     /// A forced recovery has replaced the history.
     pub fn forget_history(&mut self) {
-        (self.views, self.shown) = Default::default();
+        (self.views, self.awaits, self.shown) = Default::default();
     }
 }

@@ -1,0 +1,192 @@
+//! Reads absent values from a checkpoint and the log after it. All of this runs in jobs.
+//!
+//! Any checkpoint will do from which the log leads on, so it does not matter if repair replaces it meanwhile. A version that is in
+//! neither had been replaced before that checkpoint, and no state from then on has it.
+//!
+//! One way serves a single value and all of them. Where the values that are sought lie close together, reads grow long. The chunk that
+//! has a key is found by bisection, and what that learns is kept for the next.
+
+use crate::job::Pace;
+use caulk_consensus::EntryId;
+use caulk_kv::{ChunkPlace, Malformed, Record, Revision, fill_from_chunk, fill_from_entry};
+use caulk_storage::{Content, ReadError, Reader, entries};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
+
+/// Two entries are read together if they lie less than this part of an I/O unit apart.
+const GAPS_PER_IO_UNIT: u64 = 16;
+/// A read of chunks is followed by a longer one if each had this many of the values, or if those were this part of it.
+const DENSE_VALUES_PER_CHUNK: usize = 2;
+const DENSE_DIVISOR: u64 = 4;
+
+/// Where the chunks that have been read lie, by their checkpoint's end and their number. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct Places(Arc<Mutex<BTreeMap<(u64, u32), ChunkPlace>>>);
+
+impl Places {
+    pub fn is_same(&self, other: &Places) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+/// Records whose values are to be read.
+#[derive(Default)]
+pub(super) struct Sought {
+    /// The checkpoint for which they are divided and sorted.
+    base: Option<EntryId>,
+    in_checkpoint: VecDeque<Record>,
+    in_log: VecDeque<Record>,
+}
+
+impl Sought {
+    pub fn new(records: Vec<Record>) -> Sought {
+        Sought { in_checkpoint: records.into(), ..Sought::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.in_checkpoint.len() + self.in_log.len()
+    }
+
+    /// Passes over the one whose read has just failed. Returns false if it was not begun, so that none can be read.
+    pub fn skip(&mut self) -> bool {
+        self.base.is_some() && self.in_checkpoint.pop_front().or_else(|| self.in_log.pop_front()).is_some()
+    }
+
+    fn divide(&mut self, base: EntryId, revision: Revision) {
+        let all = std::mem::take(&mut self.in_checkpoint).into_iter().chain(std::mem::take(&mut self.in_log));
+        let (mut old, mut new): (Vec<_>, Vec<_>) =
+            all.filter(Record::is_wanted).partition(|record| record.revision() <= revision);
+        old.sort_by(|a, b| a.key().cmp(b.key()));
+        new.sort_by_cached_key(Record::offset);
+        *self = Sought { base: Some(base), in_checkpoint: old.into(), in_log: new.into() };
+    }
+}
+
+pub(super) struct Sources<'a> {
+    pub reader: Reader,
+    /// The checkpoint, or `EntryId::GENESIS` for none.
+    pub base: EntryId,
+    /// Every absent value was written by this entry, or an earlier one.
+    pub newest: EntryId,
+    pub places: Places,
+    pub io_unit: u64,
+    /// The reading ends once this is used up.
+    pub bytes_left: u64,
+    pub pace: &'a mut dyn Pace,
+}
+
+/// Bytes that verify but cannot be decoded are as good as absent.
+fn absent(_: Malformed) -> ReadError {
+    ReadError::Absent
+}
+
+impl Sources<'_> {
+    /// Takes records out of `sought` as it comes to them. If it fails, the first that is left is the one that it could not read.
+    pub fn fill(&mut self, sought: &mut Sought) -> Result<(), ReadError> {
+        if sought.base != Some(self.base) {
+            sought.divide(self.base, self.revision()?);
+        }
+        // The checkpoint comes first. It has the old values, which a write must copy, and it is better that its damage be found soon.
+        self.fill_from_checkpoint(&mut sought.in_checkpoint)?;
+        self.fill_from_log(&mut sought.in_log)
+    }
+
+    fn revision(&mut self) -> Result<Revision, ReadError> {
+        match (self.base != EntryId::GENESIS).then(|| self.place(1)).transpose()? {
+            None => Ok(Revision(0)),
+            Some(ChunkPlace::Summary(revision)) => Ok(revision),
+            Some(_) => Err(ReadError::Absent),
+        }
+    }
+
+    /// The first record that is still wanted, unless enough has been read.
+    fn next(&self, sought: &mut VecDeque<Record>) -> Option<Record> {
+        while sought.pop_front_if(|record| !record.is_wanted()).is_some() {}
+        sought.front().filter(|_| self.bytes_left > 0).cloned()
+    }
+
+    fn pay(&mut self, bytes: u64) {
+        self.pace.spend(bytes);
+        self.bytes_left = self.bytes_left.saturating_sub(bytes);
+    }
+
+    fn fill_from_checkpoint(&mut self, sought: &mut VecDeque<Record>) -> Result<(), ReadError> {
+        while let Some(first) = self.next(sought) {
+            let (mut number, mut count) = (self.locate(first.key())?, 1);
+            loop {
+                let (before, mut read, mut found) = (sought.len(), 0, 0);
+                for chunk in self.reader.chunks(self.base, number..number + count) {
+                    let chunk = chunk?;
+                    self.learn(number, &chunk)?;
+                    found += fill_from_chunk(&chunk, sought).map_err(absent)?;
+                    (number, read) = (number + 1, read + chunk.len() as u64);
+                }
+                self.pay(read);
+                let is_dense = before - sought.len() >= DENSE_VALUES_PER_CHUNK * count as usize
+                    || found > read / DENSE_DIVISOR;
+                if !is_dense || self.next(sought).is_none() {
+                    break;
+                }
+                count = if read <= self.io_unit / 2 { 2 * count } else { count };
+            }
+            // Its key may lie between two chunks.
+            while sought.pop_front_if(|record| record.key() == first.key()).is_some() {}
+        }
+        Ok(())
+    }
+
+    /// The last chunk that `key` could be in.
+    fn locate(&mut self, key: &[u8]) -> Result<u32, ReadError> {
+        let (mut low, mut high) = (1, self.reader.last_chunk(self.base)?);
+        while low < high {
+            let middle = low + (high - low).div_ceil(2);
+            if self.place(middle)?.is_beyond(key) { high = middle - 1 } else { low = middle }
+        }
+        Ok(low)
+    }
+
+    fn place(&mut self, number: u32) -> Result<ChunkPlace, ReadError> {
+        let known = self.places.0.lock().expect("never poisoned").get(&(self.base.end, number)).cloned();
+        if let Some(place) = known {
+            return Ok(place);
+        }
+        let chunk = self.reader.chunks(self.base, number..number + 1).next().ok_or(ReadError::Absent)??;
+        self.pay(chunk.len() as u64);
+        self.learn(number, &chunk)
+    }
+
+    fn learn(&self, number: u32, chunk: &[u8]) -> Result<ChunkPlace, ReadError> {
+        let place = ChunkPlace::of(chunk).map_err(absent)?;
+        self.places.0.lock().expect("never poisoned").insert((self.base.end, number), place.clone());
+        Ok(place)
+    }
+
+    fn fill_from_log(&mut self, sought: &mut VecDeque<Record>) -> Result<(), ReadError> {
+        // An entry that did not fit into its segment lies beyond the offset that it names.
+        let mut reached = self.base.end;
+        while let Some(start) = self.next(sought).map(|first| first.offset().max(reached)) {
+            if start >= self.newest.end {
+                sought.pop_front();
+                continue;
+            }
+            let mut last = start;
+            for offset in
+                sought.iter().map(Record::offset).take_while(|&offset| offset < start + self.io_unit)
+            {
+                if offset > last + self.io_unit / GAPS_PER_IO_UNIT {
+                    break;
+                }
+                last = last.max(offset);
+            }
+            let batch = self.reader.span(start..last + 1)?;
+            self.pay(batch.range.bytes());
+            for entry in entries(&batch) {
+                if let Content::Data(payload) = entry.content {
+                    fill_from_entry(&payload, sought).map_err(absent)?;
+                }
+            }
+            reached = batch.range.last.end;
+        }
+        Ok(())
+    }
+}
