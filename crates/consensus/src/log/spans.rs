@@ -26,7 +26,9 @@ impl Spans {
 
     /// How much of `span` is in the set.
     pub(crate) fn bytes_in(&self, span: Range<Offset>) -> u64 {
-        self.0.iter().map(|own| own.end.min(span.end).saturating_sub(own.start.max(span.start))).sum()
+        let shared = self.0.iter().map(|own| own.end.min(span.end).saturating_sub(own.start.max(span.start)));
+        // A peer's spans may overlap.
+        shared.fold(0, u64::saturating_add)
     }
 
     pub(crate) fn insert(&mut self, new: Range<Offset>) {
@@ -60,5 +62,35 @@ impl FromIterator<Range<Offset>> for Spans {
         let mut all = Spans::default();
         spans.into_iter().for_each(|span| all.insert(span));
         all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use std::collections::BTreeSet;
+
+    proptest! {
+        #[test]
+        fn it_is_a_set_of_offsets(steps in prop::collection::vec((any::<bool>(), 0..30u64, 0..30u64), 0..12)) {
+            let (mut spans, mut naive) = (Spans::default(), BTreeSet::new());
+            for (inserts, start, end) in steps {
+                if inserts {
+                    spans.insert(start..end);
+                    naive.extend(start..end);
+                } else {
+                    spans.remove(start..end);
+                    naive.retain(|offset| !(start..end).contains(offset));
+                }
+                prop_assert!(spans.iter().flatten().eq(naive.iter().copied()));
+                prop_assert!(spans.0.windows(2).all(|pair| pair[0].end < pair[1].start));
+            }
+        }
+    }
+
+    #[test]
+    fn spans_that_overlap_do_not_overflow() {
+        assert_eq!(Spans(vec![0..Offset::MAX; 2]).bytes_in(0..Offset::MAX), u64::MAX);
     }
 }

@@ -6,6 +6,7 @@ mod directory;
 mod disk;
 mod file_systems;
 mod flips;
+mod glance;
 mod identify;
 mod index;
 mod many_holes;
