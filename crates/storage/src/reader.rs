@@ -102,15 +102,19 @@ impl Reader {
     }
 
     /// For the scrubber: checks the held entries that touch `span`, and their padding. If all is well, returns `span`
-    /// widened to whole entries, so that the next check need not read a large entry again.
-    pub fn verify(&self, span: Range<Offset>) -> Option<Range<Offset>> {
+    /// widened to whole entries, so that the next check need not read a large entry again. Otherwise returns the entries
+    /// that looked wrong.
+    pub fn verify(&self, span: Range<Offset>) -> Result<Range<Offset>, Vec<EntryRange>> {
         let mut findings = Findings::default();
         self.holdings
             .ranges()
             .iter()
             .for_each(|range| scan::check(&self.segments, range, span.clone(), &mut findings));
         let intact = findings.intact.clone().unwrap_or(span.clone());
-        findings.is_empty().then(|| span.start.min(intact.start)..span.end.max(intact.end))
+        if findings.is_empty() {
+            return Ok(span.start.min(intact.start)..span.end.max(intact.end));
+        }
+        Err(findings.holes.into_iter().chain(findings.bad_padding.iter().map(|bad| bad.entry)).collect())
     }
 
     /// For the scrubber: whether `span` is all blank.

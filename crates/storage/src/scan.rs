@@ -33,7 +33,7 @@ pub struct Findings {
 /// Padding that is not zeros. Its entry is intact, so it can be repaired without a peer.
 #[derive(Debug)]
 pub struct BadPadding {
-    entry: EntryRange,
+    pub entry: EntryRange,
     pub padding: Range<Offset>,
 }
 

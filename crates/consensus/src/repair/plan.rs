@@ -63,8 +63,11 @@ impl Repair {
         }
         for holes in [below_trim, owed, skipped] {
             let are_many = holes.len() >= MANY_HOLES;
-            let max_gap = if are_many { MAX_GAP_AMONG_MANY_BYTES } else { MAX_GAP_BYTES };
-            let max_gap = if self.fetcher.may_span_gaps() { config.io_unit_bytes.min(max_gap) } else { 0 };
+            let max_gap = match (self.fetcher.may_span_gaps(), are_many) {
+                (false, _) => 0,
+                (true, false) => MAX_GAP_BYTES.min(config.io_unit_bytes),
+                (true, true) => MAX_GAP_AMONG_MANY_BYTES,
+            };
             requests.extend(entry_requests(
                 holes,
                 units * config.io_unit_bytes,

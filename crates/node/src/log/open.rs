@@ -66,11 +66,7 @@ impl Open {
                 context.counters.bytes_fetched += batch.range.bytes();
                 self.repaired_bytes += batch.range.bytes();
             }
-            for hole in self.consensus.holes_in(&batch.range) {
-                self.flush(context)?;
-                self.look_before_rewriting(context, hole.after.end)?;
-                self.look_before_rewriting(context, hole.last.end)?;
-            }
+            self.look_before_filling(context, &self.consensus.holes_in(&batch.range))?;
         }
         if let Some(span) = message.appends()
             && self.consensus.is_proven()

@@ -54,8 +54,7 @@ impl Storage {
         self.log.restore_padding(&spans)
     }
 
-    /// The block that a write which begins or ends at `edge` would share, if that cannot be read. No write may
-    /// be under way.
+    /// The block that a write which begins or ends at `edge` would share, if that cannot be read.
     pub fn unreadable_at(&self, edge: Offset) -> Option<Range<Offset>> {
         self.log.unreadable_at(edge)
     }

@@ -91,7 +91,8 @@ fn more_holes_than_the_journal_takes_cost_no_neighbour() {
 
 #[test]
 fn holes_that_are_filled_out_of_order_cost_no_neighbour() {
-    repair_together(Node::new(), 2, SIZES, |puts| puts.chunks_mut(3).for_each(|puts| puts.rotate_left(1)));
+    let shuffle = |puts: &mut [Write]| puts.chunks_mut(3).for_each(|puts| puts.rotate_left(1));
+    assert_eq!(repair_together(Node::new(), 2, SIZES, shuffle), 1);
 }
 
 #[test]

@@ -54,7 +54,7 @@ pub struct Writer {
     /// Otherwise, if the node lost power again before it had fetched those entries, the gap would look like entries
     /// that it had acknowledged and lost.
     pub unacknowledged_from: Offset,
-    /// Puts in ascending order, gathered so that those which adjoin become one write, and all share the journal's syncs.
+    /// Puts in the order of their places, gathered so that those which adjoin become one write, and all share the journal's syncs.
     pending: Vec<(Range<Offset>, Vec<Bytes>)>,
     /// The open files, at most `MAX_OPEN_FILES`: each one's segment's start, and whether it awaits a sync. A file is
     /// never closed while it does.
@@ -117,16 +117,20 @@ impl Writer {
             self.make_room(end)?;
             self.end = end;
         }
-        if let Some((span, parts)) = self.pending.last_mut().filter(|(span, _)| span.end == start) {
+        let is_in_the_way = |(span, _): &(Range<Offset>, _)| span.start < end && start < span.end;
+        if self.pending.iter().any(is_in_the_way) {
+            self.flush()?;
+        }
+        let place = self.pending.partition_point(|(span, _)| span.end <= start);
+        if let Some((span, parts)) = self.pending[..place].last_mut().filter(|(span, _)| span.end == start) {
             span.end = end;
             parts.push(bytes);
             return Ok(());
         }
-        if self.pending.len() == MAX_PENDING || self.pending.last().is_some_and(|(span, _)| span.end > start)
-        {
+        if self.pending.len() == MAX_PENDING {
             self.flush()?;
         }
-        self.pending.push((start..end, vec![bytes]));
+        self.pending.insert(place.min(self.pending.len()), (start..end, vec![bytes]));
         Ok(())
     }
 

@@ -10,7 +10,7 @@ mod pacing;
 use super::{Context, Open};
 use crate::config::VerifyOnStart;
 use crate::job::Pace;
-use caulk_consensus::{EntryId, Offset, Time};
+use caulk_consensus::{EntryId, EntryRange, Holdings, Offset, Time};
 use caulk_storage::{Failure, Suspect};
 use pacing::Pacing;
 use std::ops::Range;
@@ -33,6 +33,8 @@ const UNITS_PER_JOB: u64 = 32;
 const JOBS_PER_LOG: u64 = 16;
 /// The most that the node's own thread reads because a reader has met damage. It is as much as a boot reads.
 const UNITS_PER_BOUT: u64 = 8;
+/// Each suspect costs that thread a call to the disk, so it counts for at least this part of an I/O unit.
+const SUSPECTS_PER_UNIT: u64 = 16;
 
 pub struct Scrubber {
     place: Place,
@@ -63,7 +65,7 @@ pub struct Scrubbed {
 
 /// What looked wrong to a job.
 enum Suspicion {
-    Log(Range<Offset>),
+    Log(Holdings),
     ChunkSet(EntryId, Vec<u32>),
     Fill(Range<Offset>),
 }
@@ -231,19 +233,25 @@ impl Open {
     /// means searching for where each large entry begins, which reads it twice, so later passes go forwards.
     fn log_job(&self, mut rest: Range<Offset>, units: u64, size: u64) -> ScrubJob {
         let (reader, goes_forwards) = (self.reader(), self.scrubber.has_seen_everything());
+        let is_barred = !self.consensus.log().may_serve();
         Box::new(move |pace| {
-            let (mut bytes, mut limit, mut suspect) = (0, units * size, None::<Range<Offset>>);
+            let (mut bytes, mut limit, mut suspects) = (0, units * size, Holdings::default());
             while !rest.is_empty() && bytes < limit {
                 let length = size.min(rest.end - rest.start);
                 let unit =
                     if goes_forwards { rest.start..rest.start + length } else { rest.end - length..rest.end };
                 pace.spend(length);
                 let verified = reader.verify(unit.clone());
-                if verified.is_none() {
-                    // Each report costs a save, so it takes in the rest of the bout.
-                    limit = limit.min(bytes + UNITS_PER_BOUT * size);
-                    let all = suspect.get_or_insert(unit.clone());
-                    *all = all.start.min(unit.start)..all.end.max(unit.end);
+                if let Err(found) = &verified {
+                    found.iter().for_each(|&range| suspects.insert(range));
+                    // Each report costs a save, so it takes in the rest of the bout. If the node could not vote anyway, that may
+                    // be as much as its thread can read again.
+                    let cost = suspects.ranges().iter().map(|it| it.bytes().max(size / SUSPECTS_PER_UNIT));
+                    if !is_barred {
+                        limit = limit.min(bytes + UNITS_PER_BOUT * size);
+                    } else if cost.sum::<u64>() >= UNITS_PER_BOUT * size {
+                        limit = bytes;
+                    }
                 }
                 let done = verified.unwrap_or(unit);
                 // What a large entry had beyond the unit.
@@ -251,7 +259,7 @@ impl Open {
                 bytes += done.end - done.start;
                 rest = if goes_forwards { done.end..rest.end } else { rest.start..done.start };
             }
-            Scrubbed { next: Place::Log(rest), bytes, suspicion: suspect.map(Suspicion::Log) }
+            Scrubbed { next: Place::Log(rest), bytes, suspicion: Some(Suspicion::Log(suspects)) }
         })
     }
 
@@ -303,7 +311,7 @@ impl Open {
         self.scrubber.jobs += 1;
         match scrubbed.suspicion {
             None => {}
-            Some(Suspicion::Log(span)) => self.examine_log(context, span)?,
+            Some(Suspicion::Log(suspects)) => self.examine_suspects(context, suspects)?,
             Some(Suspicion::ChunkSet(at, chunks)) => {
                 chunks
                     .into_iter()
@@ -366,6 +374,40 @@ impl Open {
         self.flush(context)
     }
 
+    /// Reads only these entries again, as far as they are still held.
+    fn examine_suspects(&mut self, context: &mut Context, suspects: Holdings) -> Result<(), Failure> {
+        let Some((first, last)) = suspects.ranges().first().zip(suspects.ranges().last()) else {
+            return Ok(());
+        };
+        let mut held = Holdings::default();
+        for suspect in suspects.ranges() {
+            let ranges = self.consensus.log().holdings().ranges().iter();
+            ranges.filter_map(|range| range.overlap(suspect)).for_each(|range| held.insert(range));
+        }
+        self.report_damage_among(context, &held, first.after.end..last.last.end)?;
+        self.flush(context)
+    }
+
+    /// Holes are about to be filled. Only a block that cannot be read calls for a flush, so repairs that arrive together share
+    /// their syncs.
+    pub(super) fn look_before_filling(
+        &mut self,
+        context: &mut Context,
+        holes: &[EntryRange],
+    ) -> Result<(), Failure> {
+        let block = context.machine.disk.block_bytes();
+        let edges = holes.iter().flat_map(|hole| [hole.after.end, hole.last.end]);
+        let mut edges = Vec::from_iter(edges.filter(|edge| edge % block != 0));
+        edges.dedup_by_key(|edge| *edge / block);
+        for edge in edges {
+            if self.storage.unreadable_at(edge).is_some() {
+                self.flush(context)?;
+                self.look_before_rewriting(context, edge)?;
+            }
+        }
+        Ok(())
+    }
+
     /// A write is about to begin or end at `edge`. If it cannot read the rest of that block, consensus must know.
     pub(super) fn look_before_rewriting(
         &mut self,
@@ -380,8 +422,17 @@ impl Open {
     }
 
     fn report_damage_in(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {
+        self.report_damage_among(context, &self.consensus.log().holdings().clone(), span)
+    }
+
+    fn report_damage_among(
+        &mut self,
+        context: &mut Context,
+        held: &Holdings,
+        span: Range<Offset>,
+    ) -> Result<(), Failure> {
         let log = self.consensus.log();
-        let (mut holes, repaired_padding) = self.storage.examine(log.holdings(), span.clone())?;
+        let (mut holes, repaired_padding) = self.storage.examine(held, span.clone())?;
         holes.extend(self.storage.examine_unchained(log.unchained(), span));
         context.report_local_damage(repaired_padding, "padding in the log");
         if repaired_padding || !holes.is_empty() {

@@ -104,7 +104,7 @@ fn verify(
     while !span.is_empty() {
         let unit = span.start..span.end.min(span.start.saturating_add(io_unit));
         pace.spend(unit.end - unit.start);
-        span.start = reader.verify(unit.clone()).ok_or(unit)?.end;
+        span.start = reader.verify(unit.clone()).or(Err(unit))?.end;
     }
     Ok(())
 }
