@@ -19,7 +19,7 @@ mod tokens;
 mod trimming;
 mod upgrades;
 
-use super::budget::LoadingBudget;
+use super::budget::Budget;
 use super::outcome::Stop;
 use super::process::Input;
 use super::setup::{NEW_PROGRAM, OLD_PROGRAM};
@@ -176,9 +176,9 @@ impl Story {
             "heal" => world.calm(),
             "late-jobs" => world.setup.timing.job = args.time("by")?.ok_or("by how much?")?,
             "late-checkpoints" => world.setup.timing.crowding = args.time("by")?.ok_or("by how much?")?,
-            "loading-budget" => {
+            "budget" => {
                 let bytes_per_second = args.number("rate")?.ok_or("at what rate?")?;
-                world[args.node(everyone)?].budget = LoadingBudget { bytes_per_second, ..Default::default() };
+                world[args.node(everyone)?].budget = Budget { bytes_per_second, ..Default::default() };
             }
             "lead" => self.lead(args.node(everyone)?)?,
             "transfer-leadership" => {

@@ -7,7 +7,7 @@ mod programs;
 mod revisions;
 mod turn;
 
-use super::budget::LoadingBudget;
+use super::budget::Budget;
 use super::clients::Clients;
 use super::dice::Dice;
 use super::fault_kinds::Kill;
@@ -79,7 +79,7 @@ pub struct Site {
     pub program: Versions,
     /// Jobs of this name do not start until a script says so.
     pub held: Option<(String, Vec<Job>)>,
-    pub budget: LoadingBudget,
+    pub budget: Budget,
 }
 
 impl Site {
@@ -96,7 +96,7 @@ impl Site {
             has_old_flags: false,
             program,
             held,
-            budget: LoadingBudget::default(),
+            budget: Budget::default(),
         }
     }
 }

@@ -113,7 +113,7 @@ impl World {
                     (done, std::mem::replace(&mut host.state().time, start))
                 };
                 if let Some(((done, end), activity)) = self.enter(member, run)? {
-                    let wait = self[member].budget.settle(name, priority, tab, activity.read_bytes);
+                    let wait = self[member].budget.settle(name, priority, tab, activity.read_bytes, start);
                     let delay = end - self.now + wait + self.rng.up_to(self.setup.timing.job);
                     self.hand_in(member, delay, Input::Done(done));
                 }
