@@ -68,6 +68,8 @@ impl Findings {
     }
 }
 
+const SHORT_RANGE_BLOCKS: u64 = 64;
+
 /// Checks the entries of `range` that touch `span`. A hole is followed to its ends, in or out of the span.
 pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findings: &mut Findings) {
     let span = span.start.max(range.after.end)..span.end.min(range.last.end);
@@ -75,6 +77,10 @@ pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findi
         return;
     }
     let mut cursor = Cursor::towards(segments, span.end);
+    // A suspect is read again by itself, and should cost one call to the disk.
+    if span == range.span() && range.bytes() <= SHORT_RANGE_BLOCKS * segments.block_bytes() {
+        cursor.bytes(span.clone());
+    }
     let mut after = cursor.previous_in(range, span.start).map_or(range.after, |entry| entry.parent);
     while after.end < span.end {
         let next = cursor
