@@ -18,9 +18,12 @@ member ends it. A write may wait for 1.5 election timeouts, and then goes ahead 
 ([H65](h65-the-brake-filled-the-room.md)). Either would make writes fail for one member's sake. If such a member is slower than the load, it catches up only when the load falls.
 A larger `--pin-bytes` helps one that can fetch faster than the clients write, and only needs time for the checkpoint.
 
+**At a node's share of a full machine it does not happen,** now that [no loading goes ahead of the budget](../a-follower-returns.md). The load leaves it twice what the log grows by. REAL26
+
 **Why the rest cannot be fixed.** A member must take in every new entry, so one that is slower than the load gains ground only if writes are held to its pace. A server's clients
 do not all wait, so the rest would be refused, while four healthy members could take them. Promise 5 goes first.
 
 **Tests.** [`the_log_is_trimmed_faster_than_a_member_fetches`](../../crates/sim/scripts/catching_up/the_log_is_trimmed_faster_than_a_member_fetches).
-The simulator's check that a transfer outruns trimming now runs whatever the sizes of pins and I/O units. Expected to fail:
+The simulator's check that a transfer outruns trimming now runs whatever the sizes of pins and I/O units. [`a_fetch_outruns_trimming_at_a_nodes_usual_share`](../../crates/sim/scripts/catching_up/a_fetch_outruns_trimming_at_a_nodes_usual_share) has the usual share. Expected to fail:
 [`h26_a_very_slow_member_never_catches_up`](../../crates/sim/open-bugs/h26_a_very_slow_member_never_catches_up).
+Its member can fetch a quarter of what the clients write. But a trace shows that it fails sooner than that: its round trip is over 2 s, and its survey never ends. We did not find out why.

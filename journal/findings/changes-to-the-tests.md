@@ -435,3 +435,5 @@ Two tests of the schedule expect the scrubber to get two thirds of what is left,
 | The seeds' check that a follower's recovery forces no election allows one transfer out of a rack that holds a majority | Harsh seed 9200042 met such a transfer, which the recovery had not caused. **Looser** for those leaders only | |
 | `row2_three_serving_nodes` looks after 500 ms, not 1 s | At 1 s the leader is just noticing that two are gone, so the line changed with every draw of the dice | |
 | In the store's test of watches, the stand-in for the log serves a catch-up that begins at the very revision of a compaction | It took that for trimmed, which the real log does not. Only a cold store sent a watcher there. No assertion changed | |
+
+H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow_disk`, with the same commands. `holes_that_are_filled_out_of_order_cost_no_neighbour` now also demands a single use of the journal.

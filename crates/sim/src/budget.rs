@@ -51,6 +51,7 @@ impl Budget {
         }
         let cost = Duration::from_secs_f64(paid_bytes as f64 / self.bytes_per_second as f64);
         self.busy_until = self.busy_until.max(now) + cost;
-        self.busy_until - now
+        // Loading goes before the fetching of old log.
+        if name == "fetch" { self.busy_until - now } else { cost }
     }
 }
