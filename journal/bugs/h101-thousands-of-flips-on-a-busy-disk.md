@@ -22,7 +22,7 @@ in one run of each at the same time. That is far from enough, and a block would 
 - The scrubber names the entries that looked wrong, and the node's thread reads only those again, in one call each. It used to read again all that lay between them.
 - While the node cannot vote anyway, one report takes in up to 128 of them, from up to 32 MiB of log or a sixteenth of it. Each report costs a save, and used to cover 8 MiB.
 - Replies that arrive together share the journal's syncs, in whatever order. The thread used to flush before it looked at each hole.
-- A block that holds both ends of a hole is looked at once.
+- One read shows that both ends of a hole can be read, and gives the bytes to rewrite them with. Any write to a block drops that reading. Without this, the others gained no time on real processes.
 - Among many holes, a request spans gaps even where the I/O unit is small. That changes nothing at the usual sizes, but the simulator's test had lacked it.
 
 RESULT

@@ -59,6 +59,12 @@ impl Storage {
         self.log.unreadable_at(edge)
     }
 
+    /// Reads the blocks at both ends of a hole that is about to be filled. If it returns false, ask [`Self::unreadable_at`].
+    pub fn read_ends(&mut self, hole: Range<Offset>) -> bool {
+        let segments = &self.log.segments;
+        segments.is_aligned(&hole) || self.log.ends.read(segments, hole)
+    }
+
     /// Writes the fill over whatever in `span` should be blank and is not. Returns whether there was any.
     pub fn repair_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
         self.log.relist()?;

@@ -57,6 +57,8 @@ fn repair_together(mut node: Node, batches: usize, sizes: &[usize], arrange: fn(
     assert_eq!(reopen(&before.copy()).found.holdings, node.holdings_without(&holes));
 
     arrange(&mut puts);
+    // As the node does. Holes that share a block must not be filled from a reading that is out of date.
+    holes.iter().for_each(|hole| _ = node.storage.read_ends(hole.span()));
     node.disk.state().calls = Some(Vec::new());
     puts.into_iter().for_each(|put| node.storage.write(put, &mut node.memory).unwrap());
     node.storage.sync().unwrap();

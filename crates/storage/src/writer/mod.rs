@@ -7,6 +7,7 @@
 //! A shared block that cannot be read is not written at all, since the error may pass, and the block may hold the
 //! last copy of an entry. Consensus first fetches those entries from peers, and then gives the block up.
 
+mod ends;
 mod journal;
 
 pub use journal::{REPAIR_JOURNAL, REPAIR_RESERVE};
@@ -64,6 +65,7 @@ pub struct Writer {
     /// Trimmed segments that wait to be recycled, oldest first: each one's temporary name, where it began, and its headers.
     recyclable: VecDeque<(String, Offset, Option<HeaderMap>)>,
     pub headers: HeaderMaps,
+    pub ends: ends::Ends,
     /// There is no reserve, and one is made with the next segment.
     pub wants_reserve: bool,
     /// `renew_reserve` has failed although there was room, as under a quota, and does not try again.
@@ -74,7 +76,7 @@ pub struct Writer {
 impl Writer {
     pub fn new(segments: Segments, segment_bytes: u64, seed: u64) -> Writer {
         assert!(segment_bytes > 0 && segments.is_aligned(&(0..segment_bytes)));
-        let (pending, open, recyclable, headers) = Default::default();
+        let (pending, open, recyclable, headers, ends) = Default::default();
         Writer {
             segments,
             segment_bytes,
@@ -86,6 +88,7 @@ impl Writer {
             ordered: None,
             recyclable,
             headers,
+            ends,
             wants_reserve: false,
             is_reserve_refused: false,
             rng: Rng::new(seed),
@@ -364,6 +367,7 @@ impl Writer {
 
     pub fn sync(&mut self) -> Result<(), Failure> {
         self.flush()?;
+        self.ends = Default::default();
         self.sync_files()
     }
 
@@ -496,6 +500,9 @@ impl Writer {
             if let Some(previous) = previous.filter(|previous| previous.shared.contains(&at)) {
                 image[place(at, block)].copy_from_slice(&previous.block(at, block));
                 continue;
+            } else if let Some(read) = self.ends.get(at) {
+                image[place(at, block)].copy_from_slice(read);
+                continue;
             } else if self.read_to_rewrite(at, &mut image[place(at, block)])? {
                 continue;
             } else if content == Content::Blank {
@@ -531,6 +538,7 @@ impl Writer {
             self.segments.is_aligned(&(start..end)),
             "a write of part of a block could tear its neighbours"
         );
+        self.ends.forget(start..end);
         for segment in self.segments.within(start..end).collect::<Vec<_>>() {
             let (from, to) = (start.max(segment.start), end.min(segment.end));
             let part = &blocks[(from - start) as usize..(to - start) as usize];

@@ -395,10 +395,8 @@ impl Open {
         context: &mut Context,
         holes: &[EntryRange],
     ) -> Result<(), Failure> {
-        let block = context.machine.disk.block_bytes();
-        let edges = holes.iter().flat_map(|hole| [hole.after.end, hole.last.end]);
-        let mut edges = Vec::from_iter(edges.filter(|edge| edge % block != 0));
-        edges.dedup_by_key(|edge| *edge / block);
+        let doubtful = holes.iter().filter(|hole| !self.storage.read_ends(hole.span()));
+        let edges = Vec::from_iter(doubtful.flat_map(|hole| [hole.after.end, hole.last.end]));
         for edge in edges {
             if self.storage.unreadable_at(edge).is_some() {
                 self.flush(context)?;
