@@ -89,3 +89,4 @@ At first a disk read about as many more bytes as it wrote fewer. So the writer n
 damage that is found, ends that knowledge for the segment, and so does a restart. It is then read as before. One block is always read, to see that the file has not shrunk.
 
 The price is that a header may have rotted unnoticed. That block then looks written. If the log ends just there at a power loss, the node takes it to be a block longer.
+With this, 1,800 seeds of the rack, harsh and usual climates had no needless refusal. That is too few to show a small rise among the refusals that the simulator excuses.

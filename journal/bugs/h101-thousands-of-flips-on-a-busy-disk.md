@@ -25,7 +25,15 @@ in one run of each at the same time. That is far from enough, and a block would 
 - One read shows that both ends of a hole can be read, and gives the bytes to rewrite them with. Any write to a block drops that reading. Without this, the others gained no time on real processes.
 - Among many holes, a request spans gaps even where the I/O unit is small. That changes nothing at the usual sizes, but the simulator's test had lacked it.
 
-RESULT
+Five real nodes, with 410 MB of entries of 20 kB. Three lose power, and one returns with 3,000 flips, which make 2,400 holes. Each of its calls to the disk takes 1 ms longer. One run each, at the same time, on a
+machine with a load of 200:
+
+| | Whole and verified, s | First write, s | Read, MB | Syncs |
+|---|---|---|---|---|
+| Before | 17.4 | 6.6 | 983 | 1,271 |
+| After | 13.2 | 4.8 | 698 | 1,072 |
+
+That is a quarter less. The simulator's test, where a sync takes 100 ms, gains more. The audit's case was not run again.
 
 **Not built.** A segment with many holes could be fetched whole into a new file, but both files would have to be searched until the new one had outlasted `--fsync-window`. The scrubber could pause while an election waits,
 so that the node would vote as soon as what it had found was repaired. That would bound the time, but only by looking away from damage that it has reason to expect, against the sense of promise 4.

@@ -18,7 +18,8 @@ member ends it. A write may wait for 1.5 election timeouts, and then goes ahead 
 ([H65](h65-the-brake-filled-the-room.md)). Either would make writes fail for one member's sake. If such a member is slower than the load, it catches up only when the load falls.
 A larger `--pin-bytes` helps one that can fetch faster than the clients write, and only needs time for the checkpoint.
 
-**At a node's share of a full machine it does not happen,** now that [no loading goes ahead of the budget](../a-follower-returns.md). The load leaves it twice what the log grows by. REAL26
+**At a node's share of a full machine it does not happen,** now that [no loading goes ahead of the budget](../a-follower-returns.md). The load leaves it twice what the log grows by. Real nodes kept 200 MB of log,
+with pins of 100 MB, under 4.4 MB/s of writes. A wiped member with a budget of 20 MB/s served after 8 s, and had the whole log after 30 s. One that had missed 330 MB was back after 31 s. The leader slowed nobody.
 
 **Why the rest cannot be fixed.** A member must take in every new entry, so one that is slower than the load gains ground only if writes are held to its pace. A server's clients
 do not all wait, so the rest would be refused, while four healthy members could take them. Promise 5 goes first.
