@@ -68,3 +68,6 @@ All five changes are kept. A follower's loading is a fixed amount of work, and w
 
 With all of them, everything was verified after 278 s, which left no margin. A fill that is prepared ahead is paid for in full, where one that came in a burst was partly forgiven.
 So the scrubber now takes two thirds of what is left of the budget, where it took half.
+
+One run of `--clusters 4` at 42020737, on a quiet machine, had its first write after 0.90 s and its full rate after 2.51 s. The rate never fell again, watches were served after 14 s, and all was verified after 254 s.
+So the backlog took 1.6 s with the drill's half second, and **the 2 s depend on the first write.** The p99 of the next 30 s was 23 ms. That run's usual p99 had a stall in it, and is no fair measure.
