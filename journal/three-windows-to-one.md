@@ -24,6 +24,18 @@ The gains in W are by construction, and the scripts in `leaders/` hold the total
 | The same with the leader moved into the rack, as that scenario used to do | 4.48, 4.49 | 4.7 |
 | `leaders-rack-silent` | 4.47, 4.35 | 4.7 |
 
+Two later runs at a load of 250, with early acknowledgements too, gave 2.08 and 2.13 s for the first row, and 4.58 and 4.65 s for the last.
+
+With the planted bug `no-term-is-kept`, the scripts show what that rule gains by itself, in simulated time.
+
+| From | Elected again | Term kept |
+|---|---|---|
+| The start of one node of a rack, to a write | 4.22 s | Under 2.3 s |
+| The start of two | 85 ms | Under 40 ms |
+
+One `rack-outage --clusters 2 --log-size 30MB` at a load of 200 took 0.64 s to its first write. The nodes were proven at 0.46 s. The leader went on 26 to 33 ms after the first was,
+and four kept up at 0.53 s. We know of no timer in that stretch. Thousands of parked calls are forwarded in the step in which the leader goes on, and what that costs was not measured apart.
+
 ## Keeping a term
 
 1. **Stay leader, and go on sending heartbeats.** Then its followers report a leader, deny pre-votes, and give their repairs the lower priority. A

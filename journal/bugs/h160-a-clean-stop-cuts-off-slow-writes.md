@@ -17,6 +17,9 @@ still recovering, since that forwards its reads. So the next stop left one voter
 
 **Fix.** While commits are slow and there is a leader, a stop waits for its calls for up to three windows more. The runbook now says why `/health` will not do.
 
+After the fix, the last procedure broke no connection, but 829 of 5,449 calls still failed while only one voter counted. With a gate on `/readyz`, a lost memo and the
+usual budget, none of 8,151 did. At 3 MB/s, which was about the load, the member was not ready within a minute.
+
 **What was not changed.** If `/health` failed during a repair, a liveness probe on it would restart the member again and again. A stop could wait for a peer that is recovering, but a follower
 does not know of one unless it is that peer's source. With a gate on `/readyz`, what is left is that each write takes W while a member is down.
 
