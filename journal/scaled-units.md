@@ -24,19 +24,24 @@ A model counted the bytes written for 1M of 2 kB. It leaves out padding.
 | Fixed units | 2.7; 3.9 | |
 | Tiered sorted runs, with no copies | 2.3; 4.2 | New rules for repair and pins, for little |
 | Values left in the log, and moved before a trim | 1.4; 1.8 | A garbage collector inside the repair protocol |
-| **A unit as long as the keys and values, and a checkpoint at every third. Chosen** | 1.6; 1.6 | |
+| **A unit as long as the keys and values, and a checkpoint at every third. Chosen, and then made every fourth** | 1.6; 1.6 | |
 
-With units of that length, a key is on average rewritten about once in each, so about an eighth of uniform writes carry a copy. Checkpoints add a third.
+With units of that length, a key is on average rewritten about once in each, so a sixth or so of uniform writes carry a copy. Checkpoints add a third, or a quarter.
 
 `caulk-lab full-log --keys N` measures one whole interval between checkpoints. Its load sends a tenth of the writes to eight keys, and the rest to any, which is near the worst for
 copies. These are single runs, with files in memory, on a machine with a load of 70 to 300. That makes batches longer and padding less, so count on up to a fifth more when it is quiet.
 
-| 1M of 430 B, three nodes | Written | Read | MB/s | Most disk |
+| | Written | Read | MB/s | Most disk |
 |---|---|---|---|---|
-| Every third unit, and a segment is read before it is recycled | 2.18 | 2.26 | 14.7 | 4.6 GB |
+| 1M of 430 B. Every third unit, and a segment is read before it is recycled | 2.18 | 2.26 | 14.7 | 4.6 GB |
+| 1M of 2 kB. The same | 2.40 | 2.28 | 71.8 | 12.0 GB |
+ROWS
 
 Of those 2.18, the log is 1.61 and checkpoints are 0.57. Every byte of both was read again. Without the read before recycling that would be 9.4 MB/s, and with a quiet machine's padding
-nearly 12, which is the limit. So a checkpoint now comes at every *fourth* unit where the log is that long anyway, which holds up to a state of about 1 GB.
+nearly 12, which is the limit. So a checkpoint now comes at every *fourth* unit.
+
+Of the 2.40, the log was 1.47, checkpoints 0.51, and the fill of recycled blocks without a header 0.42. The model had 1.2 for the log. The code pointed only at versions *within the history*, which with long
+units begins less than two of them back, so a third of the writes carried a copy. No trim passes the unit two back, so that condition was needless, and it is gone. The fill is what keeps 2 kB values from the model's 1.6.
 
 ### An upgrade must not fill a disk
 
@@ -62,6 +67,30 @@ The leader's wall clock goes into the unit's anchor instead, which is opaque to 
 
 A checkpoint's keys are in order, so its leaves are filled directly (`kv/tree/bulk.rs`). Each chunk is decoded and hashed by itself, on up to four threads, and one thread moves the slots into leaves.
 The simulator runs the same code on one. Keys that are out of order or repeated are now malformed; they used to be put like any others.
+
+## One node with 16 GB
+
+`caulk-lab full-log --trials backup`, one run each, on a disk, at a load of about 200. The limit is 1.4 times the keys and values.
+
+| Peak memory, MB (seconds) | 1M of 2 kB, at first | The same, now | 8M of 2 kB |
+|---|---|---|---|
+| Loading | 2,427 (37) | 2,429 (19) | 18,943 (132) |
+| Until a checkpoint is written | 3,346 at full speed | 2,533 at 8,000 a second | 19,830 at 8,000 a second |
+| A cold start, without an index | 2,449 (5) | 2,430 (4) | 19,185 (42) |
+| `caulk backup take` | 2,305 (13) | 2,303 (12) | Not run: the machine was short of memory |
+| `caulk restore` | 2,305 (6) | 2,297 (7) | |
+| The first start after that | **4,627** (13) | 2,329 (13) | |
+
+The restored node held two states. It unlinked the backup, which lets the node load, and dropped the first state only once that file's blocks had been freed, a megabyte at a time.
+
+The second row did not improve: the trial changed. Uniform writes at full speed, on a starved machine, took a node to 1.7 and 1.8 times its state. We did not find out how much of that is the checkpoint's snapshot.
+RESTORE
+## Pauses in a large checkpoint
+
+With 10M keys, p99 was ten times the usual while a checkpoint was written. A job pauses for the log's sake, but for 4 s in all, which covers 100 MB. The other 2.6 GB were written and read back without a break.
+Each byte now earns 20 ns more, and a checkpoint hurries only once the log has grown by a sixteenth of the state, if that is more than 64 MB, or something waits for it. The usual state never used up its 4 s.
+
+**That gain has not been measured.** At a load of 200, p99 between checkpoints was higher than during them. The price is known: with light traffic a checkpoint takes about 45 s for each gigabyte.
 
 ## What failed
 
