@@ -35,7 +35,6 @@ copies. These are single runs, with files in memory, on a machine with a load of
 |---|---|---|---|---|
 | 1M of 430 B. Every third unit, and a segment is read before it is recycled | 2.18 | 2.26 | 14.7 | 4.6 GB |
 | 1M of 2 kB. The same | 2.40 | 2.28 | 71.8 | 12.0 GB |
-ROWS
 
 Of those 2.18, the log is 1.61 and checkpoints are 0.57. Every byte of both was read again. Without the read before recycling that would be 9.4 MB/s, and with a quiet machine's padding
 nearly 12, which is the limit. So a checkpoint now comes at every *fourth* unit.
@@ -84,7 +83,7 @@ The simulator runs the same code on one. Keys that are out of order or repeated 
 The restored node held two states. It unlinked the backup, which lets the node load, and dropped the first state only once that file's blocks had been freed, a megabyte at a time.
 
 The second row did not improve: the trial changed. Uniform writes at full speed, on a starved machine, took a node to 1.7 and 1.8 times its state. We did not find out how much of that is the checkpoint's snapshot.
-RESTORE
+
 ## Pauses in a large checkpoint
 
 With 10M keys, p99 was ten times the usual while a checkpoint was written. A job pauses for the log's sake, but for 4 s in all, which covers 100 MB. The other 2.6 GB were written and read back without a break.

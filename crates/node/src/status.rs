@@ -106,6 +106,8 @@ pub struct Status {
     pub commit_term: u32,
     /// The checkpoint that it would load its state from, or zero.
     pub checkpoint_index: u64,
+    /// It is writing a newer one, or reading that back.
+    pub writing_checkpoint: bool,
     /// The size of the entries that it holds.
     pub log_bytes: u64,
     /// What repair or recovery has still to fetch.

@@ -14,7 +14,8 @@ pub(super) struct Totals {
     pub at: Instant,
     pub written_bytes: f64,
     pub read_bytes: f64,
-    checkpoint_bytes: f64,
+    /// One while it writes a checkpoint.
+    writing: f64,
     checkpoints: f64,
     first_index: f64,
     last_index: f64,
@@ -22,20 +23,19 @@ pub(super) struct Totals {
 
 impl Totals {
     pub fn of(node: &Node) -> Result<Totals> {
-        let [written_bytes, read_bytes, checkpoint_bytes, checkpoints, first_index, last_index] = node
-            .metrics([
-                "caulk_disk_written_bytes_total",
-                "caulk_disk_read_bytes_total",
-                r#"caulk_budget_bytes_total{priority="checkpoint"}"#,
-                "caulk_checkpoints_written_total",
-                "caulk_first_index",
-                "caulk_last_index",
-            ])?;
+        let [written_bytes, read_bytes, writing, checkpoints, first_index, last_index] = node.metrics([
+            "caulk_disk_written_bytes_total",
+            "caulk_disk_read_bytes_total",
+            "caulk_writing_checkpoint",
+            "caulk_checkpoints_written_total",
+            "caulk_first_index",
+            "caulk_last_index",
+        ])?;
         Ok(Totals {
             at: Instant::now(),
             written_bytes,
             read_bytes,
-            checkpoint_bytes,
+            writing,
             checkpoints,
             first_index,
             last_index,
@@ -71,12 +71,12 @@ impl Observer<'_> {
         }
     }
 
-    /// Returns as a checkpoint begins. None may be under way.
+    /// Returns as a checkpoint begins, or at once if one is under way.
     pub async fn next_checkpoint(&mut self) -> Result<Totals> {
-        let before = Totals::of(&self.cluster[0])?.checkpoint_bytes;
-        self.until(|now| now.checkpoint_bytes > before).await
+        self.until(|now| now.writing > 0.0).await
     }
 
+    /// Of the one that was under way at `since`, or else of the next.
     pub async fn end_of_checkpoint(&mut self, since: &Totals) -> Result<Totals> {
         self.until(|now| now.checkpoints > since.checkpoints).await
     }

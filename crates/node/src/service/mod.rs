@@ -317,6 +317,7 @@ impl Service {
         // A leader executes each write against its state.
         status.takes_writes &= self.applier.is_loaded();
         (status.revision, status.auth_enabled) = (self.revision().0, self.is_auth_enabled());
+        status.writing_checkpoint = replica.is_writing_checkpoint();
         status.quota_bytes = self.config.quota_bytes;
         status.retain_time_s = self.config.retain_time.as_secs();
         status.watches = self.watches.count() as u64;

@@ -94,6 +94,7 @@ fn progress(page: &mut Page, status: &Status) {
     page.one("caulk_first_index", "The oldest retained entry.", status.first_index);
     page.one("caulk_last_index", "The newest entry.", status.last_index);
     page.one("caulk_checkpoint_index", "Where the newest checkpoint was cut.", status.checkpoint_index);
+    page.flag("caulk_writing_checkpoint", "Whether one is being written.", status.writing_checkpoint);
     page.one("caulk_checkpoints_written_total", "Checkpoints written.", counters.checkpoints_written);
     page.one("caulk_votes_cast_total", "Votes cast.", counters.votes_cast);
     page.one("caulk_campaigns_total", "Elections stood in.", counters.campaigns);
