@@ -20,7 +20,7 @@ kind: PodDisruptionBudget
 metadata:
   name: caulk
 spec:
-  # Four members commit at full speed; three must first wait for permits.
+  # Four members commit at full speed; three must first wait until their rosters have aged.
   maxUnavailable: 1
   selector:
     matchLabels: { app: caulk }

@@ -88,7 +88,7 @@ impl Answer {
 pub enum Grounds {
     /// These serving nodes hold every commit between them.
     Witnesses(Members),
-    /// These four of five show that nothing beyond the best chain was committed.
+    /// These voters show that nothing beyond the best chain was committed.
     Denials(Members),
     /// Everyone answered, and nothing points beyond the best chain.
     Everyone,

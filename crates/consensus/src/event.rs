@@ -135,7 +135,7 @@ pub enum Event {
         /// The reason, in words.
         why: &'static str,
     },
-    /// This leader now asks these three for permits, or with `None` has stopped asking (R3).
+    /// This leader now asks for this trio, or with `None` has stopped asking (R3).
     TrioChanged(Option<Members>),
     /// These entries are not intact on this node's disk.
     Damaged(EntryRange),

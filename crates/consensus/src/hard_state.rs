@@ -3,11 +3,9 @@
 //! [`HardStateWriter`] is the only code that changes it. Every change marks the state as unsaved, and no message leaves
 //! the node while it is, so a promise is on disk before anyone hears of it.
 
-use crate::records::{RecordKeeper, Records};
-
+use crate::records::{Records, RecordsWriter};
 use crate::{
-    AgedLogs, Assumptions, EntryId, ForcedRecovery, Index, LeaderId, Loss, LossCause, Member, Members, Term,
-    TermIndex, Time,
+    AgedLogs, Assumptions, EntryId, ForcedRecovery, Index, LeaderId, Loss, LossCause, Member, Term, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,7 +86,7 @@ pub(crate) struct HardStateWriter {
     term: Term,
     /// Within a term it changes only from `Free`, or to `Spent`.
     vote: Vote,
-    records: RecordKeeper,
+    records: RecordsWriter,
     assumptions: Option<Assumptions>,
     /// Only a forced recovery clears it.
     halted: Option<Halt>,
@@ -108,7 +106,7 @@ impl HardStateWriter {
     pub fn new(saved: HardState) -> HardStateWriter {
         let HardState { term, vote, records, assumptions, halted, forced_recovery, in_use_at, aged_logs } =
             saved;
-        let records = RecordKeeper::new(records);
+        let records = RecordsWriter::new(records);
         HardStateWriter {
             term,
             vote,
@@ -146,7 +144,7 @@ impl HardStateWriter {
 
     /// All of it is on disk, and will be beyond the reach of a power loss at `aged_at`.
     pub fn on_synced(&mut self, aged_at: Time) {
-        assert!(!self.is_unsaved, "a permit must not age before it is on disk");
+        assert!(!self.is_unsaved, "no record must age before it is on disk");
         self.records.on_synced(aged_at);
         self.epoch_aged_at.get_or_insert(aged_at);
     }
@@ -163,7 +161,7 @@ impl HardStateWriter {
         self.vote
     }
 
-    pub fn records(&self) -> &RecordKeeper {
+    pub fn records(&self) -> &RecordsWriter {
         &self.records
     }
 
@@ -171,7 +169,7 @@ impl HardStateWriter {
         self.assumptions
     }
 
-    /// R6: what the records are worth under the `present` settings. Under others, a permit may have been used at once, or
+    /// R6: what the records are worth under the `present` settings. Under others, a trio may have committed at once, or
     /// a record may not have aged for as long as a disk is now said to forget.
     pub fn records_under(&self, present: Assumptions) -> Records {
         let records = self.records.to_saved();
@@ -242,49 +240,29 @@ impl HardStateWriter {
         (self.vote, self.is_unsaved) = (Vote::Spent, true);
     }
 
-    /// Records a permit for `trio`, and returns whether it has aged.
-    pub fn record_permit(&mut self, trio: Members, now: Time) -> bool {
-        self.is_unsaved |= self.records.record_permit(trio);
-        self.records.is_aged(trio, now)
-    }
-
-    /// A promise that reaches `upto` in this term is about to be made under the permit for `trio`.
-    pub fn owe(&mut self, trio: Members, upto: Index) {
-        self.records.owe(trio, TermIndex { term: self.term, index: upto });
-    }
-
-    /// After a boot or a recovery, a node does not know what it promised under its permits. It can have been anything up
-    /// to its log's `end`, or a vote in this term.
-    pub fn owe_everything(&mut self, end: EntryId) {
-        self.records.owe_exactly(self.promised_at_most(end));
-    }
-
-    /// See [`RecordKeeper::release`].
-    pub fn release_permits(&mut self, keep: Option<Members>, covered: TermIndex, now: Time) {
-        self.is_unsaved |= self.records.release(keep, covered, now);
-    }
-
-    /// See [`RecordKeeper::follow_attendance`]. The log ends at `end`.
-    pub fn follow_attendance(&mut self, silent: Members, away: Option<Member>, end: EntryId, now: Time) {
-        self.is_unsaved |= self.records.follow_attendance(silent, away, self.promised_at_most(end), now);
+    /// `edit` returns whether it has changed what must be saved.
+    pub fn edit_records(&mut self, edit: impl FnOnce(&mut RecordsWriter) -> bool) {
+        self.is_unsaved |= edit(&mut self.records);
     }
 
     pub fn leave_mark(&mut self) {
-        self.records.leave_mark();
+        self.records.mark.leave();
         self.is_unsaved = true;
     }
 
-    pub fn withdraw_mark(&mut self, now: Time) {
-        self.is_unsaved |= self.records.withdraw_mark(now);
+    /// The records deny nothing from now on, until the node is proven and promises again. That ages afresh.
+    pub fn void_records(&mut self) {
+        self.reset_records(self.records.to_saved().distrusted());
+    }
+
+    /// For a node that has promised nothing in its era.
+    pub fn clear_records(&mut self) {
+        self.reset_records(self.records.to_saved().cleared());
     }
 
     /// Replaces the records, which age afresh.
     pub fn reset_records(&mut self, records: Records) {
-        (self.records, self.is_unsaved) = (RecordKeeper::new(records), true);
-    }
-
-    fn promised_at_most(&self, end: EntryId) -> TermIndex {
-        end.term_index().max(TermIndex { term: self.term, index: Index(0) })
+        (self.records, self.is_unsaved) = (RecordsWriter::new(records), true);
     }
 
     pub fn halt(&mut self, halt: Halt) {
@@ -297,7 +275,7 @@ impl HardStateWriter {
         assert!(forced.era > self.era());
         self.raise_term(forced.era.term);
         self.spend_vote();
-        self.reset_records(Records::unreadable());
+        self.void_records();
         // Those commits may have been given up.
         self.aged_logs = AgedLogs::default();
         (self.halted, self.forced_recovery) = (None, Some(forced));

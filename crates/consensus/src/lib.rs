@@ -29,6 +29,8 @@
 //! | `checker` | A witness's reading of the commits that a recovering node lacks |
 //! | `retention` | Deleting old log and checkpoints |
 //! | `forced` | `caulk recover`: the fence, and the plan of what to keep |
+//! | `records` | Which quorums this node cannot have been part of: its rosters, and the mark of a clean stop |
+//! | `version_1` | The permits that a cluster has in place of rosters until `caulk finalize` |
 //! | `context` | What the parts borrow: the log, the hard state, the outbox, the clock |
 //!
 //! No part calls `core`. One that needs more than it can borrow returns a value that says so.
@@ -68,6 +70,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 mod version;
+mod version_1;
 
 pub use self::core::{Card, Consensus, Standing};
 pub use aged_logs::AgedLogs;
@@ -94,7 +97,7 @@ pub use member::{MAX_PEERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};
 pub use quorum::{Exposure, Outage};
 pub use raft::{Backlog, MOST_HELD_BYTES, RoleName};
-pub use records::Records;
+pub use records::{Records, Roster};
 pub use revision::{
     LONG_REVISION, PLAUSIBLE_CLOCK, clock_above, gap_end, is_the_time, leaps_in_doubt, least_time_for,
     revision_after,

@@ -10,7 +10,7 @@ use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
 use crate::quorum::Conditions;
 use crate::{
     AgedLogs, Batch, Chain, Configurations, DirectoryId, EntryId, ForcedRecovery, Index, Introduction,
-    LeaderId, Log, Member, Members, Offset, Spans, Term, TermIndex,
+    LeaderId, Log, Members, Offset, Roster, Spans, Term, TermIndex, Version,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -69,13 +69,15 @@ pub struct VoteRequest {
 
 /// R3: what a leader or a candidate says of who takes part. The receiver brings its records into line with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Attendance {
-    /// The trio that it wants permits for.
-    pub trio: Option<Members>,
+    /// What it asks for. Only a leader calls anyone away, and a candidate names a trio to have their votes age.
+    pub roster: Roster,
     /// The voters that it does not hear serving.
     pub silent: Members,
-    /// The one of those without whom the other four have gone on for a while.
-    pub away: Option<Member>,
+    /// In which format it is sent.
+    #[serde(skip)]
+    pub version: Version,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,7 +94,7 @@ pub struct Append {
     pub attendance: Attendance,
     /// How often the leader has changed `attendance`, so that a late append cannot bring an old one back.
     pub attendance_changes: u32,
-    /// The newest entry of this leader that a quorum without permits holds, or the trio that it asks for.
+    /// For version 1: the newest entry of this leader that a wide quorum holds, or the trio that it asks for.
     pub wide: Option<Index>,
     /// R14: if the next append does not come within this time, the leader has probably failed.
     pub silence: Duration,
@@ -240,7 +242,7 @@ pub enum Note {
     Labels(Introduction),
     /// The sender has begun to serve, or to acknowledge, so a candidate or a leader should ask it again.
     Serving,
-    /// R3: the sender is repairing, and will need this trio afterwards. Its permits can age meanwhile.
+    /// Only in version 1: the sender is repairing, and will need this trio afterwards. Its permits can age meanwhile.
     Trio(Members),
     /// The sender has halted, and the receiver must too (R7, R10).
     Halt(Halt),

@@ -2,21 +2,21 @@
 //!
 //! A disk can report an fsync and still lose the write in a power cut. If A, B and C commit an entry, lose power together
 //! and all forget it, their disks look perfect, and they outvote D and E. So five voters normally need four: any two
-//! survivors then hold every commit between them. Three may go on alone only after each has recorded, long enough ago
-//! that no disk can take it back, that they might. That record is a *permit*, and the three are a *trio*.
+//! survivors then hold every commit between them. Three, which are a *trio*, may commit alone only after each has named them
+//! in its roster, long enough ago that no disk can take it back. They may elect once their votes are that old.
 //!
 //! Fewer than five voters use plain majorities.
 //!
 //! A quorum makes sure that the others learn of a commit, but not that it survives. So an entry that one outage could take
 //! from all who hold it is committed only once it has aged.
 
-use crate::{Configuration, DirectoryId, Member, Members};
+use crate::{Configuration, DirectoryId, Member, Members, Roster, Version};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-/// R13: how long a trio inside one rack waits for the other two before it asks for permits.
+/// R13: how long a trio inside one rack waits for the other two before it goes on alone.
 pub const RACK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// R13: the worst power cut that every commit must survive, on disks that all drop their last writes in it. This is
@@ -71,13 +71,19 @@ pub enum Exposure {
 
 /// The conditions that come with a vote or an acknowledgement. They are never mixed with another reply's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Conditions {
-    /// The trio that was asked for, if the sender's permit for it has aged.
-    pub permit: Option<Members>,
-    /// The sender has this member on record as away, so the two never count in the same quorum.
-    pub without: Option<Member>,
+    /// What every one of the sender's rosters allows.
+    pub roster: Roster,
+    /// No power loss can take the sender back to before its present term.
+    pub is_vote_aged: bool,
+    /// The sender has only just come back, and may not stay long enough for a vote to age (R14).
+    pub is_newly_started: bool,
     /// A power loss could make the sender's disk say that it has promised nothing since a clean stop (R6).
     pub may_show_mark: bool,
+    /// In which format they are sent.
+    #[serde(skip)]
+    pub version: Version,
 }
 
 impl Members {
@@ -140,30 +146,26 @@ impl Voters {
         self.all.len() == 5
     }
 
-    /// The size of a quorum that needs no permits.
+    /// The size of a *wide* quorum, which is any but a trio.
     fn wide_quorum(&self) -> usize {
         if self.has_trios() { 4 } else { self.majority() }
     }
 
-    /// Whether these voters are enough for a quorum that needs no permits.
-    pub fn commit_without_permits(&self, members: Members) -> bool {
+    /// Whether these voters are enough for a wide quorum.
+    pub fn are_a_wide_quorum(&self, members: Members) -> bool {
         members.iter().filter(|&member| self.all.contains(member)).count() >= self.wide_quorum()
     }
 
-    /// Every trio that could be given permits.
+    /// Every trio that could be named.
     pub fn trios(&self) -> impl Iterator<Item = Members> {
         self.all.subsets(3).filter(|_| self.has_trios())
     }
 
     /// R5: whether these `others` may have made a quorum by themselves. It must allow for all that [`Voters::quorums`] can give.
-    pub fn may_have_formed_a_quorum(&self, others: Members, is_ruled_out: impl Fn(Members) -> bool) -> bool {
-        // Only five voters keep records that can rule a quorum out.
-        let are_all_ruled_out = || {
-            self.has_trios()
-                && others.len() < 5
-                && others.subsets(3).chain(others.subsets(4)).all(is_ruled_out)
-        };
-        others.has_majority_of(self.all) && !are_all_ruled_out()
+    pub fn may_have_formed_a_quorum(&self, others: Members, is_denied: impl Fn(Members) -> bool) -> bool {
+        // Only among five voters can a quorum be denied.
+        let are_all_denied = || self.has_trios() && others.subsets(3).chain(others.subsets(4)).all(is_denied);
+        others.has_majority_of(self.all) && !are_all_denied()
     }
 
     /// R13: whether one rack's outage would take all of `members`, and leave other voters.
@@ -190,28 +192,45 @@ impl Voters {
         }
     }
 
-    /// The smallest quorums among `willing`, given the conditions that came with each one's reply. Those that need no
-    /// permits come first.
+    /// The smallest quorums among `willing`, given the conditions that came with each one's reply. Wide ones come first.
     pub fn quorums(
         &self,
         willing: Members,
         conditions: impl Fn(Member) -> Conditions + Copy,
     ) -> impl Iterator<Item = Members> {
         assert!(self.all.contains_all(willing));
-        let is_permitted = move |trio: &Members| {
+        let is_named = move |trio: &Members| {
             trio.is_trio()
                 && willing.contains_all(*trio)
-                && trio.iter().all(|voter| conditions(voter).permit == Some(*trio))
+                && trio.iter().all(|voter| conditions(voter).roster.trio == Some(*trio))
         };
-        let trios = willing.iter().filter_map(move |voter| conditions(voter).permit).filter(is_permitted);
-        let has_no_absentee = move |quorum: &Members| {
-            quorum.iter().all(|voter| conditions(voter).without.is_none_or(|away| !quorum.contains(away)))
-        };
-        // A recovery believes the marks of any four, so one of those must be unable to deny this quorum.
+        let trios = willing.iter().filter_map(move |voter| conditions(voter).roster.trio).filter(is_named);
+        let has_no_absentee =
+            move |quorum: &Members| quorum.iter().all(|voter| conditions(voter).roster.admits(*quorum));
+        // A recovery believes the marks of all but one of a quorum, so two must be unable to show any.
         let needed = if self.has_trios() { 2 } else { 0 };
         let outweighs_marks =
             move |quorum: &Members| quorum.filter(|voter| !conditions(voter).may_show_mark).len() >= needed;
         let quorums = willing.subsets(self.wide_quorum()).chain(trios.take(self.has_trios().into()));
         quorums.filter(has_no_absentee).filter(outweighs_marks)
+    }
+
+    /// The first of those, if it is wide.
+    pub fn wide_quorum_among(
+        &self,
+        willing: Members,
+        conditions: impl Fn(Member) -> Conditions + Copy,
+    ) -> Option<Members> {
+        self.quorums(willing, conditions).next().filter(|&quorum| self.are_a_wide_quorum(quorum))
+    }
+
+    /// Those of `voting` whose votes have aged, if they are a majority. None of them can forget the election, whatever its records say.
+    pub fn aged_majority(
+        &self,
+        voting: Members,
+        conditions: impl Fn(Member) -> Conditions,
+    ) -> Option<Members> {
+        Some(voting.filter(|voter| conditions(voter).is_vote_aged))
+            .filter(|aged| aged.has_majority_of(self.all))
     }
 }

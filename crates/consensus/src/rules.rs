@@ -76,7 +76,7 @@ impl Rules {
         self.forgets == Forgets::Anything
     }
 
-    /// R5, row 2a: whether four of these voters may deny a commit, by their logs or by the marks of clean stops.
+    /// R5: whether these voters may deny a commit, by their logs or by the marks of clean stops.
     pub fn heeds_denials(self, voters: &Voters) -> bool {
         voters.has_trios() && self.forgets == Forgets::AtMostTheWindow
     }

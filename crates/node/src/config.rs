@@ -90,7 +90,7 @@ impl Config {
     /// Twice etcd's. It has room for a million keys of 2 kB.
     pub const DEFAULT_QUOTA_BYTES: u64 = 4 << 30;
 
-    /// What ageing can add to a call (R13). In a failover among three nodes the permits, the new leader's first entry and
+    /// What ageing can add to a call (R13). In a failover among three nodes the votes, the new leader's first entry and
     /// the write itself age one after another.
     pub fn longest_ageing(&self) -> Duration {
         3 * self.fsync_window

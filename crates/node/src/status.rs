@@ -90,8 +90,12 @@ pub struct Status {
     pub restart_is_safe: Option<bool>,
     /// Why it cannot keep its memo, if so. A restart then counts as a power loss.
     pub memo_error: Option<String>,
-    /// The trios that this node holds a permit for.
+    /// The trios that this node may have acted in, for all that its disk could show after a power loss.
     pub permits: Vec<Vec<String>>,
+    /// The quorums in which it may be counted: those that all of these allow. The oldest is first. Version 1 has none.
+    pub rosters: Vec<RosterStatus>,
+    /// The term and index that a recovery must reach before those deny anything.
+    pub roster_floor: (u32, u64),
     /// Its own disk has no room for the log to grow, or for a checkpoint that it needs. Or too few of the cluster's have.
     pub disk_full: bool,
     /// The oldest entry that is retained.
@@ -181,6 +185,16 @@ impl Status {
     pub fn member_names(&self) -> Vec<String> {
         self.members.iter().map(|member| member.name_or_address().to_owned()).collect()
     }
+}
+
+/// One of a node's rosters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RosterStatus {
+    /// The voters together with whom it is not counted.
+    pub away: Vec<String>,
+    /// The three that may commit with nobody else, or none.
+    pub trio: Vec<String>,
 }
 
 /// What one node knows of a member.

@@ -56,7 +56,7 @@ impl World {
     fn strike(&mut self, rack: NodeSet, all_drop_fsyncs: bool) -> Check<bool> {
         note!(self, Story, "== rack outage of {rack:?}");
         let survivors = self.running().except(rack);
-        // K2: with no labels the three soon go on alone, and one survivor cannot vouch for what they did (R5, row 2a).
+        // K2: with no labels the three soon go on alone, and one survivor cannot vouch for what they did (R5, row 2).
         let ran_alone = self.those(|status| status.permits.iter().any(|held| NodeSet::named(held) == rack));
         let may_wait =
             self.setup.racks.is_empty() && survivors.len() == 1 && rack.except(ran_alone).is_empty();

@@ -140,7 +140,7 @@ impl World {
         self.two_survivors_and_one_more_resume(rack)
     }
 
-    /// Two of three that ran alone are enough if their disks are whole (R5, row 2a).
+    /// Two of three that ran alone are enough if their disks are whole (R5, row 2).
     fn more_of_a_lone_trio_return(&mut self, rack: NodeSet) -> Check {
         let second = self.rng.subset(rack.except(self.running()), 1);
         self.start_all(second)?;

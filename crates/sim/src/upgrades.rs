@@ -15,6 +15,7 @@ use super::trace::note;
 use super::world::World;
 use caulk_consensus::{Change, Versions};
 use caulk_node::{Request, RequestId};
+use std::time::Duration;
 
 pub fn is_upgraded(seed: u64) -> bool {
     matches!(seed % 32, 6 | 9 | 15 | 28)
@@ -35,14 +36,63 @@ impl World {
             self.upgrade_those_running()?;
             self.run_for(self.patience() / 2)?;
         }
+        let few = self.leave_records_to_convert()?;
         let Some(member) = self.rng.one_of(self.serving()) else { return Ok(()) };
         self.finalize(member);
+        if let Some(few) = few {
+            return self.strike_in_the_conversion(few);
+        }
         // One has just said that it supports the version, and never hears of it. It may return with the old program.
         let laggard = self.rng.one_of(self.running().without(member));
         if let Some(laggard) = laggard.filter(|_| self.rng.percent(50)) {
             self.network.isolate(NodeSet::default().with(laggard), self.setup.everyone());
             self.kill(laggard, Kill::Crash)?;
         }
+        Ok(())
+    }
+
+    /// At times three or four first go on alone, so that they have permits or away records when the rest are heard again. Returns those.
+    fn leave_records_to_convert(&mut self) -> Check<Option<NodeSet>> {
+        let everyone = self.setup.everyone();
+        let is_due =
+            self.those(|status| status.cluster_version == Some(NEXT)).is_empty() && everyone.len() == 5;
+        if !is_due || self.rng.bool() {
+            return Ok(None);
+        }
+        self.calm();
+        self.start_all(everyone)?;
+        self.upgrade_those_running()?;
+        self.run_for(self.patience())?;
+        let (size, window) = (self.rng.pick(&[3, 3, 4]), self.setup.config.fsync_window);
+        let few = self.rng.subset(everyone, size);
+        note!(self, Story, "== {few:?} go on alone, just before the cluster is finalized");
+        self.network.isolate(few, everyone);
+        let time = self.rng.up_to(Duration::from_secs(4) + window * 2);
+        self.run_quietly_for(self.patience() + time)?;
+        self.network.heal();
+        // The others are heard at once, and lag for a while.
+        self.network.distant = (everyone.except(few), self.rng.up_to(self.setup.config.election_timeout / 4));
+        let time = self.rng.up_to(self.setup.config.election_timeout / 2);
+        self.run_for(time)?;
+        Ok(Some(few))
+    }
+
+    /// The `few` are alone again when the first of them has rosters, and some of them may soon lose power.
+    fn strike_in_the_conversion(&mut self, few: NodeSet) -> Check {
+        let until = self.now + self.patience();
+        while self.now < until && self.those(|status| !status.rosters.is_empty()).is_empty() {
+            self.run_for(self.setup.config.heartbeat_interval / 8)?;
+        }
+        self.network.distant = Default::default();
+        self.network.isolate(few, self.setup.everyone());
+        let time = self.rng.up_to(self.setup.config.fsync_window * 2) / self.rng.pick(&[1, 100]);
+        self.run_for(time)?;
+        let count = self.rng.usize(..=3);
+        for member in self.rng.subset(few, count).iter() {
+            let kill = self.draw_kill();
+            self.kill(member, kill)?;
+        }
+        self.network.heal();
         Ok(())
     }
 

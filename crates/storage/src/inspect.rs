@@ -12,7 +12,7 @@ use crate::tail::Case;
 use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk, version};
 use crate::{renamed::Renamed, split};
-use caulk_consensus::{AckBound, Chain, EntryId, EntryRange, Metadata, Version, Versions};
+use caulk_consensus::{AckBound, Chain, EntryId, EntryRange, Members, Metadata, Version, Versions};
 use serde::Serialize;
 use std::io;
 use std::sync::Arc;
@@ -116,6 +116,7 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
     if report.saved_bound.is_some() {
         report.notes.push("the node had not finished recovering".into());
     }
+    metadata.iter().for_each(|metadata| report.notes.extend(describe_rosters(metadata)));
     if scan::file_length(&files, REPAIR_JOURNAL).is_some_and(|length| length > 0) {
         report.notes.push("a repair was interrupted; the next start finishes it".into());
     }
@@ -249,4 +250,20 @@ impl Inspection {
             }
         }
     }
+}
+
+/// Whatever in them could make a recovery wait, or spare it that.
+fn describe_rosters(metadata: &Metadata) -> Vec<String> {
+    let records = &metadata.hard_state.records;
+    let members = metadata.configurations.newest().map_or(&[][..], |logged| logged.configuration.members());
+    let names = |these: Members| {
+        let listed = members.iter().filter(|info| these.contains(info.member()));
+        Vec::from_iter(listed.map(|info| info.name.as_str())).join(", ")
+    };
+    let void = records.is_void().then(|| "its records are void, and deny no quorum".into());
+    let trio = records.rosters().last().and_then(|roster| roster.trio);
+    let trio = trio.map(|trio| format!("its roster lets {} commit alone", names(trio)));
+    let away = Some(records.away()).filter(|away| !away.is_empty());
+    let away = away.map(|away| format!("it has {} on record as away", names(away)));
+    [void, trio, away].into_iter().flatten().collect()
 }

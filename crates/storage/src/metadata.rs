@@ -1,12 +1,12 @@
-//! The metadata: term, vote, permits, `synced_to`, and a list of what the log holds. There are four copies, each in a
+//! The metadata: term, vote, records, `synced_to`, and a list of what the log holds. There are four copies, each in a
 //! file of its own.
 //!
 //! The copies are written one after another, so a power loss on an honest disk tears at most one. But a disk that
 //! drops syncs can tear every copy that was written in its last W. So one copy *rests* through each save, and is a
 //! little out of date.
 //!
-//! That is safe because peers can tell a recovering node its term and its log. They cannot tell it its *records*: which
-//! permits it gave, and whom it counts as away. So a copy may rest only if its records would mislead nobody, should it
+//! That is safe because peers can tell a recovering node its term and its log. They cannot tell it its *records*: in which
+//! quorums it may have been counted. So a copy may rest only if its records would mislead nobody, should it
 //! be the only one to survive.
 
 use crate::envelope::{self, Purpose};

@@ -33,7 +33,7 @@ impl Context {
         self.log.append(batch.clone(), self.config.io_unit_bytes);
         self.out.write(Write::Put(batch));
         self.out.update_memo();
-        if self.hard.records().has_permits() {
+        if self.hard.records().names_a_trio() {
             self.schedule.save_early(self.now)
         } else {
             self.schedule.save_soon(self.now)
@@ -280,9 +280,9 @@ impl Context {
         self.schedule.on_synced(took);
         self.now = now;
         self.out.on_synced();
-        // R13: a trio's logs may have to deny a commit (R5, row 2a), and one that was misplaced shows only if `synced_to` names it.
+        // R13: a trio's logs may have to deny a commit (R5), and one that was misplaced shows only if `synced_to` names it.
         let named = self.ageing.named.take();
-        let end = if self.hard.records().has_permits() { named } else { Some(self.log.end()) };
+        let end = if self.hard.records().names_a_trio() { named } else { Some(self.log.end()) };
         // An unproven node's chain is only what it means to fetch.
         if let Some(end) = end.filter(|_| is_proven) {
             self.ageing.entries.on_synced(end, now, self.config.fsync_window);

@@ -1,7 +1,7 @@
 //! What every part of consensus borrows: the settings, the clock, the log, the hard state and the outbox.
 //!
 //! The methods here are the steps that touch two of those at once, such as appending to the log and queueing the write.
-//! They decide nothing. `disk` has those that write.
+//! They decide nothing. `disk` has those that write, and `promise` those that come before a promise.
 
 mod address_book;
 mod ageing;
@@ -11,20 +11,22 @@ mod lag;
 mod long_write;
 mod outbox;
 mod peers;
+mod promise;
 mod schedule;
 mod usual_delay;
 
 pub(crate) use lag::LocalLag;
 pub(crate) use long_write::LongWrite;
+pub(crate) use promise::Promise;
 
 use crate::hard_state::HardStateWriter;
-use crate::message::{Attendance, Body, Fitness, History, Note, Request};
+use crate::message::{Body, Fitness, History, Note, Request};
 use crate::nonces::Nonces;
-use crate::quorum::{Conditions, RACK_PATIENCE, Voters};
+use crate::quorum::{RACK_PATIENCE, Voters};
 use crate::rules::Rules;
 use crate::{
-    Config, Configuration, Configurations, EntryId, Event, HardState, Index, LeaderId, Loaded, Log, Member,
-    Members, Message, Rng, Term, TermIndex, Time, Version, Versions,
+    Config, Configuration, Configurations, EntryId, Event, HardState, LeaderId, Loaded, Log, Member, Members,
+    Message, Rng, Term, TermIndex, Time, Version, Versions,
 };
 pub use address_book::AddressBook;
 use ageing::{LogAgeing, Retraction};
@@ -42,10 +44,14 @@ pub(crate) struct Context {
     pub config: Config,
     /// What those settings mean.
     pub rules: Rules,
+    /// R15: the version that this node's disk and messages are at.
+    pub formats: Version,
     /// The time of the input that is being handled.
     pub now: Time,
     /// What the wall clock read when `now` was zero, in microseconds since 1970. It may wrap.
     pub wall_clock_offset: u64,
+    /// When it last started proven, or recovered.
+    pub proven_at: Time,
     /// When the last message came, from anyone. It is `None` once a long silence since has been acted on.
     pub heard_at: Option<Time>,
     pub rng: Rng,
@@ -88,9 +94,11 @@ impl Context {
         let (out, nonces, peers, lag, fitness, book, ageing, reported) = Default::default();
         Context {
             rules: config.rules(),
+            formats: Version::FIRST,
             config,
             now,
             wall_clock_offset: 0,
+            proven_at: now,
             heard_at: None,
             rng,
             hard,
@@ -248,8 +256,8 @@ impl Context {
         self.wait.since(self.now) + usual + self.config.election_timeout <= self.now
     }
 
-    /// R13: whether permits for `trio` may be asked for yet. A rack's switch often dies seconds before its power. If the rack's
-    /// three took permits meanwhile, the other two could not vouch for them afterwards.
+    /// R13: whether `trio` may be asked for yet. A rack's switch often dies seconds before its power. If the rack's
+    /// three named themselves meanwhile, the other two could not vouch for them afterwards.
     pub fn may_ask_for(&self, trio: Members) -> bool {
         let (voters, since) = (self.voters(), self.wait.since(self.now));
         let others = voters.all().except(trio);
@@ -259,53 +267,10 @@ impl Context {
                 && self.peers.heard_late_at(peer).is_some_and(|at| since < at)
         };
         !voters.share_a_rack(trio)
-            || self.hard.records().has_given(trio)
+            || self.hard.records().names(trio)
             || others.iter().all(|peer| self.peers.has_closed(peer))
             || others.iter().any(is_heard_through_switch)
             || since + RACK_PATIENCE <= self.now
-    }
-
-    /// R3: records a permit for `trio`, if this node is in it. Returns it once it has aged, and the epoch too: a vote that three
-    /// could forget must be of a term that a recovery without one of them skips (R5, row 2a).
-    pub fn aged_permit(&mut self, trio: Option<Members>) -> Option<Members> {
-        let trio = trio.filter(|trio| trio.is_trio() && trio.contains(self.config.me))?;
-        (self.hard.record_permit(trio, self.now) && self.hard.is_epoch_aged(self.now)).then_some(trio)
-    }
-
-    /// R3: brings the records into line with what a leader or a candidate says. Returns the conditions that go with a
-    /// promise to it which reaches `upto`. A vote reaches index 0, and a pre-vote, which promises nothing, has `None`.
-    pub fn conditions(
-        &mut self,
-        Attendance { trio, silent, away }: Attendance,
-        upto: Option<Index>,
-    ) -> Conditions {
-        self.hard.withdraw_mark(self.now);
-        let before = self.hard.records().without();
-        self.hard.follow_attendance(
-            silent,
-            away.filter(|&away| away != self.config.me),
-            self.log.end(),
-            self.now,
-        );
-        let (without, permit) = (self.hard.records().without(), self.aged_permit(trio));
-        match (before, without) {
-            (None, Some(member)) => self.out.tell(Event::Away(member)),
-            (Some(member), None) => self.out.tell(Event::Back(member)),
-            _ => {}
-        }
-        if let (Some(trio), Some(upto)) = (permit, upto) {
-            self.hard.owe(trio, upto);
-        }
-        Conditions { permit, without, may_show_mark: self.hard.records().may_show_mark() }
-    }
-
-    /// R3: the leader asks for `trio`, and that or a quorum that needs no permits holds its entry `wide`. Other permits can go.
-    pub fn review_permits(&mut self, trio: Option<Members>, wide: Option<Index>) {
-        // One who may have given every permit has this one already, and need not age it again.
-        self.aged_permit(trio);
-        if let Some(index) = wide {
-            self.hard.release_permits(trio, TermIndex { term: self.term(), index }, self.now);
-        }
     }
 
     /// The log up to its commit. It must be anchored.

@@ -69,7 +69,7 @@ impl Peers {
         self.0[peer].heard_at
     }
 
-    /// Returns false if this leader has changed its statement since. Such a late append could ask again for a permit that
+    /// Returns false if this leader has changed its statement since. Such a late append could ask again for a roster that
     /// has been dropped, which would hold up the next recovery.
     #[must_use]
     pub fn learn_attendance(&mut self, peer: Member, leader_id: LeaderId, number: u32) -> bool {

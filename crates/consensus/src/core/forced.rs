@@ -9,7 +9,7 @@ use crate::health::Recovery;
 use crate::message::{Body, Note};
 use crate::{
     AckBound, ChunkSet, Configurations, DatedEntry, EntryId, Event, ForcedRecovery, Index, LeaderId,
-    Manifest, Member, MemberReport, Members, Message, Records, Stage, Term, Time, Write,
+    Manifest, Member, MemberReport, Members, Message, Stage, Term, Time, Write,
 };
 use bytes::Bytes;
 use std::time::Duration;
@@ -40,7 +40,7 @@ impl Consensus {
             ruined_next: self.search.ruined_next(),
             applied,
             fenced_for: self.fence.era(),
-            may_forget_fence: !self.cx.hard.records().is_every_permit_aged(self.cx.now),
+            may_forget_fence: !self.cx.hard.records().is_void_for_good(self.cx.now),
             inventory: self.fence.inventory().clone(),
         }
     }
@@ -57,7 +57,7 @@ impl Consensus {
         if self.fence.era() != Some(next) {
             self.fence.raise(next, &mut self.cx);
             // A disk can forget a halt, and absent members could then vouch for it (R5). It cannot forget aged records.
-            self.cx.hard.reset_records(Records::unreadable());
+            self.cx.hard.void_records();
         }
         // If this forced recovery reaches only members who then vanish, the next one must still outrank it.
         self.raise_term(Term(chosen_from + 1));
@@ -84,7 +84,7 @@ impl Consensus {
         {
             if !lacking.is_empty() {
                 // It may have copied chunks from other files. They have aged once the fence has, again.
-                self.cx.hard.reset_records(Records::unreadable());
+                self.cx.hard.void_records();
             }
             self.handle_checkpoint(now, at, lacking);
         }
@@ -249,7 +249,7 @@ impl Consensus {
         self.cx.out.write(Write::SetAside(discarded));
         checkpoints.into_iter().for_each(|at| self.cx.out.write(Write::DeleteCheckpoint(at.index)));
         if self.fence.lift() == Some(forced.era) && self.cx.is_voter() {
-            self.cx.hard.reset_records(Records::default());
+            self.cx.hard.clear_records();
             self.recovery = Some(Recovery::with_target(&mut self.cx));
             self.adopt(forced.chain, forced.trim, &Configurations::default());
         }

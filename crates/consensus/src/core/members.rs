@@ -44,6 +44,12 @@ impl Consensus {
         self.health.leader_mut().ok_or(ChangeError::NotLeader)?.change_members(change, &self.cx)
     }
 
+    /// R15: the disk is at `version`, and so is every message that is sent from now on. Call it after a boot too.
+    pub fn handle_own_version(&mut self, version: Version) {
+        self.cx.formats = version;
+        self.cx.convert_records(self.is_proven());
+    }
+
     /// R15: `peer`'s next message comes from a program that supports `versions`.
     pub fn handle_versions(&mut self, peer: Member, versions: Versions) {
         if self.cx.book.members().contains(peer) {

@@ -143,7 +143,7 @@ impl Consensus {
         self.repair.pace.on_append(append.commit);
         // Even a node that acknowledges nothing wants to know where to forward its clients.
         // The leader cannot judge a node that has restarted until it has heard of its mark.
-        let counts = append.counts && !self.cx.hard.records().has_stopped();
+        let counts = append.counts && !self.cx.hard.records().mark.has_stopped();
         self.follow(from, append.leader_id, append.silence, counts);
         if self.recovery.as_mut().is_some_and(|recovery| recovery.on_admitted(self.cx.now)) {
             self.begin_round();
@@ -167,7 +167,7 @@ impl Consensus {
         let pre_vote = self.health.role_mut().and_then(Role::take_pre_vote);
         let configuration = self.cx.log.configuration().clone();
         // Its successor may need the member that it calls away.
-        append.attendance.away = None;
+        append.attendance.roster.away = Members::default();
         let reply = self.on_append(from, term, append);
         self.review_health();
         self.follower.look_for_another(self.cx.now);
@@ -245,7 +245,7 @@ impl Consensus {
                 self.recovery.iter_mut().for_each(|recovery| recovery.on_checked(id, &spans, self.cx.now))
             }
             Note::Trio(trio) if self.is_serving() && self.leader().is_none() => {
-                _ = self.cx.aged_permit(Some(trio))
+                self.cx.record_permit(Some(trio))
             }
             Note::KnowsMembersAt(theirs) => self.tell_of_members(from, theirs),
             Note::Members(theirs) => self.on_news_of_members(&theirs),

@@ -24,7 +24,7 @@ use crate::retention::Retention;
 use crate::source::Source;
 use crate::{
     Batch, Condition, DatedEntry, EntryId, Event, Exposure, Index, LeaderId, Loaded, Log, Member, Members,
-    Message, RoleName, Task, Term, Time, Write,
+    Message, Records, RoleName, Task, Term, Time, Write,
 };
 use recovery::Search;
 use std::time::Duration;
@@ -369,17 +369,17 @@ impl Consensus {
         self.cx.reachable()
     }
 
-    /// The permits that could hold up this node's recovery if it lost power now. One that was dropped counts until the
-    /// disk can no longer forget the drop.
-    pub fn permits(&self) -> Vec<Members> {
+    /// The trios that this node could not deny if it lost power now. One that was struck out counts until the disk can no
+    /// longer forget that.
+    pub fn undeniable_trios(&self) -> Vec<Members> {
         let Context { config, hard, now, .. } = &self.cx;
         let trios = self.cx.voters().trios().filter(|trio| trio.contains(config.me));
-        trios.filter(|&trio| hard.records().may_show_permit(trio, *now)).collect()
+        trios.filter(|&trio| hard.records().may_show(trio, *now)).collect()
     }
 
-    /// The member that this node has on record as away, so that a recovery can do without it (R3).
-    pub fn away(&self) -> Option<Member> {
-        self.cx.hard.records().to_saved().away()
+    /// Its records, as they are saved (R3).
+    pub fn records(&self) -> Records {
+        self.cx.hard.records().to_saved()
     }
 
     /// Whether this node is serving, and the leader counts it in quorums.

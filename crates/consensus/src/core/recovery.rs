@@ -134,7 +134,8 @@ impl Consensus {
         if self.answer_for(chain, trim, &Configurations::default()) {
             self.cx.cut(|range| range.after.end >= end.end && range.last.term_index() > end.term_index());
         }
-        self.cx.hard.owe_everything(self.cx.log.end());
+        self.cx.owe_everything();
+        self.cx.convert_records(true);
         self.cx.log.damage().for_each(|&hole| self.cx.out.tell(Event::Damaged(hole)));
     }
 
@@ -261,11 +262,10 @@ impl Consensus {
     /// R5: if `peer` knows this disk to be an old image, its records must mislead no later survey either.
     pub(super) fn look_for_own_image(&mut self, peer: Member, theirs: &AgedLogs) {
         let records = self.cx.hard.records().to_saved();
-        if !self.is_proven()
-            && !records.has_every_permit()
-            && self.answer().is_of_an_image(self.cx.config.me, theirs)
+        if !self.is_proven() && !records.is_void() && self.answer().is_of_an_image(self.cx.config.me, theirs)
         {
             self.cx.hard.reset_records(records.voided());
+            self.cx.convert_records(false);
             self.cx.out.tell(Event::OldImage { known_to: peer });
         }
     }
@@ -383,7 +383,7 @@ impl Consensus {
         let Some(recovery) = self.recovery.as_mut().filter(|_| own.serving.is_none()) else { return };
         match recovery.decide(own, written, may_look_again, &mut self.cx) {
             Decision::AwaitCut(Grounds::Witnesses(witnesses)) if self.leader().is_none() => {
-                self.foresee_trio(witnesses)
+                self.cx.foresee_trio(witnesses)
             }
             Decision::Wait | Decision::AwaitCut(_) => {}
             Decision::Take(target) => self.take_target(*target),
@@ -419,7 +419,7 @@ impl Consensus {
                 Members::default()
             };
             if !witnesses.is_empty() && self.leader().is_none() {
-                self.foresee_trio(if witnesses.len() > 1 { witnesses } else { target.answered });
+                self.cx.foresee_trio(if witnesses.len() > 1 { witnesses } else { target.answered });
             }
             if let Some(at) = target.checkpoint.filter(|_| self.repair.lacks_a_base(&self.cx.log)) {
                 self.repair.list_checkpoint(at, &mut self.cx);
@@ -430,26 +430,15 @@ impl Consensus {
         }
     }
 
-    /// There is no leader, so this node and two `peers` may be all there is: two witnesses, or a lone witness and one more
-    /// node that is recovering. A permit promises nothing until it is used, and ages by being on disk, so it can do that
-    /// during the repair. A trio inside one rack waits (R13).
-    fn foresee_trio(&mut self, peers: Members) {
-        let voters = self.cx.voters();
-        let trio = peers.filter(|peer| voters.all().contains(peer)).with(self.cx.config.me);
-        if voters.has_trios() && trio.is_trio() && !voters.share_a_rack(trio) {
-            self.cx.aged_permit(Some(trio));
-            trio.without(self.cx.config.me).iter().for_each(|peer| self.cx.note(peer, Note::Trio(trio)));
-        }
-    }
-
     /// R5's step 4.
     fn finish_recovery(&mut self) {
         assert!(self.cx.log.is_anchored());
-        self.recovery = None;
+        (self.recovery, self.cx.proven_at) = (None, self.cx.now);
         self.health.prove(&self.cx.log);
         self.cx.hard.assume(self.cx.config.assumptions());
-        self.cx.hard.owe_everything(self.cx.log.end());
-        // The metadata names the commit too, so no boot takes a hole that is left for a dropped write (row 2a).
+        self.cx.owe_everything();
+        self.cx.convert_records(true);
+        // The metadata names the commit too, so no boot takes a hole that is left for a dropped write (row 2).
         self.cx.out.save();
         self.cx.out.tell(Event::Recovered { end: self.cx.log.end(), is_early: !self.is_serving() });
     }
@@ -483,7 +472,7 @@ impl Consensus {
     }
 
     /// `adopt`, with a note of what lies beyond all that this disk can have held. An open-ended node may have held anything,
-    /// and so may one that has lost its metadata or runs on a copy. That is known by its having every permit. A new directory has
+    /// and so may one that has lost its metadata or runs on a copy. That is known by its void records. A new directory has
     /// held nothing.
     pub(super) fn skip_to(&mut self, chain: Chain, trim: EntryId, theirs: &Configurations) -> bool {
         let is_new = self.recovery.as_ref().is_some_and(|recovery| recovery.has_held_nothing(&self.cx));
@@ -491,7 +480,7 @@ impl Consensus {
         let known = [log.end().end, evidence.acked_at_most.end, evidence.refilling.end];
         let held_to = log.intact().map(|range| range.last.end).chain(known).fold(0, Offset::max);
         let is_allowed = self.adopt(chain, trim, theirs);
-        let is_known = self.is_proven() || !self.cx.hard.records().to_saved().has_every_permit();
+        let is_known = self.is_proven() || !self.cx.hard.records().to_saved().is_void();
         // Each fetch of what was skipped costs a save, which a short gap is not worth.
         let log = &self.cx.log;
         let least = if log.skipped().bytes_in(0..held_to) > 0 { 0 } else { self.cx.config.far_bytes };
@@ -525,7 +514,7 @@ impl Consensus {
         if let Some(evidence) = self.health.evidence() {
             self.health.doubt(evidence.retargeted(self.cx.log.chain(), &chain));
         }
-        // Permits have been ageing since the boot. But until the removal has aged too, the old records could come back and deny them.
+        // Until the removal has aged, the old records could come back and deny a promise.
         if std::mem::take(&mut self.has_unread_metadata) {
             self.quiet_until = Time::MAX;
         }

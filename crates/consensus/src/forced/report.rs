@@ -19,7 +19,7 @@ pub struct MemberReport {
     pub applied: Option<EntryId>,
     /// The era that it has been fenced for since it started, if any.
     pub fenced_for: Option<LeaderId>,
-    /// A power loss could still undo its fence, because the permits that it recorded with that have yet to age.
+    /// A power loss could still undo its fence, because the voiding of its records with that has yet to age.
     pub may_forget_fence: bool,
     pub(crate) inventory: Inventory,
 }

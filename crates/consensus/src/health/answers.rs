@@ -67,7 +67,7 @@ pub fn highest_trim(answers: &Answers) -> EntryId {
     let was_wiped = |answer: &&Answer| {
         answer.written_at_least == TermIndex::default()
             && answer.commit == EntryId::GENESIS
-            && answer.records.has_every_permit()
+            && answer.records.is_void()
     };
     let may_be_forgotten =
         all(answers).filter(was_wiped).any(|answer| answer.acked_at_most > AckBound::of(proposed));

@@ -15,8 +15,8 @@ use crate::{
 /// |---|---|---|---|---|
 /// | `KeptPower` | of this run, proven | any | proven | the memo's |
 /// | `StillRecovering` | of this run, unproven | readable | unproven | the metadata's |
-/// | `NoMetadata` | any | unreadable | unproven | forbid nothing |
-/// | `NotTheLastRun` | of another run, or the files are copies | readable | unproven | forbid nothing |
+/// | `NoMetadata` | any | unreadable | unproven | void |
+/// | `NotTheLastRun` | of another run, or the files are copies | readable | unproven | void |
 /// | `HonestDisk` | none | readable, W = 0 with no strict recovery, now and when last proven, and the log is whole | proven | the metadata's |
 /// | `LostPower` | none | readable | unproven | the metadata's |
 ///
@@ -121,7 +121,7 @@ pub fn weigh(config: &Config, found: &Found) -> Start {
         row,
         proven: memo.map(|memo| (memo.chain, memo.trim)),
         evidence,
-        seen_term: remembered_term.max(hard_state.records.promised_at_most().term),
+        seen_term: remembered_term.max(hard_state.records.floor.term),
         remembered: found.memo.as_ref().map(remembered).unwrap_or_default(),
         hard_state,
         synced_to: metadata.synced_to,

@@ -14,6 +14,7 @@
 pub(crate) mod answers;
 mod blackout;
 pub(crate) mod boot;
+mod denials;
 mod early;
 mod recovery;
 pub(crate) mod survey;

@@ -14,7 +14,7 @@ use crate::message::Request;
 use crate::nonces::RecoveryId;
 use crate::{
     Chain, Configurations, EntryId, Event, Grounds, LoggedConfiguration, Loss, Member, Members, Spans, Term,
-    Time,
+    Time, version_1,
 };
 use std::time::Duration;
 
@@ -375,13 +375,22 @@ impl Recovery {
         let held = answers.values().flatten().flat_map(|answer| &answer.checkpoints);
         let usable = held.filter(|copy| copy.is_whole() && chain.contains(copy.at)).map(|copy| copy.at);
         let checkpoint = usable.max_by_key(|at| at.end).filter(|_| self.has_target);
-        let ends_epoch = !matches!(grounds, Grounds::Witnesses(_)) && !self.has_target;
+        let had_target = self.has_target;
         self.early = match grounds {
             Grounds::Witnesses(witnesses) => Some(EarlyProof::new(witnesses, cx.now)),
             Grounds::Denials(_) | Grounds::Everyone => None,
         };
         (self.has_target, self.loss, self.waiting_for, self.since) = (true, None, None, cx.now);
         let (trim, configurations) = (answers::highest_trim(&answers), answers::configurations(&answers));
+        let is_denied = |logged: &LoggedConfiguration| {
+            survey::row_2_best_chain(cx.recovery_rules(), &logged.configuration, chain.end(), &answers)
+                .is_some()
+        };
+        // Where every quorum has a witness or is denied, every election is known to somebody who has answered.
+        let knows_every_term = matches!(grounds, Grounds::Witnesses(_))
+            || configurations.at_end_of(&chain).is_some_and(is_denied)
+                && !version_1::may_hide_an_election(&answers);
+        let ends_epoch = !knows_every_term && !had_target;
         let is_blackout = |logged: &LoggedConfiguration| {
             survey::is_blackout(cx.recovery_rules(), &logged.configuration, chain.end(), &answers)
         };

@@ -5,8 +5,7 @@
 //! | Row | Who answered | Verdict |
 //! |---|---|---|
 //! | 1 | All the voters, and fewer than a majority from their named directories | `Lost` |
-//! | 2 | *Witnesses*, which are serving voters, who meet every quorum that may have formed | The highest of their logs |
-//! | 2a | Four of five, who *deny* that anything beyond the best chain was committed | The best chain |
+//! | 2 | Enough that every quorum has a *witness*, or is *denied* | The highest of the witnesses' logs, or else the best chain |
 //! | 3 | Not all the voters | `Waiting` |
 //! | 4 | All, and something shows that an entry outside the *best chain* may have been committed | `Lost` |
 //! | 4a | All, after a *blackout*, but some from other directories than the named ones | `Unmounted` |
@@ -18,6 +17,7 @@ use super::answers::{
     Answers, all, best_chain, configurations, from_a_base, highest_trim, on_named_directories, who,
 };
 use super::blackout::{past_a_synced_gap, unmounted};
+use super::denials::Denials;
 use crate::answer::Answer;
 use crate::quorum::Voters;
 use crate::rules::Rules;
@@ -86,10 +86,10 @@ impl Table<'_> {
     /// `is_vouched` if row 2 gave a target that does not admit the asker.
     fn read(&self, is_vouched: bool) -> Result<Verdict, Loss> {
         let Table { rules, configuration, answers, .. } = *self;
-        let denying = row_2a_denials(rules, configuration, self.best.end(), answers);
+        let denying = row_2_best_chain(rules, configuration, self.best.end(), answers);
         let grounds = match (row_3_silent(self.voters, answers), denying) {
             (Some(silent), None) => return Ok(Verdict::Waiting(silent)),
-            (Some(_), Some(four)) => Grounds::Denials(four),
+            (Some(_), Some(denying)) => Grounds::Denials(denying),
             (None, _) => Grounds::Everyone,
         };
         self.row_1_directories()?;
@@ -199,8 +199,7 @@ impl Table<'_> {
     }
 }
 
-/// Row 2. A serving node holds all that it ever acknowledged. So if every quorum that may have formed has a witness in it,
-/// the highest of the witnesses' logs has every commit.
+/// Row 2, for the highest of the witnesses' logs. That is a whole log, so it needs none of the other rows' care.
 fn row_2_witnesses<'a>(
     rules: Rules,
     configurations: &'a Configurations,
@@ -212,57 +211,20 @@ fn row_2_witnesses<'a>(
     let end = target.end().term_index();
     let configuration =
         &*configurations.at_end_of(target).filter(|logged| logged.at.term_index() <= end)?.configuration;
-    let named = on_named_directories(configuration, answers);
-    let witnesses = who(answers, |answer| answer.serving.is_some()).filter(|member| named.contains(member));
-
-    let is_ruled_out = |quorum: Members| {
-        let records =
-            quorum.iter().filter(|&member| named.contains(member)).flat_map(|member| &answers[member]);
-        !rules.is_strict() && records.into_iter().any(|answer| answer.records.rule_out(quorum, end))
-    };
-    let meet_every_quorum = |voters: Members| {
-        !Voters::among(configuration, voters).may_have_formed_a_quorum(voters.except(witnesses), is_ruled_out)
-    };
-    let witnesses =
-        witnesses.filter(|member| configuration.voter_sets().iter().any(|voters| voters.contains(member)));
-    configuration.voter_sets().into_iter().all(meet_every_quorum).then_some((
-        target,
-        witnesses,
-        configuration,
-    ))
+    let denials = Denials::by_records(rules, configuration, target.end(), answers);
+    let witnesses = denials.witnesses();
+    (!witnesses.is_empty() && denials.suffice()).then_some((target, witnesses, configuration))
 }
 
-/// Row 2a. Two witnesses hold all that four voters ever held. The other three can have committed only what had aged on each of them
-/// (R13), and no disk drops that. One log's denial would do, but that disk may be an image, or have misplaced its last write.
-/// A node that stopped cleanly knows how far it got, whatever its disk has dropped.
-fn row_2a_denials(
+/// Row 2, for the best chain, which reaches `end`. Returns those who show that nothing beyond it was committed.
+pub fn row_2_best_chain(
     rules: Rules,
     configuration: &Configuration,
     end: EntryId,
     answers: &Answers,
 ) -> Option<Members> {
-    let (voters, bound) = (configuration.voters(), AckBound::of(end));
-    let named = on_named_directories(configuration, answers).filter(|member| voters.contains(member));
-    let those = |test: &dyn Fn(&Answer) -> bool| who(answers, test).filter(|member| named.contains(member));
-    let witnesses = those(&|it| it.serving.is_some() && it.acked_at_most <= bound);
-    // One that ran with other settings answers that it has every permit (R6).
-    let ages = rules.every_trio_ages() && witnesses.len() >= 2;
-    // A silent voter may lead by votes that these have forgotten. Only their epochs bound its term.
-    let knows_epoch = |it: &Answer| !it.term_may_be_old || named == voters;
-    let by_log =
-        those(&|it| ages && it.aged_at_most <= bound && knows_epoch(it) && !it.records.has_every_permit());
-    // A write that was misplaced looks like one that was dropped, however old it is. So while the third disk may have it, one of the
-    // logs must deny without resting on that, and with the metadata that would name such a write.
-    let is_plain = by_log.except(witnesses).iter().any(|member| {
-        answers[member].as_ref().is_some_and(|it| it.acked_at_most <= bound && !it.synced_to_may_be_old)
-    });
-    let by_log = by_log.filter(|_| is_plain || named == voters);
-    // R6: every quorum had two members whose marks could not come back, and one of those is among any four.
-    let by_mark = those(&|it| it.records.has_stopped() && it.acked_at_most <= bound);
-    let applies =
-        rules.heeds_denials(&Voters::of(configuration)) && configuration.voter_sets() == [voters; 2];
-    Some(witnesses.union(by_log).union(by_mark))
-        .filter(|four| applies && four.len() >= 4 && told_beyond(end, answers).is_empty())
+    let denials = Denials::by_records(rules, configuration, end, answers).by_all_means()?;
+    (denials.suffice() && told_beyond(end, answers).is_empty()).then(|| denials.who())
 }
 
 /// Whether the answers are those of a *blackout*: the voters that are not proven could have committed something beyond `end` at
@@ -273,7 +235,7 @@ pub fn is_blackout(rules: Rules, configuration: &Configuration, end: EntryId, an
     let may_drop_a_commit =
         |voters| rules.may_drop_a_commit(&Voters::among(configuration, voters), voters.except(proven));
     configuration.voter_sets().into_iter().any(may_drop_a_commit)
-        && row_2a_denials(rules, configuration, end, answers).is_none()
+        && row_2_best_chain(rules, configuration, end, answers).is_none()
 }
 
 /// The one that has not answered may have the only copy of a commit.
@@ -324,8 +286,7 @@ fn loss_after(best: &Chain, answers: &Answers, cause: LossCause) -> Loss {
     let finished =
         all(answers).map(|answer| answer.written_at_least.index).max().filter(|&written| written > end);
     let voters = configurations(answers).at_end_of(best).map(|logged| Voters::of(&logged.configuration));
-    let is_on_a_quorum =
-        voters.is_some_and(|voters| voters.commit_without_permits(written_beyond(best, answers)));
+    let is_on_a_quorum = voters.is_some_and(|voters| voters.are_a_wide_quorum(written_beyond(best, answers)));
     let certain = is_on_a_quorum || all(answers).any(|answer| answer.commit.index > end);
     // The right disks may have all of it.
     let certain = certain && !matches!(cause, LossCause::OtherDirectories(_));

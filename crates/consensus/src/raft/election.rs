@@ -1,20 +1,20 @@
 //! One campaign: asking for pre-votes or for votes, and counting them by R3's quorums.
 
 use super::leader::KeptTerm;
-use crate::context::Context;
+use crate::context::{Context, Promise};
 use crate::message::{Attendance, Fitness, Request, VoteRequest};
 use crate::quorum::Conditions;
-use crate::{Index, Member, Members, PerMember, TermIndex, Time};
+use crate::{Member, Members, PerMember, Roster, TermIndex, Time, Version};
 use std::cmp::Reverse;
 use std::time::Duration;
 
 const MAX_SETBACKS: u32 = 4;
-/// R14: however late a candidate has been itself, it asks for permits once it has waited this long for a commit.
-const MOST_TIMEOUTS_BEFORE_PERMITS: u32 = 3;
+/// R14: however late a candidate has been itself, it asks for a trio once it has waited this long for a commit.
+const MOST_TIMEOUTS_BEFORE_A_TRIO: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ballot {
-    /// Asks who would vote, and promises nothing. It spares a working leader, and gives permits their time to age.
+    /// Asks who would vote, and promises nothing. It spares a working leader, and gives a fourth voter time to reply.
     PreVote,
     Vote,
 }
@@ -41,6 +41,7 @@ pub enum Outcome {
     Resumed {
         kept: KeptTerm,
         voters: Members,
+        ends_an_outage: bool,
     },
 }
 
@@ -51,7 +52,7 @@ pub struct Campaign {
     ballot: Ballot,
     /// R14: this node won the present term, and has done nothing but ask for pre-votes since it lost its majority.
     pub kept: Option<KeptTerm>,
-    /// The trio that it asks permits for, once it has given up on a fourth node.
+    /// The trio that it asks for, once it has given up on a fourth node.
     trio: Option<Members>,
     /// These four hold replies of the current round only (R4), and never this node's own.
     granted: Members,
@@ -62,8 +63,8 @@ pub struct Campaign {
     conditions: PerMember<Conditions>,
     /// The voters that have replied, and so are serving, since the last campaign that timed out.
     heard: Members,
-    /// R14: a mere suspicion never asks for a new permit. This is when the election timeout would have run out.
-    permits_from: Time,
+    /// R14: a mere suspicion never asks for a trio. This is when the election timeout would have run out.
+    trio_from: Time,
     /// The best rival that is asking for pre-votes too. Both would carry and then split the vote, so the lesser waits.
     /// It does not wait for ever, since the rival may be unable to reach a quorum.
     rival: Option<Merit>,
@@ -88,7 +89,7 @@ impl Campaign {
         ballot: Ballot,
         trio: Option<Members>,
         previous: Option<&Campaign>,
-        permits_from: Time,
+        trio_from: Time,
         cx: &mut Context,
     ) -> Campaign {
         let setbacks = previous.map_or(0, |previous| {
@@ -101,6 +102,11 @@ impl Campaign {
         let extra_time =
             cx.config.election_timeout * (setbacks + if ballot == Ballot::PreVote { 2 } else { 0 });
         let ends_at = cx.election_deadline() + extra_time;
+        let ageing = if ballot == Ballot::Vote && cx.votes_must_age(trio) {
+            cx.config.longest_window()
+        } else {
+            Duration::ZERO
+        };
         cx.begin_round();
         Campaign {
             ballot,
@@ -114,14 +120,14 @@ impl Campaign {
                 .filter(|_| ballot == Ballot::Vote)
                 .map(|previous| previous.heard)
                 .unwrap_or_default(),
-            permits_from,
+            trio_from,
             rival: None,
             has_incumbent: false,
             carried_at: None,
             three_since: previous.filter(found_three).and_then(|previous| previous.three_since),
             setbacks,
             began_at: cx.now,
-            ends_at,
+            ends_at: ends_at + ageing,
             ask_at: cx.now,
             ask_every: cx.config.heartbeat_interval / 16,
         }
@@ -129,6 +135,11 @@ impl Campaign {
 
     pub fn ballot(&self) -> Ballot {
         self.ballot
+    }
+
+    /// R3: whether a trio has voted, and only their votes have yet to age.
+    pub fn awaits_ageing(&self, cx: &Context) -> bool {
+        self.ageing_trio(cx).is_some_and(|trio| self.willing(cx).contains_all(trio))
     }
 
     pub fn deadline(&self) -> Time {
@@ -205,6 +216,7 @@ impl Campaign {
         (self.denied, self.heard) = (self.denied.with(from), self.heard.with(from));
         match ballot {
             Ballot::PreVote => self.granted = self.granted.without(from),
+            Ballot::Vote if self.ageing_trio(cx).is_some_and(|trio| !trio.contains(from)) => {}
             Ballot::Vote => {
                 // Probably a split vote. If the others win it, their leader will end the next pre-vote.
                 let unit = cx.config.heartbeat_interval.max(cx.lag.allowance(cx.now) / 4);
@@ -223,24 +235,37 @@ impl Campaign {
         self.ask_every = (self.ask_every * 2).min(longest);
     }
 
+    fn ageing_trio(&self, cx: &Context) -> Option<Members> {
+        self.trio.filter(|_| self.ballot == Ballot::Vote && cx.votes_must_age(self.trio))
+    }
+
     fn willing(&self, cx: &Context) -> Members {
         self.granted.with(cx.config.me)
     }
 
-    /// Those who are willing and can count together. An away record is withdrawn in W, unless its holder keeps restarting. After
-    /// that time the holder is left out.
+    /// Those who are willing and can count together. A voter that was away counts again in W, unless one who had it so keeps
+    /// restarting. After that time that one is left out.
     fn usable(&self, cx: &Context) -> Members {
         let willing = self.willing(cx);
         let has_waited = cx.wait.since(cx.now) + cx.patience() + cx.config.fsync_window <= cx.now;
-        let is_free = |voter| self.conditions[voter].without.is_none_or(|away| !willing.contains(away));
-        Some(willing.filter(is_free)).filter(|free| has_waited && free.is_trio()).unwrap_or(willing)
+        let is_free = |voter| self.conditions[voter].roster.admits(willing);
+        let usable =
+            Some(willing.filter(is_free)).filter(|free| has_waited && free.is_trio()).unwrap_or(willing);
+        usable.filter(|voter| !self.may_waste_a_term(voter, cx))
+    }
+
+    /// R14: a trio whose votes never age keeps every other from being elected. So once a term has come to nothing, no trio is asked for with
+    /// a voter that has only just started.
+    fn may_waste_a_term(&self, voter: Member, cx: &Context) -> bool {
+        let conditions = if voter == cx.config.me { cx.own_conditions(None) } else { self.conditions[voter] };
+        conditions.is_newly_started && cx.log.commit().leader_id.term < cx.term()
     }
 
     fn attendance(&self, cx: &Context) -> Attendance {
-        Attendance { trio: self.trio, silent: cx.fellow_voters().except(self.heard), away: None }
+        cx.attendance(Roster { trio: self.trio, ..Roster::default() }, cx.fellow_voters().except(self.heard))
     }
 
-    /// R3: asks for permits if just three are willing. A permit can hold up its holder's next recovery, so a fourth node
+    /// R3: asks for a trio if just three are willing. To name it can hold up their next recovery, so a fourth node
     /// first gets time to reply, and one that has a better log gets time to win.
     fn consider_trio(&mut self, cx: &Context) {
         let willing = self.usable(cx);
@@ -251,27 +276,41 @@ impl Campaign {
         }
         let (others, three_since) =
             (cx.voters().all().except(willing), *self.three_since.get_or_insert(cx.now));
-        // If the silent two are in one rack, that has probably failed. No rack's outage can make these permits hold anything up.
+        // If the silent two are in one rack, that has probably failed. No rack's outage can make this trio hold anything up.
+        // Nor is it a mere suspicion if one of the three has been down.
         let is_rack_down = cx.voters().share_a_rack(others) && !cx.voters().share_a_rack(willing);
-        let permits_from = if is_rack_down { Time::ZERO } else { self.permits_from };
-        let soonest = permits_from.max(self.began_at + cx.config.heartbeat_interval);
+        let trio_from = if is_rack_down || self.ends_an_outage() { Time::ZERO } else { self.trio_from };
+        let soonest = trio_from.max(self.began_at + cx.config.heartbeat_interval);
         let ask_at = match () {
             () if !self.denied.is_empty() => self.began_at + cx.patience(),
             () if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
             () => soonest.max(three_since + cx.lag.allowance(cx.now) / 2),
         };
         // This node's own lateness has stretched all those times. But it is awake now, and so are the two that answer.
-        let latest = cx.wait.since(cx.now) + cx.config.election_timeout * MOST_TIMEOUTS_BEFORE_PERMITS;
+        let latest = cx.wait.since(cx.now) + cx.config.election_timeout * MOST_TIMEOUTS_BEFORE_A_TRIO;
         let ask_at = ask_at.min(latest.max(self.began_at + cx.config.election_timeout));
         if ask_at <= cx.now && cx.may_ask_for(willing) {
-            self.trio = Some(willing);
+            let is_first = self.trio.replace(willing).is_none();
+            if is_first && self.ageing_trio(cx).is_some() {
+                self.ends_at += cx.config.longest_window();
+            }
         }
     }
 
     fn resumption(&self, cx: &Context) -> Option<Outcome> {
         let all = cx.voters().all();
         let voters = self.willing(cx).union(self.would_acknowledge).filter(|voter| all.contains(voter));
-        self.kept.filter(|_| voters.has_majority_of(all)).map(|kept| Outcome::Resumed { kept, voters })
+        self.kept.filter(|_| voters.has_majority_of(all)).map(|kept| Outcome::Resumed {
+            kept,
+            voters,
+            ends_an_outage: self.ends_an_outage(),
+        })
+    }
+
+    /// Whether one of those who have replied has only just come back, or is still being repaired.
+    fn ends_an_outage(&self) -> bool {
+        !self.would_acknowledge.is_empty()
+            || self.granted.iter().any(|voter| self.conditions[voter].is_newly_started)
     }
 
     fn count_votes(&mut self, cx: &mut Context) -> Outcome {
@@ -279,12 +318,19 @@ impl Campaign {
         if let Some(resumed) = self.resumption(cx) {
             return resumed;
         }
-        let own = cx.conditions(self.attendance(cx), (self.ballot == Ballot::Vote).then_some(Index(0)));
+        let promise = if self.ballot == Ballot::Vote { Promise::Vote } else { Promise::PreVote };
+        let own = cx.conditions(self.attendance(cx), promise);
         let conditions = |voter| if voter == cx.config.me { own } else { self.conditions[voter] };
-        let Some(quorum) = cx.voters().quorums(self.willing(cx), conditions).next() else {
+        let (voters, willing) = (cx.voters(), self.willing(cx));
+        let narrow = || match self.ballot {
+            _ if own.version == Version::FIRST => voters.quorums(willing, conditions).next(),
+            Ballot::PreVote => self.trio.filter(|&trio| willing.contains_all(trio)),
+            Ballot::Vote => voters.aged_majority(willing, conditions),
+        };
+        let Some(quorum) = voters.wide_quorum_among(willing, conditions).or_else(narrow) else {
             return Outcome::Undecided;
         };
-        let trio = Some(quorum).filter(|&quorum| !cx.voters().commit_without_permits(quorum));
+        let trio = Some(quorum).filter(|&quorum| !voters.are_a_wide_quorum(quorum));
         match self.ballot {
             Ballot::Vote => Outcome::Elected { voters: self.willing(cx), trio },
             Ballot::PreVote => {

@@ -1,6 +1,6 @@
 //! Following: who leads, when to give up on it, and taking its entries.
 
-use crate::context::Context;
+use crate::context::{Context, Promise};
 use crate::hard_state::Halt;
 use crate::message::{Ack, Append, AppendPayload, Note, Reply};
 use crate::repair::Repair;
@@ -26,6 +26,8 @@ pub struct Follower {
     doublings: (u32, Time),
     /// It does not campaign before this.
     holds_back_until: Time,
+    /// R3: the candidate that is waiting for this node's vote to age, and until when that is believed.
+    backs: Option<(Member, Time)>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +55,7 @@ impl Follower {
             suspected: None,
             doublings: (0, Time::ZERO),
             holds_back_until: Time::ZERO,
+            backs: None,
         }
     }
 
@@ -74,6 +77,17 @@ impl Follower {
 
     pub fn has_live_leader(&self, cx: &Context) -> bool {
         self.leader.is_some_and(|leader| cx.now < leader.suspected_at)
+    }
+
+    /// R3: `candidate` is waiting for this node's vote to age. It counts as a live leader, or two of them could depose each other for ever.
+    pub fn back(&mut self, candidate: Member, cx: &mut Context) {
+        if self.leader.is_none() {
+            (self.backs, self.until) = (Some((candidate, cx.now + cx.patience())), cx.election_deadline());
+        }
+    }
+
+    pub fn backs_another_than(&self, candidate: Member, cx: &Context) -> bool {
+        self.backs.is_some_and(|(backed, until)| backed != candidate && cx.now < until)
     }
 
     /// When a node that cannot campaign forgets its leader.
@@ -100,7 +114,7 @@ impl Follower {
         }
     }
 
-    /// If it is time to campaign, returns from when the campaign may ask for new permits.
+    /// If it is time to campaign, returns from when the campaign may ask for a trio.
     pub fn gives_up(&mut self, cx: &mut Context) -> Option<Time> {
         if cx.now < self.campaign_at() {
             return None;
@@ -121,7 +135,7 @@ impl Follower {
         cx: &mut Context,
     ) {
         assert_ne!(member, cx.config.me);
-        self.followed = Some((member, id.term));
+        (self.followed, self.backs) = (Some((member, id.term)), None);
         let (doublings, changed_at) = self.doublings;
         let own_silence = cx.config.shortest_silence() * (1 << doublings);
         if self
@@ -218,7 +232,8 @@ impl Follower {
 
     /// `peer` is known to be down, or has resigned. If it led, the others campaign in turn, so as not to split the vote.
     pub fn on_peer_gone(&mut self, peer: Member, cx: &Context) {
-        if self.leader.take_if(|leader| leader.member == peer).is_some() {
+        let was_backed = self.backs.take_if(|&mut (backed, _)| backed == peer).is_some();
+        if self.leader.take_if(|leader| leader.member == peer).is_some() || was_backed {
             self.campaign_within(turn_after(peer, cx), cx);
         }
     }
@@ -233,7 +248,7 @@ fn turn_after(leader: Member, cx: &Context) -> Duration {
     cx.config.heartbeat_interval / 8 * before.len() as u32
 }
 
-/// R14: whether the sender has waited for a commit for longer than it takes to give up on a follower, get permits, and let an
+/// R14: whether the sender has waited for a commit for longer than it takes to give up on a follower, name a trio, and let an
 /// entry age. A node whose disk is full may be the very reason, and would be for the next leader too.
 pub fn is_stuck(append: &Append, cx: &Context) -> bool {
     append.waited >= cx.patience() * 3 + cx.config.fsync_window * 2 && cx.fitness.has_room
@@ -261,14 +276,14 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
     cx.learn_trim(append.trim);
     // A leader that has stopped committing must not undo the permits that its successor needs.
     if !cx.is_commit_overdue() {
-        cx.review_permits(append.attendance.trio, append.wide);
+        cx.review_permits(append.attendance.roster.trio, append.wide);
     }
     Ok(Some(Reply::Ack(Box::new(Ack {
         upto,
         directory: cx.config.own.directory,
         aged: cx.aged_up_to(upto),
         is_epoch_aged: cx.hard.is_epoch_aged(cx.now),
-        conditions: cx.conditions(append.attendance, Some(upto.index)),
+        conditions: cx.conditions(append.attendance, Promise::Ack(upto.index)),
         read_seq: append.read_seq,
         further: Some(cx.log.end()).filter(|&end| end != upto),
         checkpoint: cx.log.aged_checkpoint(),

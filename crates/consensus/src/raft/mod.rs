@@ -12,10 +12,10 @@ pub(crate) use follower::{Follower, accept_append, is_stuck};
 pub(crate) use leader::Leader;
 pub use leader::{Backlog, MOST_HELD_BYTES};
 
-use crate::context::Context;
+use crate::context::{Context, Promise};
 use crate::hard_state::Vote;
 use crate::message::{Note, Reply, VoteRequest};
-use crate::{Event, Index, LeaderId, Member, Members, Term, Time};
+use crate::{Event, LeaderId, Member, Members, Term, Time};
 use election::{Ballot, Campaign, Outcome};
 use leader::Learner;
 
@@ -70,8 +70,8 @@ impl Role {
         match self {
             Role::Follower if !cx.is_voter() => follower.wait_as_bystander(cx),
             Role::Follower => {
-                if let Some(permits_from) = follower.gives_up(cx) {
-                    self.campaign(Ballot::PreVote, None, permits_from, follower, cx);
+                if let Some(trio_from) = follower.gives_up(cx) {
+                    self.campaign(Ballot::PreVote, None, trio_from, follower, cx);
                 }
             }
             Role::Candidate(campaign) => {
@@ -149,7 +149,11 @@ impl Role {
         cx: &mut Context,
     ) -> Reply {
         let VoteRequest { pre_vote, last, fitness, attendance, .. } = request;
-        let has_live_leader = matches!(self, Role::Leader(_)) || follower.has_live_leader(cx);
+        let has_live_leader = match self {
+            Role::Leader(_) => true,
+            Role::Candidate(campaign) if campaign.awaits_ageing(cx) => true,
+            _ => follower.has_live_leader(cx) || follower.backs_another_than(from, cx),
+        };
         if term < cx.term() || pre_vote && has_live_leader {
             return Reply::Denied { pre_vote };
         }
@@ -166,7 +170,7 @@ impl Role {
             if let Role::Candidate(campaign) = self {
                 campaign.note_rival(from, last, fitness, follower.has_followed(from, term));
             }
-            return Reply::Granted { pre_vote, conditions: cx.conditions(attendance, None) };
+            return Reply::Granted { pre_vote, conditions: cx.conditions(attendance, Promise::PreVote) };
         }
         match cx.hard.vote() {
             Vote::Free => {
@@ -180,7 +184,10 @@ impl Role {
             Vote::For(candidate) if candidate == from => {}
             Vote::For(_) | Vote::Spent => return Reply::Denied { pre_vote },
         }
-        Reply::Granted { pre_vote, conditions: cx.conditions(attendance, Some(Index(0))) }
+        if cx.votes_must_age(attendance.roster.trio) {
+            follower.back(from, cx);
+        }
+        Reply::Granted { pre_vote, conditions: cx.conditions(attendance, Promise::Vote) }
     }
 
     /// A reply of the current round to a vote request or an append.
@@ -231,7 +238,7 @@ impl Role {
         &mut self,
         ballot: Ballot,
         trio: Option<Members>,
-        permits_from: Time,
+        trio_from: Time,
         follower: &mut Follower,
         cx: &mut Context,
     ) {
@@ -240,7 +247,7 @@ impl Role {
             follower.stop();
         }
         let previous = if let Role::Candidate(previous) = self { Some(&**previous) } else { None };
-        let mut campaign = Campaign::begin(ballot, trio, previous, permits_from, cx);
+        let mut campaign = Campaign::begin(ballot, trio, previous, trio_from, cx);
         let outcome = campaign.advance(cx);
         *self = Role::Candidate(Box::new(campaign));
         self.act_on(outcome, follower, cx);
@@ -256,9 +263,9 @@ impl Role {
                 cx.out.tell(Event::Elected { term: cx.term(), voters });
                 *self = Role::Leader(Box::new(Leader::new(voters, trio, cx)));
             }
-            Outcome::Resumed { kept, voters } => {
+            Outcome::Resumed { kept, voters, ends_an_outage } => {
                 cx.out.tell(Event::Resumed { term: cx.term(), voters });
-                *self = Role::Leader(Box::new(Leader::resume(kept, voters, cx)));
+                *self = Role::Leader(Box::new(Leader::resume(kept, voters, ends_an_outage, cx)));
             }
         }
     }

@@ -123,17 +123,20 @@ fn only_the_named_directory_votes() {
     }
 }
 
-/// R5, row 2a. The permit has aged, but a power loss could take back the vote together with its whole epoch.
+/// Version 1. The permit has aged, but a power loss could take back the vote together with its whole epoch.
 #[test]
 fn a_permit_is_not_used_in_an_epoch_that_has_not_aged() {
     let (mut n1, trio) = (boot(disk(), Some(memo(3))), Some(super::members(&[1, 2, 3])));
     let permit = |n1: &mut Consensus, now| {
-        let attendance = crate::message::Attendance { trio, ..Default::default() };
+        let attendance = crate::message::Attendance {
+            roster: crate::Roster { trio, ..Default::default() },
+            ..Default::default()
+        };
         let (directory, last, fitness) = (node(1).directory, e(9).term_index(), Default::default());
         let request = Request::Vote(VoteRequest { pre_vote: false, directory, last, fitness, attendance });
         let (now, term) = (Time::from_secs(now), if now < 5 { Term(2) } else { Term(2).next_epoch() });
         match ask_in(term, n1, now, request) {
-            Some(Reply::Granted { conditions, .. }) => conditions.permit,
+            Some(Reply::Granted { conditions, .. }) => conditions.roster.trio,
             other => panic!("{other:?} is no vote"),
         }
     };

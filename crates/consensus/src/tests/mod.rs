@@ -6,12 +6,14 @@ mod forced;
 mod history;
 mod messages;
 mod names;
+mod permits;
 mod quorums;
-mod records;
 mod recovery;
 mod revision;
+mod rosters;
 mod survey;
 mod version_1;
+mod version_2;
 
 use crate::{
     Chain, Config, Configuration, Configurations, DirectoryId, EntryId, EntryRange, Holdings, Index,

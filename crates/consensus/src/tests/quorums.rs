@@ -3,14 +3,14 @@
 use super::{config, founders, members, n, node};
 use crate::context::LocalLag;
 use crate::quorum::{Conditions, Voters};
-use crate::{Config, Configuration, Exposure, Introduction, Member, Members, Outage, Time};
+use crate::{Config, Configuration, Exposure, Introduction, Member, Members, Outage, Roster, Time};
 
 fn is_quorum(size: usize, willing: &[usize], conditions: impl Fn(Member) -> Conditions + Copy) -> bool {
     Voters::of(&founders(size)).quorums(members(willing), conditions).next().is_some()
 }
 
-fn permit(trio: &[usize]) -> Conditions {
-    Conditions { permit: Some(members(trio)), ..Conditions::default() }
+fn naming(trio: &[usize]) -> Conditions {
+    Conditions { roster: Roster { trio: Some(members(trio)), ..Roster::default() }, ..Conditions::default() }
 }
 
 /// One letter for each voter's rack, or a space for none.
@@ -25,24 +25,44 @@ fn in_racks(racks: &str) -> Voters {
 #[test]
 fn any_four_are_a_quorum_and_no_two_are() {
     assert!(is_quorum(5, &[1, 2, 4, 5], |_| Conditions::default()));
-    assert!(!is_quorum(5, &[1, 2], |_| permit(&[1, 2])));
-    assert!(!is_quorum(5, &[1, 2], |_| permit(&[1, 2, 3])));
+    assert!(!is_quorum(5, &[1, 2], |_| naming(&[1, 2])));
+    assert!(!is_quorum(5, &[1, 2], |_| naming(&[1, 2, 3])));
 }
 
 #[test]
-fn three_are_a_quorum_only_if_each_has_a_permit_for_that_very_trio() {
+fn three_are_a_quorum_only_if_each_names_that_very_trio() {
     let with =
-        |third| is_quorum(5, &[1, 2, 3], move |voter| if voter == n(3) { third } else { permit(&[1, 2, 3]) });
-    assert!(with(permit(&[1, 2, 3])));
+        |third| is_quorum(5, &[1, 2, 3], move |voter| if voter == n(3) { third } else { naming(&[1, 2, 3]) });
+    assert!(with(naming(&[1, 2, 3])));
     assert!(!with(Conditions::default()));
-    assert!(!with(permit(&[3, 4, 5])));
+    assert!(!with(naming(&[3, 4, 5])));
 }
 
 #[test]
 fn nobody_counts_together_with_a_member_that_it_has_on_record_as_away() {
-    let n1_without_n5 = |voter| Conditions { without: (voter == n(1)).then_some(n(5)), ..permit(&[1, 2, 5]) };
+    let n1_without_n5 = |voter| {
+        let roster =
+            Roster { away: members(&[5]).filter(|_| voter == n(1)), trio: Some(members(&[1, 2, 5])) };
+        Conditions { roster, ..Conditions::default() }
+    };
     assert!(!is_quorum(5, &[1, 2, 3, 5], n1_without_n5));
     assert!(is_quorum(5, &[1, 2, 3, 4], n1_without_n5) && is_quorum(5, &[2, 3, 4, 5], n1_without_n5));
+}
+
+#[test]
+fn any_majority_elects_once_its_votes_have_aged_whatever_its_records_say() {
+    let elects = |aged: &[usize]| {
+        let roster = Roster { away: members(&[1, 2, 3]), trio: None };
+        let is_aged = |voter| members(aged).contains(voter);
+        let conditions = |voter| Conditions {
+            roster,
+            is_vote_aged: is_aged(voter),
+            may_show_mark: true,
+            ..Conditions::default()
+        };
+        Voters::of(&founders(5)).aged_majority(members(&[1, 2, 3, 4]), conditions)
+    };
+    assert_eq!([elects(&[1, 2, 3]), elects(&[1, 2, 5])], [Some(members(&[1, 2, 3])), None]);
 }
 
 #[test]
@@ -127,10 +147,11 @@ fn every_subset(of: Members) -> impl Iterator<Item = Members> {
     (0..=of.len()).flat_map(move |size| of.subsets(size))
 }
 
-/// All that can form, if the voters give whichever permit it takes.
+/// All that can form, if the voters name whichever trio it takes.
 fn every_quorum(voters: &Voters) -> Vec<Members> {
     let among = |willing| {
-        voters.quorums(willing, move |_| Conditions { permit: Some(willing), ..Conditions::default() })
+        let roster = Roster { trio: Some(willing), ..Roster::default() };
+        voters.quorums(willing, move |_| Conditions { roster, ..Conditions::default() })
     };
     every_subset(voters.all()).flat_map(among).collect()
 }

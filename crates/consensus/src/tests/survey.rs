@@ -1,6 +1,6 @@
 //! R5's table, row by row. The asker is n1.
 
-use super::records::{away, permit_for};
+use super::permits::{away, permit_for};
 use super::{chain, config, e, founded, founders, holdings, logged, members, n, node};
 use crate::answer::Answer;
 use crate::health::answers::{Answers, manifests_to_fetch};
@@ -339,9 +339,8 @@ fn an_entry_that_was_written_and_is_gone_is_no_loss_if_witnesses_show_that_it_wa
 
 #[test]
 fn row_2a_four_that_stopped_cleanly_deny_what_lies_beyond_their_own_logs() {
-    let mut keeper = crate::records::RecordKeeper::new(Records::default());
-    keeper.leave_mark();
-    let stopped = |answer| with(keeper.to_saved(), answer);
+    let stopped =
+        |answer| with(Records { mark: crate::records::Mark::Stopped, ..Records::default() }, answer);
     let beside = |fourth| verdict([stopped(whole(3)), stopped(whole(2)), stopped(whole(3)), fourth]);
     let target = Verdict::Target { chain: chain(3), grounds: Grounds::Denials(members(&[1, 2, 3, 4])) };
     assert_eq!(beside(stopped(corrupt_after(2))), target);

@@ -1,16 +1,16 @@
 //! Messages between peers in version 1. `caulk_fixtures` also pins the shape of every type, so these samples are for what
 //! that cannot see: postcard's own encoding, the types that encode themselves, and the hash that makes a `Member`.
 
-use super::{chain, e, founded, founders, holdings, logged, members, n, node};
+use super::{chain, e, founded, founders, holdings, logged, members, node};
 use crate::message::*;
-use crate::{Batch, EntryRange, LeaderId, Records, Term, Time};
+use crate::{Batch, EntryRange, LeaderId, Records, Roster, Term, Time, Version};
 
 fn samples() -> Vec<(&'static str, Body)> {
     let (round, receiver) = Default::default();
     let ask = |request| Body::Request { round, receiver, request };
     let reply = |reply| Body::Reply { round, reply };
-    let attendance =
-        Attendance { trio: Some(members(&[1, 2, 3])), silent: members(&[4, 5]), away: Some(n(5)) };
+    let roster = Roster { away: members(&[5]), trio: Some(members(&[1, 2, 3])) };
+    let attendance = Attendance { roster, silent: members(&[4, 5]), version: Version::FIRST };
     let range = EntryRange { after: e(3), last: e(4) };
     let batch = Batch { range, bytes: "entries".into(), configurations: Vec::new() };
     let mut configurations = founded(5);

@@ -99,7 +99,7 @@ impl Replica {
         self.context.guard = open.storage.guard().max(heard);
         self.follow_disk(&open.storage);
         self.life = Life::Open(open);
-        self.with_open(|open, context| open.storage.raise_version(context.version));
+        self.with_open(Open::follow_version);
         self.with_open(Open::find_damage_again);
         self.save_guard();
         self.with_open(Open::flush);

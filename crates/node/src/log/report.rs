@@ -167,9 +167,16 @@ impl Open {
         };
         status.counts = consensus.counts();
         status.removed = consensus.was_removed(roster.me());
-        status.away = consensus.away().map(|member| roster.name(member));
+        let records = consensus.records();
+        let describe = |it: &caulk_consensus::Roster| crate::RosterStatus {
+            away: roster.names(it.away),
+            trio: roster.names(it.trio.unwrap_or_default()),
+        };
+        status.rosters = records.rosters().iter().map(describe).collect();
+        status.roster_floor = (records.floor().term.0, records.floor().index.0);
+        status.away = records.away().iter().next().map(|member| roster.name(member));
         status.proven = consensus.is_proven();
-        status.permits = consensus.permits().into_iter().map(|trio| roster.names(trio)).collect();
+        status.permits = consensus.undeniable_trios().into_iter().map(|trio| roster.names(trio)).collect();
         status.disk_full = self.is_disk_full(context);
         (status.first_index, status.last_index) = (log.trim().index.0 + 1, log.end().index.0);
         status.commit_index = log.commit().index.0;

@@ -5,11 +5,11 @@
 //! its sender knows of, and the receiver deals with the stamp first. If it supports that version, it marks its directory
 //! with it. If not, it stops, and so never takes for damage, stores or acknowledges what it cannot read.
 
-use super::{Life, Replica};
+use super::{Context, Life, Open, Replica};
 use crate::api::{Level, Output};
 use crate::packet::Stamp;
 use caulk_consensus::{Member, Time, Version};
-use caulk_storage::{Storage, Unsupported};
+use caulk_storage::{Failure, Storage, Unsupported};
 
 impl Replica {
     /// The cluster's version, as far as this node knows.
@@ -55,9 +55,18 @@ impl Replica {
             return self.context.output.push_back(Output::Exit(refusal));
         }
         self.context.version = version;
-        self.with_open(|open, _| open.storage.raise_version(version));
+        self.with_open(Open::follow_version);
         let text =
             format!("the cluster is at version {version} now, so an older caulk can no longer run here");
         self.context.notice(Level::Info, text);
+    }
+}
+
+impl Open {
+    /// The disk goes first, since consensus then writes what only the new version can read.
+    pub(super) fn follow_version(&mut self, context: &mut Context) -> Result<(), Failure> {
+        self.storage.raise_version(context.version)?;
+        self.consensus.handle_own_version(context.version);
+        Ok(())
     }
 }

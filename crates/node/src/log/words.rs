@@ -34,9 +34,7 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
             (Info, format!("passes the leadership to {}: its own rack holds a majority", roster.name(to)))
         }
         Event::SteppedDown { why } => (Info, format!("steps down: {why}")),
-        Event::TrioChanged(Some(trio)) => {
-            (Warning, format!("only {} keep up: asking for permits", list(trio)))
-        }
+        Event::TrioChanged(Some(trio)) => (Warning, format!("only {} keep up: they go on alone", list(trio))),
         Event::TrioChanged(None) => (Info, "four nodes keep up again".into()),
         Event::Damaged(range) => {
             (Warning, format!("{} damaged or missing", entries(range.after.index.0 + 1, range.last.index.0)))

@@ -79,7 +79,7 @@ fn condition(page: &mut Page, status: &Status) {
     page.one("caulk_damage", "Stretches of known, unrepaired damage.", status.damage.len());
     page.one("caulk_lacking_bytes", "What repair or recovery has still to fetch.", status.lacking_bytes);
     page.one("caulk_waiting_for_members", "Members without whom there is no going on.", status.waiting_for.len());
-    page.one("caulk_permits", "Trios that this node holds a permit for.", status.permits.len());
+    page.one("caulk_permits", "Trios that this node may have acted in without a fourth voter.", status.permits.len());
     page.one("caulk_voters", "Members that vote.", status.members.iter().filter(|member| member.kind != MemberKind::Learner).count());
     page.flag("caulk_counts", "Whether this node counts in quorums.", status.counts);
     page.one("caulk_term", "The current term.", status.term);

@@ -6,21 +6,26 @@ use super::Observation;
 use crate::nodes::{NodeId, NodeSet, PerNode};
 use crate::outcome::{Check, require};
 use crate::setup::Setup;
-use caulk_consensus::{EntryId, Index, LeaderId, Outage, TermIndex};
+use caulk_consensus::{EntryId, Index, LeaderId, Outage, Term, TermIndex};
 use caulk_node::{Damage, Status};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 #[derive(Default)]
-pub struct Duties(PerNode<Duty>, FirstSeen);
+pub struct Duties(PerNode<Duty>, FirstSeen, FirstTerms);
 
 /// When each entry was first seen at the end of a log.
 type FirstSeen = BTreeMap<(LeaderId, Index), Duration>;
+
+/// When each term was first seen.
+type FirstTerms = BTreeMap<u32, Duration>;
 
 #[derive(Default)]
 struct Duty {
     /// The highest that its log has ever been, so a bound on all that it has acknowledged.
     reached: TermIndex,
+    /// The same for its term.
+    highest_term: u32,
     /// It has been proven, in one process, since before it had any entry above this.
     steady_above: TermIndex,
     /// The newest entry that it helped a trio to commit, and that trio.
@@ -37,8 +42,8 @@ struct Duty {
 
 impl Duties {
     pub fn handle_new_process(&mut self, member: NodeId) {
-        let Duty { reached, voted_in, .. } = self.0[member];
-        self.0[member] = Duty { reached, steady_above: reached, voted_in, ..Duty::default() };
+        let Duty { reached, highest_term, voted_in, .. } = self.0[member];
+        self.0[member] = Duty { reached, highest_term, steady_above: reached, voted_in, ..Duty::default() };
     }
 
     /// Other voters have other quorums, and a commit by one of those releases a permit too.
@@ -75,7 +80,8 @@ impl Duties {
         Ok(())
     }
 
-    /// R3: a node that helped a trio to commit an entry keeps that permit until a fourth has got as far.
+    /// R3: a node that helped a trio to commit an entry does not deny that until a fourth has got as far. With rosters, it may
+    /// instead have a floor that reaches the entry.
     pub fn check_permits(
         &mut self,
         setup: &Setup,
@@ -107,10 +113,14 @@ impl Duties {
             }
         }
         let Some((entry, trio)) = self.0[member].debt else { return Ok(()) };
+        let (term, index) = status.roster_floor;
+        let is_covered = !status.rosters.is_empty()
+            && TermIndex { term: Term(term), index: Index(index) } >= entry.term_index();
         require!(
             self.as_far_as(setup, entry) != trio
+                || is_covered
                 || status.permits.iter().any(|held| NodeSet::named(held) == trio),
-            "{member:?} has dropped its permit for {trio:?}, who alone hold the committed {entry:?}"
+            "{member:?} would deny {trio:?}, who alone hold the committed {entry:?}"
         );
         Ok(())
     }
@@ -136,6 +146,29 @@ impl Duties {
         require!(
             !must_age || age >= setup.config.fsync_window * 4 / 5,
             "{entry:?} is committed after {age:?}, and only {holders:?} hold it"
+        );
+        Ok(())
+    }
+
+    /// R3: with rosters, three of five elect no sooner than W after their term began. `is_elected` if `member` has just come to lead those five.
+    pub fn check_election(
+        &mut self,
+        setup: &Setup,
+        member: NodeId,
+        seen: &Observation,
+        status: &Status,
+        is_elected: bool,
+    ) -> Check {
+        let (term, duty) = (status.term, &mut self.0[member]);
+        duty.highest_term = duty.highest_term.max(term);
+        let age = seen.time.saturating_sub(*self.2.entry(term).or_insert(seen.time));
+        if !is_elected || setup.size() != 5 || seen.before.rosters.is_empty() {
+            return Ok(());
+        }
+        let voters = setup.everyone().filter(|voter| self.0[voter].highest_term >= term);
+        require!(
+            voters.len() > 3 || age >= setup.config.fsync_window * 4 / 5,
+            "{member:?} leads {age:?} after term {term} began, and only {voters:?} know of it"
         );
         Ok(())
     }

@@ -450,8 +450,11 @@ impl Oracle {
             self.forget_repaired_blocks(member);
         }
         self.check_vote(member, &seen.before, status)?;
-        if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)
-        {
+        let is_elected = status.role == Role::Leader
+            && (seen.before.role, seen.before.term) != (Role::Leader, status.term);
+        let is_by_everyone = is_elected && self.voter_sets == [self.setup.everyone()];
+        self.duties.check_election(&self.setup, member, seen, status, is_by_everyone)?;
+        if is_elected {
             self.tally.add("elections won", 1);
             self.check_winner(member, Term(status.term), won_with)?;
         }

@@ -5,7 +5,7 @@ use super::story::{Story, notices};
 use crate::disk::damage::Files;
 use crate::nodes::{NodeId, NodeSet};
 use crate::outcome::Stop;
-use caulk_node::{Role, Status};
+use caulk_node::{Role, RosterStatus, Status};
 use caulk_storage::Disk;
 
 impl Story {
@@ -48,6 +48,34 @@ impl Story {
             );
         }
         text + if status.damage.is_empty() { "" } else { ", damaged" }
+    }
+
+    /// Each node's list, oldest first.
+    pub fn rosters(&self, nodes: NodeSet) -> String {
+        let describe = |roster: &RosterStatus| {
+            let parts = [("trio", &roster.trio), ("away", &roster.away)].into_iter();
+            let parts = parts
+                .filter(|(_, names)| !names.is_empty())
+                .map(|(what, names)| format!("{what} {:?}", NodeSet::named(names)));
+            parts.reduce(|both, part| format!("{both}, {part}")).unwrap_or("any four".into())
+        };
+        let line = |member: NodeId| {
+            let list = self.world.status(member)?.rosters.iter().map(describe);
+            Some(format!(
+                "{member:?}: {}\n",
+                list.reduce(|all, next| format!("{all}; then {next}")).unwrap_or("no rosters".into())
+            ))
+        };
+        nodes.iter().filter_map(line).collect()
+    }
+
+    /// Whether the nodes have one term, and whether that is `under` a limit.
+    pub fn terms(&self, args: &Args, nodes: NodeSet) -> Result {
+        let limit = args.number("under")?.ok_or("under what?")?;
+        let terms = Vec::from_iter(nodes.iter().filter_map(|member| Some(self.world.status(member)?.term)));
+        let (is_one, is_under) =
+            (terms.iter().min() == terms.iter().max(), terms.iter().all(|&term| u64::from(term) < limit));
+        Ok(format!("one term: {is_one}, under {limit}: {is_under}"))
     }
 
     /// The reason in each node's last notice about something, to show which rule it followed.

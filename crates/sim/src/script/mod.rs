@@ -94,6 +94,9 @@ impl Story {
             "status" => return Ok(self.status()),
             "leader" => return Ok(self.leader(args)),
             "time-put" => return self.time_put(args, nodes),
+            "rosters" => return Ok(self.rosters(nodes)),
+            "leads" => return Ok(format!("somebody leads: {}", world.leader().is_some())),
+            "terms" => return self.terms(args, nodes),
             "ready" => return Ok(format!("ready: {:?}", world.those(|status| status.counts))),
             "full" => return Ok(format!("full: {:?}", world.those(|status| status.disk_full))),
             "safe-to-restart" => {

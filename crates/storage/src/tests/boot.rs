@@ -291,7 +291,7 @@ fn a_start_leaves_a_persons_files_alone() {
     assert_eq!(Vec::from_iter(names.filter(|name| name.starts_with("tmp-"))), ["tmp-notes"]);
 }
 
-/// R5, row 2a: blank space below `synced_to` says that the write was dropped, and so was never committed.
+/// R5, row 2: blank space below `synced_to` says that the write was dropped, and so was never committed.
 #[test]
 fn no_block_of_a_spare_that_the_last_start_left_can_deny_an_entry() {
     let mut node = filled(1);

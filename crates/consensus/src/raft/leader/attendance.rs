@@ -2,16 +2,15 @@
 
 use super::Leader;
 use crate::context::Context;
-use crate::message::Attendance;
 use crate::quorum::{Conditions, RACK_PATIENCE};
-use crate::{Event, Member, Members, Time};
+use crate::{Event, Member, Members, Roster, Time};
 use std::time::Duration;
 
-/// How long the others go on before an absent voter is called away. Their records then take another W to forbid anything. A
+/// How long the others go on before an absent voter is called away. Their rosters then take another W to deny anything. A
 /// member that is only restarted is back sooner.
 const AWAY_AFTER: Duration = Duration::from_secs(3);
 
-/// R13: the spells in which a commit was overdue, and only one rack's three kept up, without permits. An outsider that keeps coming back for a moment never lets one last
+/// R13: the spells in which a commit was overdue, and only one rack's three kept up, and were not named. An outsider that keeps coming back for a moment never lets one last
 /// for the rack's patience. One such return says nothing, since it is how any outage ends.
 #[derive(Default)]
 pub struct RackStalls {
@@ -39,25 +38,27 @@ impl Leader {
         self.blame_for_overdue_commit(cx);
         let silent = fellows.except(self.alive(cx).filter(|peer| self.followers[peer].has_answered()));
         let wanted = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
-        let is_asked_for = |trio| self.attendance.trio == Some(trio);
+        let is_asked_for = |trio| self.attendance.roster.trio == Some(trio);
         let is_one_rack = wanted.is_some_and(|trio| cx.voters().share_a_rack(trio) && !is_asked_for(trio));
         self.rack_stalls.observe(is_one_rack && cx.is_commit_overdue(), now);
         let trio =
             wanted.filter(|&trio| is_asked_for(trio) || self.rack_stalls.recur(now) || cx.may_ask_for(trio));
 
-        // If two are absent, a record of one is enough, for any four that lack a member of the trio include both.
+        // If two are absent, one is enough, for any four that lack a member of the trio include both. The other then counts as soon as it is back.
         let goes_on = cx.voters().has_trios() && silent.len() == if trio.is_some() { 2 } else { 1 };
         let absent = silent.filter(|_| goes_on);
         let known = self.absentee.filter(|&(member, _)| absent.contains(member));
-        self.absentee = known.or(absent.iter().next().map(|member| (member, now)));
+        let is_new = |&member: &Member| !cx.own_conditions(None).roster.away.contains(member);
+        self.absentee = known.or_else(|| absent.iter().min_by_key(is_new).map(|member| (member, now)));
         let away = self.absentee.filter(|&(_, since)| since + AWAY_AFTER <= now).map(|(member, _)| member);
+        let away = Members::from_iter(away);
 
-        let before = std::mem::replace(&mut self.attendance, Attendance { trio, silent, away });
+        let before = std::mem::replace(&mut self.attendance, cx.attendance(Roster { away, trio }, silent));
         if before != self.attendance {
             self.attendance_changes = self.attendance_changes.saturating_add(1);
             self.contact(fellows);
         }
-        if before.trio != trio {
+        if before.roster.trio != trio {
             cx.out.tell(Event::TrioChanged(trio));
         }
     }
@@ -83,9 +84,7 @@ impl Leader {
     /// The conditions of `voter`'s last acknowledgement, or this node's own.
     pub(super) fn conditions_of(&self, voter: Member, cx: &Context) -> Conditions {
         if voter == cx.config.me {
-            let records = cx.hard.records();
-            let permit = self.attendance.trio.filter(|&trio| records.is_aged(trio, cx.now));
-            return Conditions { permit, without: records.without(), may_show_mark: records.may_show_mark() };
+            return cx.own_conditions(self.trio());
         }
         self.followers[voter].ack().map(|ack| ack.conditions).unwrap_or_default()
     }
@@ -104,20 +103,17 @@ impl Leader {
     fn is_third_with_a_mark(&self, peer: Member, cx: &Context) -> bool {
         let Some(since) = self.followers[peer].marked_since() else { return false };
         let is_earlier = |other| self.followers[other].marked_since().is_some_and(|at| at < since);
-        self.alive(cx).filter(is_earlier).len() + usize::from(cx.hard.records().may_show_mark()) >= 2
+        self.alive(cx).filter(is_earlier).len() + usize::from(cx.hard.records().mark.may_show()) >= 2
     }
 
     /// Those whom some live voter has on record as away.
     pub(super) fn find_shunned(&self, cx: &Context) -> Members {
-        let shunned = self
-            .alive(cx)
-            .with(cx.config.me)
-            .iter()
-            .filter_map(|voter| self.conditions_of(voter, cx).without);
+        let live = self.alive(cx).with(cx.config.me);
+        let shunned = live.iter().flat_map(|voter| self.conditions_of(voter, cx).roster.away.iter());
         shunned.filter(|&member| cx.voters().all().contains(member)).collect()
     }
 
-    /// A permit can hold up a later recovery, so a trio is asked for late, and is given up as soon as four can commit.
+    /// A trio that is named can hold up a later recovery, so it is asked for late, and is given up as soon as four can commit.
     fn choose_trio(&self, cx: &Context) -> Option<Members> {
         let (me, now, alive) = (cx.config.me, cx.now, self.alive(cx));
         let within = |lag| alive.filter(|peer| self.followers[peer].lags_less_than(lag, now)).with(me);
@@ -126,11 +122,9 @@ impl Leader {
             |voters: Members| voters.filter(|voter| voter == me || !self.followers[voter].is_stalled());
         let steady =
             |voters: Members| voters.filter(|voter| voter == me || self.followers[voter].is_steady(now));
-        let four_can_commit = |voters| {
-            let without_permit = |voter| Conditions { permit: None, ..self.conditions_of(voter, cx) };
-            cx.voters().quorums(voters, without_permit).next().is_some()
-        };
-        match self.attendance.trio {
+        let four_can_commit =
+            |voters| cx.voters().wide_quorum_among(voters, |voter| self.conditions_of(voter, cx)).is_some();
+        match self.trio() {
             _ if four_can_commit(steady(prompt(near))) => None,
             _ if steady(keeping_up).is_trio() => Some(steady(keeping_up)),
             Some(trio) if keeping_up.contains_all(trio) => Some(trio),

@@ -2,7 +2,7 @@
 //!
 //! It resigns, so that nobody waits for it or sends it clients, and asks for pre-votes like any other node. But if a majority grant them
 //! and know of no later term, it simply goes on. To them that is no different from appends that were long delayed. So it needs no
-//! votes, and its trio's permits age together with its writes, and not before them.
+//! votes, and its trio's rosters age together with its writes, and not before them.
 
 use super::Leader;
 use crate::context::Context;
@@ -27,11 +27,12 @@ impl Leader {
         (self.has_committed(cx) && commit > self.resumed_from).then_some(kept)
     }
 
-    /// The `voters` have answered its pre-vote.
-    pub fn resume(kept: KeptTerm, voters: Members, cx: &mut Context) -> Leader {
+    /// The `voters` have answered its pre-vote. `ends_an_outage` if one of them has only just come back.
+    pub fn resume(kept: KeptTerm, voters: Members, ends_an_outage: bool, cx: &mut Context) -> Leader {
         assert_eq!((cx.term(), cx.log.end().leader_id), (kept.id.term, kept.id));
-        // A recovery that foresaw this trio has had its permits ageing already.
-        let trio = Some(voters).filter(|&trio| cx.hard.records().has_given(trio));
+        // Otherwise the network may have healed, and the rest be about to answer.
+        let is_all = ends_an_outage && cx.voters().has_trios() && !cx.voters().share_a_rack(voters);
+        let trio = Some(voters).filter(|&trio| trio.is_trio() && (is_all || cx.hard.records().names(trio)));
         Leader {
             id: kept.id,
             // Its requests left only once all of it was synced.

@@ -100,7 +100,7 @@ impl Leader {
                 }
             }
         }
-        if self.attendance.trio.take_if(|_| before.all() != cx.voters().all()).is_some() {
+        if self.attendance.roster.trio.take_if(|_| before.all() != cx.voters().all()).is_some() {
             self.attendance_changes = self.attendance_changes.saturating_add(1);
         }
     }

@@ -17,8 +17,9 @@ mod transfer;
 
 use crate::context::Context;
 use crate::message::{Ack, AppendPayload, Attendance, History};
+use crate::version_1::Releases;
 use crate::{
-    Batch, Configuration, EntryId, Index, Introduction, LeaderId, Member, Members, Offset, PerMember, Time,
+    Batch, Configuration, EntryId, Introduction, LeaderId, Member, Members, Offset, PerMember, Roster, Time,
 };
 use attendance::RackStalls;
 use brake::Brake;
@@ -56,10 +57,7 @@ pub struct Leader {
     rack_stalls: RackStalls,
     /// The voters that some live voter has on record as away, as of the last heartbeat.
     shunned: Members,
-    /// The newest entry of this leader that a quorum without permits holds. It only rises.
-    wide: Option<Index>,
-    /// The newest that a trio was last seen to hold.
-    narrow: Option<(Members, Index)>,
+    releases: Releases,
     /// Raft's read index: the newest number handed out for reads, and whether any append has carried it yet.
     read_seq: u64,
     is_read_seq_sent: bool,
@@ -117,13 +115,12 @@ impl Leader {
             resumed_from: 0,
             followers,
             synced: EntryId::GENESIS,
-            attendance: Attendance { trio, silent: cx.voters().all().except(voters), away: None },
+            attendance: cx.attendance(Roster { trio, ..Roster::default() }, cx.voters().all().except(voters)),
             attendance_changes: 0,
             absentee: None,
             rack_stalls: RackStalls::default(),
             shunned: Members::default(),
-            wide: None,
-            narrow: None,
+            releases: Releases::default(),
             is_idle: false,
             busy_until: now,
             read_seq: 0,
@@ -265,6 +262,11 @@ impl Leader {
         cx.now.saturating_sub(cx.wait.since(cx.now).max(self.since))
     }
 
+    /// The trio that it asks for.
+    fn trio(&self) -> Option<Members> {
+        self.attendance.roster.trio
+    }
+
     fn has_opened(&self, cx: &Context) -> bool {
         cx.log.end().leader_id == self.id
     }
@@ -323,8 +325,7 @@ impl Leader {
     fn has_nothing_to_do(&self, cx: &Context) -> bool {
         let is_content = |ack: &Ack| ack.upto == cx.log.end() && ack.fitness.serving;
         let resting = self.alive(cx).filter(|peer| self.followers[peer].ack().is_some_and(is_content));
-        let is_settled =
-            self.attendance.trio.is_none() && self.shunned.is_empty() && !self.is_reconfiguring(cx);
+        let is_settled = self.trio().is_none() && self.shunned.is_empty() && !self.is_reconfiguring(cx);
         is_settled && self.has_opened(cx) && resting == cx.fellow_voters() && cx.log.commit() == cx.log.end()
     }
 

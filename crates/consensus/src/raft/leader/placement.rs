@@ -48,7 +48,7 @@ impl Leader {
         };
         let is_calm = is_inside
             && alive.filter(is_sound) == cx.fellow_voters()
-            && self.attendance.trio.is_none()
+            && self.trio().is_none()
             && self.has_committed(cx)
             && !self.is_reconfiguring(cx);
         self.placement.calm_since = self.placement.calm_since.or(Some(now)).filter(|_| is_calm);

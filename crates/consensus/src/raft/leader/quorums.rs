@@ -1,9 +1,9 @@
 //! What the followers' acknowledgements add up to (R3): commits, confirmed reads, and a point to trim to.
 
 use super::Leader;
-use crate::context::Context;
+use crate::context::{Context, Promise};
 use crate::message::Ack;
-use crate::{EntryId, Exposure, Index, MAX_VOTERS, Member, Members};
+use crate::{EntryId, Exposure, MAX_VOTERS, Member, Members};
 use std::time::Duration;
 
 impl Leader {
@@ -93,16 +93,17 @@ impl Leader {
         let own = (
             self.synced,
             cx.aged_up_to(self.synced),
-            cx.conditions(self.attendance, Some(self.synced.index)),
+            cx.conditions(self.attendance, Promise::Ack(self.synced.index)),
         );
         let (voters, me) = (cx.voters(), cx.config.me);
-        let promise = |voter: Member| match self.followers[voter].ack() {
+        let followers = &self.followers;
+        let promise = |voter: Member| match followers[voter].ack() {
             _ if voter == me => own,
             ack => ack.map(|ack| (ack.upto, ack.aged, ack.conditions)).unwrap_or_default(),
         };
-        let (mut commit, mut wide) = (cx.log.commit(), self.wide);
+        let mut commit = cx.log.commit();
         for entry in voters.all().iter().map(promise).flat_map(|(upto, aged, _)| [upto, aged]) {
-            if entry.leader_id != self.id || Some(entry.index) <= wide {
+            if entry.leader_id != self.id || self.releases.is_settled(entry.index) {
                 continue;
             }
             let holders = voters.all().filter(|voter| promise(voter).0.end >= entry.end);
@@ -114,25 +115,14 @@ impl Leader {
             };
             if let Some(quorum) = voters.quorums(holders, |voter| promise(voter).2).find(is_safe) {
                 commit = std::cmp::max_by_key(commit, entry, |entry| entry.end);
-                if voters.commit_without_permits(quorum) {
-                    wide = Some(entry.index);
-                } else if self.narrow.is_none_or(|(trio, index)| trio != quorum || index < entry.index) {
-                    self.narrow = Some((quorum, entry.index));
-                }
+                self.releases.on_quorum(voters, quorum, entry.index);
             }
         }
-        self.wide = wide;
         if commit != cx.log.commit() {
             self.announce_at = cx.now + cx.config.commit_delay;
         }
         cx.advance_commit(commit);
-        cx.review_permits(self.attendance.trio, self.releasing());
-    }
-
-    /// The newest entry that has left the hands of every trio but the one that is asked for. Four may never hold it.
-    pub(super) fn releasing(&self) -> Option<Index> {
-        let asked = self.narrow.filter(|&(trio, _)| Some(trio) == self.attendance.trio);
-        self.wide.max(asked.map(|(_, index)| index))
+        cx.review_permits(self.trio(), self.releases.up_to(self.trio()));
     }
 
     /// The highest value that a majority of `voters` has reached, counting `own` and each acknowledgement's.

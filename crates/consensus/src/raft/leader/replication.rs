@@ -100,7 +100,7 @@ impl Leader {
     pub(super) fn send_append(&mut self, peer: Member, payload: AppendPayload, cx: &mut Context) {
         let Some(directory) = cx.voters().directory(peer) else { return };
         let (counts, commit, waited) = (self.counts(peer, cx), cx.log.commit(), self.waited(cx));
-        let wide = self.releasing();
+        let wide = self.releases.up_to(self.trio());
         let follower = &mut self.followers[peer];
         let after = follower.sent();
         let last = if let AppendPayload::Entries(batch) = &payload { batch.range.last } else { after };
@@ -138,9 +138,9 @@ impl Leader {
 
     fn begin_read(&mut self, peer: Member, cx: &mut Context) {
         // The machine's budget puts first the reads that commits are waiting for.
-        let urgent = match self.attendance.trio {
+        let urgent = match self.trio() {
             Some(trio) => trio.contains(peer),
-            None => !cx.voters().commit_without_permits(self.alive(cx)),
+            None => !cx.voters().are_a_wide_quorum(self.alive(cx)),
         };
         let follower = &mut self.followers[peer];
         let bytes = follower.begin_read(cx.now, &cx.config);

@@ -37,7 +37,7 @@ impl Leader {
     /// `peer` has every entry.
     pub(super) fn complete_transfer(&self, peer: Member, cx: &mut Context) {
         if let Some(Transfer { is_slow, .. }) = self.transfer.filter(|transfer| transfer.to == peer) {
-            cx.request(peer, Request::TimeoutNow { trio: self.attendance.trio, is_slow });
+            cx.request(peer, Request::TimeoutNow { trio: self.trio(), is_slow });
         }
     }
 
@@ -101,6 +101,6 @@ impl Leader {
 
     /// True of all if there is none.
     fn is_in_trio(&self, peer: Member) -> bool {
-        self.attendance.trio.is_none_or(|trio| trio.contains(peer))
+        self.trio().is_none_or(|trio| trio.contains(peer))
     }
 }

@@ -1,0 +1,93 @@
+//! R3: what a node does to its records before it makes a promise, and the conditions that go with that.
+
+use super::Context;
+use crate::message::Attendance;
+use crate::quorum::Conditions;
+use crate::records::{ListWriter, Roster};
+use crate::{Event, Index, Members, Version};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Promise {
+    /// It promises nothing, and only shows what a vote would come with.
+    PreVote,
+    Vote,
+    /// Of the log up to here.
+    Ack(Index),
+}
+
+impl Context {
+    /// What this node tells those whom it asks for a promise.
+    pub fn attendance(&self, roster: Roster, silent: Members) -> Attendance {
+        Attendance { roster, silent, version: self.hard.records().version() }
+    }
+
+    /// Whether a candidate that has `asked` for that trio is waiting for their votes to age, this node's among them.
+    pub fn votes_must_age(&self, asked: Option<Members>) -> bool {
+        self.hard.records().version() > Version::FIRST
+            && asked.is_some_and(|trio| trio.contains(self.config.me))
+    }
+
+    /// Brings the records into line with what a leader or a candidate says. Returns the conditions of a `promise` to it.
+    pub fn conditions(&mut self, attendance: Attendance, promise: Promise) -> Conditions {
+        let (before, now) = (self.own_conditions(None).roster.away, self.now);
+        self.hard.edit_records(|records| records.mark.withdraw(now));
+        match &self.hard.records().list {
+            ListWriter::Rosters(rosters) => self.follow_roster(rosters.newest(), attendance, promise),
+            ListWriter::Permits(_) => self.follow_with_permits(attendance, promise),
+        }
+        let conditions = self.own_conditions(attendance.roster.trio);
+        let away = conditions.roster.away;
+        away.except(before).iter().for_each(|member| self.out.tell(Event::Away(member)));
+        before.except(away).iter().for_each(|member| self.out.tell(Event::Back(member)));
+        conditions
+    }
+
+    /// Those that a promise would have as the records stand, to one who has `asked` for that trio.
+    pub fn own_conditions(&self, asked: Option<Members>) -> Conditions {
+        let records = self.hard.records();
+        let (may_show_mark, version) = (records.mark.may_show(), records.version());
+        let conditions = Conditions { may_show_mark, version, ..Conditions::default() };
+        match &records.list {
+            ListWriter::Rosters(rosters) => Conditions {
+                roster: rosters.in_force(self.now),
+                is_vote_aged: rosters.is_aged(self.term(), self.now),
+                is_newly_started: self.now
+                    < self.proven_at + self.config.fsync_window.max(self.config.election_timeout),
+                ..conditions
+            },
+            ListWriter::Permits(permits) => {
+                Conditions { roster: self.permitted(permits, asked), ..conditions }
+            }
+        }
+    }
+
+    /// Safety does not depend on which roster is wanted. This node's `newest` is that one so far.
+    fn follow_roster(
+        &mut self,
+        newest: Roster,
+        Attendance { roster, silent, .. }: Attendance,
+        promise: Promise,
+    ) {
+        let (me, term, end, now) = (self.config.me, self.term(), self.log.end().term_index(), self.now);
+        let is_own = |trio: &Members| trio.is_trio() && trio.contains(me);
+        // A trio is given up only for a leader that commits without it. Its successor may need it.
+        let does_without = matches!(promise, Promise::Ack(_))
+            && self.log.commit().leader_id.term == term
+            && !self.is_commit_overdue();
+        let trio = match roster.trio.filter(|_| promise != Promise::PreVote) {
+            None if !does_without => newest.trio,
+            asked => asked.filter(is_own),
+        };
+        // A voter stays away until a leader or a candidate hears it again.
+        let is_away =
+            |voter| roster.away.contains(voter) || newest.away.contains(voter) && silent.contains(voter);
+        let wanted = Roster { away: self.fellow_voters().filter(is_away), trio };
+        let must_age = promise == Promise::Vote && self.votes_must_age(roster.trio);
+        self.hard.edit_records(|records| match &mut records.list {
+            ListWriter::Rosters(rosters) => {
+                rosters.follow(wanted, end, now) | (must_age && rosters.make_lasting(term))
+            }
+            ListWriter::Permits(_) => false,
+        });
+    }
+}

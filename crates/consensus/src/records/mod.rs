@@ -1,0 +1,236 @@
+//! R3: a node's *records*, which say which quorums it cannot have been part of.
+//!
+//! A recovering node must hear from every quorum that may have formed (R5). It can pass over a quorum if one of its
+//! members has records that *deny* it: none of that member's rosters allows it.
+//!
+//! A disk can forget its last W of writes, and any copy of the metadata may be the one that survives. So a node makes only
+//! promises that no records which its disk could show would deny. `rosters` sees to that, and `mark` does for a clean stop.
+
+mod mark;
+mod roster;
+mod rosters;
+
+pub(crate) use mark::Mark;
+pub use roster::Roster;
+pub(crate) use rosters::{RosterWriter, Rosters};
+
+use crate::version_1::{PermitWriter, Permits};
+use crate::{Members, Term, TermIndex, Time, Version};
+use mark::MarkWriter;
+use serde::{Deserialize, Serialize};
+
+/// A node's records, as they are saved and as a survey is told them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Records {
+    /// They were lost, or cannot be believed, and so deny nothing.
+    pub(crate) is_void: bool,
+    pub(crate) rosters: Rosters,
+    /// Records say nothing about the past. Whatever the node promised that these would deny is at or below this.
+    pub(crate) floor: TermIndex,
+    /// The last term in which its vote had to age. Every copy of the metadata has that term, or a later one.
+    pub(crate) lasting_term: Term,
+    pub(crate) mark: Mark,
+    /// What they hold if they are of version 1. `rosters` are then those that they will be converted to.
+    #[serde(skip)]
+    pub(crate) permits: Option<Permits>,
+}
+
+impl Default for Records {
+    /// Of a node that has promised nothing. They suit either version.
+    fn default() -> Records {
+        Permits::default().into_records(false, TermIndex::default(), Mark::None)
+    }
+}
+
+impl Records {
+    /// The records of a node that cannot read its own. They deny nothing.
+    pub fn unreadable() -> Records {
+        Records { is_void: true, ..Records::default() }
+    }
+
+    /// These, for a disk that is not believed. It could yet go back to them, so the node goes on heeding what they say.
+    pub(crate) fn voided(self) -> Records {
+        let mark = self.mark.withdrawn();
+        match self.permits {
+            Some(permits) => permits.unsettled().into_records(true, self.floor, mark),
+            None => Records { is_void: true, mark, ..self },
+        }
+    }
+
+    /// The same, where they may be from long before.
+    pub(crate) fn distrusted(self) -> Records {
+        match self.permits {
+            Some(_) => Records { mark: self.mark.withdrawn(), ..Records::unreadable() },
+            None => self.voided(),
+        }
+    }
+
+    /// These, for a node that has promised nothing since they were voided for good. A copy may still have their rosters.
+    pub(crate) fn cleared(self) -> Records {
+        match self.permits {
+            Some(_) => Records::default(),
+            None => Records { is_void: false, floor: TermIndex::default(), mark: Mark::None, ..self },
+        }
+    }
+
+    /// A copy that rested through a clean stop has no mark. So one that was not read may have it, until the save over that has aged.
+    pub fn allow_for_a_hidden_mark(&mut self) {
+        if self.mark == Mark::None {
+            self.mark = Mark::Withdrawn;
+        }
+    }
+
+    /// Whether a copy of the metadata that has these may be left alone when `new` is saved. It must mislead nobody if it
+    /// turns out to be the only copy that survives.
+    pub fn may_stand_for(&self, new: &Records) -> bool {
+        let has_list = match (&self.permits, &new.permits) {
+            (Some(old), Some(permits)) => old.may_stand_for(permits, self.is_void),
+            (None, Some(_)) => false,
+            (_, None) => self.rosters.may_stand_for(&new.rosters),
+        };
+        has_list
+            && (self.is_void || !new.is_void)
+            && self.lasting_term == new.lasting_term
+            && (!self.has_stopped() || new.has_stopped())
+    }
+
+    /// The rosters, oldest first. Version 1 has none.
+    pub fn rosters(&self) -> &[Roster] {
+        if self.permits.is_some() { &[] } else { self.rosters.all() }
+    }
+
+    /// The voters that every roster has away, so that a recovery can do without them.
+    pub fn away(&self) -> Members {
+        let rosters = self.rosters.all();
+        rosters[0].away.filter(|voter| rosters.iter().all(|roster| roster.away.contains(voter)))
+    }
+
+    /// They deny nothing to a recovery whose target is below this.
+    pub fn floor(&self) -> TermIndex {
+        self.floor
+    }
+
+    /// Whether they were lost, or cannot be believed.
+    pub fn is_void(&self) -> bool {
+        self.is_void
+    }
+
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.mark == Mark::Stopped
+    }
+
+    /// Whether they show that `quorum`, of five voters, was promised nothing by this node above `target`.
+    pub(crate) fn deny(&self, quorum: Members, target: TermIndex) -> bool {
+        let is_allowed = match &self.permits {
+            Some(permits) => permits.allow(quorum, self.is_void),
+            None => self.is_void || self.rosters().iter().any(|roster| roster.allows(quorum)),
+        };
+        !is_allowed && target >= self.floor
+    }
+
+    /// Whether all that the node has promised above `target` was promised on this disk, and under its present settings (R6).
+    pub(crate) fn speak_for(&self, target: TermIndex) -> bool {
+        !self.is_void && (target >= self.floor || self.permits.is_some())
+    }
+}
+
+/// When a write to the records is beyond the reach of a power loss. It is `None` until the write has been synced.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Ageing(Option<Time>);
+
+impl Ageing {
+    pub fn on_synced(&mut self, aged_at: Time) {
+        self.0.get_or_insert(aged_at);
+    }
+
+    pub fn is_synced(self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn is_done(self, now: Time) -> bool {
+        self.0.is_some_and(|at| at <= now)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum ListWriter {
+    Rosters(RosterWriter),
+    Permits(PermitWriter),
+}
+
+/// The records in memory, with how far each part has aged. A method of a part that returns true has changed what must be saved.
+#[derive(Debug)]
+pub(crate) struct RecordsWriter {
+    pub list: ListWriter,
+    pub mark: MarkWriter,
+}
+
+impl RecordsWriter {
+    /// What a boot finds may be only in the disk's cache, so it ages afresh.
+    pub fn new(saved: Records) -> RecordsWriter {
+        let mark = MarkWriter::new(saved.mark);
+        let list = match saved.permits {
+            Some(permits) => ListWriter::Permits(PermitWriter::new(permits, saved.is_void, saved.floor)),
+            None => ListWriter::Rosters(RosterWriter::new(saved)),
+        };
+        RecordsWriter { list, mark }
+    }
+
+    pub fn to_saved(&self) -> Records {
+        match &self.list {
+            ListWriter::Rosters(rosters) => rosters.to_saved(self.mark.get()),
+            ListWriter::Permits(permits) => permits.to_saved(self.mark.get()),
+        }
+    }
+
+    /// Whose rules this node follows.
+    pub fn version(&self) -> Version {
+        match self.list {
+            ListWriter::Rosters(_) => Version::SECOND,
+            ListWriter::Permits(_) => Version::FIRST,
+        }
+    }
+
+    /// All of it is on disk, and will be beyond the reach of a power loss at `aged_at`.
+    pub fn on_synced(&mut self, aged_at: Time) {
+        self.mark.on_synced(aged_at);
+        match &mut self.list {
+            ListWriter::Rosters(rosters) => rosters.on_synced(aged_at),
+            ListWriter::Permits(permits) => permits.on_synced(aged_at),
+        }
+    }
+
+    /// Whether a power loss could leave this disk with records that do not deny `trio`.
+    pub fn may_show(&self, trio: Members, now: Time) -> bool {
+        match &self.list {
+            ListWriter::Rosters(rosters) => rosters.may_show(trio, now),
+            ListWriter::Permits(permits) => permits.may_show(trio, now),
+        }
+    }
+
+    /// Whether this node has been asked for just this trio, and still names it.
+    pub fn names(&self, trio: Members) -> bool {
+        match &self.list {
+            ListWriter::Rosters(rosters) => rosters.trio() == Some(trio),
+            ListWriter::Permits(permits) => permits.has_given(trio),
+        }
+    }
+
+    /// Whether this node may act in some trio, now or once that has aged.
+    pub fn names_a_trio(&self) -> bool {
+        match &self.list {
+            ListWriter::Rosters(rosters) => rosters.trio().is_some(),
+            ListWriter::Permits(permits) => permits.has_any(),
+        }
+    }
+
+    /// Whether they are void, and no power loss can undo that.
+    pub fn is_void_for_good(&self, now: Time) -> bool {
+        let void = match &self.list {
+            ListWriter::Rosters(rosters) => rosters.void(),
+            ListWriter::Permits(permits) => permits.void(),
+        };
+        void.is_some_and(|ageing| ageing.is_done(now))
+    }
+}
