@@ -30,7 +30,15 @@ impl Node {
         let end = env.tree.term_index(target);
         let has_record =
             |a: &Answer| !a.lost_term && (a.permits != Trios::MAX || env.on(Switch::ImagesKeepRosters));
-        q & self.who(target, env, |a| has_record(a) && a.released <= end && a.rosters.all().all(&test)) != 0
+        // Permits say of `q` what this roster would.
+        let of_permits = |a: &Answer| Roster {
+            away: if let Absence::Away(member) = a.absence { member } else { 0 },
+            trio: if a.permits >> q & 1 == 1 { q } else { 0 },
+            keepers: NO_RUNS,
+        };
+        let passes =
+            |a: &Answer| if a.has_permits { test(of_permits(a)) } else { a.rosters.all().all(&test) };
+        q & self.who(target, env, |a| has_record(a) && a.released <= end && passes(a)) != 0
     }
 
     /// Whether `q` has done nothing beyond `target` with keepers.
@@ -50,10 +58,15 @@ impl Node {
 
     /// Whether no quorum can have committed anything beyond `target`, or elected in a term that no answer reaches.
     pub(super) fn is_all_denied(&self, target: EntryId, env: &Environment) -> bool {
+        self.is_denied_by(true, target, env)
+    }
+
+    pub(super) fn is_denied_by(&self, logs_and_marks: bool, target: EntryId, env: &Environment) -> bool {
         let (config, end) = (env.tree.config(target), env.tree.term_index(target));
         let witnesses = self.who(target, env, |a| a.serving);
         // One disk may be an old image. So logs and marks are believed only in pairs, and among four answers.
-        let is_checked = config.voters == config.other
+        let is_checked = logs_and_marks
+            && config.voters == config.other
             && (config.voters & self.who(target, env, |_| true)).count_ones() >= 4;
         let ages = env.any_three && !env.on(Switch::ReportingTrios) || env.on(Switch::KeepAll);
         // A trio also commits at once if a member that it calls away has a copy. So the other two must be witnesses.
@@ -71,7 +84,9 @@ impl Node {
                 _ if (q & !by_mark).count_ones() <= 1 + env.on(Switch::TwoUnmarked) as u32 => true,
                 3 => {
                     (has_not_aged
-                        || self.on_record(q, target, env, |r| r.trio != q || env.on(Switch::TrioIgnored)))
+                        || self.on_record(q, target, env, |r| {
+                            r.trio != q || r.away & q != 0 || env.on(Switch::TrioIgnored)
+                        }))
                         && (self.is_kept_denied(q, target, env)
                             || has_not_aged && env.on(Switch::LogsDenyKept))
                         && (!env.stands(q) || is_apart())

@@ -69,7 +69,7 @@ pub fn run(seed: u64, switch: Switch, strict: bool, trace: bool, stats: &mut Sta
     }
     if switch.has_rosters() {
         setup.any_three = rng.percent(75) && switch != Switch::RackAtOnce;
-        setup.keepers = rng.pick(&[0, 1, 3, 3, 3]);
+        setup.keepers = if switch.upgrades() { 0 } else { rng.pick(&[0, 1, 3, 3, 3]) };
         setup.keeper_racks = std::array::from_fn(|k| rng.pick(&[0, 1, 2, 2, 7, 7 + k as u8]));
         if rng.percent(10) {
             setup.keeper_racks = [0; KEEPERS];
@@ -142,6 +142,9 @@ fn hostile(w: &mut World) -> Check {
             held |= 1 << (link / count * N + link % count);
         }
         shuffle_keepers(w)?;
+        if w.env.switch.upgrades() && w.rng.percent(10) {
+            upgrade(w)?;
+        }
         w.note(format_args!("== group {group:07b} held {held:x}"));
         if w.rng.percent(30) {
             let replayed = w.rng.below(8).min(w.echoes.len());
@@ -167,7 +170,11 @@ fn hostile(w: &mut World) -> Check {
             late_returner(w)?;
         }
         if w.env.switch.has_rosters() && w.config().voters.count_ones() == 5 && w.rng.percent(7) {
-            if w.rng.percent(40) { flicker(w)? } else { long_absence(w)? }
+            match w.rng.below(10) {
+                0..4 => flicker(w)?,
+                4..7 if !w.env.any_three => second_thoughts(w)?,
+                _ => long_absence(w)?,
+            }
         }
         if w.env.keepers != 0 && w.rng.percent(12) {
             if w.rng.percent(85) { kept_majority(w)? } else { kept_blackout(w)? }

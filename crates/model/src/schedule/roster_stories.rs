@@ -2,7 +2,7 @@
 
 use super::episode::*;
 use super::has_room;
-use crate::node::Role;
+use crate::node::{Node, Role};
 use crate::types::*;
 use crate::world::*;
 
@@ -153,4 +153,66 @@ pub(super) fn kept_blackout(w: &mut World) -> Check {
     keepers(all).try_for_each(|k| w.stop_keeper(k, true))?;
     (w.frozen, w.keepers_up) = (false, all);
     calm(w, voters, 2 * W + 2)
+}
+
+/// Three may be working alone when one node hears that the cluster is at the new version. Some then lose power.
+pub(super) fn upgrade(w: &mut World) -> Check {
+    let voters = w.config().voters;
+    let size = w.rng.pick(&[3, 3, 4]);
+    let few = w.rng.subset(voters, size);
+    let turns = w.rng.pick(&[0, 2, 5]) * W;
+    calm(w, few, turns)?;
+    w.frozen = w.rng.percent(50);
+    let group = w.rng.pick(&[few, few, voters]);
+    calm(w, group, 2)?;
+    let Some(first) = one_of(w, few) else { return Ok(()) };
+    w.step(first, |node, env| {
+        node.is_finalized = true;
+        node.convert(env);
+    })?;
+    let turns = w.rng.pick(&[0, 3]);
+    calm(w, group, turns)?;
+    if size == 4 && w.rng.percent(50) {
+        // The one that was away takes the place of a witness.
+        let witness = w.rng.subset(few & !leaders(w), 1);
+        calm(w, voters & !witness, 3)?;
+        members(few & !witness).try_for_each(|n| w.power_loss(n, false))?;
+        w.frozen = false;
+        return calm(w, few, 2);
+    }
+    let size = w.rng.below(4);
+    let down = w.rng.subset(few, size);
+    members(down).try_for_each(|n| w.power_loss(n, false))?;
+    w.frozen = false;
+    work(w, voters & !few | down)
+}
+
+/// One of a trio is told to strike it out, and loses power. It works with the trio again, and loses power again, all within W.
+pub(super) fn second_thoughts(w: &mut World) -> Check {
+    let voters = w.config().voters;
+    let trio = w.rng.subset(voters, 3);
+    w.keepers_near = 0;
+    calm(w, trio, 5 * W)?;
+    let Some(leader) = one_of(w, leaders(w) & trio) else { return Ok(()) };
+    let Some(n) = one_of(w, trio & !(1 << leader)) else { return Ok(()) };
+    w.note(format_args!("== second thoughts of n{n}"));
+    let (held, before) = (std::mem::take(&mut w.net), w.nodes[n].disk);
+    w.frozen = true;
+    w.step(leader, |node, env| {
+        let asked = std::mem::take(&mut node.trio);
+        node.contact(n, SLOTS, env);
+        node.trio = asked;
+    })?;
+    std::mem::take(&mut w.net).into_iter().try_for_each(|m| w.deliver(m))?;
+    w.net = held;
+    let struck = w.nodes[n].disk;
+    if w.faults.drops_fsyncs && struck.log == before.log && struck.term == before.term {
+        // The copy of the metadata that had the change cannot be read this time.
+        let synced = vec![(w.env.now, struck), (w.env.now, before)];
+        w.nodes[n] = Node::boot(n, before, synced, false, &mut w.env);
+    }
+    calm(w, trio, 5)?;
+    w.power_loss(n, false)?;
+    w.frozen = false;
+    calm(w, voters & !trio | 1 << n, 2)
 }
