@@ -233,6 +233,11 @@ impl Campaign {
         let longest = if is_waiting { cx.config.election_timeout / 2 } else { cx.retry_interval() / 2 };
         self.ask_at = cx.now + self.ask_every.min(longest).max(cx.lag.delay(cx.now) / 2);
         self.ask_every = (self.ask_every * 2).min(longest);
+        // The votes age a round trip after W, and are asked for again just then.
+        let aged_at = self.began_at + cx.config.fsync_window;
+        if self.ageing_trio(cx).is_some() && cx.now < aged_at && aged_at <= self.ask_at {
+            (self.ask_at, self.ask_every) = (aged_at, cx.config.heartbeat_interval / 16);
+        }
     }
 
     fn ageing_trio(&self, cx: &Context) -> Option<Members> {
