@@ -438,9 +438,11 @@ Two tests of the schedule expect the scrubber to get two thirds of what is left,
 
 H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow_disk`, with the same commands. `holes_that_are_filled_out_of_order_cost_no_neighbour` now also demands a single use of the journal.
 | `one_long_outage_does_not_hurry_a_rack`, `late_append_for_an_abandoned_trio` and `a_tail_with_many_holes_is_repaired_at_once` look a second time, 1.5 to 2.5 s later, for writes to be taken. The returning node must serve as early as before | **Looser in time.** Three that have lost their leader now elect by votes that age after the repair, where permits aged during it ([why](../rosters.md#what-it-costs)) | |
+| `one_long_outage_does_not_hurry_a_rack` looks a second time, 1.5 s later, for writes to be taken. The returning node must serve as early as before | **Looser in time.** Three that have lost their leader now elect by votes that age after the repair, where permits aged during it ([why](../rosters.md#what-it-costs)) | |
 | `permits_age_while_two_nodes_are_repaired` runs at version 1, and seven more scripts have a copy that does | Only version 1 has that rule. The copies keep its other rules tested | |
 | The oracle lets a node strike out a trio that alone holds a commit, if its floor reaches that commit. It also demands that three elect no sooner than W after their term began | Rosters. At version 1 the first is as it was | |
 | Seeds that upgrade at times first leave three or four alone, and cut power during the conversion | To convert permits and away records. Those seeds take another course | |
 | The planted bug `any-log-denies` is left to the survey's unit tests, and `unaged-return` to the scripts of version 1 | With rosters no script catches the first. The second is in version 1's code | |
 | The model forgives a second leap to the same term, if most voters have lost their terms and none has the first | `Roster` seed 5,113,145 and `SkipsHistory` seed 69,756. Nothing is left that could show the first leap | |
 | The model's known seeds for `Roster`'s variants are new | Its rules and scheduler changed. Each variant still fails | |
+| In `a_huge_batch_puts_a_failover_off_by_12_s_at_most`, two followers suspect the leader, and not three | The third has voted by then | |
