@@ -61,5 +61,5 @@ Two more choices were not measured.
 ## Decision
 
 The bold options, which are [R13](../docs/internals/protocol-members.md#r13-racks-and-commits-that-must-age) and the away records of
-[R3](../docs/internals/protocol.md#a-member-that-is-away). The price falls on a cluster with a majority in one rack: when
+[R3](../docs/internals/protocol.md#what-a-leader-asks-for). The price falls on a cluster with a majority in one rack: when
 its other members are all silent, writes stop for 12 s, and then take W each. So we advise racks of two, two and one.
