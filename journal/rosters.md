@@ -60,4 +60,4 @@ A recovery by logs no longer begins a new epoch, which saves W there.
 
 ## Decision
 
-Rosters from version 2, with the four changes. Version 1's rules are in `crates/consensus/src/version_1`.
+Rosters from version 2, with the four changes. Version 1's rules are in `crates/consensus/src/records/version_1`.

@@ -30,7 +30,6 @@
 //! | `retention` | Deleting old log and checkpoints |
 //! | `forced` | `caulk recover`: the fence, and the plan of what to keep |
 //! | `records` | Which quorums this node cannot have been part of: its rosters, and the mark of a clean stop |
-//! | `version_1` | The permits that a cluster has in place of rosters until `caulk finalize` |
 //! | `context` | What the parts borrow: the log, the hard state, the outbox, the clock |
 //!
 //! No part calls `core`. One that needs more than it can borrow returns a value that says so.
@@ -70,7 +69,6 @@ mod source;
 #[cfg(test)]
 mod tests;
 mod version;
-mod version_1;
 
 pub use self::core::{Card, Consensus, Standing};
 pub use aged_logs::AgedLogs;

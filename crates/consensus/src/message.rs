@@ -7,10 +7,10 @@
 use crate::answer::{Answer, Loss};
 use crate::hard_state::Halt;
 use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
-use crate::quorum::Conditions;
+use crate::records::{Attendance, Conditions};
 use crate::{
     AgedLogs, Batch, Chain, Configurations, DirectoryId, EntryId, ForcedRecovery, Index, Introduction,
-    LeaderId, Log, Members, Offset, Roster, Spans, Term, TermIndex, Version,
+    LeaderId, Log, Members, Offset, Spans, Term, TermIndex,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -65,19 +65,6 @@ pub struct VoteRequest {
     pub last: TermIndex,
     pub fitness: Fitness,
     pub attendance: Attendance,
-}
-
-/// R3: what a leader or a candidate says of who takes part. The receiver brings its records into line with it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
-pub struct Attendance {
-    /// What it asks for. Only a leader calls anyone away, and a candidate names a trio to have their votes age.
-    pub roster: Roster,
-    /// The voters that it does not hear serving.
-    pub silent: Members,
-    /// In which format it is sent.
-    #[serde(skip)]
-    pub version: Version,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,8 @@
 //! A quorum makes sure that the others learn of a commit, but not that it survives. So an entry that one outage could take
 //! from all who hold it is committed only once it has aged.
 
-use crate::{Configuration, DirectoryId, Member, Members, Roster, Version};
+use crate::records::Conditions;
+use crate::{Configuration, DirectoryId, Member, Members};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
@@ -67,23 +68,6 @@ pub enum Exposure {
     OneRack,
     /// [`Outage::All`].
     EveryDisk,
-}
-
-/// The conditions that come with a vote or an acknowledgement. They are never mixed with another reply's.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(remote = "Self")]
-pub struct Conditions {
-    /// What every one of the sender's rosters allows.
-    pub roster: Roster,
-    /// No power loss can take the sender back to before its present term.
-    pub is_vote_aged: bool,
-    /// The sender has only just come back, and may not stay long enough for a vote to age (R14).
-    pub is_newly_started: bool,
-    /// A power loss could make the sender's disk say that it has promised nothing since a clean stop (R6).
-    pub may_show_mark: bool,
-    /// In which format they are sent.
-    #[serde(skip)]
-    pub version: Version,
 }
 
 impl Members {

@@ -17,7 +17,6 @@ mod usual_delay;
 
 pub(crate) use lag::LocalLag;
 pub(crate) use long_write::LongWrite;
-pub(crate) use promise::Promise;
 
 use crate::hard_state::HardStateWriter;
 use crate::message::{Body, Fitness, History, Note, Request};

@@ -1,19 +1,8 @@
 //! R3: what a node does to its records before it makes a promise, and the conditions that go with that.
 
 use super::Context;
-use crate::message::Attendance;
-use crate::quorum::Conditions;
-use crate::records::{ListWriter, Roster};
-use crate::{Event, Index, Members, Version};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Promise {
-    /// It promises nothing, and only shows what a vote would come with.
-    PreVote,
-    Vote,
-    /// Of the log up to here.
-    Ack(Index),
-}
+use crate::records::{Attendance, Conditions, ListWriter, Promise, RecordsWriter, Roster, Standpoint};
+use crate::{Event, Members, Version};
 
 impl Context {
     /// What this node tells those whom it asks for a promise.
@@ -33,7 +22,9 @@ impl Context {
         self.hard.edit_records(|records| records.mark.withdraw(now));
         match &self.hard.records().list {
             ListWriter::Rosters(rosters) => self.follow_roster(rosters.newest(), attendance, promise),
-            ListWriter::Permits(_) => self.follow_with_permits(attendance, promise),
+            ListWriter::Permits(_) => {
+                self.edit_permits(|records, node| records.follow_with_permits(attendance, promise, node))
+            }
         }
         let conditions = self.own_conditions(attendance.roster.trio);
         let away = conditions.roster.away;
@@ -56,9 +47,27 @@ impl Context {
                 ..conditions
             },
             ListWriter::Permits(permits) => {
-                Conditions { roster: self.permitted(permits, asked), ..conditions }
+                Conditions { roster: permits.in_force(asked, self.standpoint()), ..conditions }
             }
         }
+    }
+
+    /// R15: takes one of the steps of version 1.
+    pub fn edit_permits(&mut self, step: impl FnOnce(&mut RecordsWriter, Standpoint) -> bool) {
+        let node = self.standpoint();
+        self.hard.edit_records(|records| step(records, node));
+    }
+
+    /// R15: from version 2 on, as soon as it may.
+    pub fn convert_records(&mut self, is_proven: bool) {
+        if self.formats > Version::FIRST {
+            self.edit_permits(|records, node| records.convert(is_proven, node));
+        }
+    }
+
+    fn standpoint(&self) -> Standpoint {
+        let (me, term, end, now) = (self.config.me, self.term(), self.log.end().term_index(), self.now);
+        Standpoint { me, term, is_epoch_aged: self.hard.is_epoch_aged(now), end, now }
     }
 
     /// Safety does not depend on which roster is wanted. This node's `newest` is that one so far.
@@ -68,7 +77,7 @@ impl Context {
         Attendance { roster, silent, .. }: Attendance,
         promise: Promise,
     ) {
-        let (me, term, end, now) = (self.config.me, self.term(), self.log.end().term_index(), self.now);
+        let Standpoint { me, term, end, now, .. } = self.standpoint();
         let is_own = |trio: &Members| trio.is_trio() && trio.contains(me);
         // A trio is given up only for a leader that commits without it. Its successor may need it.
         let does_without = matches!(promise, Promise::Ack(_))

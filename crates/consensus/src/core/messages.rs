@@ -245,7 +245,7 @@ impl Consensus {
                 self.recovery.iter_mut().for_each(|recovery| recovery.on_checked(id, &spans, self.cx.now))
             }
             Note::Trio(trio) if self.is_serving() && self.leader().is_none() => {
-                self.cx.record_permit(Some(trio))
+                self.cx.edit_permits(|records, node| records.record_permit(Some(trio), node))
             }
             Note::KnowsMembersAt(theirs) => self.tell_of_members(from, theirs),
             Note::Members(theirs) => self.on_news_of_members(&theirs),

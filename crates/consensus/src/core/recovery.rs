@@ -8,6 +8,7 @@ use crate::hard_state::{Halt, Vote};
 use crate::health::{Decision, Health, Recovery, Target, boot};
 use crate::message::{History, Note};
 use crate::raft::Follower;
+use crate::records::RecordsWriter;
 use crate::repair::{Outcome, Repair};
 use crate::{
     AckBound, AgedLogs, Chain, Config, Configurations, EntryId, EntryRange, Event, Found, Grounds, Log, Loss,
@@ -134,7 +135,7 @@ impl Consensus {
         if self.answer_for(chain, trim, &Configurations::default()) {
             self.cx.cut(|range| range.after.end >= end.end && range.last.term_index() > end.term_index());
         }
-        self.cx.owe_everything();
+        self.cx.edit_permits(RecordsWriter::owe_everything);
         self.cx.convert_records(true);
         self.cx.log.damage().for_each(|&hole| self.cx.out.tell(Event::Damaged(hole)));
     }
@@ -383,7 +384,7 @@ impl Consensus {
         let Some(recovery) = self.recovery.as_mut().filter(|_| own.serving.is_none()) else { return };
         match recovery.decide(own, written, may_look_again, &mut self.cx) {
             Decision::AwaitCut(Grounds::Witnesses(witnesses)) if self.leader().is_none() => {
-                self.cx.foresee_trio(witnesses)
+                self.foresee_trio(witnesses)
             }
             Decision::Wait | Decision::AwaitCut(_) => {}
             Decision::Take(target) => self.take_target(*target),
@@ -419,7 +420,7 @@ impl Consensus {
                 Members::default()
             };
             if !witnesses.is_empty() && self.leader().is_none() {
-                self.cx.foresee_trio(if witnesses.len() > 1 { witnesses } else { target.answered });
+                self.foresee_trio(if witnesses.len() > 1 { witnesses } else { target.answered });
             }
             if let Some(at) = target.checkpoint.filter(|_| self.repair.lacks_a_base(&self.cx.log)) {
                 self.repair.list_checkpoint(at, &mut self.cx);
@@ -430,13 +431,24 @@ impl Consensus {
         }
     }
 
+    /// Version 1: there is no leader, so this node and two `peers` may be all there is: two witnesses, or a lone witness and one more
+    /// node that is recovering. Their permits can age during the repair. A trio inside one rack waits (R13).
+    fn foresee_trio(&mut self, peers: Members) {
+        let (voters, is_first) = (self.cx.voters(), self.cx.formats == crate::Version::FIRST);
+        let trio = peers.filter(|peer| voters.all().contains(peer)).with(self.cx.config.me);
+        if is_first && voters.has_trios() && trio.is_trio() && !voters.share_a_rack(trio) {
+            self.cx.edit_permits(|records, node| records.record_permit(Some(trio), node));
+            trio.without(self.cx.config.me).iter().for_each(|peer| self.cx.note(peer, Note::Trio(trio)));
+        }
+    }
+
     /// R5's step 4.
     fn finish_recovery(&mut self) {
         assert!(self.cx.log.is_anchored());
         (self.recovery, self.cx.proven_at) = (None, self.cx.now);
         self.health.prove(&self.cx.log);
         self.cx.hard.assume(self.cx.config.assumptions());
-        self.cx.owe_everything();
+        self.cx.edit_permits(RecordsWriter::owe_everything);
         self.cx.convert_records(true);
         // The metadata names the commit too, so no boot takes a hole that is left for a dropped write (row 2).
         self.cx.out.save();

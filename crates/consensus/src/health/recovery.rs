@@ -14,7 +14,7 @@ use crate::message::Request;
 use crate::nonces::RecoveryId;
 use crate::{
     Chain, Configurations, EntryId, Event, Grounds, LoggedConfiguration, Loss, Member, Members, Spans, Term,
-    Time, version_1,
+    Time,
 };
 use std::time::Duration;
 
@@ -389,7 +389,7 @@ impl Recovery {
         // Where every quorum has a witness or is denied, every election is known to somebody who has answered.
         let knows_every_term = matches!(grounds, Grounds::Witnesses(_))
             || configurations.at_end_of(&chain).is_some_and(is_denied)
-                && !version_1::may_hide_an_election(&answers);
+                && !answers::all(&answers).any(|it| it.records.may_hide_an_election());
         let ends_epoch = !knows_every_term && !had_target;
         let is_blackout = |logged: &LoggedConfiguration| {
             survey::is_blackout(cx.recovery_rules(), &logged.configuration, chain.end(), &answers)

@@ -1,9 +1,9 @@
 //! One campaign: asking for pre-votes or for votes, and counting them by R3's quorums.
 
 use super::leader::KeptTerm;
-use crate::context::{Context, Promise};
-use crate::message::{Attendance, Fitness, Request, VoteRequest};
-use crate::quorum::Conditions;
+use crate::context::Context;
+use crate::message::{Fitness, Request, VoteRequest};
+use crate::records::{Attendance, Conditions, Promise};
 use crate::{Member, Members, PerMember, Roster, TermIndex, Time, Version};
 use std::cmp::Reverse;
 use std::time::Duration;

@@ -1,8 +1,9 @@
 //! Following: who leads, when to give up on it, and taking its entries.
 
-use crate::context::{Context, Promise};
+use crate::context::Context;
 use crate::hard_state::Halt;
 use crate::message::{Ack, Append, AppendPayload, Note, Reply};
+use crate::records::Promise;
 use crate::repair::Repair;
 use crate::{Batch, Configurations, EntryId, EntryRange, Event, LeaderId, Loaded, Member, Term, Time};
 use std::time::Duration;
@@ -276,7 +277,9 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
     cx.learn_trim(append.trim);
     // A leader that has stopped committing must not undo the permits that its successor needs.
     if !cx.is_commit_overdue() {
-        cx.review_permits(append.attendance.roster.trio, append.wide);
+        cx.edit_permits(|records, node| {
+            records.review_permits(append.attendance.roster.trio, append.wide, node)
+        });
     }
     Ok(Some(Reply::Ack(Box::new(Ack {
         upto,

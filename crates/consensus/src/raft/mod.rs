@@ -12,9 +12,10 @@ pub(crate) use follower::{Follower, accept_append, is_stuck};
 pub(crate) use leader::Leader;
 pub use leader::{Backlog, MOST_HELD_BYTES};
 
-use crate::context::{Context, Promise};
+use crate::context::Context;
 use crate::hard_state::Vote;
 use crate::message::{Note, Reply, VoteRequest};
+use crate::records::Promise;
 use crate::{Event, LeaderId, Member, Members, Term, Time};
 use election::{Ballot, Campaign, Outcome};
 use leader::Learner;

@@ -5,16 +5,21 @@
 //!
 //! A disk can forget its last W of writes, and any copy of the metadata may be the one that survives. So a node makes only
 //! promises that no records which its disk could show would deny. `rosters` sees to that, and `mark` does for a clean stop.
+//! `version_1` has what a cluster does in place of rosters until it is finalized.
 
 mod mark;
+mod promise;
 mod roster;
 mod rosters;
+mod version_1;
 
 pub(crate) use mark::Mark;
+pub use promise::{Attendance, Conditions, Promise};
 pub use roster::Roster;
 pub(crate) use rosters::{RosterWriter, Rosters};
 
-use crate::version_1::{PermitWriter, Permits};
+pub(crate) use version_1::{PermitWriter, Permits, Releases, Standpoint};
+
 use crate::{Members, Term, TermIndex, Time, Version};
 use mark::MarkWriter;
 use serde::{Deserialize, Serialize};

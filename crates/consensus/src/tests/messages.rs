@@ -128,7 +128,7 @@ fn only_the_named_directory_votes() {
 fn a_permit_is_not_used_in_an_epoch_that_has_not_aged() {
     let (mut n1, trio) = (boot(disk(), Some(memo(3))), Some(super::members(&[1, 2, 3])));
     let permit = |n1: &mut Consensus, now| {
-        let attendance = crate::message::Attendance {
+        let attendance = crate::records::Attendance {
             roster: crate::Roster { trio, ..Default::default() },
             ..Default::default()
         };

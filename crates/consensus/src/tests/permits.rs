@@ -1,8 +1,7 @@
 //! Version 1: how long a permit or an away record binds, and when it may be used.
 
 use super::{e, members, n};
-use crate::records::{ListWriter, Mark, RecordsWriter};
-use crate::version_1::PermitWriter;
+use crate::records::{ListWriter, Mark, PermitWriter, RecordsWriter};
 use crate::{EntryId, Members, Records, Time};
 
 fn at(seconds: u64) -> Time {

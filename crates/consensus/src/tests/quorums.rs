@@ -2,7 +2,8 @@
 
 use super::{config, founders, members, n, node};
 use crate::context::LocalLag;
-use crate::quorum::{Conditions, Voters};
+use crate::quorum::Voters;
+use crate::records::Conditions;
 use crate::{Config, Configuration, Exposure, Introduction, Member, Members, Outage, Roster, Time};
 
 fn is_quorum(size: usize, willing: &[usize], conditions: impl Fn(Member) -> Conditions + Copy) -> bool {

@@ -3,6 +3,7 @@
 
 use super::{chain, e, founded, founders, holdings, logged, members, node};
 use crate::message::*;
+use crate::records::Attendance;
 use crate::{Batch, EntryRange, LeaderId, Records, Roster, Term, Time, Version};
 
 fn samples() -> Vec<(&'static str, Body)> {

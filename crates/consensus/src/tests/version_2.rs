@@ -1,9 +1,7 @@
 //! The three types that version 2 changes, in both versions. Each must read back as what it was.
 
 use super::{e, members};
-use crate::message::Attendance;
-use crate::quorum::Conditions;
-use crate::records::{Mark, Rosters};
+use crate::records::{Attendance, Conditions, Mark, Rosters};
 use crate::{Records, Roster, Term, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -2,7 +2,8 @@
 
 use super::Leader;
 use crate::context::Context;
-use crate::quorum::{Conditions, RACK_PATIENCE};
+use crate::quorum::RACK_PATIENCE;
+use crate::records::Conditions;
 use crate::{Event, Member, Members, Roster, Time};
 use std::time::Duration;
 

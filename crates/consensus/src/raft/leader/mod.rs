@@ -16,8 +16,8 @@ mod replication;
 mod transfer;
 
 use crate::context::Context;
-use crate::message::{Ack, AppendPayload, Attendance, History};
-use crate::version_1::Releases;
+use crate::message::{Ack, AppendPayload, History};
+use crate::records::{Attendance, Releases};
 use crate::{
     Batch, Configuration, EntryId, Introduction, LeaderId, Member, Members, Offset, PerMember, Roster, Time,
 };

@@ -1,8 +1,9 @@
 //! What the followers' acknowledgements add up to (R3): commits, confirmed reads, and a point to trim to.
 
 use super::Leader;
-use crate::context::{Context, Promise};
+use crate::context::Context;
 use crate::message::Ack;
+use crate::records::Promise;
 use crate::{EntryId, Exposure, MAX_VOTERS, Member, Members};
 use std::time::Duration;
 
@@ -115,14 +116,16 @@ impl Leader {
             };
             if let Some(quorum) = voters.quorums(holders, |voter| promise(voter).2).find(is_safe) {
                 commit = std::cmp::max_by_key(commit, entry, |entry| entry.end);
-                self.releases.on_quorum(voters, quorum, entry.index);
+                self.releases.on_quorum(quorum, voters.are_a_wide_quorum(quorum), entry.index);
             }
         }
         if commit != cx.log.commit() {
             self.announce_at = cx.now + cx.config.commit_delay;
         }
         cx.advance_commit(commit);
-        cx.review_permits(self.trio(), self.releases.up_to(self.trio()));
+        cx.edit_permits(|records, node| {
+            records.review_permits(self.trio(), self.releases.up_to(self.trio()), node)
+        });
     }
 
     /// The highest value that a majority of `voters` has reached, counting `own` and each acknowledgement's.

@@ -5,7 +5,7 @@
 
 use super::permits::{Absence, Permits};
 use crate::records::{Mark, Roster};
-use crate::{Member, Members, TermIndex, Version, message, quorum, records};
+use crate::{Member, Members, TermIndex, Version, records};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Serialize)]
@@ -63,12 +63,12 @@ struct Attendance {
 enum AnyAttendance {
     NoTrio(Members, Option<Member>),
     Trio(Members, Members, Option<Member>),
-    Second(#[serde(with = "message::Attendance")] message::Attendance),
+    Second(#[serde(with = "records::Attendance")] records::Attendance),
 }
 
-impl Serialize for message::Attendance {
+impl Serialize for records::Attendance {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let message::Attendance { roster: Roster { away, trio }, silent, version } = *self;
+        let records::Attendance { roster: Roster { away, trio }, silent, version } = *self;
         match version {
             Version::FIRST => Attendance { trio, silent, away: away.iter().next() }.serialize(serializer),
             _ => AnyAttendance::Second(*self).serialize(serializer),
@@ -76,14 +76,14 @@ impl Serialize for message::Attendance {
     }
 }
 
-impl<'de> Deserialize<'de> for message::Attendance {
+impl<'de> Deserialize<'de> for records::Attendance {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (roster, silent, version) = match AnyAttendance::deserialize(deserializer)? {
             AnyAttendance::NoTrio(silent, away) => (roster(None, away), silent, Version::FIRST),
             AnyAttendance::Trio(trio, silent, away) => (roster(Some(trio), away), silent, Version::FIRST),
             AnyAttendance::Second(it) => (it.roster, it.silent, Version::SECOND),
         };
-        Ok(message::Attendance { roster, silent, version })
+        Ok(records::Attendance { roster, silent, version })
     }
 }
 
@@ -98,12 +98,12 @@ struct Conditions {
 enum AnyConditions {
     NoPermit(Option<Member>, bool),
     Permit(Members, Option<Member>, bool),
-    Second(#[serde(with = "quorum::Conditions")] quorum::Conditions),
+    Second(#[serde(with = "records::Conditions")] records::Conditions),
 }
 
-impl Serialize for quorum::Conditions {
+impl Serialize for records::Conditions {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let quorum::Conditions { roster: Roster { away, trio }, may_show_mark, version, .. } = *self;
+        let records::Conditions { roster: Roster { away, trio }, may_show_mark, version, .. } = *self;
         match version {
             Version::FIRST => {
                 Conditions { permit: trio, without: away.iter().next(), may_show_mark }.serialize(serializer)
@@ -113,15 +113,15 @@ impl Serialize for quorum::Conditions {
     }
 }
 
-impl<'de> Deserialize<'de> for quorum::Conditions {
+impl<'de> Deserialize<'de> for records::Conditions {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (roster, may_show_mark) = match AnyConditions::deserialize(deserializer)? {
             AnyConditions::NoPermit(without, may_show_mark) => (roster(None, without), may_show_mark),
             AnyConditions::Permit(trio, without, may_show_mark) => {
                 (roster(Some(trio), without), may_show_mark)
             }
-            AnyConditions::Second(it) => return Ok(quorum::Conditions { version: Version::SECOND, ..it }),
+            AnyConditions::Second(it) => return Ok(records::Conditions { version: Version::SECOND, ..it }),
         };
-        Ok(quorum::Conditions { roster, may_show_mark, ..Default::default() })
+        Ok(records::Conditions { roster, may_show_mark, ..Default::default() })
     }
 }

@@ -1,6 +1,5 @@
 //! What a leader tells its followers so that they can drop their permits.
 
-use crate::quorum::Voters;
 use crate::{Index, Members};
 
 /// How far the quorums of one leadership have got.
@@ -18,8 +17,8 @@ impl Releases {
         Some(index) <= self.wide
     }
 
-    pub fn on_quorum(&mut self, voters: &Voters, quorum: Members, index: Index) {
-        if voters.are_a_wide_quorum(quorum) {
+    pub fn on_quorum(&mut self, quorum: Members, is_wide: bool, index: Index) {
+        if is_wide {
             self.wide = Some(index);
         } else if self.narrow.is_none_or(|(trio, held)| trio != quorum || held < index) {
             self.narrow = Some((quorum, index));
