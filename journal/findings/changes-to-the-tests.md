@@ -432,7 +432,7 @@ Two tests of the schedule expect the scrubber to get two thirds of what is left,
 | `a_lease_counts_from_its_reply` and `one_long_outage_does_not_hurry_a_rack` tell n1 to go on leading | It would leave its rack, and they would no longer stage their cases | |
 | Six scripts name another voter, delay or reason for stepping down | Other dice | |
 | The oracle judges a leader that goes on in its term by its log before that step | It may propose in the same step, before anything is written | |
-| The seeds' check that a follower's recovery forces no election allows one transfer out of a rack that holds a majority | Harsh seed 9200042 met such a transfer, which the recovery had not caused. **Looser** for those leaders only | |
+| The seeds' check that a follower's recovery forces no election allows one transfer out of a rack that holds a majority | Harsh seeds 9200042 and 10151 met such a transfer, which the recovery had not caused. If it finds no leader, it waits one timeout for the transfer to end. **Looser** for those leaders only | |
 | `row2_three_serving_nodes` looks after 500 ms, not 1 s | At 1 s the leader is just noticing that two are gone, so the line changed with every draw of the dice | |
 | In the store's test of watches, the stand-in for the log serves a catch-up that begins at the very revision of a compaction | It took that for trimmed, which the real log does not. Only a cold store sent a watcher there. No assertion changed | |
 

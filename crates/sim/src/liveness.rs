@@ -231,6 +231,10 @@ impl World {
             self.kill(member, kill)?;
         }
         self.everyone_resumes()?;
+        // A transfer may be half way.
+        if self.leader().is_none() {
+            self.run_for(self.setup.config.election_timeout)?;
+        }
         let now = self.leader().and_then(|leader| self.status(leader)).map(|status| status.term);
         // R13: the leadership may have left its rack meanwhile, in one transfer.
         let has_moved_out = now == term.map(|term| term + 1)
