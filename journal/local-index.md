@@ -48,5 +48,8 @@ RocksDB, fjall and redb as a local store reopen as quickly, but wrote 1.9 to 4.0
 
 ## What it costs
 
-[K4](bugs/k04-damage-that-nobody-has-read.md) is wider: a leader takes writes before it has read its checkpoint. Nothing checks an index file while the node runs, so damage to one shows
+[K4](bugs/k04-damage-that-nobody-has-read.md) is wider for a large state: a leader takes writes before it has read its checkpoint. At first that held at any size. An audit then ruined one live value on
+all five disks, and 346 writes were acknowledged on top of it, where a start without the index took none. So up to 600 MB, which is about two seconds, a leader first reads every chunk and entry that the index passed over.
+
+Nothing checks an index file while the node runs, so damage to one shows
 only as a slower start. Every section repeats all leases and users, so with very many the deltas are further apart: 512 MB of log with a million leases.

@@ -17,8 +17,6 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const UNITS_PER_CHECKPOINT: u64 = 4;
-/// A start replays the log since the last checkpoint, which longer units would make too slow.
-const LONGEST_UNIT_BYTES: u64 = 500_000_000;
 /// How much longer the log gets. It has two units before its history, and is trimmed once it has a third too many. Or it
 /// reaches back to the last checkpoint, which with usual units is a state's length.
 const UNITS_OF_GROWTH: u64 = 3;
@@ -97,7 +95,7 @@ impl<'a> Trimming<'a> {
             // A member that is away must find no longer a log than those that were there with it chose.
             growth = growth.min(last_scaled_bytes(store).saturating_sub(usual));
         }
-        let scaled_bytes = if growth > 0 { data.min(usual + growth).min(LONGEST_UNIT_BYTES) } else { 0 };
+        let scaled_bytes = if growth > 0 { data.min(usual + growth) } else { 0 };
         let left = spare - UNITS_OF_GROWTH * scaled_bytes.saturating_sub(usual);
         let most_retained_bytes = config.most_retained_bytes().min(config.retain_bytes.saturating_add(left));
         Trimming { store, config, scaled_bytes, most_retained_bytes }

@@ -12,7 +12,7 @@ use crate::process::{Input, Milestone, Process, milestones, peers_of};
 use crate::setup::OLD_PROGRAM;
 use crate::trace::{Detail, note, standing};
 use caulk_consensus::{Link, Members};
-use caulk_node::{Config, Job, Level, Node, Output, Priority, Role};
+use caulk_node::{Config, Job, Level, Node, Output, Priority, Role, VerifyOnStart};
 use caulk_storage::Refusal;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -278,6 +278,10 @@ impl World {
                 self.clients.handle_watch_closed(stream);
             }
             Output::Job(job) => {
+                // Otherwise a leader's writes wait for it, and a real job's priority would rise.
+                let config = &self.setup.config;
+                let serves_cold =
+                    config.quick_load_bytes == 0 && config.verify_on_start != VerifyOnStart::Full;
                 let slowest = match job.priority {
                     Priority::Scrub => self.setup.config.election_timeout / 2,
                     Priority::Checkpoint
@@ -285,7 +289,7 @@ impl World {
                     {
                         self.setup.config.election_timeout * 8
                     }
-                    _ if job.name == "warm" && self.rng.percent(self.setup.hazards.starve) => {
+                    _ if job.name == "warm" && serves_cold && self.rng.percent(self.setup.hazards.starve) => {
                         self.setup.config.election_timeout * 2
                     }
                     _ if self.rng.percent(3) => self.setup.timing.job * 10,

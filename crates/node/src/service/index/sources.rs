@@ -5,9 +5,11 @@
 //!
 //! One way serves a single value and all of them. Where the values that are sought lie close together, reads grow long. The chunk that
 //! has a key is found by bisection, and what that learns is kept for the next.
+//!
+//! A *thorough* sweep instead reads every chunk and every entry, as a start without an index does, and so finds any damage there.
 
 use crate::job::Pace;
-use caulk_consensus::EntryId;
+use caulk_consensus::{Batch, EntryId};
 use caulk_kv::{ChunkPlace, Malformed, Record, Revision, fill_from_chunk, fill_from_entry};
 use caulk_storage::{Content, ReadError, Reader, entries};
 use std::collections::{BTreeMap, VecDeque};
@@ -36,11 +38,21 @@ pub(super) struct Sought {
     base: Option<EntryId>,
     in_checkpoint: VecDeque<Record>,
     in_log: VecDeque<Record>,
+    /// For a thorough sweep that has yet to end: the next chunk, and the last entry that it has read.
+    unread: Option<(u32, EntryId)>,
 }
 
 impl Sought {
     pub fn new(records: Vec<Record>) -> Sought {
         Sought { in_checkpoint: records.into(), ..Sought::default() }
+    }
+
+    pub fn thoroughly(self) -> Sought {
+        Sought { unread: Some((1, EntryId::GENESIS)), ..self }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.len() == 0 && self.unread.is_none()
     }
 
     pub fn len(&self) -> usize {
@@ -58,7 +70,8 @@ impl Sought {
             all.filter(Record::is_wanted).partition(|record| record.revision() <= revision);
         old.sort_by(|a, b| a.key().cmp(b.key()));
         new.sort_by_cached_key(Record::offset);
-        *self = Sought { base: Some(base), in_checkpoint: old.into(), in_log: new.into() };
+        let unread = self.unread.map(|_| (1, base));
+        *self = Sought { base: Some(base), in_checkpoint: old.into(), in_log: new.into(), unread };
     }
 }
 
@@ -86,9 +99,56 @@ impl Sources<'_> {
         if sought.base != Some(self.base) {
             sought.divide(self.base, self.revision()?);
         }
+        if let Some((chunk, entry)) = &mut sought.unread {
+            if self.read_chunks_from(chunk, &mut sought.in_checkpoint)?
+                && self.read_log_after(entry, &mut sought.in_log)?
+            {
+                *sought = Sought { base: sought.base, ..Sought::default() };
+            }
+            return Ok(());
+        }
         // The checkpoint comes first. It has the old values, which a write must copy, and it is better that its damage be found soon.
         self.fill_from_checkpoint(&mut sought.in_checkpoint)?;
         self.fill_from_log(&mut sought.in_log)
+    }
+
+    /// Returns whether it has come to the end.
+    fn read_chunks_from(&mut self, next: &mut u32, sought: &mut VecDeque<Record>) -> Result<bool, ReadError> {
+        let last = if self.base == EntryId::GENESIS { 0 } else { self.reader.last_chunk(self.base)? };
+        let (mut chunks, mut unpaid) =
+            ((*next <= last).then(|| self.reader.chunks(self.base, *next..last + 1)), 0);
+        while *next <= last && self.bytes_left > 0 {
+            let chunk = chunks.as_mut().and_then(Iterator::next).ok_or(ReadError::Absent)??;
+            self.learn(*next, &chunk)?;
+            fill_from_chunk(&chunk, sought).map_err(absent)?;
+            (*next, unpaid) = (*next + 1, unpaid + chunk.len() as u64);
+            if unpaid >= self.io_unit || *next > last {
+                self.pay(std::mem::take(&mut unpaid));
+            }
+        }
+        Ok(*next > last)
+    }
+
+    /// Returns whether it has come to the end.
+    fn read_log_after(
+        &mut self,
+        last: &mut EntryId,
+        sought: &mut VecDeque<Record>,
+    ) -> Result<bool, ReadError> {
+        while last.end < self.newest.end && self.bytes_left > 0 {
+            let batch = self.reader.batch(*last, self.newest.end, self.io_unit)?;
+            self.fill_from_batch(&batch, sought)?;
+            *last = batch.range.last;
+        }
+        Ok(last.end >= self.newest.end)
+    }
+
+    fn fill_from_batch(&mut self, batch: &Batch, sought: &mut VecDeque<Record>) -> Result<(), ReadError> {
+        self.pay(batch.range.bytes());
+        entries(batch).try_for_each(|entry| match entry.content {
+            Content::Data(payload) => fill_from_entry(&payload, sought).map_err(absent),
+            _ => Ok(()),
+        })
     }
 
     fn revision(&mut self) -> Result<Revision, ReadError> {
@@ -179,12 +239,7 @@ impl Sources<'_> {
                 last = last.max(offset);
             }
             let batch = self.reader.span(start..last + 1)?;
-            self.pay(batch.range.bytes());
-            for entry in entries(&batch) {
-                if let Content::Data(payload) = entry.content {
-                    fill_from_entry(&payload, sought).map_err(absent)?;
-                }
-            }
+            self.fill_from_batch(&batch, sought)?;
             reached = batch.range.last.end;
         }
         Ok(())

@@ -17,6 +17,8 @@ use crate::status::LoadProgress;
 use caulk_consensus::{EntryId, Time};
 use caulk_kv::{Absent, Record, Store};
 use caulk_storage::ReadError;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 /// A job's priority is fixed, so the sweep is done by many.
 const IO_UNITS_PER_JOB: u64 = 16;
@@ -42,6 +44,10 @@ pub(in crate::service) struct Warmer {
     /// The last checkpoint point that the state has passed. That checkpoint waits until it is warm.
     pub owed: Option<(EntryId, Store)>,
     warmth: Warmth,
+    /// The sweep is thorough, and a leader takes no write until it has ended. See `Config::quick_load_bytes`.
+    withholds_writes: bool,
+    /// For the job to see.
+    leads: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,11 +81,20 @@ enum Work {
 }
 
 impl Warmer {
-    pub fn new(loaded_at: EntryId, absent: Vec<Record>, owed: Option<(EntryId, Store)>) -> Warmer {
+    pub fn new(
+        loaded_at: EntryId,
+        absent: Vec<Record>,
+        owed: Option<(EntryId, Store)>,
+        withholds_writes: bool,
+        leads: Arc<AtomicBool>,
+    ) -> Warmer {
+        let sought = Sought::new(absent);
         Warmer {
             loaded_at,
-            counts: (absent.len(), absent.len()),
-            sweep: Some(Sought::new(absent)),
+            withholds_writes,
+            leads,
+            counts: (sought.len(), sought.len()),
+            sweep: Some(if withholds_writes { sought.thoroughly() } else { sought }),
             sweep_at: Time::ZERO,
             lanes: Default::default(),
             places: Places::default(),
@@ -87,6 +102,10 @@ impl Warmer {
             owed,
             warmth: Warmth::Cold,
         }
+    }
+
+    pub fn withholds_writes(&self) -> bool {
+        self.withholds_writes
     }
 
     pub fn warmth(&self) -> Warmth {
@@ -138,9 +157,10 @@ impl Warmer {
         if now < self.sweep_at {
             return wake.min(self.sweep_at);
         }
-        if let Some(mut sought) = self.sweep.take_if(|sought| sought.len() > 0) {
-            let bytes_left = IO_UNITS_PER_JOB * config.io_unit_bytes;
+        if let Some(mut sought) = self.sweep.take_if(|sought| !sought.is_done()) {
+            let (bytes_left, leads) = (IO_UNITS_PER_JOB * config.io_unit_bytes, self.leads.clone());
             self.start("warm", sweep_priority(replica), config, replica, out, move |sources| {
+                sources.pace.raise_when(leads, Priority::Client);
                 let error = Sources { bytes_left, ..sources }.fill(&mut sought).err();
                 (Work::Sweep(Box::new(sought)), Vec::from_iter(error))
             });

@@ -328,7 +328,7 @@ impl Proposer {
     }
 
     fn follow_state(&mut self, cx: &mut Context) {
-        let Some(state) = cx.applier.state() else {
+        let Some(state) = cx.applier.state().filter(|_| !cx.applier.withholds_writes()) else {
             self.speculative = None;
             return;
         };
