@@ -33,6 +33,22 @@ RocksDB, fjall and redb as a local store reopen as quickly, but wrote 1.9 to 4.0
 | Preferring a warm leader | A cold node says that it lacks history | A new field | That ranks it between warm and loading, and 0.1 understands it |
 | Sections beyond the known commit | Ignored, and replayed | Kept until the commit is known | The metadata is under a second behind, and an entry that is only on the chain might be cut |
 
+## What it gained
+
+Single runs, with the files in memory, on a machine with a load of 150 to 250. The starts are from `caulk-lab full-log --nodes 1 --hurry`, whose log has fewer and larger entries than ordinary
+writes leave. Units were at most 500 MB then. The drills are `rack-outage --clusters 1`, and include the other changes of that time.
+
+| | 778d5a8a | With the index |
+|---|---|---|
+| 1,000,000 of 2 kB: the first write; all values | 13 s | 0.51 s; 4.3 s |
+| 10,000,000 of 100 B | 47 s | 2.2 s; 5.8 s |
+| Rack outage, 1,000,000 of 430 B: the full rate; watches on the returning nodes | Not in 150 s | 4.5 s; 6.2 s |
+| The same with the usual state | 40 s | 4.0 s; 3.6 s |
+
+With the usual state a whole section is 1.8 MB, and the files came to 5.5 MB. The functions that make them had under 0.5% of a lone node's samples at 8,000 writes a second.
+
+In the drill with a million keys, a member that had been away for 100 s still lacked 190 MB after 70 s, so the drill's last check failed. Its fetch shares the budget with its own loading and warming.
+
 ## What keeps it right
 
 - `Record::value` is an `Option`. The few places that hand a value out panic if it is absent, so no mistake can read as an empty value.
