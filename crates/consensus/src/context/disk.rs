@@ -277,9 +277,10 @@ impl Context {
     pub fn on_synced(&mut self, now: Time, is_proven: bool) {
         let took = now.saturating_sub(self.now);
         self.lag.note(took, now, &self.config);
-        self.schedule.on_synced(took);
         self.now = now;
-        self.out.on_synced();
+        if self.out.on_synced() {
+            self.schedule.on_synced(took);
+        }
         // R13: a trio's logs may have to deny a commit (R5), and one that was misplaced shows only if `synced_to` names it.
         let named = self.ageing.named.take();
         let end = if self.hard.records().names_a_trio() { named } else { Some(self.log.end()) };

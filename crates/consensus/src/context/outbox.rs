@@ -11,6 +11,8 @@ pub struct Outbox {
     metadata_is_stale: bool,
     /// Writes were handed out, and are not yet known to be synced.
     is_unsynced: bool,
+    /// One of those makes that sync wait for the disk. The memo is in memory, and deletions are left to a job.
+    waits_for_disk: bool,
     messages: VecDeque<(Member, Message)>,
     tasks: VecDeque<Task>,
     events: VecDeque<Event>,
@@ -70,12 +72,15 @@ impl Outbox {
     pub(super) fn pop_write(&mut self) -> Option<Write> {
         let write = self.writes.pop_front()?;
         self.is_unsynced = true;
+        self.waits_for_disk |= matches!(write, Write::Put(_) | Write::Save(_) | Write::SaveOneCopy { .. });
         Some(write)
     }
 
-    pub(super) fn on_synced(&mut self) {
+    /// Returns whether the sync had to wait for the disk.
+    pub(super) fn on_synced(&mut self) -> bool {
         self.is_unsynced = false;
         assert!(self.is_settled(), "every write must be polled before the sync");
+        std::mem::take(&mut self.waits_for_disk)
     }
 
     pub(super) fn is_settled(&self) -> bool {
