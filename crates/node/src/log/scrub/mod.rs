@@ -19,7 +19,7 @@ use std::time::Duration;
 /// How long `VerifyOnStart::Budget` may keep a node from starting.
 const TIME_ON_START: Duration = Duration::from_millis(500);
 /// While the node's own syncs wait longer than this, the scrubber waits too, for as long as its pass has slack.
-const SWAMPED: Duration = Duration::from_millis(100);
+const SWAMPED: Duration = Duration::from_millis(5);
 /// A follower's scrubber leaves the disk to the loading of the state for this long. It may never catch up.
 const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
 /// How soon to look again whether the node knows where its log ends.
