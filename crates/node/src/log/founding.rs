@@ -141,6 +141,14 @@ impl Replica {
         self.context.config.introduction(self.opened().map_or(reserved, |open| open.storage.directory()))
     }
 
+    /// A message shows that its sender has a cluster.
+    pub(super) fn on_sign_of_a_cluster(&mut self) {
+        let soon = self.now() + self.context.config.heartbeat_interval * 2;
+        if let Life::Blank(blank) = &mut self.life {
+            blank.ask_at = blank.ask_at.min(soon);
+        }
+    }
+
     pub(super) fn on_hello(&mut self, from: Member) {
         if !matches!(self.life, Life::Failed(_)) {
             let cluster = self.opened().map(|open| open.storage.cluster());
@@ -174,7 +182,10 @@ impl Replica {
             self.context.notice(Level::Warning, text);
             _ = self.open_disk(Occasion::Wiped(cluster, version));
         } else if blank.ask_at <= now {
-            blank.ask_at = now + config.heartbeat_interval * 2;
+            // A peer that gets a cluster shows that in whatever it sends, and one that restarts by its link.
+            let are_all_blank = peers.iter().all(|peer| blank.answers[peer] == Some(None));
+            blank.ask_at =
+                now + 2 * if are_all_blank { config.election_timeout } else { config.heartbeat_interval };
             blank.has_asked_again = blank.has_heard_of_a_cluster();
             peers.iter().for_each(|peer| self.context.send(peer, Packet::Hello));
         }

@@ -235,6 +235,7 @@ impl Replica {
         // The link may have come up before the peer had a cluster, so that no handshake has named it.
         if let Some(cluster) = stamp.cluster {
             self.handle_foreign_peer(from, cluster);
+            self.on_sign_of_a_cluster();
         }
         self.hear_of_guard(from, &stamp);
         let is_ours = stamp.cluster.is_some_and(|cluster| self.is_of(cluster));
