@@ -25,6 +25,9 @@ pub(crate) fn wall_clock() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
+/// A timer that would ring earlier than this is set again. On a crowded machine a wake-up costs as much as tens of those calls.
+const MOST_EARLY: Duration = Duration::from_millis(20);
+
 /// A timer of the kernel's. Tokio's own rounds up to whole milliseconds, which is a whole batch interval.
 pub(crate) struct Timer {
     /// Not a pipe, but this is how tokio watches a descriptor without `unsafe`.
@@ -51,8 +54,9 @@ impl Timer {
             if now >= deadline {
                 return;
             }
-            // Most calls only put a deadline off. It is cheaper to let the timer ring early, now and then.
-            if self.armed.is_none_or(|armed| armed <= now || armed > deadline) {
+            // Most calls only put a deadline off. If they are many, it is cheaper to let the timer ring early, now and then.
+            let is_stale = |armed| armed <= now || armed > deadline || deadline - armed > MOST_EARLY;
+            if self.armed.is_none_or(is_stale) {
                 self.arm(deadline);
             }
             self.timer.readable().await.expect("the runtime outlives its tasks");

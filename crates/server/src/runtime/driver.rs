@@ -30,8 +30,10 @@ const START_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// After a longer step, the node must hear its peers before it looks at the time again.
 const BRIEF_STEP: Duration = Duration::from_millis(1);
-/// If a step never ends, the status that is shown meanwhile is from at most this long before the last one.
-const STATUS_EVERY: Duration = Duration::from_millis(20);
+/// If a step never ends, the status that is shown meanwhile is from at most this long before the last one,
+const STATUS_EVERY: Duration = Duration::from_millis(500);
+/// and lacks no news from longer before it than this. Under a light load, a status costs as much as the rest of a step.
+const STATUS_AFTER_NEWS: Duration = Duration::from_millis(20);
 const REMOVED: &str = "To bring it back, add it as a new member.";
 
 /// All that the node's thread starts from.
@@ -84,7 +86,8 @@ impl NodeThread {
             reply_senders: HashMap::new(),
             watchers: BTreeMap::new(),
             advice: None,
-            status_due: Instant::now(),
+            status_at: Instant::now(),
+            status_lasts: Duration::ZERO,
             refusal: None,
             events: Vec::new(),
             inputs: Vec::new(),
@@ -118,8 +121,9 @@ struct Driver {
     watchers: BTreeMap<StreamId, Watcher>,
     /// The advice on this node's place in the cluster that was last logged.
     advice: Option<String>,
-    /// When the status is next published, even if nobody has asked for it.
-    status_due: Instant,
+    /// When the status was last published, and how long after that it is again, even if nobody has asked for it.
+    status_at: Instant,
+    status_lasts: Duration,
     /// Why the node cannot go on.
     refusal: Option<Unsupported>,
     // Empty between steps, and kept for their memory.
@@ -137,6 +141,9 @@ impl Driver {
             self.publish_status();
         }
         self.links.events.collect(&mut self.events);
+        if self.events.iter().any(|event| !matches!(event, Event::Message(..))) {
+            self.note_news();
+        }
         for event in self.events.drain(..) {
             match event {
                 Event::Message(from, message) => self.node.handle_message(from, message),
@@ -170,7 +177,7 @@ impl Driver {
         // In this order, so that no client is answered by a node whose status does not yet show why.
         let now = Instant::now();
         self.handle.publish_step(self.node.headline(), now);
-        if now >= self.status_due {
+        if now >= self.status_at + self.status_lasts {
             self.publish_status();
         }
         self.handle.0.outbox.post_all(&mut self.deliveries);
@@ -194,7 +201,12 @@ impl Driver {
             }
         }
         self.handle.publish_status(status);
-        self.status_due = Instant::now() + STATUS_EVERY;
+        (self.status_at, self.status_lasts) = (Instant::now(), STATUS_EVERY);
+    }
+
+    /// More has changed than the indexes and counters.
+    fn note_news(&mut self) {
+        self.status_lasts = self.status_lasts.min(STATUS_AFTER_NEWS);
     }
 
     fn take_in(&mut self, input: Input, now: Time) {
@@ -250,6 +262,9 @@ impl Driver {
 
     /// Returns what is for a client.
     fn carry_out(&mut self, output: Output) -> Option<Delivery> {
+        if matches!(output, Output::Notice { .. } | Output::PeersChanged) {
+            self.note_news();
+        }
         match output {
             Output::Reply { id, result } => {
                 let reply_to = self.reply_senders.remove(&id).expect("one reply for each request");

@@ -14,7 +14,11 @@ use tokio::runtime::Runtime;
 
 /// How often the standby thread checks, and how long a step must have lasted to count as stuck.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
-/// It checks more rarely on a node that spends less than [`IDLE_SHARE`] of its time in steps.
+/// Where every sync is slow, both are this many times the longest recent step. Taking over for each would only add to the crowd.
+const PATIENCE_IN_STEPS: u32 = 4;
+/// A step is forgotten over about this many later ones.
+const STEPS_REMEMBERED: u32 = 16;
+/// It checks most rarely on a node that spends less than [`IDLE_SHARE`] of its time in steps.
 const IDLE_CHECK_EVERY: Duration = Duration::from_millis(500);
 const IDLE_SHARE: f64 = 0.01;
 /// The shares of one thread's time, taken by steps and clients together, at which it starts and stops helping.
@@ -34,6 +38,8 @@ pub(crate) struct StandbyThread {
 struct Steps {
     since: Option<Instant>,
     total: Duration,
+    /// How long one may last before it counts as stuck.
+    patience: Duration,
     /// The node is not open yet, or has stopped.
     node_is_away: bool,
 }
@@ -50,7 +56,7 @@ struct Sample {
 impl StandbyThread {
     /// The calling thread becomes the standby thread.
     pub fn new(naps: Arc<Naps>) -> StandbyThread {
-        let steps = Steps { since: None, total: Duration::ZERO, node_is_away: true };
+        let steps = Steps { since: None, total: Duration::ZERO, patience: CHECK_EVERY, node_is_away: true };
         StandbyThread { thread: std::thread::current(), steps: Mutex::new(steps), naps }
     }
 
@@ -59,8 +65,11 @@ impl StandbyThread {
         let began = Instant::now();
         self.steps.lock().since = Some(began);
         let result = work();
-        let mut steps = self.steps.lock();
-        *steps = Steps { since: None, total: steps.total + began.elapsed(), node_is_away: false };
+        let (took, mut steps) = (began.elapsed(), self.steps.lock());
+        let patience = (steps.patience - steps.patience / STEPS_REMEMBERED)
+            .max(took * PATIENCE_IN_STEPS)
+            .clamp(CHECK_EVERY, IDLE_CHECK_EVERY);
+        *steps = Steps { since: None, total: steps.total + took, patience, node_is_away: false };
         result
     }
 
@@ -81,7 +90,8 @@ impl StandbyThread {
         let mut sample = Sample { at: Instant::now(), in_steps, serving, busy: false, idle: false };
         loop {
             while !task.is_finished() && !self.is_needed(runtime, &mut sample) {
-                std::thread::park_timeout(if sample.idle { IDLE_CHECK_EVERY } else { CHECK_EVERY });
+                let patience = self.steps.lock().patience;
+                std::thread::park_timeout(if sample.idle { IDLE_CHECK_EVERY } else { patience });
             }
             let ended = runtime.block_on(async {
                 loop {
@@ -105,7 +115,7 @@ impl StandbyThread {
             let serving = runtime.metrics().worker_total_busy_duration(0).saturating_sub(self.naps.total());
             sample.renew(now, steps.total, serving);
         }
-        let stuck = steps.since.is_some_and(|since| now >= since + CHECK_EVERY);
+        let stuck = steps.since.is_some_and(|since| now >= since + steps.patience);
         steps.node_is_away || stuck || sample.busy
     }
 }
