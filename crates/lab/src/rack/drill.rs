@@ -21,6 +21,8 @@ use tokio::sync::watch;
 /// The nodes are asked for their status this long before the first switch may fail.
 const LAST_LOOK: Duration = Duration::from_secs(3);
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+/// Or this much for each node that is asked, if that is longer. Thousands of questions a second would slow the recovery that they time.
+const LOOK_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 /// Long enough for a cluster that should refuse to show that it does not.
 const SHORTEST_WATCH: Duration = Duration::from_secs(10);
 /// For the nodes that stayed down to catch up, and then for every key to be read back.
@@ -144,7 +146,8 @@ impl Drill<'_> {
         self.progress.begin(&format!("outage {}: taking writes", number + 1), struck);
         outage.traffic.push(self.hosts.traffic(cut)?);
         while cut.elapsed() < self.plan.dark + self.longest_watch(number) {
-            std::thread::sleep(LOOK_INTERVAL);
+            let asked = self.hosts.records().iter().filter(|node| node.whole.is_none()).count();
+            std::thread::sleep(LOOK_INTERVAL.max(LOOK_INTERVAL_PER_NODE * asked as u32));
             self.hosts.observe(cut)?;
             outage.traffic.push(self.hosts.traffic(cut)?);
             (outage.nodes, outage.clients) = (self.hosts.records(), self.clients.records());
