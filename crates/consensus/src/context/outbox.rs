@@ -95,3 +95,19 @@ impl Outbox {
         self.tasks.pop_front()
     }
 }
+
+#[test]
+fn a_write_of_the_memo_alone_says_nothing_of_the_disk() {
+    let memo = || {
+        let (memo, acked_at_most, term, remembered) = Default::default();
+        Write::Memo(Box::new(crate::MemoFile { memo, acked_at_most, term, remembered }))
+    };
+    let mut out = Outbox::default();
+    let mut waits = |writes: Vec<Write>| {
+        writes.into_iter().for_each(|write| out.write(write));
+        while out.pop_write().is_some() {}
+        out.on_synced()
+    };
+    assert!(waits(vec![Write::Save(Box::new(crate::Metadata::blank())), memo()]));
+    assert!(!waits(vec![memo()]));
+}

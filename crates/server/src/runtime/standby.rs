@@ -137,6 +137,17 @@ mod tests {
     use tokio::sync::oneshot;
 
     #[test]
+    fn a_slow_step_raises_the_patience_within_a_bound_until_quick_ones_follow() {
+        let standby = StandbyThread::new(Naps::new().unwrap().into());
+        standby.during(|| std::thread::sleep(IDLE_CHECK_EVERY / 2));
+        assert_eq!(standby.steps.lock().patience, IDLE_CHECK_EVERY);
+        assert!((0..1000).any(|_| {
+            standby.during(|| ());
+            standby.steps.lock().patience == CHECK_EVERY
+        }));
+    }
+
+    #[test]
     fn tasks_run_while_a_step_hangs_and_after_the_node_has_stopped() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let standby = StandbyThread::new(Naps::new().unwrap().into());
