@@ -81,7 +81,7 @@ impl Budget {
             self.note_moved(bytes);
         } else if self.add_unpaid(bytes) {
             // However low the budget, a start charges no more than the time for which it is itself willing to wait.
-            self.wait_for_turn(STARTING, self.take_unpaid().min(patience), give_up, || false);
+            self.wait_for_turn(STARTING, self.take_unpaid().min(patience), give_up, false, || false);
         }
     }
 
@@ -129,6 +129,7 @@ impl Budget {
         class: usize,
         cost: Duration,
         give_up: Option<Instant>,
+        is_disk_roomy: bool,
         is_raised: impl Fn() -> bool,
     ) {
         let began = Instant::now();
@@ -143,9 +144,15 @@ impl Budget {
                 sleep(left().min(RAISE_WITHIN));
             }
         };
+        let wait_of = |schedule: &mut Schedule, position| {
+            if is_disk_roomy {
+                schedule.refund(class);
+            }
+            schedule.wait(position)
+        };
         let entered = self.with_schedule(|schedule| {
             let position = schedule.next_position(class);
-            let wait = schedule.wait(position);
+            let wait = wait_of(schedule, position);
             // A job that will give up before its turn does not join the queue.
             if wait < patience() {
                 schedule.enqueue(class, cost);
@@ -157,7 +164,7 @@ impl Budget {
         while !wait.is_zero() && !patience().is_zero() {
             // A job that is overtaken again and again looks less and less often.
             rest(wait.max(began.elapsed() / 16).min(LONGEST_SLEEP));
-            wait = self.with_schedule(|schedule| schedule.wait(position)).unwrap_or_default();
+            wait = self.with_schedule(|schedule| wait_of(schedule, position)).unwrap_or_default();
         }
     }
 
@@ -219,10 +226,7 @@ impl Claim<'_> {
         if let Some(class) = class_of(self.priority).filter(|_| *bytes_per_second > 0 && bytes > 0) {
             let began = Instant::now();
             let cost = self.budget.cost(bytes);
-            let less = is_disk_roomy.then(|| self.budget.with_schedule(|schedule| schedule.refund(cost)));
-            self.budget.wait_for_turn(class, less.flatten().unwrap_or(cost), self.give_up, || {
-                self.raised().is_some()
-            });
+            self.budget.wait_for_turn(class, cost, self.give_up, is_disk_roomy, || self.raised().is_some());
             metrics.job_waited_micros[meter].add(began.elapsed().as_micros() as u64);
             if self.raised().is_some() {
                 return self.pay(bytes, is_disk_roomy);

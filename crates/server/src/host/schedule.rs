@@ -147,11 +147,9 @@ impl Schedule {
     }
 
     /// For a loading on a disk that can do far more than the budget. It gets back what the clients have taken, and so has the whole
-    /// budget at most. Returns what is left to pay of `cost`.
-    pub fn refund(&mut self, cost: Duration) -> Duration {
-        let refund = cost.min(Duration::from_nanos(self.refundable));
-        self.refundable -= refund.as_nanos() as u64;
-        cost - refund
+    /// budget at most.
+    pub fn refund(&mut self, class: usize) {
+        self.refundable -= self.serve(class, self.refundable);
     }
 
     /// About how long until this position's turn, if nothing more urgent arrives. Zero means now.
@@ -260,10 +258,10 @@ mod tests {
             for tick in 1..=100_000 {
                 schedule.charge_clients(SLICE / 10 * percent / 100);
                 schedule.advance(SLICE / 10 * tick);
+                schedule.refund(REPAIR);
                 if schedule.wait(position).is_zero() {
-                    let cost = schedule.refund(100 * SLICE);
                     position = schedule.next_position(REPAIR);
-                    schedule.enqueue(REPAIR, cost);
+                    schedule.enqueue(REPAIR, 100 * SLICE);
                     units += 1;
                 }
             }
