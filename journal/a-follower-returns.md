@@ -60,6 +60,7 @@ Not built:
 - **We took the loading for the whole problem.** With that fixed, 6 s were left, and all of it was the clients' own backlog and its fill.
 - **We first knew a budget for too small by the clients' moving more than all of it.** That served H100's program, but the audit's `storm-laggards` failed again. A loading gets
   only 8% beside clients who take three quarters, a checkpoint and the scrubber.
+- **A refund only as a read joined the queue** left H100's program stalled for seconds at a time, and it took 16 s in place of 12. A waiting read now gets it too. By then a start read less, so we have no figure to compare.
 - **A stock in every script** changed what eight of them staged. It is now a setting of the node, which scripts ask for and seeds draw.
 
 ## Decision

@@ -89,4 +89,5 @@ At first a disk read about as many more bytes as it wrote fewer. So the writer n
 damage that is found, ends that knowledge for the segment, and so does a restart. It is then read as before. One block is always read, to see that the file has not shrunk.
 
 The price is that a header may have rotted unnoticed. That block then looks written. If the log ends just there at a power loss, the node takes it to be a block longer.
-With this, 1,800 seeds of the rack, harsh and usual climates had no needless refusal. That is too few to show a small rise among the refusals that the simulator excuses.
+Three nodes with logs of 64 MB, at 8,000 writes a second, read 3.6 MB/s each before and 1.0 after, of which 0.6 was the scrubber. They wrote 4.0 and 3.9. That is one run of each.
+The first 1,800 seeds with this, of the rack, harsh and usual climates, had no needless refusal. That is too few to show a small rise among the refusals that the simulator excuses.
