@@ -35,6 +35,9 @@ copies. These are single runs, with files in memory, on a machine with a load of
 |---|---|---|---|---|
 | 1M of 430 B. Every third unit, and a segment is read before it is recycled | 2.18 | 2.26 | 14.7 | 4.6 GB |
 | 1M of 2 kB. The same | 2.40 | 2.28 | 71.8 | 12.0 GB |
+| 249,000 of 2 kB with 500 MB of log, which has the same proportions. Every fourth unit, fewer copies, and no such read | 1.79 | 0.34 | 32.9 | 3.4 GB |
+
+The last row is of 112 s that held one checkpoint, and a cycle is about 103 s, so it is a little low. Its three changes were not measured apart. By the figures below, the fewer copies are worth about 0.35, and the fourth unit 0.1.
 
 Of those 2.18, the log is 1.61 and checkpoints are 0.57. Every byte of both was read again. Without the read before recycling that would be 9.4 MB/s, and with a quiet machine's padding
 nearly 12, which is the limit. So a checkpoint now comes at every *fourth* unit.
@@ -84,6 +87,8 @@ The restored node held two states. It unlinked the backup, which lets the node l
 
 The second row did not improve: the trial changed. Uniform writes at full speed, on a starved machine, took a node to 1.7 and 1.8 times its state. We did not find out how much of that is the checkpoint's snapshot.
 
+With 10M keys of 100 B, `caulk restore` took 7.1 s, at a load of 200. It had taken 44 to 64 s, on another loaded machine. The first start after it took 11.4 s.
+
 ## Pauses in a large checkpoint
 
 With 10M keys, p99 was ten times the usual while a checkpoint was written. A job pauses for the log's sake, but for 4 s in all, which covers 100 MB. The other 2.6 GB were written and read back without a break.
@@ -96,4 +101,5 @@ Each byte now earns 20 ns more, and a checkpoint hurries only once the log has g
 - **We first told a scaled unit by its length,** to spare the entry a field. A unit ends with a batch, so each is a little longer than was meant. A leader that went "no higher than the last" then crept up by a batch
   a unit, even at version 1, and a script's tight disk filled.
 - **Nine bytes more in each anchor filled the disks in `a_full_member_fills_no_other_disk`.** It has some 25 units in each of some 20 checkpoints, and little slack. Seconds in place of microseconds take six.
+- The lab took the bytes of the checkpoints' priority for a sign that one had begun. Segments that are prepared ahead then came to count there too. A node now says so itself.
 - We meant to make the unit as long as `Store::bytes`. That counts 48 bytes for each key which are not on the disk, so with short values the log would have outgrown what the runbook can state.
