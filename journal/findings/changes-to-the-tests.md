@@ -446,3 +446,4 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | The model forgives a second leap to the same term, if most voters have lost their terms and none has the first | `Roster` seed 5,113,145 and `SkipsHistory` seed 69,756. Nothing is left that could show the first leap | |
 | The model's known seeds for `Roster`'s variants are new | Its rules and scheduler changed. Each variant still fails | |
 | In `a_huge_batch_puts_a_failover_off_by_12_s_at_most`, two followers suspect the leader, and not three | The third has voted by then | |
+| The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble. No assertion changed | |

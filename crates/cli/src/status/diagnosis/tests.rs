@@ -19,6 +19,7 @@ fn report(answering: usize, change: impl FnOnce(&mut [Status])) -> Report {
             .collect(),
         state: State::Serving,
         counts: true,
+        loaded: true,
         cluster_id: 7,
         takes_writes: name == "n1",
         ..Status::default()
