@@ -48,6 +48,8 @@ The check goes to a witness, and not to the leader as we had planned. A leader t
 - **We read one unit in each job,** so as to rank each afresh. With slow jobs, a node then took over 30 s to vote. It now reads all eight in one.
 - **We let the node's own reading begin 50 ms after its target,** in case an election waited. On a busy machine it then competed with the fetch that writes did wait for.
   It now waits for the proof, up to a third of an election timeout with no leader. On a crowded disk it waits for up to three more.
+- **It also began 50 ms after the start, if there was no target yet.** With the processors overloaded, the survivors took longer than that to answer, and all ten nodes then held the disk for 0.35 s.
+  In two such drills each, the median first write was 0.87 and 0.76 s, against 0.85 and 1.04 before any change. The reading now waits for a target, or for a verdict that needs it, for up to an election timeout.
 - **Our first script for an entry that is ruined everywhere passed with a witness that read nothing,** but for one incidental line. The node's own fetch had found the damage.
   `a_witness_reads_before_it_vouches` holds that fetch back.
 

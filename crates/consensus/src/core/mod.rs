@@ -319,11 +319,8 @@ impl Consensus {
     /// Whether it expects to acknowledge in a moment, before it has repaired or read old entries. Until then it leaves those alone.
     pub fn is_about_to_acknowledge(&self) -> bool {
         // With no leader an election may need its vote, and so must not be held up for long.
-        let patience = match self.leader() {
-            Some(_) => self.cx.patience(),
-            None if self.cx.log.is_anchored() => self.cx.patience() / 3,
-            None => self.cx.retry_interval() / 2,
-        };
+        let may_hold_up_a_vote = self.leader().is_none() && self.cx.log.is_anchored();
+        let patience = self.cx.patience() / if may_hold_up_a_vote { 3 } else { 1 };
         let recovery = self.recovery.as_ref().filter(|_| self.quiet_until <= self.cx.now);
         recovery.is_some_and(|recovery| recovery.expects_to_end_early(patience, &self.cx))
     }

@@ -34,6 +34,8 @@ pub struct Recovery {
     has_target: bool,
     /// Only for a target that witnesses have given, and until the next survey.
     early: Option<EarlyProof>,
+    /// A verdict has been put off until the disks are read.
+    is_doubtful: bool,
     /// A target has made the term leap. This node has been in no quorum since, so once is enough.
     has_leapt: bool,
     /// The loss that this node reports. It stands until there is a target, whoever goes away meanwhile.
@@ -136,6 +138,7 @@ impl Recovery {
             survey,
             has_target: false,
             early: None,
+            is_doubtful: false,
             has_leapt: false,
             loss: None,
             waiting_for: None,
@@ -214,7 +217,7 @@ impl Recovery {
 
     /// Whether that is to be expected within `patience` of the target, or a target itself within that of the start.
     pub fn expects_to_end_early(&self, patience: Duration, cx: &Context) -> bool {
-        let may_get_a_target = !cx.log.is_anchored() && cx.now < self.since + patience;
+        let may_get_a_target = !cx.log.is_anchored() && !self.is_doubtful && cx.now < self.since + patience;
         self.early.as_ref().map_or(may_get_a_target, |early| early.is_due_within(patience, cx))
     }
 
@@ -284,6 +287,7 @@ impl Recovery {
         let is_settled = survey.began_at.is_some_and(|at| at + cx.config.heartbeat_interval * 3 <= cx.now);
         let may_hear_more = !is_settled && known.iter().any(|member| survey.answers[member].is_none());
         let verdict = survey::decide(&cx.config, cx.recovery_rules(), known, &survey.answers);
+        self.is_doubtful |= matches!(verdict, Verdict::Doubtful(_));
         match survey.await_learners(verdict, cx) {
             Verdict::NotAdmitted => {
                 let manifests = answers::manifests_to_fetch(cx.config.me, &survey.answers);
