@@ -447,3 +447,4 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | The model's known seeds for `Roster`'s variants are new | Its rules and scheduler changed. Each variant still fails | |
 | In `a_huge_batch_puts_a_failover_off_by_12_s_at_most`, two followers suspect the leader, and not three | The third has voted by then | |
 | The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble. No assertion changed | |
+| `damage_before_a_checkpoint_is_not_skipped` waits until n5 holds the entry, and not for 5 s after it is proven | It is now proven sooner, and had not fetched the entry that the script goes on to ruin. The expected output is the same | |
