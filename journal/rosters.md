@@ -56,6 +56,9 @@ Only where exactly three must **elect**, and there are no keepers.
 - A trio with aged permits elected at once. Now each election or transfer among three takes W.
 - With `--survive-power-loss-of rack`, three that recover wait W after the repair, and not during it.
 
+In simulated time, with three voters left and the leader lost, the first write comes about 4.4 s after the third starts, as before, if its repair is short. If the rack's switch died first, the third must
+wait W before it may cut its log, and the election ends after 4.1 s where permits would have aged meanwhile.
+
 A recovery by logs no longer begins a new epoch, which saves W there.
 
 ## Decision
