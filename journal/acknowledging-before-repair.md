@@ -53,6 +53,11 @@ The check goes to a witness, and not to the leader as we had planned. A leader t
 - **Our first script for an entry that is ruined everywhere passed with a witness that read nothing,** but for one incidental line. The node's own fetch had found the damage.
   `a_witness_reads_before_it_vouches` holds that fetch back.
 
+## What it came to
+
+With everything above, two drills had a median first write of 0.62 and 0.61 s, and a slowest of 0.72 and 0.69. One between them, without any of it, had 0.77 and 1.06. The 32 cores had a load of 150 to 190, under which
+a survivor's job waited up to 0.27 s for a thread. So these runs do not show whether the limit is met. In the last, one cluster's nodes took 0.3 s from the target to the proof, which is the place to look first.
+
 ## Decision
 
 [The rule](../docs/internals/protocol.md#acknowledging-before-the-repair). The price is one more read of up to 128 MiB on a witness, and some moments in which the cluster
