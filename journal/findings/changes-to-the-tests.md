@@ -448,3 +448,4 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | In `a_huge_batch_puts_a_failover_off_by_12_s_at_most`, two followers suspect the leader, and not three | The third has voted by then | |
 | The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble. No assertion changed | |
 | `damage_before_a_checkpoint_is_not_skipped` waits until n5 holds the entry, and not for 5 s after it is proven | It is now proven sooner, and had not fetched the entry that the script goes on to ruin. The expected output is the same | |
+| In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | |

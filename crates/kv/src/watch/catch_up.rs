@@ -81,8 +81,17 @@ impl Watchers {
 
     /// The streams that depend on this catch-up's first revision.
     pub fn streams_of(&self, catch_up: &CatchUp) -> BTreeSet<u64> {
-        let members = catch_up.members.iter().filter_map(|number| self.watchers.get(number));
+        let members = self.members(catch_up);
         members.filter(|watcher| watcher.next == catch_up.first).map(|watcher| watcher.stream).collect()
+    }
+
+    /// The streams that depend on any part of this catch-up.
+    pub fn streams_in(&self, catch_up: &CatchUp) -> BTreeSet<u64> {
+        self.members(catch_up).map(|watcher| watcher.stream).collect()
+    }
+
+    fn members(&self, catch_up: &CatchUp) -> impl Iterator<Item = &Watcher> {
+        catch_up.members.iter().filter_map(|number| self.watchers.get(number))
     }
 
     /// Whether another `advance` would help watchers that the last had no budget for.

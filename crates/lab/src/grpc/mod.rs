@@ -42,6 +42,7 @@ pub struct Endpoint {
     dialer: Dialer,
     /// Shared by its clones.
     in_use: Arc<AtomicBool>,
+    takes_watches: Arc<AtomicBool>,
     /// For most calls, and for compactions.
     tokens: Option<[HeaderValue; 2]>,
 }
@@ -61,6 +62,7 @@ impl Endpoint {
                 authority: url.authority().parse()?,
                 dialer: dialer.clone(),
                 in_use: Arc::new(true.into()),
+                takes_watches: Arc::new(true.into()),
                 tokens: None,
             })
         };
@@ -70,6 +72,15 @@ impl Endpoint {
     /// Whether pools send it new calls, as when a load balancer adds or drains a machine.
     pub fn set_in_use(&self, in_use: bool) {
         self.in_use.store(in_use, Relaxed);
+    }
+
+    /// The same for watch streams alone.
+    pub fn set_takes_watches(&self, takes: bool) {
+        self.takes_watches.store(takes, Relaxed);
+    }
+
+    fn takes(&self, method: &str) -> bool {
+        self.in_use.load(Relaxed) && (self.takes_watches.load(Relaxed) || !method.ends_with("/Watch"))
     }
 
     pub fn with_tokens(&self, tokens: [HeaderValue; 2]) -> Endpoint {
@@ -278,7 +289,7 @@ impl Pool {
         }
         for _ in 0..self.connections.len() {
             let connection = &self.connections[self.turn.fetch_add(1, Relaxed) % self.connections.len()];
-            if !connection.endpoint.in_use.load(Relaxed) {
+            if !connection.endpoint.takes(method) {
                 continue;
             }
             // A clone may queue behind the server's limit on streams; the original could only once.

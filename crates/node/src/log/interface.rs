@@ -32,6 +32,11 @@ impl Replica {
             || self.consensus().is_some_and(|consensus| matches!(consensus.condition(), Condition::Lost(_)))
     }
 
+    /// It follows the log some seconds behind, since it is no voter or its directory has yet to be admitted.
+    pub fn is_learning(&self) -> bool {
+        self.consensus().is_some_and(|consensus| consensus.condition() == Condition::Learning)
+    }
+
     /// Who leads, as far as this node knows; it may be this node.
     pub fn leader(&self) -> Option<(Member, LeaderId)> {
         self.consensus()?.leader()
@@ -121,6 +126,11 @@ impl Replica {
     /// The entry after which the disk has no hole.
     pub fn unbroken_from(&self) -> EntryId {
         self.log().and_then(|log| log.holes().last()).map_or(self.trim(), |hole| hole.last)
+    }
+
+    /// Whether the disk lacks older log that the node serves without. That is fetched at leisure, and may be trimmed first.
+    pub fn lacks_history(&self) -> bool {
+        self.log().is_some_and(|log| log.holes().len() > log.damage().count())
     }
 
     /// The entries that follow `after`, if they are still in memory. They may go past `commit`.

@@ -212,8 +212,17 @@ impl Watches {
     /// A node that is cut off, or whose disk is full, learns of no commit, and so looks to itself like a member of an idle
     /// cluster. Only a leader can tell them apart. So while the state stands still, the node asks for a read index.
     fn close_if_stuck(&mut self, calls: &mut Calls, cx: &mut Context) {
-        if self.loading_since.is_some_and(|since| cx.now >= since + cx.config.election_timeout * 2) {
-            return self.close_all(Error::TimedOut, cx);
+        // A learner's state is seconds away, and meanwhile the others trim the history that its watchers wait for.
+        let patience = if cx.replica.is_learning() {
+            cx.config.heartbeat_interval
+        } else {
+            cx.config.election_timeout * 2
+        };
+        if let Some(until) = self.loading_since.map(|since| since + patience) {
+            if cx.now >= until {
+                return self.close_all(Error::TimedOut, cx);
+            }
+            self.wake = self.wake.min(until);
         }
         let state = cx.visible_state();
         let at = state.map_or(Index(0), |state| state.at.index);
@@ -264,6 +273,8 @@ impl Watches {
         self.reading = false;
         self.versions = Some((versions, cx.now + KEEP_VERSIONS));
         let first = catch_up.first;
+        // Waiting for log that was skipped could outlast its retention, while other nodes have it now.
+        let is_elsewhere = matches!(result, Err(ReadError::Absent)) && cx.replica.lacks_history();
         let (changes, next) = result.unwrap_or_else(|error| {
             if let ReadError::Suspect(suspect) = error {
                 cx.replica.handle_suspect(suspect);
@@ -275,7 +286,10 @@ impl Watches {
         let patience = cx.config.request_timeout;
         self.failing
             .take_if(|&mut (from, since)| from == first && next > first || cx.now >= since + 2 * patience);
-        if next == first {
+        if is_elsewhere {
+            let streams = watchers.streams_in(&catch_up);
+            self.close(streams.into_iter().map(StreamId), Error::TimedOut, cx);
+        } else if next == first {
             let (from, since) = *self.failing.get_or_insert((first, cx.now));
             if from == first && cx.now >= since + patience {
                 self.failing = None;

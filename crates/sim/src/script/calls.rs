@@ -173,18 +173,21 @@ impl Story {
         Ok(self.world.run_for(millis(100))?)
     }
 
-    /// Opens a watch on each node. Nobody reads it, or opens it again once it has ended.
-    pub fn watch(&mut self, args: &Args, nodes: NodeSet) {
+    /// Opens a watch on each node. Nobody reads it, or opens it again once it has ended. It begins now, or `from` a revision.
+    pub fn watch(&mut self, args: &Args, nodes: NodeSet) -> Result<()> {
+        let start = Revision(args.number("from")?.unwrap_or(0) as i64);
         let as_user = |user: &str| Credential::Certificate(user.into());
         for member in nodes.iter() {
             let credential = args.get("user").map_or(Credential::Anonymous, as_user);
             let watch = Watch {
                 keys: Keys { key: "watched".into(), end: Bytes::new() },
+                start,
                 credential,
                 ..Watch::default()
             };
             self.world.submit(member, Input::Watch(StreamId(u64::MAX), WatchRequest::Create(watch)));
         }
+        Ok(())
     }
 
     /// A read that only this node can serve, from a state that is current.

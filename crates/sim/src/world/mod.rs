@@ -52,6 +52,8 @@ pub struct World {
     /// In the rack climate: the rack may have committed alone, so damage to it can rightly end in a reported loss.
     pub may_lose_to_damage: bool,
     pub upgrade: Upgrade,
+    /// Those that have ever ended a watch stream.
+    pub have_ended_watches: NodeSet,
     sites: Vec<Site>,
     /// The names and bytes of some index files that disks have had.
     old_indexes: Vec<(String, Vec<u8>)>,
@@ -147,6 +149,7 @@ impl World {
             eras: None,
             is_changing_members: false,
             accepts_few_copies: false,
+            have_ended_watches: NodeSet::default(),
             may_lose_to_damage: false,
             upgrade: Upgrade::founded_by(setup.program),
             sites,

@@ -275,6 +275,7 @@ impl World {
             }
             Output::WatchClosed { stream, error } => {
                 note!(self, Clients, "{member:?} -> {stream:?} closed: {error}");
+                self.have_ended_watches = self.have_ended_watches.with(member);
                 self.clients.handle_watch_closed(stream);
             }
             Output::Job(job) => {
