@@ -30,3 +30,8 @@ and a file of its own.
 
 - **Harsh 911003709.** Two of three are wiped, and the third crashes as `recover` begins. The operator accepts a plan that keeps nothing. The third then returns, halts with "two histories", and keeps its data. That is right, and the oracle calls it a needless refusal.
 - **Rack 911004804.** Three lose power, and both survivors have damaged checkpoints. One of the three decides last, and leaps the term, which leaves a needless gap in the revisions. Probably the survivors had taken targets, and no longer counted as proven. Nothing is lost or used twice.
+
+## Two more leads, not traced
+
+- **`recover` may refuse again and again with "most members could not store the checkpoint".** In a usual seed on a draft, three of five were present, and each of two checkpoints had a zeroed chunk on the only member that held it. The copying never ended, and the words blame the disks' room. Nothing is given up, and the message names `--accept-few-copies`, which was not tried.
+- **The model lets a lone voter use a leap twice** (`caulk-model trace SkipsHistory 69756 strict` at b8465197). It leaps, commits, and loses power together with its metadata. The real node reports a loss when a lone voter has no metadata, so the model is probably too lenient.
