@@ -405,12 +405,12 @@ These changes had not been listed.
 | The tests of upgrades run twice, once from the real 0.1 | Version 2 | Stricter. Every assertion is still there |
 | Tests that need root say so, and CI runs from a schedule | | Stricter. Its three filters cover every test, and doctests, lints, alerts, the audit and `bug-tests` are stages. A test that cannot be staged fails there. Only the new tests from 0.1 are left out, in a clone without history |
 | H88's test expects all three to wait for the lost disk, and then runs `recover` | L61: two lose power, and the third its disk | **Looser** about service, as L61 chose. The wiped member must still join the new cluster, and now also serve the backup's key |
-| From a little before the simulator stages an image that peers could recognise, its disks drop every sync | Harsh seed 910802953, and usual seeds 69551050944648 and 910900249, rewrote history at 299f0fdb. Each disk had honoured three syncs in ten, so it returned with old metadata and pieces of a newer log. That is no image, and they cannot recognise it | **Looser:** the workload was narrowed after those failures, though such disks break the assumption about W. The oracle is the same, and `k05_only_the_metadata_is_put_back` and `k05_an_image_has_lost_the_end_of_its_log` come close to the case |
-
-The rack drills of `drills.rs` pass `--lasting 3s`. The drill now watches the full rate for 30 s by default, which they never did. No assertion was removed.
 | From a little before the simulator stages an image that peers could recognise, its disks drop every sync | Harsh seed 910802953, and usual seeds 69551050944648 and 910900249, rewrote history at 299f0fdb. Each disk had honoured three syncs in ten, so it returned with old metadata and pieces of a newer log. That is no image, and they cannot recognise it | **Looser:** the workload was narrowed after those failures, though such disks break the assumption about W. The oracle is the same, and two cases that come close are fixed (L80, L81). The wider workload still loses a write, as K5 says |
 
 ## With the rack outage, rosters and large states
+
+A second reader went by the differences from c49639e3 to e82c00a0, and ran nothing. No change excuses a lost write that was not excused before. Two excuse a revision that is used twice.
+The ceilings, the audit and the older programs in `bug-tests` are the same. A † marks a change that had not been listed. Changes that were later taken back are left out.
 
 | The change | Why | Verdict |
 |---|---|---|
@@ -449,3 +449,40 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble. No assertion changed | |
 | `damage_before_a_checkpoint_is_not_skipped` waits until n5 holds the entry, and not for 5 s after it is proven | It is now proven sooner, and had not fetched the entry that the script goes on to ruin. The expected output is the same | |
 | In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | |
+| The model forgives a second leap to the same term, if most voters have lost their terms and none has the first | `Roster` seed 5,113,145 and `SkipsHistory` seed 69,756. Nothing is left that could show the first leap | **Looser,** after those failures, and for every variant. The condition is narrow, and it forgives no lost write. But the revisions may then be used twice. That needs a bug's page, a place among the limits, and a test that is expected to fail. Nothing counts how often it forgives |
+| After an excused lost write, seeds no longer judge the revisions in a deposed leader's entries | Usual seed 1370 met [K13](../bugs/k13-a-deposed-leader-has-the-same-revisions.md), which no recovery can prevent. Its own script still fails | **Looser,** and wider than K13. It passes every entry of an earlier leadership, whenever that was written. A leader can now keep its term, so it should pass only those from before the power loss. It has no ceiling |
+| The oracle lets a wiped member serve without entries that its earlier directory had, if its checkpoint stands for them | That is the new rule of R9 | Sound. What is ruined on the new directory counts as before. With no leader it is allowed less than other members. The checks for lost writes are the same |
+| The oracle lets a node strike out a trio that alone holds a commit, if its floor reaches that commit. It also demands that three elect no sooner than W after their term began | Rosters. At version 1 the first is as it was | Sound, and the second is stricter. A node denies only targets from its floor on, and those reach the commit. The planted bug `no-trio-floor` guards that |
+| The oracle judges a leader that goes on in its term by its log before that step | It may propose in the same step, before anything is written | Sound. The earlier end is no later, so it can only find more that is lacking |
+| The seeds' check that a follower's recovery forces no election allows one transfer out of a rack that holds a majority. If it finds no leader, it waits one timeout | Harsh seeds 9200042 and 10151 met such a transfer, which the recovery had not caused | **Looser** for leaders in such a rack. A forced election that a node outside wins passes too. It would be as strict if it let the leader move before the power loss |
+| Seeds that upgrade at times first leave three or four alone, and cut power during the conversion | To convert permits and away records. Those seeds take another course | Stricter |
+| † Seeds draw indexes, cold leaders, a stock of segments and scaled units. They damage indexes, and compare the states that come of them. A notice that asks for a bug report fails a seed | New parts | Stricter. The fixed seeds must meet six more kinds of event. Scripts keep no stock unless they ask, so that they stage what they did |
+| The model's variants with rosters have seeds of their own | New rules | Sound. No seed of an older variant has changed |
+| † With rosters, the model tears no roster from its term. It skips one check of an outage if the three are the leader's trio. Two new variants may refuse with a trio on record | A roster is saved with its term. The variants are designs that were only tried | Sound. Older variants are judged as before. The new S7 is stricter |
+| `failover`'s `one-returns-damaged` no longer moves the leadership into the rack. `leader-returns-damaged` is the old scenario | The cluster now places its leader, and `move-leader` overrides that | **Looser** under the old name, so its figures do not compare with earlier ones. The test in `drills.rs` still names only `one-returns-damaged`, so it no longer runs the old scenario. It should run both |
+| Its limit is 2,700 ms for 1,000, and that of `leaders-rack-silent` 4,700 for 400. † The old scenario's is 4,700 for 1,000 | The old limits date from before commits had to age, and no build has met them since | **Looser,** as [L1's fix](../../docs/results/promises.md#what-a-fix-cost) chose. They are new limits, and not the old ones met. No test judges them. `rack-silent` keeps its 400, and [the results](../../docs/results/failover.md) show the old limits |
+| † `failover` demands that the leader before the failure is the one that it saw after founding | It no longer always names the leader | Sound, but it also passes if it sees none both times |
+| † The rack drill asks at most 500 returning nodes a second for their status | Thousands of questions a second slowed the recovery | Sound. The clients time the first write and the full rate. The time to be whole can only come out later. But the machine has less to do, so compare two builds only with the same lab |
+| † The rack drill watches whether the full rate lasts, and when returning nodes serve watches | New figures | Stricter. Its outcomes, its damage and its test of the full rate are the same. A fall, or a full rate that never returns, fails it only with `--must-last`. A node that serves no watch does not |
+| The rack drills of `drills.rs` pass `--lasting 3s` | The default is 30 s, and they never watched that | Sound. No assertion was removed, and one drill has more |
+| The script `loading_makes_up_for_what_the_clients_take`, the two unit tests of `head_start.rs` and the planted bug `loading-has-no-head-start` are gone. The two scripts `catching_up/a_loading_follower_*`, three planted bugs and three tests of the schedule replace them | They demanded that a loading read ahead of the budget, which [starved the log](../a-follower-returns.md) | Stricter about bytes, and **looser** about time. The old unit test demanded that clients do not slow a loading. On a full disk they now do: beside clients who take 90%, it gets 10%. That part of [H100](../bugs/h100-a-follower-loads-slowly.md) is back, by choice. The test of the refund takes for granted that the disk has room |
+| Two tests of the schedule expect the scrubber to get two thirds of what is left, where they expected half | That is the new rule | Sound. The other shares are the same |
+| H26's link is slower, 1,500 ms for 1,100 | With other dice its script had begun to pass | **Not as strict.** It now fails because a survey never ends over such a link, and not because of trimming. That fault is unexplained, and needs a page of its own. [H26](../bugs/h26-trimmed-faster-than-fetched.md) needs a script that fails for its own reason |
+| H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow_disk`. `holes_that_are_filled_out_of_order_cost_no_neighbour` demands a single use of the journal | H101 is fixed | Stricter. The commands are the same |
+| † Two scripts of K5 moved from the open bugs to `recovery/` | L80 and L81 are fixed | Stricter. They stage the same, and then also read the write |
+| `one_long_outage_does_not_hurry_a_rack` looks a second time, 1.5 s later, for writes to be taken | Three that have lost their leader now elect by votes that age after the repair, where permits aged during it ([why](../rosters.md#what-it-costs)) | **Looser** in time. It records a real cost of rosters. The returning node must serve as early as before |
+| That script and `a_lease_counts_from_its_reply` tell n1 to go on leading | It would leave its rack, and they would no longer stage their cases | Sound. The lease's bounds are the same, but hold only if the leader stays |
+| `permits_age_while_two_nodes_are_repaired` runs at version 1, and seven more scripts have a copy that does | Only version 1 has that rule. The copies keep its other rules tested | Sound for version 1. Version 2 has the cost above |
+| The planted bug `any-log-denies` is left to the survey's unit tests, and `unaged-return` to the scripts of version 1 | With rosters no script catches the first. The second is in version 1's code | The second is sound. The first is **looser:** the scripts of row 2a no longer show that rule. One should have a copy at version 1 |
+| † Other planted bugs follow lines that have moved | | Sound. Only H100's is gone |
+| `a_former_voter_is_waited_for` and `a_second_look_finds_one_copy_of_the_metadata` found their clusters with `verify-full` | Each needs its damage to be found by the start itself, which now leaves commits for later | Sound. Their expected output is the same. Neither shows what the default start does with that damage |
+| `damage_before_a_checkpoint_is_not_skipped` waits until n5 holds the entry, and not for 5 s after it is proven | It is now proven sooner, and had not fetched the entry that the script goes on to ruin | Sound. That wait only stages the case, and the expected output is the same |
+| `row2_three_serving_nodes` looks after 500 ms, not 1 s | At 1 s the leader is just noticing that two are gone, so the line changed with every draw of the dice | Sound. The node must recover sooner, and the last look is at 3 s as before |
+| In `a_huge_batch_puts_a_failover_off_by_12_s_at_most`, two followers suspect the leader, and not three | The third has voted by then | Sound. The times are the same, and the write must still be acknowledged |
+| `a_slow_leader_makes_way_once` prints 25 ms for 34 | Other dice | Sound |
+| † `a_slow_clock_is_not_blamed_for_a_late_commit` and `many_finds_of_old_damage_hold_up_no_write` look for "alone", and not for "permits" | The leader's words have changed | Sound. With the old words they could not fail |
+| † The unit tests of records and quorums follow the new types | Rosters | Sound. Every assertion is still there |
+| In the store's test of watches, the stand-in for the log serves a catch-up that begins at the very revision of a compaction | It took that for trimmed, which the real log does not. Only a cold store sent a watcher there | Sound. No assertion changed |
+| The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble | Sound. No assertion changed |
+| Version 1's shape of `Skipped` names `Spans`, a transparent wrapper of the same list. † Version 2's shapes have changed | The set is now used elsewhere too. Version 2 has rosters and indexes | Sound for version 1, whose pinned bytes are the same. Sound for version 2 only because no release has it |
+| † The tests of a fleet, and of a response too large to forward, each have one more assertion | | Stricter |
