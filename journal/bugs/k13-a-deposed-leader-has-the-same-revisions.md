@@ -13,4 +13,7 @@ The old leader's writes are then committed, with revisions that clients saw for 
 - No acknowledgement until the election has aged, which adds W. `--survive-power-loss-of all` does that.
 
 **Test,** expected to fail: [`k13_a_deposed_leader_has_the_same_revisions`](../../crates/sim/open-bugs/k13_a_deposed_leader_has_the_same_revisions).
-After an excused lost write, the simulator's seeds now pass over the entries of leaderships that had committed and been followed by another. All later entries are judged as before.
+After an excused lost write, the simulator's seeds now pass over what leaders of earlier terms had already written. All later entries are judged as before.
+
+**A kindred case, seen only in the model** (`Roster` seed 5,113,145). A blackout takes the first writes after an earlier blackout, and most voters also lose all their metadata. Nothing then shows the first leap of the term, so the second is the same.
+The two gaps differ by the time between them, so a revision could be used twice if the writes outran that, or the clock went back. The model's checker forgives the repeated leap, and no script stages it.

@@ -35,3 +35,4 @@ and a file of its own.
 
 - **`recover` may refuse again and again with "most members could not store the checkpoint".** In a usual seed on a draft, three of five were present, and each of two checkpoints had a zeroed chunk on the only member that held it. The copying never ended, and the words blame the disks' room. Nothing is given up, and the message names `--accept-few-copies`, which was not tried.
 - **The model lets a lone voter use a leap twice** (`caulk-model trace SkipsHistory 69756 strict` at b8465197). It leaps, commits, and loses power together with its metadata. The real node reports a loss when a lone voter has no metadata, so the model is probably too lenient.
+- **A survey may never end over a round trip of more than 2 s.** H26's script shows that, before it comes to its own case.

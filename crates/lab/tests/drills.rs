@@ -90,7 +90,7 @@ fn the_failover_benchmark_gets_right_answers() -> Result<()> {
     if !can_stage(&[Need::SocketFilters]) {
         return Ok(());
     }
-    let scenarios = "leaders-rack-silent,one-returns-damaged,partitions,busy-machine";
+    let scenarios = "leaders-rack-silent,one-returns-damaged,leader-returns-damaged,partitions,busy-machine";
     let small = "--runs 1 --rate 200 --watch 1s --partitions 12+13+14 --busy-clusters 1 --busy-for 1s";
     let (_, printed, report) = lab_whether_it_succeeds(&format!("failover --scenarios {scenarios} {small}"))?;
     assert_eq!(
@@ -99,7 +99,7 @@ fn the_failover_benchmark_gets_right_answers() -> Result<()> {
         "{printed}"
     );
     let lengths = [&report["cases"], &report["busy_machine"]["clusters"], &report["problems"]];
-    assert_eq!(lengths.map(|list| list.as_array().map(Vec::len)), [Some(3), Some(1), Some(0)], "{printed}");
+    assert_eq!(lengths.map(|list| list.as_array().map(Vec::len)), [Some(4), Some(1), Some(0)], "{printed}");
     Ok(())
 }
 

@@ -102,4 +102,9 @@ impl Oracle {
         entries.reverse();
         entries
     }
+
+    /// Every entry so far of a lower term than this.
+    pub fn written_before(&self, term: caulk_consensus::Term) -> impl Iterator<Item = EntryId> {
+        self.ledger.ids().filter(move |id| id.leader_id.term < term)
+    }
 }

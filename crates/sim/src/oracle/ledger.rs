@@ -56,6 +56,10 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    pub fn ids(&self) -> impl Iterator<Item = EntryId> {
+        self.entries.values().map(|entry| entry.id)
+    }
+
     pub fn new(cluster: ClusterId) -> Ledger {
         let (entries, committed, committers, checkpoints) = Default::default();
         Ledger {

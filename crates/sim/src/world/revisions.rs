@@ -15,8 +15,8 @@ use std::collections::BTreeSet;
 pub struct Revisions {
     judged: BTreeSet<(LeaderId, Index)>,
     highest: Revision,
-    /// K13: leaderships that a later one had followed when the histories parted. What they wrote last cannot be given other revisions.
-    deposed: BTreeSet<LeaderId>,
+    /// K13: what deposed leaders had written when the histories parted. It cannot be given other revisions.
+    deposed: BTreeSet<(LeaderId, Index)>,
     /// How many of them went to writes.
     pub writes: u64,
 }
@@ -34,7 +34,7 @@ impl Revisions {
             {
                 let (revision, used) = (effects.revision(), self.highest);
                 require!(
-                    revision > used || self.deposed.contains(&entry.id.leader_id),
+                    revision > used || self.deposed.contains(&(entry.id.leader_id, entry.id.index)),
                     "revisions are used again: {:?} has {revision:?}, after {used:?}",
                     entry.id
                 );
@@ -51,9 +51,8 @@ impl World {
     pub fn allow_for_deposed_leaders(&mut self) -> Check {
         self.judge_revisions_alone()?;
         let newest = self.oracle.newest_commit().leader_id.term;
-        let revisions = self.eras().revisions_alone.get_or_insert_default();
-        revisions.deposed =
-            revisions.judged.iter().map(|&(id, _)| id).filter(|id| id.term < newest).collect();
+        let deposed = self.oracle.written_before(newest).map(|id| (id.leader_id, id.index)).collect();
+        self.eras().revisions_alone.get_or_insert_default().deposed = deposed;
         Ok(())
     }
 
