@@ -450,7 +450,7 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | `damage_before_a_checkpoint_is_not_skipped` waits until n5 holds the entry, and not for 5 s after it is proven | It is now proven sooner, and had not fetched the entry that the script goes on to ruin. The expected output is the same | |
 | In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | |
 | The model forgives a second leap to the same term, if most voters have lost their terms and none has the first | `Roster` seed 5,113,145 and `SkipsHistory` seed 69,756. Nothing is left that could show the first leap | **Looser,** after those failures, and for every variant. The condition is narrow, and it forgives no lost write. But the revisions may then be used twice. That needs a bug's page, a place among the limits, and a test that is expected to fail. Nothing counts how often it forgives |
-| After an excused lost write, seeds no longer judge the revisions in a deposed leader's entries | Usual seed 1370 met [K13](../bugs/k13-a-deposed-leader-has-the-same-revisions.md), which no recovery can prevent. Its own script still fails | **Looser,** and wider than K13. It passes every entry of an earlier leadership, whenever that was written. A leader can now keep its term, so it should pass only those from before the power loss. It has no ceiling |
+| After an excused lost write, seeds no longer judge the revisions in a deposed leader's entries | Usual seed 1370 met [K13](../bugs/k13-a-deposed-leader-has-the-same-revisions.md), which no recovery can prevent. Its own script still fails | **Looser,** by K13. At first it passed every entry of an earlier leadership. It now passes only those that were written when the loss showed. It has no ceiling of its own |
 | The oracle lets a wiped member serve without entries that its earlier directory had, if its checkpoint stands for them | That is the new rule of R9 | Sound. What is ruined on the new directory counts as before. With no leader it is allowed less than other members. The checks for lost writes are the same |
 | The oracle lets a node strike out a trio that alone holds a commit, if its floor reaches that commit. It also demands that three elect no sooner than W after their term began | Rosters. At version 1 the first is as it was | Sound, and the second is stricter. A node denies only targets from its floor on, and those reach the commit. The planted bug `no-trio-floor` guards that |
 | The oracle judges a leader that goes on in its term by its log before that step | It may propose in the same step, before anything is written | Sound. The earlier end is no later, so it can only find more that is lacking |
@@ -459,7 +459,7 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | † Seeds draw indexes, cold leaders, a stock of segments and scaled units. They damage indexes, and compare the states that come of them. A notice that asks for a bug report fails a seed | New parts | Stricter. The fixed seeds must meet six more kinds of event. Scripts keep no stock unless they ask, so that they stage what they did |
 | The model's variants with rosters have seeds of their own | New rules | Sound. No seed of an older variant has changed |
 | † With rosters, the model tears no roster from its term. It skips one check of an outage if the three are the leader's trio. Two new variants may refuse with a trio on record | A roster is saved with its term. The variants are designs that were only tried | Sound. Older variants are judged as before. The new S7 is stricter |
-| `failover`'s `one-returns-damaged` no longer moves the leadership into the rack. `leader-returns-damaged` is the old scenario | The cluster now places its leader, and `move-leader` overrides that | **Looser** under the old name, so its figures do not compare with earlier ones. The test in `drills.rs` still names only `one-returns-damaged`, so it no longer runs the old scenario. It should run both |
+| `failover`'s `one-returns-damaged` no longer moves the leadership into the rack. `leader-returns-damaged` is the old scenario | The cluster now places its leader, and `move-leader` overrides that | **Looser** under the old name, so its figures do not compare with earlier ones. The test in `drills.rs` runs both |
 | Its limit is 2,700 ms for 1,000, and that of `leaders-rack-silent` 4,700 for 400. † The old scenario's is 4,700 for 1,000 | The old limits date from before commits had to age, and no build has met them since | **Looser,** as [L1's fix](../../docs/results/promises.md#what-a-fix-cost) chose. They are new limits, and not the old ones met. No test judges them. `rack-silent` keeps its 400, and [the results](../../docs/results/failover.md) show the old limits |
 | † `failover` demands that the leader before the failure is the one that it saw after founding | It no longer always names the leader | Sound, but it also passes if it sees none both times |
 | † The rack drill asks at most 500 returning nodes a second for their status | Thousands of questions a second slowed the recovery | Sound. The clients time the first write and the full rate. The time to be whole can only come out later. But the machine has less to do, so compare two builds only with the same lab |
@@ -473,7 +473,7 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | `one_long_outage_does_not_hurry_a_rack` looks a second time, 1.5 s later, for writes to be taken | Three that have lost their leader now elect by votes that age after the repair, where permits aged during it ([why](../rosters.md#what-it-costs)) | **Looser** in time. It records a real cost of rosters. The returning node must serve as early as before |
 | That script and `a_lease_counts_from_its_reply` tell n1 to go on leading | It would leave its rack, and they would no longer stage their cases | Sound. The lease's bounds are the same, but hold only if the leader stays |
 | `permits_age_while_two_nodes_are_repaired` runs at version 1, and seven more scripts have a copy that does | Only version 1 has that rule. The copies keep its other rules tested | Sound for version 1. Version 2 has the cost above |
-| The planted bug `any-log-denies` is left to the survey's unit tests, and `unaged-return` to the scripts of version 1 | With rosters no script catches the first. The second is in version 1's code | The second is sound. The first is **looser:** the scripts of row 2a no longer show that rule. One should have a copy at version 1 |
+| The planted bug `any-log-denies` is left to the survey's unit tests, and `unaged-return` to the scripts of version 1 | With rosters no script catches the first. The second is in version 1's code | The second is sound. The first is **looser:** the scripts of row 2a no longer show that rule. Copies of all seven at version 1 do not catch it either |
 | † Other planted bugs follow lines that have moved | | Sound. Only H100's is gone |
 | `a_former_voter_is_waited_for` and `a_second_look_finds_one_copy_of_the_metadata` found their clusters with `verify-full` | Each needs its damage to be found by the start itself, which now leaves commits for later | Sound. Their expected output is the same. Neither shows what the default start does with that damage |
 | `damage_before_a_checkpoint_is_not_skipped` waits until n5 holds the entry, and not for 5 s after it is proven | It is now proven sooner, and had not fetched the entry that the script goes on to ruin | Sound. That wait only stages the case, and the expected output is the same |
@@ -486,3 +486,4 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble | Sound. No assertion changed |
 | Version 1's shape of `Skipped` names `Spans`, a transparent wrapper of the same list. † Version 2's shapes have changed | The set is now used elsewhere too. Version 2 has rosters and indexes | Sound for version 1, whose pinned bytes are the same. Sound for version 2 only because no release has it |
 | † The tests of a fleet, and of a response too large to forward, each have one more assertion | | Stricter |
+| A node may skip a ruined entry that it was writing as it crashed, and that its memo does not have | Usual seed 5: the node crashed between the write and its memo, the block went bad, and the next start cleared it as lying past its log. It later served from a checkpoint that stands for the entry | |

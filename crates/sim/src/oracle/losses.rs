@@ -131,7 +131,11 @@ impl Oracle {
                 self.nodes[member].torn_unseen = self.nodes[member].torn_unseen.max(entry.id.term_index());
             }
             if is_damage && !self.nodes[member].overlooked.contains(&entry.id) {
-                self.nodes[member].ruined.push(entry.clone());
+                let known = &mut self.nodes[member];
+                known.ruined.push(entry.clone());
+                known
+                    .cut_short
+                    .extend(Some(entry.id).filter(|id| !known.unproven && id.term_index() > known.reached));
             }
             let (dropped, destroyed) =
                 (fate.dropped || is_silent, fate.destroyed || is_damage || is_ambiguous);

@@ -117,6 +117,8 @@ struct NodeHistory {
     /// Entries that it said it lacked, while their bytes lay beyond a dropped write. It may skip those (R9), and so loses nothing if
     /// those bytes rot before it has fetched all that it skipped.
     overlooked: Vec<EntryId>,
+    /// Ruined entries that it was writing as it crashed. If its memo does not have them, it has never answered for them, and may skip them.
+    cut_short: Vec<EntryId>,
     /// It has yet to serve on the earlier directory that it was put on, which shows no sign of having held those.
     ruined_unseen: bool,
     /// The files of metadata that were put back from backups.
@@ -416,11 +418,16 @@ impl Oracle {
         known.may_be_learner &=
             !status.proven || status.counters.recoveries == seen.before.counters.recoveries;
         known.end_hidden |= known.may_be_learner && !status.proven;
+        if status.proven && status.counters.recoveries == 0 {
+            known.cut_short.retain(|id| id.term_index() > seen.end.term_index());
+        }
         let (mut ruined, mut is_new) = (Vec::new(), false);
         if status.state == State::Serving {
             known.in_old_memo = TermIndex::default();
             let gone = std::mem::take(&mut known.gone_with_directory);
             (ruined, is_new) = (std::mem::take(&mut known.ruined).split_off(gone), gone > 0);
+            let cut_short = std::mem::take(&mut known.cut_short);
+            ruined.retain(|entry| !cut_short.contains(&entry.id));
             if std::mem::take(&mut known.ruined_unseen) || known.has_lied {
                 ruined.clear();
             }
