@@ -39,6 +39,9 @@ pub struct Metadata {
     pub commit: EntryId,
     /// Oldest first.
     pub checkpoints: Vec<Checkpoint>,
+    /// The highest commit beyond `synced_to` that the node has passed on to a client, so that a loss which that shows outlasts a reboot. It follows the record.
+    #[serde(skip)]
+    pub passed_on: TermIndex,
 }
 
 impl Metadata {
@@ -58,6 +61,7 @@ impl Metadata {
             trim: EntryId::GENESIS,
             commit: EntryId::GENESIS,
             checkpoints: Vec::new(),
+            passed_on: TermIndex::default(),
         }
     }
 

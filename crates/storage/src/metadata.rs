@@ -125,7 +125,8 @@ pub fn read_file(disk: &dyn Disk, file: &dyn File, copy: usize) -> io::Result<Op
     let bytes = envelope::read(file, 0, disk.block_bytes())?.unwrap_or_default();
     let opened = envelope::open_with_rest::<MetadataFile>(Purpose::MetadataFile { copy }, &bytes);
     let Some((version, mut stored, rest)) = opened else { return Ok(None) };
-    stored.metadata.hard_state.aged_logs = postcard::from_bytes(rest).unwrap_or_default();
+    (stored.metadata.hard_state.aged_logs, stored.metadata.passed_on) =
+        postcard::from_bytes(rest).unwrap_or_default();
     let copied = !file.origin()?.may_be(stored.origin) || subvolume::is_elsewhere(disk, stored.directory)?;
     Ok(Some(Copy { number: copy, version, stored, copied, overlong: false, length: bytes.len() as u64 }))
 }
@@ -345,11 +346,12 @@ impl Writer {
         order
     }
 
-    /// From version 2, how far the voters' logs have aged follows the record, if that makes the file no longer.
+    /// How far the voters' logs have aged, and the commit that was passed on, follow the record if that makes the file no longer.
     fn seal(&self, copy: usize, length: u64) -> Vec<u8> {
-        let (purpose, logs) = (Purpose::MetadataFile { copy }, &self.stored.metadata.hard_state.aged_logs);
-        if !logs.is_empty() && envelope::unpadded_length(&(&self.stored, logs)) <= length {
-            envelope::seal_at(self.version, purpose, &(&self.stored, logs), length)
+        let (purpose, metadata) = (Purpose::MetadataFile { copy }, &self.stored.metadata);
+        let whole = (&self.stored, &metadata.hard_state.aged_logs, metadata.passed_on);
+        if envelope::unpadded_length(&whole) <= length {
+            envelope::seal_at(self.version, purpose, &whole, length)
         } else {
             envelope::seal_at(self.version, purpose, &self.stored, length)
         }

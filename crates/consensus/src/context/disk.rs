@@ -221,6 +221,7 @@ impl Context {
                 Some(written) if chain.contains(written) => chain.up_to(written),
                 Some(written) => Chain::at(written),
             };
+        let named = synced_to.end().term_index();
         // Until a checkpoint has aged, a power loss could still take it, so the next boot must read it again.
         let durable = |checkpoint: &Checkpoint| match checkpoint.stage {
             Stage::Verified { .. } => Checkpoint { stage: Stage::Written, ..*checkpoint },
@@ -240,6 +241,7 @@ impl Context {
             trim: self.log.trim(),
             commit: self.log.commit(),
             checkpoints: self.log.checkpoints().iter().map(durable).collect(),
+            passed_on: Some(self.passed_on).filter(|&it| it > named).unwrap_or_default(),
         })
     }
 

@@ -80,6 +80,8 @@ pub(crate) struct Context {
     /// R6: the highest entry that this machine knows to have been written, from the memo of a directory that is gone, or from
     /// an answer that it passed on to a client. It may be all that is left of a commit.
     pub remembered: TermIndex,
+    /// The same, but only what is surely a commit. The metadata has that too.
+    pub passed_on: TermIndex,
     /// What the node around consensus says of itself. What depends on the log is filled in when it is sent.
     pub fitness: Fitness,
     pub loaded: Loaded,
@@ -114,6 +116,7 @@ impl Context {
             keeps_place_until: Time::ZERO,
             asked_to_lead_in: None,
             remembered: TermIndex::default(),
+            passed_on: TermIndex::default(),
             fitness,
             loaded: Loaded::No,
             can_grow: true,

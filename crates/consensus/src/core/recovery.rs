@@ -63,7 +63,7 @@ impl Consensus {
         .with_skipped(start.skipped);
         log.set_unread(found.unread);
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
-        cx.remembered = start.remembered;
+        (cx.remembered, cx.passed_on) = (start.remembered.max(start.passed_on), start.passed_on);
         // Nothing tells how long ago that was, or whether the disk has lost power since.
         if was_retracting && start.proven.is_none() {
             cx.retract(start.evidence.written_at_least);
@@ -200,6 +200,7 @@ impl Consensus {
     /// The process has been told that `commit` is committed, and may have told a client.
     pub fn remember(&mut self, commit: TermIndex) {
         self.cx.remembered = self.cx.remembered.max(commit);
+        self.cx.passed_on = self.cx.passed_on.max(commit);
     }
 
     /// This boot searched the disk thoroughly. A `loss` from before it stands until there is a target.
@@ -408,7 +409,7 @@ impl Consensus {
             self.raise_term(self.cx.term().next_epoch());
         }
         // A target has every commit.
-        self.cx.remembered = TermIndex::default();
+        (self.cx.remembered, self.cx.passed_on) = Default::default();
         self.cx.hard.spend_vote();
         self.cx.peers.forget_reported_losses();
         self.cx.out.tell(Event::Decided { target: target.chain.end(), grounds: target.grounds });

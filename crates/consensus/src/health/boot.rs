@@ -58,6 +58,7 @@ pub struct Start {
     pub seen_term: Term,
     /// The highest entry that the memo names, if the disk cannot answer for it.
     pub remembered: TermIndex,
+    pub passed_on: TermIndex,
     /// The history up to `evidence.written_at_least`.
     pub synced_to: Chain,
     pub configurations: Configurations,
@@ -123,6 +124,7 @@ pub fn weigh(config: &Config, found: &Found) -> Start {
         evidence,
         seen_term: remembered_term.max(hard_state.records.floor.term),
         remembered: found.memo.as_ref().map(remembered).unwrap_or_default(),
+        passed_on: metadata.passed_on,
         hard_state,
         synced_to: metadata.synced_to,
         configurations,
