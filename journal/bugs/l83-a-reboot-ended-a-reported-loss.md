@@ -6,7 +6,7 @@
 
 **Cause.** Only the machine's memory had the commit that was passed on.
 
-**Fix.** Each save of the metadata has it too, in its padding. Every member saves when it searches its disk again, and no loss is reported before that. So it costs no sync.
-A member whose disk takes no writes at all still forgets at a reboot. So does one that was restarted between passing the commit on and its next save.
+**Fix.** Each save of the metadata has it too, in its padding. A member that tells a survey of a commit which its log lacks saves soon.
+One whose disk takes no writes at all still forgets at a reboot. So does one that was restarted between passing the commit on and its next save.
 
 **Test.** Script `memos/a_reboot_does_not_end_a_reported_loss`. Planted bug `a-reboot-ends-a-loss`.

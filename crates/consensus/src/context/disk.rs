@@ -144,6 +144,14 @@ impl Context {
         is_new
     }
 
+    /// R6: a survey is about to be told of a commit that the log lacks, which may show a loss.
+    pub fn save_what_was_passed_on(&mut self) {
+        if self.passed_on > self.saved_passed_on.max(self.log.end().term_index()) {
+            self.saved_passed_on = self.passed_on;
+            self.schedule.save_soon(self.now);
+        }
+    }
+
     pub fn learn_trim(&mut self, trim: EntryId) {
         if self.log.learn_trim(trim) {
             self.schedule.save_soon(self.now);

@@ -82,6 +82,8 @@ pub(crate) struct Context {
     pub remembered: TermIndex,
     /// The same, but only what is surely a commit. The metadata has that too.
     pub passed_on: TermIndex,
+    /// The last of those that has called for a save.
+    saved_passed_on: TermIndex,
     /// What the node around consensus says of itself. What depends on the log is filled in when it is sent.
     pub fitness: Fitness,
     pub loaded: Loaded,
@@ -117,6 +119,7 @@ impl Context {
             asked_to_lead_in: None,
             remembered: TermIndex::default(),
             passed_on: TermIndex::default(),
+            saved_passed_on: TermIndex::default(),
             fitness,
             loaded: Loaded::No,
             can_grow: true,

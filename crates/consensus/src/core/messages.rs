@@ -95,6 +95,7 @@ impl Consensus {
             Request::Survey { .. } if !self.health.is_proven() && cx.now < self.quiet_until => None,
             Request::Survey { loss, .. } => {
                 cx.peers.report_loss(from, loss, cx.now + cx.config.election_timeout * 3);
+                cx.save_what_was_passed_on();
                 Some(self.answer().into())
             }
             _ if cx.is_halted() => None,
