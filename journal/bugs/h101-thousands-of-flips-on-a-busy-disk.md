@@ -1,6 +1,6 @@
 # H101: thousands of flipped bits on a busy disk kept a node from voting for over 30 s
 
-**Status: fixed.** This was left of [H93](h93-each-flipped-bit-cost-its-own-syncs.md). The audit's `long-log-flips` showed it.
+**Status: open.** This was left of [H93](h93-each-flipped-bit-cost-its-own-syncs.md). The audit's `long-log-flips` showed it.
 
 **How it shows.** Three nodes lose power, and one returns with 3,000 flipped bits in 500 MB of log. On a machine that was twice overloaded, it was whole after 35 s, where it had taken 58 s. No write is taken meanwhile. Nothing is lost.
 
@@ -40,4 +40,6 @@ so that the node would vote as soon as what it had found was repaired. That woul
 
 **What is left.** The time still grows with the damage, and with the log that has to be read: at a node's share of a full machine, 500 MB alone take 25 s. The 30 s of promise 5 begin once the node is healthy.
 
-**Tests.** The script [`scattered_flips_on_a_slow_disk`](../../crates/sim/scripts/regressions/scattered_flips_on_a_slow_disk), and `holes_that_are_filled_out_of_order_cost_no_neighbour` in `crates/storage/src/tests/many_holes.rs`.
+[Rosters](../rosters.md#what-it-costs) then took part of the gain back, where the leader is lost too. Votes age only after the repair, so the script's node serves after 25.5 s, and the first write comes after 31 s.
+
+**Tests.** Expected to fail: [`h101_scattered_flips_on_a_slow_disk`](../../crates/sim/open-bugs/h101_scattered_flips_on_a_slow_disk). At version 1, the script [`scattered_flips_on_a_slow_disk`](../../crates/sim/scripts/regressions/scattered_flips_on_a_slow_disk), and `holes_that_are_filled_out_of_order_cost_no_neighbour` in `crates/storage/src/tests/many_holes.rs`.

@@ -174,8 +174,12 @@ impl Applier {
     }
 
     pub fn progress(&self) -> Option<LoadProgress> {
-        let warming = self.warmer.as_ref().zip(self.state());
-        self.meter.progress().or(warming.map(|(warmer, state)| warmer.progress(state.store.bytes())))
+        // The replay after an index and the reading of its values go on side by side.
+        let both = self.meter.progress().into_iter().chain(self.warmer.as_ref().map(Warmer::progress));
+        both.reduce(|a, b| LoadProgress {
+            read_bytes: a.read_bytes + b.read_bytes,
+            total_bytes: a.total_bytes + b.total_bytes,
+        })
     }
 
     pub fn deadline(&self) -> Time {
@@ -300,7 +304,14 @@ impl Applier {
         out.push(Output::Notice { level: Level::Info, text });
         out.starts_from_index += 1;
         let withholds_writes = config.reads_before_writing(unread_bytes);
-        self.warmer = Some(Warmer::new(last.at, cold.absent, owed, withholds_writes, self.leads.clone()));
+        self.warmer = Some(Warmer::new(
+            last.at,
+            cold.store.bytes(),
+            cold.absent,
+            owed,
+            withholds_writes,
+            self.leads.clone(),
+        ));
         self.adopt(State::new(cold.store, last.at, config.io_unit_bytes));
         self.index.resume(last);
         self.go_on_unseen(config, replica, out);

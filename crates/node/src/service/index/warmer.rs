@@ -35,6 +35,8 @@ pub(in crate::service) struct Warmer {
     sweep_at: Time,
     /// How many values were absent at first, and after the last job.
     counts: (usize, usize),
+    /// The size of the state that was loaded.
+    bytes: u64,
     /// For commands that want few values, and for those that want many.
     lanes: [Lane; 2],
     /// A job's result is this warmer's if it has the same.
@@ -83,6 +85,7 @@ enum Work {
 impl Warmer {
     pub fn new(
         loaded_at: EntryId,
+        bytes: u64,
         absent: Vec<Record>,
         owed: Option<(EntryId, Store)>,
         withholds_writes: bool,
@@ -91,6 +94,7 @@ impl Warmer {
         let sought = Sought::new(absent);
         Warmer {
             loaded_at,
+            bytes,
             withholds_writes,
             leads,
             counts: (sought.len(), sought.len()),
@@ -112,9 +116,9 @@ impl Warmer {
         self.warmth
     }
 
-    /// Reckoned as if all the values of a state of so many `bytes` were equally large.
-    pub fn progress(&self, bytes: u64) -> LoadProgress {
-        let (all, left) = self.counts;
+    /// Reckoned as if all the values were equally large.
+    pub fn progress(&self) -> LoadProgress {
+        let Warmer { counts: (all, left), bytes, .. } = *self;
         LoadProgress { read_bytes: bytes / all.max(1) as u64 * (all - left) as u64, total_bytes: bytes }
     }
 
