@@ -1,14 +1,15 @@
 //! The bytes of the three types that version 2 changes: the records, an attendance, and the conditions of a promise.
 //!
 //! In version 1 each begins with a `bool` or an `Option`, and so with 0 or 1. In version 2 each begins with 2. So they are
-//! read as enums of three variants, and whatever holds one is the same in both versions.
+//! read as enums of three variants, and whatever holds one is the same in both versions. `caulk recover` gets the records as JSON,
+//! which has names, and so no such likeness.
 
 use super::permits::{Absence, Permits};
 use crate::records::{Mark, Roster};
 use crate::{Member, Members, TermIndex, Version, records};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 struct Records {
     has_every_permit: bool,
     permits: Vec<Members>,
@@ -24,6 +25,13 @@ enum AnyRecords {
     Second(#[serde(with = "records::Records")] records::Records),
 }
 
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum NamedRecords {
+    First(Records),
+    Later(AnyRecords),
+}
+
 impl Serialize for records::Records {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Some(Permits { trios, absence }) = self.permits.clone() else {
@@ -36,7 +44,24 @@ impl Serialize for records::Records {
 
 impl<'de> Deserialize<'de> for records::Records {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(match AnyRecords::deserialize(deserializer)? {
+        let any = match deserializer.is_human_readable() {
+            false => AnyRecords::deserialize(deserializer)?,
+            true => match NamedRecords::deserialize(deserializer)? {
+                NamedRecords::First(Records {
+                    has_every_permit,
+                    permits,
+                    absence,
+                    mark,
+                    promised_at_most,
+                }) => {
+                    let any =
+                        if has_every_permit { AnyRecords::EveryPermit } else { AnyRecords::SomePermits };
+                    any(permits, absence, mark, promised_at_most)
+                }
+                NamedRecords::Later(any) => any,
+            },
+        };
+        Ok(match any {
             AnyRecords::SomePermits(trios, absence, mark, floor) => {
                 Permits { trios, absence }.into_records(false, floor, mark)
             }
