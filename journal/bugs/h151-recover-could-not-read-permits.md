@@ -1,6 +1,6 @@
 # H151: `recover` could not read the answers of members at version 1
 
-**Status: fixed** before any release had it. S76's test found it.
+**Status: fixed.** No release had it. S76's test found it.
 
 **How it showed.** `caulk recover` said that no member answers, and that an answer made no sense.
 

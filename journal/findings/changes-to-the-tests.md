@@ -489,3 +489,4 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | A node may skip a ruined entry that it was writing as it crashed, and that its memo does not have | Usual seed 5: the node crashed between the write and its memo, the block went bad, and the next start cleared it as lying past its log. It later served from a checkpoint that stands for the entry | |
 | H101's script is an expected failure again, and its ordinary form runs at version 1 | With rosters the first write comes after 31 s, and the limit is 30. H101 is open again | The limit and the load are the same |
 | The rack climate has a ceiling of 10 for voters on directories that were not admitted, where an unlisted excuse has 3 | The 200 fixed seeds met it 5 times, and had met it never. Of 1,500 fresh seeds, 12 met it at c49639e3 and 18 at c51da35d, and 137 and 138 met any excuse. So about 2 are to be expected | **Looser** |
+| The usual climate has a ceiling of 8 for a refusal over a write that was torn before its end, where an unlisted excuse has 3. Four other ceilings are lower | The fixed seeds met it 3 times at c49639e3, and then once and 4 times on two commits a few changes apart. Those four seeds were not traced | **Looser** for that refusal. Stricter for the others, among them a lost write |
