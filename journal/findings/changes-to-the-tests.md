@@ -448,7 +448,7 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | In `a_huge_batch_puts_a_failover_off_by_12_s_at_most`, two followers suspect the leader, and not three | The third has voted by then | |
 | The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble. No assertion changed | |
 | `damage_before_a_checkpoint_is_not_skipped` waits until n5 holds the entry, and not for 5 s after it is proven | It is now proven sooner, and had not fetched the entry that the script goes on to ruin. The expected output is the same | |
-| In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | |
+| In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | **Looser** by one case: users can still meet that cancellation on a wiped member of 0.1. The checks are the same |
 | The model forgives a second leap to the same term, if most voters have lost their terms and none has the first | `Roster` seed 5,113,145 and `SkipsHistory` seed 69,756. Nothing is left that could show the first leap | **Looser,** after those failures, and for every variant. The condition is narrow, and it forgives no lost write. But the revisions may then be used twice. That needs a bug's page, a place among the limits, and a test that is expected to fail. Nothing counts how often it forgives |
 | After an excused lost write, seeds no longer judge the revisions in a deposed leader's entries | Usual seed 1370 met [K13](../bugs/k13-a-deposed-leader-has-the-same-revisions.md), which no recovery can prevent. Its own script still fails | **Looser,** by K13. At first it passed every entry of an earlier leadership. It now passes only those that were written when the loss showed. It has no ceiling of its own |
 | The oracle lets a wiped member serve without entries that its earlier directory had, if its checkpoint stands for them | That is the new rule of R9 | Sound. What is ruined on the new directory counts as before. With no leader it is allowed less than other members. The checks for lost writes are the same |
@@ -486,7 +486,7 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble | Sound. No assertion changed |
 | Version 1's shape of `Skipped` names `Spans`, a transparent wrapper of the same list. † Version 2's shapes have changed | The set is now used elsewhere too. Version 2 has rosters and indexes | Sound for version 1, whose pinned bytes are the same. Sound for version 2 only because no release has it |
 | † The tests of a fleet, and of a response too large to forward, each have one more assertion | | Stricter |
-| A node may skip a ruined entry that it was writing as it crashed, and that its memo does not have | Usual seed 5: the node crashed between the write and its memo, the block went bad, and the next start cleared it as lying past its log. It later served from a checkpoint that stands for the entry | |
-| H101's script is an expected failure again, and its ordinary form runs at version 1 | With rosters the first write comes after 31 s, and the limit is 30. H101 is open again | The limit and the load are the same |
-| The rack climate has a ceiling of 10 for voters on directories that were not admitted, where an unlisted excuse has 3 | The 200 fixed seeds met it 5 times, and had met it never. Of 1,500 fresh seeds, 12 met it at c49639e3 and 18 at c51da35d, and 137 and 138 met any excuse. So about 2 are to be expected | **Looser** |
+| A node may skip a ruined entry that it was writing as it crashed, and that its memo does not have | Usual seed 5: the node crashed between the write and its memo, the block went bad, and the next start cleared it as lying past its log. It later served from a checkpoint that stands for the entry | **Looser,** narrowly. It infers the memo and does not read it. Lost copies are recorded as before, so it hides no lost write |
+| H101's script is an expected failure again, and its ordinary form runs at version 1 | With rosters the first write comes after 31 s, and the limit is 30. H101 is open again | **Looser:** a real regression at version 2 is now an expected failure. The limit and the load are the same |
+| The rack climate has a ceiling of 10 for voters on directories that were not admitted, where an unlisted excuse has 3 | The 200 fixed seeds met it 5 times, and had met it never. Of 1,500 fresh seeds, 12 met it at c49639e3 and 18 at c51da35d, and 137 and 138 met any excuse. So about 2 are to be expected | **Looser,** and raised after a failure. It counts refusals, not lost writes |
 | The usual climate has a ceiling of 8 for a refusal over a write that was torn before its end, where an unlisted excuse has 3. Four other ceilings are lower | The fixed seeds met it 3 times at c49639e3, and then once and 4 times on two commits a few changes apart. Those four seeds were not traced | **Looser** for that refusal. Stricter for the others, among them a lost write |
