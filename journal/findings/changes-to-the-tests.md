@@ -414,41 +414,6 @@ The ceilings, the audit and the older programs in `bug-tests` are the same. A â€
 
 | The change | Why | Verdict |
 |---|---|---|
-| Four scripts in `forced_recovery/` name another voter in an election. In `row2_three_serving_nodes`, the leader has noticed after 1 s that it cannot commit. H26's link is slower, 1,500 ms for 1,100 | L81's messages draw other dice. H26's script had begun to pass by luck | |
-| After an excused lost write, seeds no longer judge the revisions in a deposed leader's entries | Usual seed 1370 met K13, which no recovery can prevent. Its own script still fails | |
-| Two scripts in `away/` about a slow leader print 35 ms for 34, and another voter in an election | Their load has paged reads at old revisions, which run other jobs since H187, and so probably draw other dice. The stories and their outcomes are the same | |
-| `away/permits_age_while_two_nodes_are_repaired` shows the two as `repairing`, not `recovering` | They are now proven before their repair ends. They still take no write until it has | |
-| `a_former_voter_is_waited_for` and `a_second_look_finds_one_copy_of_the_metadata` found their clusters with `verify-full` | Each needs its damage to be found by the start itself, which now leaves commits for later. Their expected output is the same | |
-| The oracle lets a wiped member serve without entries that its earlier directory had, if its checkpoint stands for them | That is the new rule of R9. What is ruined on the new directory counts as before, and with no leader it is allowed less than other members | |
-| Version 1's shape of `Skipped` names `Spans`, a transparent wrapper of the same list | The set is now used elsewhere too. The pinned bytes of the metadata are the same | |
-
-The script `loading_makes_up_for_what_the_clients_take`, the two unit tests of `head_start.rs` and the planted bug `loading-has-no-head-start` are gone. They demanded that a loading read ahead of the budget,
-which is what [starved the log](../a-follower-returns.md). The two scripts `catching_up/a_loading_follower_*` replace them, with three planted bugs and three tests of the schedule. They bound the time and also the bytes.
-They do not demand that a follower load whose every job waits 20 s. Scripts keep no segments in stock unless they ask, so that they stage what they did. Two thirds of the seeds do keep them. Not checked yet.
-
-Two tests of the schedule expect the scrubber to get two thirds of what is left, where they expected half. That is the new rule. Not checked yet.
-| `failover`'s `one-returns-damaged` no longer moves the leadership into the rack. `leader-returns-damaged` is the old scenario | The cluster now places its leader, and `move-leader` overrides that | |
-| Its limit is 2,700 ms for 1,000, and that of `leaders-rack-silent` 4,700 for 400 | The old limits date from before commits had to age, and no build has met them since. These are the present requirements | |
-| `a_lease_counts_from_its_reply` and `one_long_outage_does_not_hurry_a_rack` tell n1 to go on leading | It would leave its rack, and they would no longer stage their cases | |
-| Six scripts name another voter, delay or reason for stepping down | Other dice | |
-| The oracle judges a leader that goes on in its term by its log before that step | It may propose in the same step, before anything is written | |
-| The seeds' check that a follower's recovery forces no election allows one transfer out of a rack that holds a majority | Harsh seeds 9200042 and 10151 met such a transfer, which the recovery had not caused. If it finds no leader, it waits one timeout for the transfer to end. **Looser** for those leaders only | |
-| `row2_three_serving_nodes` looks after 500 ms, not 1 s | At 1 s the leader is just noticing that two are gone, so the line changed with every draw of the dice | |
-| In the store's test of watches, the stand-in for the log serves a catch-up that begins at the very revision of a compaction | It took that for trimmed, which the real log does not. Only a cold store sent a watcher there. No assertion changed | |
-
-H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow_disk`, with the same commands. `holes_that_are_filled_out_of_order_cost_no_neighbour` now also demands a single use of the journal.
-| `one_long_outage_does_not_hurry_a_rack`, `late_append_for_an_abandoned_trio` and `a_tail_with_many_holes_is_repaired_at_once` look a second time, 1.5 to 2.5 s later, for writes to be taken. The returning node must serve as early as before | **Looser in time.** Three that have lost their leader now elect by votes that age after the repair, where permits aged during it ([why](../rosters.md#what-it-costs)) | |
-| `one_long_outage_does_not_hurry_a_rack` looks a second time, 1.5 s later, for writes to be taken. The returning node must serve as early as before | **Looser in time.** Three that have lost their leader now elect by votes that age after the repair, where permits aged during it ([why](../rosters.md#what-it-costs)) | |
-| `permits_age_while_two_nodes_are_repaired` runs at version 1, and seven more scripts have a copy that does | Only version 1 has that rule. The copies keep its other rules tested | |
-| The oracle lets a node strike out a trio that alone holds a commit, if its floor reaches that commit. It also demands that three elect no sooner than W after their term began | Rosters. At version 1 the first is as it was | |
-| Seeds that upgrade at times first leave three or four alone, and cut power during the conversion | To convert permits and away records. Those seeds take another course | |
-| The planted bug `any-log-denies` is left to the survey's unit tests, and `unaged-return` to the scripts of version 1 | With rosters no script catches the first. The second is in version 1's code | |
-| The model forgives a second leap to the same term, if most voters have lost their terms and none has the first | `Roster` seed 5,113,145 and `SkipsHistory` seed 69,756. Nothing is left that could show the first leap | |
-| The model's known seeds for `Roster`'s variants are new | Its rules and scheduler changed. Each variant still fails | |
-| In `a_huge_batch_puts_a_failover_off_by_12_s_at_most`, two followers suspect the leader, and not three | The third has voted by then | |
-| The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble. No assertion changed | |
-| `damage_before_a_checkpoint_is_not_skipped` waits until n5 holds the entry, and not for 5 s after it is proven | It is now proven sooner, and had not fetched the entry that the script goes on to ruin. The expected output is the same | |
-| In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | **Looser** by one case: users can still meet that cancellation on a wiped member of 0.1. The checks are the same |
 | The model forgives a second leap to the same term, if most voters have lost their terms and none has the first | `Roster` seed 5,113,145 and `SkipsHistory` seed 69,756. Nothing is left that could show the first leap | **Looser,** after those failures, and for every variant. The condition is narrow, and it forgives no lost write. But the revisions may then be used twice. That needs a bug's page, a place among the limits, and a test that is expected to fail. Nothing counts how often it forgives |
 | After an excused lost write, seeds no longer judge the revisions in a deposed leader's entries | Usual seed 1370 met [K13](../bugs/k13-a-deposed-leader-has-the-same-revisions.md), which no recovery can prevent. Its own script still fails | **Looser,** by K13. At first it passed every entry of an earlier leadership. It now passes only those that were written when the loss showed. It has no ceiling of its own |
 | The oracle lets a wiped member serve without entries that its earlier directory had, if its checkpoint stands for them | That is the new rule of R9 | Sound. What is ruined on the new directory counts as before. With no leader it is allowed less than other members. The checks for lost writes are the same |
@@ -490,3 +455,4 @@ H101's script moved from the open bugs to `regressions/scattered_flips_on_a_slow
 | H101's script is an expected failure again, and its ordinary form runs at version 1 | With rosters the first write comes after 31 s, and the limit is 30. H101 is open again | **Looser:** a real regression at version 2 is now an expected failure. The limit and the load are the same |
 | The rack climate has a ceiling of 10 for voters on directories that were not admitted, where an unlisted excuse has 3 | The 200 fixed seeds met it 5 times, and had met it never. Of 1,500 fresh seeds, 12 met it at c49639e3 and 18 at c51da35d, and 137 and 138 met any excuse. So about 2 are to be expected | **Looser,** and raised after a failure. It counts refusals, not lost writes |
 | The usual climate has a ceiling of 8 for a refusal over a write that was torn before its end, where an unlisted excuse has 3. Four other ceilings are lower | The fixed seeds met it 3 times at c49639e3, and then once and 4 times on two commits a few changes apart. Those four seeds were not traced | **Looser** for that refusal. Stricter for the others, among them a lost write |
+| In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | **Looser** by one case: users can still meet that cancellation on a wiped member of 0.1. The checks are the same |
