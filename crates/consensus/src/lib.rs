@@ -51,6 +51,7 @@ mod fetch_window;
 mod forced;
 mod hard_state;
 mod health;
+mod keeper;
 mod loaded;
 mod log;
 mod member;
@@ -75,7 +76,8 @@ pub use aged_logs::AgedLogs;
 pub use answer::{Grounds, Loss, LossCause};
 pub use config::Config;
 pub use configuration::{
-    Change, ChangeError, Configuration, DirectoryId, Introduction, MAX_MEMBERS, MAX_VOTERS, MemberInfo, Step,
+    Change, ChangeError, Configuration, DirectoryId, Introduction, KeeperInfo, MAX_KEEPERS, MAX_MEMBERS,
+    MAX_VOTERS, MemberInfo, Step,
 };
 pub use durable::{Found, FoundMemo, Memo, MemoFile, Metadata, Write};
 pub use entry_id::{
@@ -86,6 +88,7 @@ pub use event::{Event, Link, Task};
 pub use forced::{MemberReport, RecoveryPlan, next_era, plan_recovery};
 pub use hard_state::HardState;
 pub use health::Condition;
+pub use keeper::RunId;
 pub use loaded::Loaded;
 pub use log::{
     Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Recent, Skipped,

@@ -6,6 +6,7 @@
 
 use crate::answer::{Answer, Loss};
 use crate::hard_state::Halt;
+use crate::keeper::{Keep, Kept, Tail};
 use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
 use crate::records::{Attendance, Conditions};
 use crate::{
@@ -53,6 +54,10 @@ pub enum Request {
     /// R5: what do you hold, and what may you have promised? `loss` is the sender's verdict so far, so that serving
     /// nodes can report it too.
     Survey { recovery: RecoveryId, loss: Option<Loss> },
+    /// Since version 2: from a candidate to a keeper, which syncs the message's term.
+    KeepTerm,
+    /// Since version 2: from a leader to a keeper.
+    Keep(Box<Keep>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -161,6 +166,10 @@ pub enum Reply {
     },
     /// Since version 2, to a pre-vote: the sender is damaged, and so has no vote. But it would acknowledge a leader's entries.
     WouldAcknowledge,
+    /// Since version 2: to `KeepTerm` and `Keep`.
+    Kept(Box<Kept>),
+    /// Since version 2: from a keeper, to a survey.
+    Tail(Box<Tail>),
 }
 
 impl From<Answer> for Reply {
@@ -342,6 +351,7 @@ impl Message {
                 AppendPayload::Entries(batch) => Some(batch),
                 _ => None,
             },
+            Body::Request { request: Request::Keep(keep), .. } => keep.entries.as_ref(),
             Body::Note(Note::Fetched(FetchResponse::Entries(batch) | FetchResponse::Sequel(batch))) => {
                 Some(batch)
             }
@@ -372,6 +382,7 @@ impl Message {
                 AppendPayload::Entries(batch) => Some(batch),
                 _ => None,
             },
+            Body::Request { request: Request::Keep(keep), .. } => keep.entries.as_mut(),
             Body::Note(Note::Fetched(FetchResponse::Entries(batch) | FetchResponse::Sequel(batch))) => {
                 Some(batch)
             }
@@ -391,7 +402,7 @@ impl Message {
     pub fn tells_what_is_held(&self) -> bool {
         matches!(
             self.body,
-            Body::Reply { reply: Reply::Answer(_) | Reply::AnswerWithAgedLogs(..), .. }
+            Body::Reply { reply: Reply::Answer(_) | Reply::AnswerWithAgedLogs(..) | Reply::Tail(_), .. }
                 | Body::Stale(_)
                 | Body::Note(Note::Fetched(_) | Note::Refused { .. })
         )

@@ -337,6 +337,11 @@ pub enum FoundingError {
          files out first"
     )]
     HasRemains,
+    /// It was started with `--keeper`.
+    #[error(
+        "this node is a keeper; found the cluster with the voters alone, and then run `caulk keeper add`"
+    )]
+    Keeper,
 }
 
 /// What the node asks its driver to do.

@@ -19,6 +19,8 @@ pub struct Config {
     pub lists_existing_cluster: bool,
     /// This member's rack, or whatever else it loses power together with.
     pub rack: Option<String>,
+    /// `--keeper`: it holds only the entries that have not aged, and serves no client.
+    pub is_keeper: bool,
     /// What its program supports. Only the simulator, which plays older and newer programs, has any other than
     /// [`Versions::SUPPORTED`].
     pub versions: Versions,
@@ -172,6 +174,7 @@ impl Config {
             initial_cluster,
             lists_existing_cluster: false,
             rack: None,
+            is_keeper: false,
             versions: Versions::SUPPORTED,
             fsync_window: Duration::from_secs(2),
             survives: Outage::Three,

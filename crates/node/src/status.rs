@@ -1,6 +1,6 @@
 //! What a node says about itself: the body of `GET /status`.
 
-use caulk_consensus::{Version, Versions};
+use caulk_consensus::{KeeperInfo, Version, Versions};
 use serde::{Deserialize, Serialize};
 
 /// The little of a [`Status`] that serving a client depends on. Unlike the whole, it is cheap enough for every step.
@@ -60,6 +60,8 @@ pub struct Status {
     pub directory: Option<String>,
     /// As the end of this node's log has them, or `--initial-cluster` while it has no configuration.
     pub members: Vec<MemberStatus>,
+    /// As the end of this node's log has them. They are not among `members`.
+    pub keepers: Vec<KeeperStatus>,
     /// How far a change of voters has come at the end of its log, if one is under way.
     pub change: Option<ChangeStep>,
     /// It follows the log without counting: it is no voter, or its directory is not yet the one on record.
@@ -230,6 +232,35 @@ impl MemberStatus {
     }
 }
 
+/// What one node knows of a keeper.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct KeeperStatus {
+    /// The name that it was added under.
+    pub name: String,
+    /// Its peer address.
+    pub address: String,
+    /// As it told them to this process. Empty until that has reached it.
+    pub client_urls: Vec<String>,
+    /// Its `--rack`, once that is on record.
+    pub rack: Option<String>,
+    /// It is being removed.
+    pub leaving: bool,
+    /// Whether it answers. Only a leader can tell.
+    pub answers: Option<bool>,
+    /// This node leads, and a majority could commit together with that keeper now.
+    pub counts: bool,
+    /// What its program supports, if this node has lately heard from it.
+    pub supported_versions: Option<Versions>,
+}
+
+impl From<&KeeperInfo> for KeeperStatus {
+    fn from(info: &KeeperInfo) -> KeeperStatus {
+        let KeeperInfo { name, address, rack, is_leaving: leaving } = info.clone();
+        KeeperStatus { name, address, rack, leaving, ..KeeperStatus::default() }
+    }
+}
+
 /// The two steps of a change of voters that come before its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -308,6 +339,8 @@ pub enum Role {
     Candidate,
     /// It leads.
     Leader,
+    /// It only holds the entries that have not aged, and never votes or leads.
+    Keeper,
 }
 
 /// Something that a node has found wrong with its files, and has not yet repaired.

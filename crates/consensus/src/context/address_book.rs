@@ -41,7 +41,7 @@ impl AddressBook {
         own.newest_with_good_secrets().is_some_and(|secret| {
             let known = own.iter().chain(self.hearsay.iter());
             let mut later = known.filter(|logged| logged.at.term_index() > secret.at.term_index());
-            secret.configuration.was_removed(member) && later.all(|it| it.configuration.get(member).is_none())
+            secret.configuration.was_removed(member) && later.all(|it| !it.configuration.lists(member))
         })
     }
 
@@ -72,8 +72,7 @@ impl AddressBook {
             .iter()
             .chain(own.iter())
             .chain(surveyed.iter())
-            .flat_map(|logged| logged.configuration.members())
-            .map(|info| &info.address);
+            .flat_map(|logged| logged.configuration.addresses());
         // Nor does it take away an address that the operator listed. That member may have been added again since.
         let is_removed = |address| {
             own.committed().is_some_and(|it| it.configuration.may_have_removed(Member::at(address)))

@@ -19,6 +19,7 @@ pub(crate) use lag::LocalLag;
 pub(crate) use long_write::LongWrite;
 
 use crate::hard_state::HardStateWriter;
+use crate::keeper::QUIET_TIMEOUTS;
 use crate::message::{Body, Fitness, History, Note, Request};
 use crate::nonces::Nonces;
 use crate::quorum::{RACK_PATIENCE, Voters};
@@ -201,7 +202,9 @@ impl Context {
     /// R15: what `member`'s program supports, if it has lately said.
     pub fn versions_of(&self, member: Member) -> Option<Versions> {
         let own = (member == self.config.me).then_some(self.config.own.versions);
-        own.or_else(|| self.peers.versions(member, self.now.saturating_sub(self.patience())))
+        let is_keeper = self.log.configuration().keeper(member).is_some();
+        let quiet = self.config.election_timeout * if is_keeper { QUIET_TIMEOUTS } else { 0 };
+        own.or_else(|| self.peers.versions(member, self.now.saturating_sub(self.patience() + quiet)))
     }
 
     /// The peers that this node is connected to, or has heard from lately.

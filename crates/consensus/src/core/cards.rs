@@ -23,7 +23,7 @@ pub enum Standing {
 impl Card {
     /// Their addresses. A card has secrets, and is shown to nobody else.
     pub fn members(&self) -> impl Iterator<Item = &str> {
-        self.committed.configuration.members().iter().map(|info| &*info.address)
+        self.committed.configuration.addresses().map(String::as_str)
     }
 
     /// Whether it cannot be the work of anybody whom `own` show to be removed, however long ago.
@@ -42,7 +42,7 @@ impl Card {
         };
         let (caller, me) = (Member::at(caller), Member::at(me));
         // Whoever has an old disk of the cluster can begin an era with it.
-        if self.era != *era || configuration.get(caller).is_some() {
+        if self.era != *era || configuration.lists(caller) {
             return None;
         }
         if configuration.was_removed(caller) && !self.committed.configuration.has_taken_back(caller) {

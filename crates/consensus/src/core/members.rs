@@ -67,6 +67,16 @@ impl Consensus {
         self.health.leader()?.learner_lag(member, &self.cx)
     }
 
+    /// On a leader: whether `keeper` answers.
+    pub fn hears_keeper(&self, keeper: Member) -> Option<bool> {
+        Some(self.health.leader()?.feed.answers(keeper, &self.cx))
+    }
+
+    /// Whether this node leads, and a majority could commit together with `keeper`.
+    pub fn counts_keeper(&self, keeper: Member) -> bool {
+        self.health.leader().is_some_and(|leader| leader.counts_keeper(keeper, &self.cx))
+    }
+
     pub(super) fn advance_members(&mut self) {
         self.cx.review_members();
         if !self.is_serving() || !self.may_remind() {

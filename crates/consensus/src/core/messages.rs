@@ -107,6 +107,7 @@ impl Consensus {
             }
             Request::Append(append) => self.on_append(from, term, *append),
             Request::Learn(learn) => self.on_learn(from, term, *learn),
+            Request::KeepTerm | Request::Keep(_) => None,
             Request::Vote(VoteRequest { pre_vote: true, .. }) if only_acknowledges => {
                 (cx.version() >= Version::SECOND).then_some(Reply::WouldAcknowledge)
             }

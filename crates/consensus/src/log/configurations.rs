@@ -41,6 +41,12 @@ impl Configurations {
         self.committed.as_ref()
     }
 
+    /// Where the committed one and the newest are. Whoever has the higher ranks has news for the other.
+    pub(crate) fn ranks(&self) -> [TermIndex; 2] {
+        [self.committed(), self.newest()]
+            .map(|logged| logged.map(|it| it.at.term_index()).unwrap_or_default())
+    }
+
     /// The highest first.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &LoggedConfiguration> {
         self.pending.iter().rev().chain(&self.committed)

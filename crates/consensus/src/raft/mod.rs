@@ -228,6 +228,7 @@ impl Role {
                 self.act_on(outcome, follower, cx);
             }
             (Role::Leader(leader), Reply::Ack(ack)) => leader.on_ack(from, *ack, cx),
+            (Role::Leader(leader), Reply::Kept(kept)) => leader.on_kept(from, *kept, cx),
             (Role::Leader(leader), Reply::Mismatch { attempt, chain }) => {
                 leader.on_mismatch(from, attempt, &chain, cx);
             }

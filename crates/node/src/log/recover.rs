@@ -195,6 +195,9 @@ pub enum RecoverError {
          certificate named in --admin-cert-allowed-cn, or else an --admin-secret-file that is the same as `admin-secret` in the node's --run-dir"
     )]
     Guarded,
+    /// The node was started with `--keeper`.
+    #[error("this node is a keeper, which the voters ask by themselves; leave it out of --endpoints")]
+    Keeper,
 }
 
 /// What one run of `caulk recover` means to do. It is revised as the members report more.

@@ -4,10 +4,12 @@ use super::words::{LEARNING, report_loss, unmounted, waiting, with_next_step, wo
 use super::{Caller, Context, Life, Open, Replica};
 use crate::api::Level;
 use crate::status::{
-    ChangeStep, Damage, Headline, MemberKind, MemberStatus, Role, SlowWrites, SlowWritesCause, State, Status,
+    ChangeStep, Damage, Headline, KeeperStatus, MemberKind, MemberStatus, Role, SlowWrites, SlowWritesCause,
+    State, Status,
 };
 use caulk_consensus::{
-    Condition, Configuration, DirectoryId, EntryRange, Event, Exposure, MemberInfo, RoleName, Stage, Step,
+    Condition, Configuration, DirectoryId, EntryRange, Event, Exposure, KeeperInfo, MemberInfo, RoleName,
+    Stage, Step,
 };
 use caulk_storage::Boot;
 
@@ -31,6 +33,7 @@ impl Replica {
         let mut status = Status {
             name: config.name.clone(),
             members: self.members(),
+            keepers: self.keepers(),
             address: config.address.clone(),
             rack: config.rack.clone(),
             cluster_version: self.context.cluster.map(|_| self.version()),
@@ -90,6 +93,16 @@ impl Replica {
             },
         }
         status
+    }
+
+    fn keepers(&self) -> Vec<KeeperStatus> {
+        let describe = |info: &KeeperInfo| KeeperStatus {
+            answers: self.consensus().and_then(|consensus| consensus.hears_keeper(info.member())),
+            counts: self.consensus().is_some_and(|consensus| consensus.counts_keeper(info.member())),
+            supported_versions: self.consensus().and_then(|consensus| consensus.versions_of(info.member())),
+            ..info.into()
+        };
+        self.context.roster.configuration().iter().flat_map(|it| it.keepers()).map(describe).collect()
     }
 
     fn members(&self) -> Vec<MemberStatus> {

@@ -102,9 +102,11 @@ impl Roster {
             return;
         }
         self.configuration = Some(configuration.clone()).filter(|it| !it.members().is_empty());
-        for info in configuration.members().iter().filter(|info| !info.name.is_empty()) {
-            self.known_names.retain(|(member, _)| *member != info.member());
-            self.known_names.push((info.member(), info.name.clone()));
+        let members = configuration.members().iter().map(|info| (info.member(), &info.name));
+        let keepers = configuration.keepers().iter().map(|info| (info.member(), &info.name));
+        for (named, name) in members.chain(keepers).filter(|(_, name)| !name.is_empty()) {
+            self.known_names.retain(|(member, _)| *member != named);
+            self.known_names.push((named, name.clone()));
         }
         self.known_names.drain(..self.known_names.len().saturating_sub(2 * MAX_PEERS));
     }

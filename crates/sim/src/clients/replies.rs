@@ -117,6 +117,8 @@ impl Clients {
                     Change::Promote(member) => configuration.voters().contains(*member),
                     Change::Remove(member) => configuration.get(*member).is_none(),
                     Change::Finalize(version) => configuration.version() >= *version,
+                    Change::AddKeeper { address, .. } => configuration.keeper(Member::at(address)).is_some(),
+                    Change::RemoveKeeper(keeper) => configuration.keeper(*keeper).is_none(),
                 };
                 expect(is_done, "the members do not show it")
             }

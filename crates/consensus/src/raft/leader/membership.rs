@@ -63,6 +63,8 @@ impl Leader {
                 next
             }
             Change::Finalize(version) => self.finalization(version, cx)?,
+            Change::AddKeeper { name, address } => current.with_keeper(name, address)?,
+            Change::RemoveKeeper(keeper) => self.keeper_leaving(keeper, cx)?,
         };
         self.next_configuration = Some(Arc::new(next));
         Ok(())
@@ -120,6 +122,7 @@ impl Leader {
             };
             let behind =
                 current.everyone().without(cx.config.me).filter(|peer| !has_kept_up(&self.followers[peer]));
+            let behind = behind.union(current.keeper_set().filter(|keeper| !self.feed.answers(keeper, cx)));
             self.next_configuration = Some(Arc::new(current.with_secret(draw(), behind)));
         }
     }
@@ -129,7 +132,8 @@ impl Leader {
         if self.may_reconfigure(cx) && self.takes_writes(cx) {
             let next =
                 self.next_step(cx).or_else(|| self.next_directory(cx)).or_else(|| self.next_labels(cx));
-            self.next_configuration = next.or_else(|| self.next_promotion(cx)).map(Arc::new);
+            let next = next.or_else(|| self.next_promotion(cx)).or_else(|| self.next_keepers(cx));
+            self.next_configuration = next.map(Arc::new);
         }
     }
 
@@ -173,7 +177,7 @@ impl Leader {
         is_committed && self.next_configuration.is_none() && self.transfer.is_none()
     }
 
-    fn has_configuration_aged(&self, cx: &Context) -> bool {
+    pub(super) fn has_configuration_aged(&self, cx: &Context) -> bool {
         self.aged_on_majority(cx).end >= self.configured_at.end
     }
 
@@ -247,7 +251,7 @@ impl Leader {
     /// R15: a member that cannot read the new version would stop. So every one must have said that it can, learners too.
     fn finalization(&self, version: Version, cx: &Context) -> Result<Configuration, ChangeError> {
         let supports = |member| cx.versions_of(member).is_some_and(|its| its.contains(version));
-        let others = cx.log.configuration().everyone().filter(|member| !supports(member));
+        let others = cx.log.configuration().everyone_with_keepers().filter(|member| !supports(member));
         match () {
             () if others.is_empty() => Ok(cx.log.configuration().at_least_at(version)),
             // A new leader has yet to hear from everyone.

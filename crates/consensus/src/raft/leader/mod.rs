@@ -2,10 +2,12 @@
 //!
 //! `replication` gets the log to each follower, and `quorums` works out what their acknowledgements add up to.
 //! `attendance` decides whom to count on, `membership` changes the configuration, and `transfer` passes the leadership on, as `placement` may ask.
-//! `kept_term` lets it outlast the loss of its majority.
+//! `kept_term` lets it outlast the loss of its majority. `feed` talks to the keepers, and `keeper_changes` labels and removes them.
 
 mod attendance;
 mod brake;
+mod feed;
+mod keeper_changes;
 mod kept_term;
 mod membership;
 mod placement;
@@ -24,6 +26,8 @@ use crate::{
 use attendance::RackStalls;
 use brake::Brake;
 pub use brake::{Backlog, MOST_HELD_BYTES};
+use feed::Feed;
+use keeper_changes::Unnamed;
 pub use kept_term::KeptTerm;
 use placement::Placement;
 pub(super) use progress::Learner;
@@ -46,6 +50,8 @@ pub struct Leader {
     /// Where the commit was when it last lost its majority.
     resumed_from: Offset,
     followers: PerMember<Progress>,
+    pub feed: Feed,
+    unnamed: Option<Unnamed>,
     /// How far this node's own log is synced. A leader counts itself only up to here.
     synced: EntryId,
     /// What its appends say. It is in any trio that it asks for.
@@ -114,6 +120,8 @@ impl Leader {
             since: now,
             resumed_from: 0,
             followers,
+            feed: Feed::default(),
+            unnamed: None,
             synced: EntryId::GENESIS,
             attendance: cx.attendance(Roster { trio, ..Roster::default() }, cx.voters().all().except(voters)),
             attendance_changes: 0,
@@ -163,15 +171,21 @@ impl Leader {
             .iter()
             .any(|(peer, follower)| follower.is_due() && cx.voters().directory(peer).is_some());
         let braked_until = self.brake.holds_until(cx.now).unwrap_or(Time::MAX);
-        if is_due { Time::ZERO } else { self.heartbeat_at.min(self.announce_at).min(braked_until) }
+        if is_due {
+            Time::ZERO
+        } else {
+            self.heartbeat_at.min(self.announce_at).min(braked_until).min(self.feed_deadline(cx))
+        }
     }
 
     pub fn forget_acks(&mut self) {
         self.followers.values_mut().for_each(Progress::forget_ack);
+        self.feed.forget_acks();
     }
 
     pub fn ask_again(&mut self, peers: Members, cx: &Context) {
         self.contact(peers.filter(|peer| cx.voters().all().contains(peer)));
+        self.feed.ask_again(peers, cx);
         self.stay_busy(cx);
     }
 
@@ -231,6 +245,7 @@ impl Leader {
         }
         self.stay_busy(cx);
         cx.fellow_voters().iter().for_each(|peer| self.replicate(peer, cx));
+        self.feed_keepers(cx);
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Result<(), MajorityLost> {
@@ -254,6 +269,7 @@ impl Leader {
                 cx.out.send(peer, news);
             }
         }
+        self.feed_keepers(cx);
         Ok(())
     }
 

@@ -20,6 +20,9 @@ impl Leader {
 
     /// Entries have been read from disk for `peer`, or with `None` the read failed.
     pub fn on_read(&mut self, peer: Member, batch: Option<Batch>, cx: &mut Context) {
+        if cx.log.configuration().keeper(peer).is_some() {
+            return self.on_read_for_keeper(peer, batch, cx);
+        }
         let follower = &mut self.followers[peer];
         follower.end_read(cx.now);
         match batch {

@@ -72,16 +72,19 @@ fn shows(configuration: &Configuration, change: &Change) -> bool {
     match *change {
         Change::Add { ref address, .. } => configuration.get(Member::at(address)).is_some(),
         Change::Promote(member) => configuration.voters().contains(member) && !configuration.is_changing(),
-        Change::Remove(member) => configuration.was_removed(member),
+        Change::Remove(member) | Change::RemoveKeeper(member) => configuration.was_removed(member),
         Change::Finalize(version) => configuration.version() >= version,
+        Change::AddKeeper { ref name, ref address } => {
+            configuration.keeper(Member::at(address)).is_some_and(|it| it.name == *name && !it.is_leaving)
+        }
     }
 }
 
 /// Whatever undoes a change removes its member, first or last.
 fn may_be_undone(configuration: &Configuration, change: &Change) -> bool {
     let member = match *change {
-        Change::Add { ref address, .. } => Member::at(address),
-        Change::Promote(member) | Change::Remove(member) => member,
+        Change::Add { ref address, .. } | Change::AddKeeper { ref address, .. } => Member::at(address),
+        Change::Promote(member) | Change::Remove(member) | Change::RemoveKeeper(member) => member,
         Change::Finalize(_) => return false,
     };
     configuration.was_removed(member) || configuration.has_taken_back(member)
@@ -204,7 +207,8 @@ impl Calls {
 }
 
 /// Before any attempt can have begun it, a configuration that shows the change is an error, as in etcd. But to finalize a
-/// version twice is none.
+/// version twice is none, nor to add or remove a keeper twice.
 fn is_answered_by_sight(call: &Call, change: &Change) -> bool {
-    call.kind.change().is_some_and(ChangeProgress::may_have_begun) || matches!(change, Change::Finalize(_))
+    call.kind.change().is_some_and(ChangeProgress::may_have_begun)
+        || matches!(change, Change::Finalize(_) | Change::AddKeeper { .. } | Change::RemoveKeeper(_))
 }

@@ -54,9 +54,15 @@ pub fn members(error: ChangeError) -> Status {
             Code::FailedPrecondition,
             format_args!("re-configuration failed due to not enough started members: {error}"),
         ),
-        ChangeError::TooManyVoters | ChangeError::LoneVoter | ChangeError::HeldUp(_) => {
-            Status::failed_precondition(format!("caulk: {error}"))
-        }
+        ChangeError::TooManyVoters
+        | ChangeError::LoneVoter
+        | ChangeError::HeldUp(_)
+        | ChangeError::TooManyKeepers
+        | ChangeError::TooFewVoters
+        | ChangeError::Unlabelled(_)
+        | ChangeError::NotFinalized
+        | ChangeError::NameTaken
+        | ChangeError::VotersAway(_) => Status::failed_precondition(format!("caulk: {error}")),
         ChangeError::NotLeader | ChangeError::Busy => Status::unavailable(format!("caulk: {error}")),
     }
 }

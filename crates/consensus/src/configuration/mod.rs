@@ -4,8 +4,13 @@
 //! voter in one entry is not safe here, because a node that has forgotten the entry could recover by asking the old
 //! voters while the new ones commit. So a change takes three entries, which are the three [`Step`]s.
 
+mod keepers;
+
+pub use keepers::{KeeperInfo, MAX_KEEPERS};
+
 use crate::secrets::Secrets;
 use crate::{Member, Members, Secret, Version, Versions};
+use keepers::{Encoded, LEAST_VOTERS_FOR_KEEPERS};
 use serde::{Deserialize, Serialize};
 
 /// The most voters that a cluster can have.
@@ -66,9 +71,12 @@ impl MemberInfo {
     }
 
     fn is_well_formed(&self) -> bool {
-        let labels = [&self.name, &self.address].into_iter().chain(&self.rack);
-        !self.address.is_empty() && labels.into_iter().all(|label| label.len() <= MAX_LABEL_BYTES)
+        !self.address.is_empty() && are_short(&self.name, &self.address, &self.rack)
     }
+}
+
+fn are_short(name: &str, address: &str, rack: &Option<String>) -> bool {
+    [name, address].into_iter().chain(rack.as_deref()).all(|label| label.len() <= MAX_LABEL_BYTES)
 }
 
 impl From<Introduction> for MemberInfo {
@@ -105,6 +113,15 @@ pub enum Change {
     Remove(Member),
     /// Raises the cluster's version to this (R15).
     Finalize(Version),
+    /// Since version 2: adds a keeper, which need not have started.
+    AddKeeper {
+        /// What people call it.
+        name: String,
+        /// Its peer address.
+        address: String,
+    },
+    /// Since version 2: removes one, once no recovery can need it.
+    RemoveKeeper(Member),
 }
 
 /// Why a change was not begun.
@@ -143,11 +160,29 @@ pub enum ChangeError {
     /// These have not lately told the leader that they do.
     #[error("not every member is known to support that version")]
     HeldUp(Members),
+    #[error("a cluster has at most {MAX_KEEPERS} keepers; remove one first")]
+    TooManyKeepers,
+    #[error(
+        "a cluster with keepers needs at least {LEAST_VOTERS_FOR_KEEPERS} voters; add a voter first, or do without keepers"
+    )]
+    TooFewVoters,
+    /// These have no rack on record.
+    #[error("keepers need every voter to have a --rack; restart those that lack one, one at a time")]
+    Unlabelled(Members),
+    #[error("keepers need version 2; upgrade every member, and run `caulk finalize` first")]
+    NotFinalized,
+    #[error("a member or a keeper has that name already")]
+    NameTaken,
+    /// These do not answer.
+    #[error(
+        "a voter that does not answer may rely on that keeper; start, replace or remove that voter first"
+    )]
+    VotersAway(Members),
 }
 
 /// The members of a cluster. The default has none, and stands for a configuration that is not known.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[serde(into = "Encoded", try_from = "Encoded")]
 pub struct Configuration {
     /// Once this is committed, its formats are in use (R15). It never falls.
     version: Version,
@@ -161,6 +196,7 @@ pub struct Configuration {
     /// The most recently removed members, oldest first. One that is added again stays here, so that a full list stays full.
     removed: Vec<Member>,
     secrets: Secrets,
+    keepers: Vec<KeeperInfo>,
 }
 
 impl Configuration {
@@ -241,17 +277,17 @@ impl Configuration {
 
     /// Whether `member` has lately been removed, and not added again.
     pub fn was_removed(&self, member: Member) -> bool {
-        self.removed.contains(&member) && self.get(member).is_none()
+        self.removed.contains(&member) && !self.lists(member)
     }
 
     /// Once the list is full, that may be so of anybody who is not a member.
     pub(crate) fn may_have_removed(&self, member: Member) -> bool {
-        self.was_removed(member) || self.removed.len() == MAX_REMOVED && self.get(member).is_none()
+        self.was_removed(member) || self.removed.len() == MAX_REMOVED && !self.lists(member)
     }
 
     /// Whether `member` has lately been removed, and then added again.
     pub fn has_taken_back(&self, member: Member) -> bool {
-        self.removed.contains(&member) && self.get(member).is_some()
+        self.removed.contains(&member) && self.lists(member)
     }
 
     pub(crate) fn secrets(&self) -> &Secrets {
@@ -260,7 +296,7 @@ impl Configuration {
 
     pub(crate) fn with_secret(&self, secret: Secret, behind: Members) -> Configuration {
         let mut next = self.clone();
-        next.secrets.renew(secret, self.everyone(), behind);
+        next.secrets.renew(secret, self.everyone_with_keepers(), behind);
         next
     }
 
@@ -283,11 +319,17 @@ impl Configuration {
         let mut next = Configuration { removed: old.removed.clone(), ..self.at_least_at(old.version) };
         // The entries that are given up may have removed somebody too.
         next.secrets.is_stale = true;
-        old.everyone().except(self.everyone()).iter().fold(next, |next, member| next.without_member(member))
+        let next = next.with_keepers_of(old);
+        let gone = old.everyone_with_keepers().except(next.everyone_with_keepers());
+        gone.iter().fold(next, |next, member| next.without_member(member))
     }
 
     pub(crate) fn everyone(&self) -> Members {
         self.members.iter().map(MemberInfo::member).collect()
+    }
+
+    pub(crate) fn everyone_with_keepers(&self) -> Members {
+        self.everyone().union(self.keeper_set())
     }
 
     /// The sets of voters that a recovery must satisfy.
@@ -305,11 +347,12 @@ impl Configuration {
     pub(crate) fn without_member(&self, member: Member) -> Configuration {
         let mut next = self.clone();
         next.members.retain(|info| info.member() != member);
+        next.keepers.retain(|info| info.member() != member);
         next.removed.retain(|&earlier| earlier != member);
         next.removed.push(member);
         next.secrets.is_stale = true;
         next.removed.drain(..next.removed.len().saturating_sub(MAX_REMOVED));
-        next.checked().expect("only a learner is taken out in one step")
+        next.checked().expect("only a learner or a keeper is taken out in one step")
     }
 
     /// Changes the record of `member`, which keeps its address. Returns `None` if a label is too long.
@@ -361,7 +404,7 @@ impl Configuration {
     fn checked(self) -> Result<Configuration, ChangeError> {
         if self.members.len() > MAX_MEMBERS
             || self.removed.len() > MAX_REMOVED
-            || !self.secrets.is_well_formed(MAX_MEMBERS)
+            || !self.secrets.is_well_formed(MAX_MEMBERS + MAX_KEEPERS)
         {
             return Err(ChangeError::TooManyMembers);
         }
@@ -376,20 +419,7 @@ impl Configuration {
                 Err(ChangeError::NotFound)
             }
             () if difference != usize::from(self.is_changing()) => Err(ChangeError::Busy),
-            () => Ok(self),
+            () => self.check_keepers().map(|()| self),
         }
-    }
-}
-
-impl Serialize for Configuration {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Configuration::serialize(self, serializer)
-    }
-}
-
-/// A configuration from a disk or a peer is checked like one that is made here.
-impl<'de> Deserialize<'de> for Configuration {
-    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Configuration, D::Error> {
-        Configuration::deserialize(deserializer)?.checked().map_err(serde::de::Error::custom)
     }
 }

@@ -1,0 +1,57 @@
+//! What voters and keepers say to each other. All of it is new in version 2, and carries R4's nonces.
+
+use crate::{Batch, Configurations, EntryId, Introduction, LeaderId, TermIndex, Unchained};
+use serde::{Deserialize, Serialize};
+
+/// Drawn at each start of a keeper. So a *run* has forgotten nothing, whatever its disk has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// From a leader to a keeper. Without entries it is a heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Keep {
+    pub leader_id: LeaderId,
+    pub commit: EntryId,
+    /// How far entries have been sent before, or the commit if that is further.
+    pub after: EntryId,
+    /// They follow `after`.
+    pub entries: Option<Batch>,
+    /// This entry is committed, and has aged on a majority of the voters.
+    pub release: TermIndex,
+    /// Echoed in [`Kept::gap`], so that the leader steps back only once for one gap.
+    pub attempt: u32,
+    /// The run whose labels the leader has.
+    pub known_run: Option<RunId>,
+    /// A majority could commit together with that run.
+    pub counts: bool,
+}
+
+/// A keeper's reply to a leader or a candidate. The term of its message is the keeper's, and is synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    pub run: RunId,
+    /// It has synced every entry from a commit that this leader named up to here. To a candidate it says `None`.
+    pub upto: Option<EntryId>,
+    /// It lacks entries before those of this attempt.
+    pub gap: Option<u32>,
+    /// Its disk works, and has room.
+    pub takes_entries: bool,
+    /// Unless the asker has them.
+    pub labels: Option<Introduction>,
+    /// See [`Configurations::ranks`].
+    pub knows_members_at: [TermIndex; 2],
+}
+
+/// A keeper's answer to a survey.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tail {
+    pub run: RunId,
+    /// The highest entry that it knows of. This run has acknowledged none beyond.
+    pub end: EntryId,
+    /// The highest that it knows to be committed.
+    pub commit: EntryId,
+    /// What it can hand out.
+    pub entries: Unchained,
+    /// Those that these entries state. None is marked as committed.
+    pub configurations: Configurations,
+}

@@ -1,0 +1,266 @@
+//! Feeding the keepers: what a leader sends them, and what it knows of each.
+//!
+//! While the voters commit at once by themselves, a keeper hears only of the commit, and seldom. It is sent entries while a
+//! majority holds some that the voters alone cannot commit at once.
+
+use super::Leader;
+use crate::context::Context;
+use crate::keeper::{Keep, Kept, QUIET_TIMEOUTS};
+use crate::message::{Note, Request};
+use crate::{Batch, EntryId, Member, Members, Offset, PerMember, RunId, Task, TermIndex, Time};
+use std::time::Duration;
+
+/// By how much the voters' own quorum may follow a majority, before the keepers are sent entries.
+const LATE: Duration = Duration::from_millis(10);
+/// How much may be on its way to one keeper, in I/O units. That bounds the keeper's memory too.
+const WINDOW_UNITS: u64 = 2;
+
+#[derive(Default)]
+pub struct Feed {
+    lines: PerMember<Line>,
+    /// A majority holds the log up to here, and the voters alone cannot commit that at once. Entries go out from this time on.
+    shortfall: Option<(Offset, Time)>,
+    release: TermIndex,
+}
+
+/// What a leader knows of one keeper.
+#[derive(Default)]
+struct Line {
+    /// The run that last answered, and the rack that it gave.
+    run: Option<(RunId, Option<String>)>,
+    refuses_entries: bool,
+    /// Its acknowledgement in this round.
+    kept: Option<EntryId>,
+    /// The same, of any round.
+    held: EntryId,
+    sent: EntryId,
+    attempt: u32,
+    /// What the last message said, and when it left. `None` if the next is due at once.
+    told: Option<(News, Time)>,
+    owes_since: Option<Time>,
+    /// The next entries are being read from this node's disk, or could not be. No other read begins before this.
+    reads_until: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct News {
+    commit: EntryId,
+    release: TermIndex,
+    counts: bool,
+}
+
+/// What the rest of the leader asks.
+impl Feed {
+    /// How far `keeper` has acknowledged the log in this round, and in which run.
+    pub fn kept(&self, keeper: Member) -> Option<(RunId, EntryId)> {
+        let line = &self.lines[keeper];
+        Some((line.run.as_ref()?.0, line.kept?))
+    }
+
+    /// The run of `keeper` that a roster may name.
+    pub fn usable(&self, keeper: Member, cx: &Context) -> Option<RunId> {
+        let (run, _) = self.lines[keeper].run.as_ref()?;
+        (self.answers(keeper, cx) && !self.is_unfit(keeper, cx)).then_some(*run)
+    }
+
+    /// Whether `keeper` has answered this leader, and has not fallen silent since.
+    pub fn answers(&self, keeper: Member, cx: &Context) -> bool {
+        self.lines[keeper].run.is_some() && !self.is_gone(keeper, cx)
+    }
+
+    /// Since when `keeper` has owed an answer, or progress with the entries that it was sent.
+    pub fn silent_since(&self, keeper: Member, cx: &Context) -> Option<Time> {
+        self.lines[keeper].owes_since.or(cx.peers.is_disconnected(keeper).then_some(cx.now))
+    }
+
+    /// Whether `keeper` is known to be of no use, however promptly it answers.
+    pub fn is_unfit(&self, keeper: Member, cx: &Context) -> bool {
+        let is_listed =
+            cx.log.configuration().keeper(keeper).is_some_and(|it| it.rack.is_some() && !it.is_leaving);
+        !is_listed || self.lines[keeper].refuses_entries || self.other_rack(keeper, cx).is_some()
+    }
+
+    /// The rack that `keeper` gives, if that is not the one on record.
+    pub fn other_rack(&self, keeper: Member, cx: &Context) -> Option<&Option<String>> {
+        let (_, rack) = self.lines[keeper].run.as_ref()?;
+        (*rack != cx.log.configuration().keeper(keeper)?.rack).then_some(rack)
+    }
+
+    pub fn forget_acks(&mut self) {
+        self.lines.values_mut().for_each(|line| (line.kept, line.told) = (None, None));
+    }
+
+    pub fn ask_again(&mut self, peers: Members, cx: &Context) {
+        let keepers = cx.log.configuration().keeper_set().filter(|keeper| peers.contains(keeper));
+        keepers.iter().for_each(|keeper| self.lines[keeper].told = None);
+    }
+
+    fn is_gone(&self, keeper: Member, cx: &Context) -> bool {
+        cx.peers.is_disconnected(keeper)
+            || self.silent_since(keeper, cx).is_some_and(|since| since + cx.patience() <= cx.now)
+    }
+
+    fn sends_entries_to(&self, keeper: Member, cx: &Context) -> bool {
+        self.shortfall.is_some_and(|(_, from)| from <= cx.now)
+            && !self.is_gone(keeper, cx)
+            && !self.is_unfit(keeper, cx)
+    }
+}
+
+impl Line {
+    /// Where the next entries begin.
+    fn next(&self, cx: &Context) -> EntryId {
+        std::cmp::max_by_key(self.sent, cx.log.commit(), |entry| entry.end)
+    }
+
+    fn heartbeat_at(&self, news: News, cx: &Context) -> Time {
+        let (Some((told, at)), timeout) = (self.told, cx.config.election_timeout) else { return Time::ZERO };
+        at + match self.owes_since {
+            Some(since) if at < since + timeout => cx.retry_interval(),
+            Some(_) => timeout,
+            None if told.counts != news.counts => Duration::ZERO,
+            None if told != news || self.refuses_entries => timeout / 2,
+            None => timeout * QUIET_TIMEOUTS,
+        }
+    }
+
+    fn on_kept(&mut self, kept: Kept, cx: &Context) {
+        if self.run.as_ref().is_none_or(|(run, _)| *run != kept.run) {
+            let Some(own) = kept.labels else { return self.told = None };
+            (self.run, self.held, self.kept) = (Some((kept.run, own.rack)), EntryId::GENESIS, None);
+        }
+        self.refuses_entries = !kept.takes_entries;
+        let upto = kept.upto.filter(|&upto| cx.log.chain().allows(upto));
+        let has_moved = upto.is_some_and(|upto| upto.end > self.held.end);
+        self.kept = self.kept.into_iter().chain(upto).max_by_key(|entry| entry.end);
+        self.held = upto.filter(|_| has_moved).unwrap_or(self.held);
+        if kept.gap == Some(self.attempt) {
+            self.held = upto.unwrap_or_default();
+            (self.sent, self.attempt) = (self.held, self.attempt.wrapping_add(1));
+        }
+        if self.refuses_entries || self.held.end >= self.sent.end {
+            self.owes_since = None;
+        } else if has_moved {
+            self.owes_since = Some(cx.now);
+        }
+    }
+}
+
+impl Leader {
+    pub fn on_kept(&mut self, from: Member, kept: Kept, cx: &mut Context) {
+        if cx.log.configuration().keeper(from).is_none() {
+            return;
+        }
+        if kept.knows_members_at < cx.log.configurations().ranks() {
+            cx.note(from, Note::Members(cx.log.configurations().clone()));
+        }
+        self.feed.lines[from].on_kept(kept, cx);
+        self.count_acks(cx);
+    }
+
+    /// Entries have been read from disk for `keeper`, or with `None` the read failed.
+    pub(super) fn on_read_for_keeper(&mut self, keeper: Member, batch: Option<Batch>, cx: &mut Context) {
+        let line = &mut self.feed.lines[keeper];
+        let Some(batch) = batch.filter(|batch| cx.log.chain().contains(batch.range.last)) else {
+            return line.reads_until = cx.now + cx.config.heartbeat_interval;
+        };
+        line.reads_until = Time::ZERO;
+        let wanted = crate::EntryRange { after: line.next(cx), last: batch.range.last };
+        if let Some(batch) = batch.within(&wanted).filter(|batch| batch.range == wanted) {
+            self.send_keep(keeper, Some(batch), cx);
+        }
+    }
+
+    pub(super) fn feed_deadline(&self, cx: &Context) -> Time {
+        let keepers = cx.log.configuration().keeper_set().iter();
+        let heartbeats =
+            keepers.map(|keeper| self.feed.lines[keeper].heartbeat_at(self.news_for(keeper, cx), cx));
+        let entries = self.feed.shortfall.map(|(_, from)| from).filter(|&from| cx.now < from);
+        heartbeats.chain(entries).min().unwrap_or(Time::MAX)
+    }
+
+    /// Sends each keeper what is due.
+    pub(super) fn feed_keepers(&mut self, cx: &mut Context) {
+        let keepers = cx.log.configuration().keeper_set();
+        self.feed.lines.retain(keepers);
+        if keepers.is_empty() {
+            return self.feed.shortfall = None;
+        }
+        self.watch_for_shortfall(cx);
+        let safe = std::cmp::min_by_key(cx.log.commit(), self.aged_on_majority(cx), |entry| entry.end);
+        self.feed.release = self.feed.release.max(safe.term_index());
+        for keeper in keepers.iter() {
+            self.feed.lines[keeper].owes_since = self.feed.silent_since(keeper, cx);
+            if self.feed.sends_entries_to(keeper, cx) {
+                self.send_entries_to_keeper(keeper, cx);
+            }
+            if self.feed.lines[keeper].heartbeat_at(self.news_for(keeper, cx), cx) <= cx.now {
+                self.send_keep(keeper, None, cx);
+            }
+        }
+    }
+
+    /// A shortfall lasts until the voters alone could commit what began it. So while some are missing, no entry waits.
+    fn watch_for_shortfall(&mut self, cx: &Context) {
+        let me = cx.config.me;
+        let is_quick = |voters: Members| {
+            cx.rules.exposure(cx.voters(), voters).is_none()
+                && cx.voters().wide_quorum_among(voters, |voter| self.conditions_of(voter, cx)).is_some()
+        };
+        // This node is about to hold all that it has appended.
+        let holders = |end: Offset| {
+            cx.fellow_voters()
+                .filter(|peer| self.followers[peer].ack().is_some_and(|ack| ack.upto.end >= end))
+                .with(me)
+        };
+        let ends = self.followers.values().filter_map(|follower| Some(follower.ack()?.upto.end));
+        let on_majority = ends.filter(|&end| cx.has_majority_with(holders(end))).max();
+        let present = self.alive(cx).filter(|peer| self.followers[peer].has_answered()).with(me);
+        self.feed.shortfall = match self.feed.shortfall {
+            _ if !cx.rules.waits_to_age() || cx.rules.every_commit_ages() => None,
+            _ if !is_quick(present) => Some((cx.log.end().end, Time::ZERO)),
+            Some((end, from)) if !is_quick(holders(end)) => Some((end, from)),
+            _ => on_majority.filter(|&end| !is_quick(holders(end))).map(|end| (end, cx.now + LATE)),
+        };
+    }
+
+    fn send_entries_to_keeper(&mut self, keeper: Member, cx: &mut Context) {
+        loop {
+            let line = &mut self.feed.lines[keeper];
+            let (after, unit) = (line.next(cx), cx.config.io_unit_bytes);
+            let in_flight = after.end.saturating_sub(line.held.end.max(cx.log.commit().end));
+            if after == cx.log.end() || in_flight >= WINDOW_UNITS * unit {
+                return;
+            }
+            match cx.log.recent().after(after) {
+                Some(batch) => self.send_keep(keeper, Some(batch), cx),
+                None if cx.now < line.reads_until => return,
+                None => {
+                    line.reads_until = cx.now + cx.patience();
+                    return cx.out.start(Task::CatchUp { peer: keeper, after, bytes: unit, urgent: true });
+                }
+            }
+        }
+    }
+
+    fn news_for(&self, keeper: Member, cx: &Context) -> News {
+        News { commit: cx.log.commit(), release: self.feed.release, counts: self.counts_keeper(keeper, cx) }
+    }
+
+    /// Whether a majority could commit together with `keeper`.
+    pub fn counts_keeper(&self, keeper: Member, cx: &Context) -> bool {
+        self.feed.usable(keeper, cx).is_some() && self.feed.kept(keeper).is_some()
+    }
+
+    fn send_keep(&mut self, keeper: Member, entries: Option<Batch>, cx: &mut Context) {
+        let news @ News { commit, release, counts } = self.news_for(keeper, cx);
+        let line = &mut self.feed.lines[keeper];
+        let (after, attempt, known_run) =
+            (line.next(cx), line.attempt, line.run.as_ref().map(|(run, _)| *run));
+        line.sent = entries.as_ref().map_or(after, |batch| batch.range.last);
+        line.told = Some((news, cx.now));
+        line.owes_since.get_or_insert(cx.now);
+        let keep = Keep { leader_id: self.id, commit, after, entries, release, attempt, known_run, counts };
+        cx.request(keeper, Request::Keep(Box::new(keep)));
+    }
+}
