@@ -70,6 +70,15 @@ fn a_page_at_an_old_revision_reads_little_of_the_log() -> Result<()> {
     Ok(())
 }
 
+/// H188. Only the first page of each list is counted, which is all that a slow disk gets to.
+#[test]
+fn lists_that_begin_together_share_their_reads_of_the_log() -> Result<()> {
+    let report = lab("old-pages --keys 30000 --uniform --duration 0s")?;
+    assert_eq!(report["wrong_pages"], 0);
+    assert!(report["read_bytes_per_page"].as_u64().is_some_and(|bytes| bytes < 20_000_000), "{report}");
+    Ok(())
+}
+
 #[test]
 fn comparisons_can_be_merged_and_plotted() -> Result<()> {
     let (dir, caulk) = (tempfile::tempdir()?, program("caulk")?);

@@ -54,7 +54,7 @@ pub struct Args {
     /// How old the revision of a list is when that begins
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10s")]
     age: Duration,
-    /// For how long pages are counted
+    /// For how long pages are counted. Each list gets at least one
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "15s")]
     duration: Duration,
 }
@@ -175,7 +175,7 @@ impl Run {
 
     async fn list_until_the_end(self: Arc<Self>, node: Pool) -> Result<Vec<List>> {
         let mut lists = Vec::new();
-        while Instant::now() < self.end {
+        while lists.is_empty() || Instant::now() < self.end {
             lists.push(self.list(&node, self.old_revision()?).await?);
         }
         Ok(lists)
@@ -190,7 +190,7 @@ impl Run {
 
     async fn list(&self, node: &Pool, revision: i64) -> Result<List> {
         let (mut pages, mut next, limit) = (Vec::new(), Some(0), self.args.page_keys.into());
-        while let Some(first) = next.filter(|_| Instant::now() < self.end) {
+        while let Some(first) = next.filter(|_| pages.is_empty() || Instant::now() < self.end) {
             let request = RangeRequest { limit, revision, ..self.prefix.range(first..self.args.keys) };
             let (answer, took) = timed(async { Ok(node.call(&request).await?) }).await?;
             let versions =

@@ -2,13 +2,14 @@
 //!
 //! The other pages of a list pass through the same stretches, and so do all lists at about the same time. So whichever job
 //! comes first reads a whole stretch, and the others find a key's old version with one read, however often it has changed.
+//! One that comes during that read waits for it. Lists that begin together would otherwise stay in step, and each read everything.
 //! Committed log never changes, but in a forced recovery, which forgets this with the views.
 
 use super::{History, effects};
 use caulk_kv::{Links, LogOffset, Revision, Search};
 use caulk_storage::{ReadError, entries};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 /// Some 1.4 million changes.
 const IO_UNITS_OF_LINKS: u64 = 32;
@@ -23,10 +24,17 @@ pub(in crate::service) struct LinkCache(Arc<Mutex<Known>>);
 #[derive(Default)]
 struct Known {
     /// By where each begins. All are as long as a short read.
-    stretches: BTreeMap<LogOffset, Arc<Links>>,
+    stretches: BTreeMap<LogOffset, Stretch>,
     bytes: u64,
     /// Where the entry was written that led on from each.
     first_changes: BTreeMap<Revision, LogOffset>,
+}
+
+#[derive(Default)]
+struct Stretch {
+    /// Empty while a job reads it.
+    links: Arc<OnceLock<Links>>,
+    bytes: u64,
 }
 
 impl LinkCache {
@@ -34,14 +42,22 @@ impl LinkCache {
         self.0.lock().expect("a panic ends the process")
     }
 
-    /// The oldest stretches make way, since every search begins with the newest.
-    fn keep(&self, start: LogOffset, links: Links, most_bytes: u64) {
-        let bytes = |links: Arc<Links>| links.bytes() + BYTES_PER_STRETCH;
+    /// `None` if it would not be kept.
+    fn place_for(&self, start: LogOffset, most_bytes: u64) -> Option<Arc<OnceLock<Links>>> {
         let known = &mut *self.known();
-        known.bytes += links.bytes() + BYTES_PER_STRETCH;
-        known.bytes -= known.stretches.insert(start, links.into()).map_or(0, bytes);
+        let has_room = known.bytes < most_bytes / 8 * 7 || known.stretches.range(..=start).next().is_some();
+        has_room.then(|| known.stretches.entry(start).or_default().links.clone())
+    }
+
+    /// The oldest stretches make way, since every search begins with the newest.
+    fn charge(&self, start: LogOffset, links: &Links, most_bytes: u64) {
+        let known = &mut *self.known();
+        if let Some(stretch) = known.stretches.get_mut(&start).filter(|stretch| stretch.bytes == 0) {
+            stretch.bytes = links.bytes() + BYTES_PER_STRETCH;
+            known.bytes += stretch.bytes;
+        }
         while known.bytes > most_bytes {
-            known.bytes -= known.stretches.pop_first().map_or(0, |(_, oldest)| bytes(oldest));
+            known.bytes -= known.stretches.pop_first().map_or(0, |(_, oldest)| oldest.bytes);
         }
     }
 }
@@ -70,13 +86,13 @@ impl Shortcut {
             None => *self.first_change.insert(self.find_first_change(log)?),
         };
         let read = if offset >= first_change { self.read_stretch(offset, log) } else { 0 };
-        let mut last: Option<(LogOffset, Arc<Links>)> = None;
+        let mut last: Option<(LogOffset, Arc<OnceLock<Links>>)> = None;
         let link_of = |key: &[u8], at| {
             let start = at - at % log.short_read();
             if last.as_ref().is_none_or(|&(known, _)| known != start) {
-                last = Some((start, self.cache.known().stretches.get(&start)?.clone()));
+                last = Some((start, self.cache.known().stretches.get(&start)?.links.clone()));
             }
-            last.as_ref()?.1.get(key, at)
+            last.as_ref()?.1.get()?.get(key, at)
         };
         Ok(search.skip_backwards(first_change, link_of).then_some(read))
     }
@@ -99,18 +115,18 @@ impl Shortcut {
     fn read_stretch(&self, offset: LogOffset, log: &History) -> u64 {
         let (start, most_bytes) = (offset - offset % log.short_read(), IO_UNITS_OF_LINKS * log.io_unit);
         let stretch = start..start + log.short_read();
-        let is_wanted = |known: &Known| {
-            let has_room =
-                known.bytes < most_bytes / 8 * 7 || known.stretches.range(..start).next().is_some();
-            has_room && !known.stretches.contains_key(&start)
-        };
-        if stretch.end > log.end.end || !is_wanted(&self.cache.known()) {
-            return 0;
-        }
-        // Damage only leaves links out. If the search needs such an entry, it reads that, and finds out.
-        let batch = log.reader.span(stretch.clone()).ok();
-        let changes = batch.iter().flat_map(entries).filter_map(|entry| effects(&entry.content).ok()?);
-        self.cache.keep(start, Links::of(stretch, changes), most_bytes);
-        batch.map_or(0, |batch| batch.bytes.len() as u64)
+        let place = (stretch.end <= log.end.end).then(|| self.cache.place_for(start, most_bytes));
+        let Some(place) = place.flatten() else { return 0 };
+        let mut read = 0;
+        place.get_or_init(|| {
+            // Damage only leaves links out. If the search needs such an entry, it reads that, and finds out.
+            let batch = log.reader.span(stretch.clone()).ok();
+            read = batch.as_ref().map_or(0, |batch| batch.bytes.len() as u64);
+            let changes = batch.iter().flat_map(entries).filter_map(|entry| effects(&entry.content).ok()?);
+            let links = Links::of(stretch, changes);
+            self.cache.charge(start, &links, most_bytes);
+            links
+        });
+        read
     }
 }
