@@ -27,6 +27,7 @@ enum Command {
     Bench(bench::Args),
     Bulk(bulk::Args),
     OldPages(bulk::old_pages::Args),
+    FanOut(bulk::fan_out::Args),
     ChangeMembers(change_members::Args),
     Chaos(chaos::Args),
     Compare(compare::Args),
@@ -52,6 +53,7 @@ fn main() -> Result<ExitCode> {
     let Cli { command, json } = Cli::parse();
     match command {
         Command::Bench(args) => conclude(&bench::run(args)?, json),
+        Command::FanOut(args) => conclude(&bulk::fan_out::run(args)?, json),
         Command::OldPages(args) => conclude(&bulk::old_pages::run(args)?, json),
         Command::Bulk(args) => conclude(&bulk::run(args)?, json),
         Command::ChangeMembers(args) => conclude(&change_members::run(&args)?, json),

@@ -4,6 +4,7 @@
 //! answer. It reports how long its slowest call took, and the longest gap in the load's writes meanwhile.
 
 mod changes;
+pub mod fan_out;
 pub mod old_pages;
 mod prefix;
 mod reads;
