@@ -8,6 +8,7 @@ pub mod chaos;
 pub mod clients;
 pub mod cluster;
 pub mod compare;
+pub mod cost;
 pub mod demo;
 pub mod failover;
 pub mod full_log;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use caulk_lab::{
-    Findings, bench, bulk, change_members, chaos, compare, demo, failover, full_log, harm, hostile,
+    Findings, bench, bulk, change_members, chaos, compare, cost, demo, failover, full_log, harm, hostile,
     migration, node, rack, record, train,
 };
 use clap::{Parser, Subcommand};
@@ -32,6 +32,7 @@ enum Command {
     Chaos(chaos::Args),
     Compare(compare::Args),
     CompareMerge(compare::MergeArgs),
+    Cost(cost::Args),
     Demo(demo::Args),
     Failover(failover::Args),
     FullLog(full_log::Args),
@@ -60,6 +61,7 @@ fn main() -> Result<ExitCode> {
         Command::Chaos(args) => conclude(&chaos::run(args)?, json),
         Command::Compare(args) => conclude(&compare::run(args)?, json),
         Command::CompareMerge(args) => conclude(&compare::merge(args)?, json),
+        Command::Cost(args) => conclude(&cost::run(args)?, json),
         Command::Demo(args) => conclude(&demo::run(args)?, json),
         Command::Failover(args) => conclude(&failover::run(args)?, json),
         Command::FullLog(args) => conclude(&full_log::run(args)?, json),

@@ -243,3 +243,12 @@ fn a_drill_that_cannot_silence_a_link_says_so_and_blames_no_cluster() -> Result<
     );
     Ok(())
 }
+
+#[test]
+fn the_cost_of_each_load_is_measured_on_checked_answers() -> Result<()> {
+    let report =
+        lab("cost --loads waiting:2,fleet:2 --rate 200 --seconds 5 --tls --values json --threads 2")?;
+    assert_eq!([0, 1].map(|row| &report["rows"][row]["load"]), ["waiting:2", "fleet:2"]);
+    assert_eq!(report["wrong_answers"], 0);
+    Ok(())
+}

@@ -71,36 +71,32 @@ impl System {
         if setting == Setting::Tls {
             tls::secure(&mut cluster)?;
         }
-        let started = System::found(&mut cluster).await;
+        let started = found(&mut cluster).await;
         cluster.keep_on_error(started).map(|()| cluster)
     }
+}
 
-    async fn found(cluster: &mut Cluster) -> Result<()> {
-        cluster.start(&cluster.all())?;
-        let dial = tls::dial_args(cluster)?;
-        let endpoints = Endpoint::all(&dial)?;
-        load::gather(&endpoints, PROMISED_RECOVERY).await?;
-        match &cluster[0].program {
-            Program::Etcd(_) => {}
-            // Another build may be founded in another way, which only its own `init` knows.
-            Program::CaulkAt(path) => {
-                let mut init = Command::new(path);
-                init.args(["init", "--endpoints", &cluster.endpoints().join(",")]);
-                for (flag, file) in [("--cacert", &dial.cacert), ("--cert", &dial.cert), ("--key", &dial.key)]
-                {
-                    init.args(file.iter().flat_map(|file| [flag.as_ref(), file.as_os_str()]));
-                }
-                let output = init.output()?;
-                ensure!(
-                    output.status.success(),
-                    "its init failed: {}",
-                    String::from_utf8_lossy(&output.stderr)
-                );
+/// Starts a cluster of any of the systems, with or without TLS, and waits for its leader.
+pub(crate) async fn found(cluster: &mut Cluster) -> Result<()> {
+    cluster.start(&cluster.all())?;
+    let dial = tls::dial_args(cluster)?;
+    let endpoints = Endpoint::all(&dial)?;
+    load::gather(&endpoints, PROMISED_RECOVERY).await?;
+    match &cluster[0].program {
+        Program::Etcd(_) => {}
+        // Another build may be founded in another way, which only its own `init` knows.
+        Program::CaulkAt(path) => {
+            let mut init = Command::new(path);
+            init.args(["init", "--endpoints", &cluster.endpoints().join(",")]);
+            for (flag, file) in [("--cacert", &dial.cacert), ("--cert", &dial.cert), ("--key", &dial.key)] {
+                init.args(file.iter().flat_map(|file| [flag.as_ref(), file.as_os_str()]));
             }
-            _ => drop(admin::init(&dial.dialer()?, &dial.endpoints, PROMISED_RECOVERY).await?),
+            let output = init.output()?;
+            ensure!(output.status.success(), "its init failed: {}", String::from_utf8_lossy(&output.stderr));
         }
-        load::leader(&endpoints).await.map(drop)
+        _ => drop(admin::init(&dial.dialer()?, &dial.endpoints, PROMISED_RECOVERY).await?),
     }
+    load::leader(&endpoints).await.map(drop)
 }
 
 pub(crate) fn install_etcd() -> Result<PathBuf> {

@@ -3,6 +3,7 @@
 //! A full linearizability check cannot keep up with a benchmark. etcd's revisions allow a cheap one: each answer
 //! names the revision that it shows, and a value ends with a digest of its key and its random bytes.
 
+use super::Values;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -26,6 +27,7 @@ pub struct Shape {
 
 pub struct Keys {
     pub shape: Shape,
+    values: Values,
     keys: Vec<Mutex<Key>>,
     /// The highest revision that any answer has shown.
     revision: AtomicI64,
@@ -100,12 +102,17 @@ impl Keys {
     pub fn new(shape: Shape) -> Keys {
         Keys {
             shape,
+            values: Values::Random,
             keys: (0..shape.keys).map(|_| Mutex::default()).collect(),
             revision: AtomicI64::new(0),
             epoch: Instant::now(),
             wrong_answers: AtomicU64::new(0),
             examples: Mutex::default(),
         }
+    }
+
+    pub fn with_values(self, values: Values) -> Keys {
+        Keys { values, ..self }
     }
 
     pub fn wrong_answers(&self) -> u64 {
@@ -158,7 +165,7 @@ impl Keys {
     pub(super) fn begin_write(&self, key: u32, random: &mut fastrand::Rng) -> Write {
         let mut value = vec![0; self.shape.draw_value_bytes(random).max(3 * WORD)];
         let (body, tail) = value.split_last_chunk_mut::<WORD>().expect("three words at least");
-        random.fill(body);
+        self.values.fill(body, random);
         body[..WORD].copy_from_slice(&(self.epoch.elapsed().as_nanos() as u64).to_le_bytes());
         let digest = xxh3_64_with_seed(body, key.into());
         *tail = digest.to_le_bytes();

@@ -11,6 +11,7 @@ mod meter;
 mod mix;
 mod threads;
 mod users;
+mod values;
 mod watch;
 
 pub use bulk::{
@@ -23,6 +24,7 @@ pub use meter::{Gap, Latencies, NOTABLE_GAP, Stretch, Window};
 pub use mix::{Mix, State, Workload};
 pub use threads::Threads;
 pub use users::{log_in, require_user};
+pub use values::Values;
 pub use watch::first_event;
 
 use crate::grpc::{Endpoint, Pool};
