@@ -44,7 +44,11 @@ fn describe(found: &Inspection, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "member       {}", found.name.as_deref().unwrap_or("unknown"))?;
     writeln!(out, "version      {}", found.version)?;
     writeln!(out, "term         {}", found.term.map_or("unknown".into(), |term| term.to_string()))?;
-    writeln!(out, "entries      {} to {}", found.first_index, found.last_index)?;
+    if found.is_keeper && found.first_index > found.last_index {
+        writeln!(out, "entries      none; it knows of those up to {}", found.last_index)?;
+    } else {
+        writeln!(out, "entries      {} to {}", found.first_index, found.last_index)?;
+    }
     writeln!(out, "segments     {}", found.segments)?;
     writeln!(out, "checkpoints  {}", found.checkpoints)?;
     writeln!(out, "verified     {}", format_size(found.bytes_verified))?;
@@ -52,6 +56,11 @@ fn describe(found: &Inspection, out: &mut impl Write) -> io::Result<()> {
     found.damage.iter().try_for_each(|damage| writeln!(out, "damage       {damage}"))?;
     if found.damage.is_empty() {
         writeln!(out, "\nThe files are whole.")
+    } else if found.is_keeper {
+        writeln!(
+            out,
+            "\nThe files are damaged. Delete nothing: start the keeper, and it uses whatever is intact."
+        )
     } else if found.name.is_none() && found.segments == 0 {
         writeln!(
             out,

@@ -30,6 +30,7 @@
 //! | `retention` | Deleting old log and checkpoints |
 //! | `forced` | `caulk recover`: the fence, and the plan of what to keep |
 //! | `records` | Which quorums this node cannot have been part of: its rosters, and the mark of a clean stop |
+//! | `keeper` | [`Keeper`], which a keeper runs in place of all the rest |
 //! | `context` | What the parts borrow: the log, the hard state, the outbox, the clock |
 //!
 //! No part calls `core`. One that needs more than it can borrow returns a value that says so.
@@ -52,6 +53,7 @@ mod forced;
 mod hard_state;
 mod health;
 mod keeper;
+mod keeping;
 mod loaded;
 mod log;
 mod member;
@@ -88,7 +90,8 @@ pub use event::{Event, Link, Task};
 pub use forced::{MemberReport, RecoveryPlan, next_era, plan_recovery};
 pub use hard_state::HardState;
 pub use health::Condition;
-pub use keeper::RunId;
+pub use keeper::{Keeper, KeeperDisk, KeeperState, KeeperWork, KeptBatch};
+pub use keeping::{RunId, Tail};
 pub use loaded::Loaded;
 pub use log::{
     Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Recent, Skipped,

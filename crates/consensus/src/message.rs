@@ -6,7 +6,7 @@
 
 use crate::answer::{Answer, Loss};
 use crate::hard_state::Halt;
-use crate::keeper::{Keep, Kept, Tail};
+use crate::keeping::{Keep, Kept, Tail};
 use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
 use crate::records::{Attendance, Conditions};
 use crate::{

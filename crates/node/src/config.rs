@@ -222,6 +222,31 @@ impl Config {
         }
     }
 
+    /// `sponsors` count as if they were in `--initial-cluster`.
+    pub(crate) fn for_consensus(
+        &self,
+        directory: DirectoryId,
+        sponsors: &[String],
+    ) -> caulk_consensus::Config {
+        caulk_consensus::Config {
+            own: self.introduction(directory),
+            me: self.me(),
+            seeds: self.seeds().chain(sponsors).cloned().collect(),
+            fsync_window: self.fsync_window,
+            survives: self.survives,
+            strict_recovery: self.strict_recovery,
+            allows_lone_voter_changes: self.allows_lone_voter_changes,
+            draw_secret: self.draw_secret,
+            heartbeat_interval: self.heartbeat_interval,
+            election_timeout: self.election_timeout,
+            commit_delay: (self.batch_interval * 3 / 2).max(Duration::from_micros(500)),
+            io_unit_bytes: self.io_unit_bytes,
+            io_unit_chunks: (self.io_unit_bytes / self.chunk_bytes).clamp(1, 1024) as u32,
+            pin_bytes: self.pin_bytes,
+            far_bytes: self.far_units * self.io_unit_bytes,
+        }
+    }
+
     /// The member that this node is.
     pub fn me(&self) -> Member {
         Member::at(&self.address)

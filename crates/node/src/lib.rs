@@ -5,12 +5,14 @@
 //!
 //! It has two halves. `log` keeps this node's copy of the log, and knows nothing of keys. `service`
 //! turns clients' requests into entries and entries into state, and knows nothing of votes or repair.
+//! A node that is a `keeper` has neither half.
 
 #![warn(missing_docs)]
 
 mod api;
 mod config;
 mod job;
+mod keeper;
 mod log;
 mod node;
 mod packet;
@@ -22,7 +24,7 @@ pub use api::*;
 pub use caulk_consensus::{
     Change, ChangeError, Configuration, DirectoryId, EntryId, Exposure, Hash, Index, Introduction,
     KeeperInfo, LONG_REVISION, Link, MAX_KEEPERS, MAX_MEMBERS, MAX_PEERS, MAX_VOTERS, MOST_HELD_BYTES,
-    Member, MemberInfo, Members, Outage, PerMember, RunId, Secret, Step, Time, Version, Versions,
+    Member, MemberInfo, Members, Outage, PerMember, RunId, Secret, Step, Tail, Time, Version, Versions,
     clock_above,
 };
 pub use caulk_kv as kv;

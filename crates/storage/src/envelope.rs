@@ -36,6 +36,8 @@ pub enum Purpose {
     /// Not bound to a cluster, so that such a file can be read wherever it is taken.
     Aside,
     Index(ClusterId),
+    KeeperState(ClusterId),
+    KeeperShelf(ClusterId),
 }
 
 impl Purpose {
@@ -48,6 +50,8 @@ impl Purpose {
             Purpose::Manifest(cluster) => (cluster, 4),
             Purpose::Aside => (ClusterId(0), 5),
             Purpose::Index(cluster) => (cluster, 7),
+            Purpose::KeeperState(cluster) => (cluster, 10),
+            Purpose::KeeperShelf(cluster) => (cluster, 11),
         };
         cluster.hash(place, bytes).0
     }
@@ -96,7 +100,7 @@ pub fn unpadded_length(value: &impl Serialize) -> u64 {
 }
 
 /// The length of the envelope that `bytes` appear to begin with. Its hash has not been checked.
-fn length(bytes: &[u8]) -> Option<u64> {
+pub fn length(bytes: &[u8]) -> Option<u64> {
     let length = u64::from_le_bytes(*bytes.get(LENGTH_AT..)?.first_chunk()?);
     (bytes[HASH_BYTES..VERSION_AT] == *MAGIC && (RECORD_AT as u64..MAX_BYTES).contains(&length))
         .then_some(length)

@@ -30,6 +30,16 @@ pub enum Refusal {
     /// It has a [`PACKED_BACKUP`].
     #[error("it holds a backup from `caulk restore`, which is unpacked only when the process starts")]
     Packed,
+    /// The node was started without `--keeper`.
+    #[error(
+        "this data directory is a keeper's; nothing was changed. Start it with --keeper, or give a voter a directory of its own"
+    )]
+    AKeepers,
+    /// It was started with that.
+    #[error(
+        "this data directory holds a voter's or a learner's data; nothing was changed. Start it without --keeper, or give the keeper an empty directory"
+    )]
+    NotAKeepers,
     /// A program of another version wrote it.
     #[error(transparent)]
     Unsupported(#[from] Unsupported),

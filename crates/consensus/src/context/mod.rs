@@ -19,7 +19,7 @@ pub(crate) use lag::LocalLag;
 pub(crate) use long_write::LongWrite;
 
 use crate::hard_state::HardStateWriter;
-use crate::keeper::QUIET_TIMEOUTS;
+use crate::keeping::QUIET_TIMEOUTS;
 use crate::message::{Body, Fitness, History, Note, Request};
 use crate::nonces::Nonces;
 use crate::quorum::{RACK_PATIENCE, Voters};

@@ -1,8 +1,283 @@
 //! A *keeper*: one more disk for the entries that have not aged, so that a bare majority can commit at once.
+//!
+//! It never votes, and decides nothing. It keeps what leaders send it until they release it, and tells a survey what it has. Entries of
+//! different leaders lie side by side, so none is ever overwritten. The caller stores them, and syncs before it sends a reply.
 
-mod messages;
+mod state;
 
-pub use messages::{Keep, Kept, RunId, Tail};
+pub use state::{KeeperState, KeptBatch};
 
-/// How long a keeper hears nothing while there is no news, in election timeouts.
-pub(crate) const QUIET_TIMEOUTS: u32 = 10;
+use crate::context::AddressBook;
+use crate::keeping::{Keep, Kept, QUIET_TIMEOUTS, RunId, Tail};
+use crate::message::{Body, Note, Reply, Request};
+use crate::nonces::{Nonces, ReceiverNonce};
+use crate::{
+    Batch, Card, Config, Configurations, EntryId, FetchRequest, FetchResponse, LeaderId, Link, Member,
+    Message, Rng, Standing, Term, Time, Unchained,
+};
+
+/// A keeper's share of the protocol.
+pub struct Keeper {
+    config: Config,
+    rng: Rng,
+    run: RunId,
+    state: KeeperState,
+    nonces: Nonces,
+    book: AddressBook,
+    /// This run has every entry of that leader's log, from a commit up to here.
+    stream: Option<(LeaderId, EntryId)>,
+    leader: Option<Following>,
+    disk: KeeperDisk,
+    outbox: Vec<(Member, Message)>,
+}
+
+#[derive(Clone, Copy)]
+struct Following {
+    leader: Member,
+    heard_at: Time,
+    counts: bool,
+}
+
+/// What a keeper's disk can do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeeperDisk {
+    /// Everything.
+    Works,
+    /// It can save the state, and has no room for entries.
+    Full,
+    /// Nothing can be synced.
+    Failed,
+}
+
+/// What a message needs of the disk.
+pub enum KeeperWork {
+    /// Store these entries of a leader of this term. The reply waits until they are synced.
+    Put(Term, Batch),
+    /// Read the first part of this that is held, and give it to [`Keeper::handle_read`].
+    Read(FetchRequest),
+}
+
+impl Keeper {
+    /// Begins a run. `state` is whatever the disk still had.
+    pub fn boot(config: Config, seed: u64, state: KeeperState) -> Keeper {
+        let (run, nonces, book, stream, leader, outbox) = Default::default();
+        let (rng, disk) = (Rng::new(seed), KeeperDisk::Works);
+        let mut keeper = Keeper { config, rng, run, state, nonces, book, stream, leader, disk, outbox };
+        keeper.begin_run();
+        keeper.update_book();
+        keeper
+    }
+
+    /// The disk has lost something, or may have. So what this run has yet to send is void, and the next vouches for nothing of it.
+    pub fn begin_run(&mut self) {
+        (self.run, self.stream) = (RunId(self.rng.draw()), None);
+        self.nonces.draw_own(&mut self.rng);
+        self.outbox.clear();
+        if let Some(following) = self.leader.take() {
+            self.send(following.leader, Body::Stale(self.nonces.own()));
+        }
+    }
+
+    /// Call it whenever that changes.
+    pub fn set_disk(&mut self, disk: KeeperDisk) {
+        self.disk = disk;
+    }
+
+    /// News of the connection to `peer`.
+    pub fn handle_link(&mut self, peer: Member, link: Link) {
+        if link == Link::Up {
+            // The leader may be one that joined while this keeper was away.
+            let [_, newest] = self.state.configurations.ranks();
+            self.send(peer, Body::Note(Note::KnowsMembersAt(newest)));
+        } else {
+            self.leader.take_if(|following| following.leader == peer);
+        }
+    }
+
+    /// Any entries in the message must have been verified. `held` is all that the disk has, or is about to.
+    pub fn handle_message<'a>(
+        &mut self,
+        now: Time,
+        from: Member,
+        message: Message,
+        held: impl Iterator<Item = &'a KeptBatch>,
+    ) -> Option<KeeperWork> {
+        if !self.book.members().contains(from) || !self.is_of_this_era(from, &message) {
+            return None;
+        }
+        match message.body {
+            Body::Request { round, receiver, request } if self.is_fresh(now, from, receiver, &request) => {
+                let (reply, work) = match request {
+                    Request::Survey { .. } => (Reply::Tail(Box::new(self.tail(held))), None),
+                    Request::KeepTerm if self.disk != KeeperDisk::Failed => {
+                        self.state.raise_term(message.term);
+                        (Reply::Kept(Box::new(self.kept(None))), None)
+                    }
+                    Request::Keep(keep) => {
+                        let (kept, batch) = self.on_keep(now, from, *keep);
+                        (Reply::Kept(Box::new(kept)), batch.map(|batch| KeeperWork::Put(message.term, batch)))
+                    }
+                    _ => return None,
+                };
+                self.send(from, Body::Reply { round, reply });
+                return work;
+            }
+            Body::Note(Note::Fetch { request, .. }) => return Some(KeeperWork::Read(request)),
+            Body::Note(Note::Members(theirs)) => self.hear_of_members(theirs),
+            Body::Note(Note::Resigned) => _ = self.leader.take_if(|following| following.leader == from),
+            _ => {}
+        }
+        None
+    }
+
+    /// Answers [`KeeperWork::Read`].
+    pub fn handle_read(&mut self, peer: Member, request: FetchRequest, batch: Option<Batch>) {
+        let note = match batch.and_then(|batch| batch.within(&self.state.needed_part(&batch.range)?)) {
+            Some(batch) => Note::Fetched(FetchResponse::Entries(batch)),
+            None => Note::Refused { request, offer: None },
+        };
+        self.send(peer, Body::Note(note));
+    }
+
+    /// R11: from a caller that this keeper does not know. `could_pose` if it might as well have passed for a member.
+    pub fn handle_card(&mut self, now: Time, caller: &str, could_pose: bool, card: Card) {
+        let is_behind =
+            card.weigh(caller, &self.config.own.address, self.card().as_ref()) == Some(Standing::Behind);
+        if is_behind
+            && self.leader(now).is_none()
+            && (could_pose || card.is_genuine(&self.state.configurations))
+        {
+            self.book.hear(&Configurations::starting_with(card.committed));
+            self.update_book();
+        }
+    }
+
+    /// What is to be sent, once all work is synced, and so is the state if it [must be](KeeperState::must_replace).
+    pub fn take_messages(&mut self) -> Vec<(Member, Message)> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    /// R4: whether `request` was made since the last recovery that this run has heard of began.
+    fn is_fresh(&mut self, now: Time, from: Member, receiver: ReceiverNonce, request: &Request) -> bool {
+        if let Request::Survey { recovery, .. } = *request {
+            if !self.nonces.admits_recovery(from, recovery, now, self.config.election_timeout) {
+                return false;
+            }
+            if self.nonces.learn_recovery(from, recovery) {
+                self.nonces.draw_own(&mut self.rng);
+            }
+        }
+        if receiver != self.nonces.own() {
+            self.send(from, Body::Stale(self.nonces.own()));
+        }
+        receiver == self.nonces.own()
+    }
+
+    /// Returns the reply, and the entries that are new.
+    fn on_keep(&mut self, now: Time, from: Member, keep: Keep) -> (Kept, Option<Batch>) {
+        let Keep { leader_id, commit, after, entries, release, attempt, known_run, counts } = keep;
+        let mut kept = self.kept(known_run);
+        if leader_id.term < self.state.term {
+            return (kept, None);
+        }
+        self.leader =
+            Some(Following { leader: from, heard_at: now, counts: counts && known_run == Some(self.run) });
+        self.state.raise_term(leader_id.term);
+        self.state.learn_commit(commit, release);
+
+        let streamed = self.stream.filter(|&(id, upto)| id == leader_id && upto.end > commit.end);
+        let upto = streamed.map_or(commit, |(_, upto)| upto);
+        let joins = |batch: &Batch| batch.range.after.end <= upto.end && upto.end < batch.range.last.end;
+        let taken = entries.filter(|batch| kept.takes_entries && joins(batch));
+        kept.gap = (after.end > upto.end).then_some(attempt);
+        let upto = taken.as_ref().map_or(upto, |batch| batch.range.last);
+        self.state.raise_end(leader_id.term, upto);
+        (self.stream, kept.upto) = (Some((leader_id, upto)), Some(upto));
+        (kept, taken)
+    }
+
+    fn kept(&self, known_run: Option<RunId>) -> Kept {
+        Kept {
+            run: self.run,
+            upto: None,
+            gap: None,
+            takes_entries: self.disk == KeeperDisk::Works,
+            labels: (known_run != Some(self.run)).then(|| self.config.own.clone()),
+            knows_members_at: self.state.configurations.ranks(),
+        }
+    }
+
+    /// R10: a keeper follows the voters into a higher era. It tells of none itself, since it cannot judge one.
+    fn is_of_this_era(&mut self, from: Member, message: &Message) -> bool {
+        match &message.body {
+            Body::Note(Note::ForcedRecovery(Some(forced))) if forced.era > self.state.era() => {
+                self.state.enter_era(*forced.clone());
+                self.book.forget_hearsay();
+                self.update_book();
+                self.begin_run();
+            }
+            _ if message.era > self.state.era() => self.send(from, Body::Note(Note::ForcedRecovery(None))),
+            _ => return message.era == self.state.era(),
+        }
+        false
+    }
+
+    fn hear_of_members(&mut self, theirs: Configurations) {
+        if theirs.ranks() > self.state.configurations.ranks() {
+            self.state.configurations = theirs;
+            self.update_book();
+        }
+    }
+
+    fn update_book(&mut self) {
+        self.book.update(&self.state.configurations, &self.config);
+    }
+
+    fn send(&mut self, to: Member, body: Body) {
+        let message = Message { era: self.state.era(), term: self.state.term, body };
+        if message.only_asks() || !self.book.keeps_secret_from(to, &self.state.configurations) {
+            self.outbox.push((to, message));
+        }
+    }
+}
+
+/// What it tells of itself.
+impl Keeper {
+    /// All that it saves, but for the entries.
+    pub fn state(&self) -> &KeeperState {
+        &self.state
+    }
+
+    /// What it tells a survey, if its disk has these batches.
+    pub fn tail<'a>(&self, held: impl Iterator<Item = &'a KeptBatch>) -> Tail {
+        let (mut ranges, mut configurations) = (Vec::new(), Configurations::default());
+        for (batch, range) in held.filter_map(|batch| Some((batch, self.state.needed_part(&batch.range)?))) {
+            ranges.push(range);
+            let stated = batch.configurations.iter().filter(|logged| range.contains(logged.at));
+            stated.for_each(|logged| configurations.insert(logged.clone()));
+        }
+        let KeeperState { end, commit, .. } = self.state;
+        Tail { run: self.run, end, commit, entries: Unchained::joining(ranges), configurations }
+    }
+
+    /// Everyone whom it should connect to and admit.
+    pub fn peers(&self) -> &[(Member, String)] {
+        self.book.entries()
+    }
+
+    /// R11: what it shows a voter that has not heard of it.
+    pub fn card(&self) -> Option<Card> {
+        Some(Card { era: self.state.era(), committed: self.state.configurations.committed()?.clone() })
+    }
+
+    /// Who leads, and when that was last heard. A quiet leader is silent for long.
+    pub fn leader(&self, now: Time) -> Option<(Member, Time)> {
+        let longest = self.config.election_timeout * (QUIET_TIMEOUTS + 2);
+        self.leader.filter(|it| now < it.heard_at + longest).map(|it| (it.leader, it.heard_at))
+    }
+
+    /// Whether its leader has said that a majority could commit together with this run.
+    pub fn counts(&self, now: Time) -> bool {
+        self.disk == KeeperDisk::Works && self.leader(now).and(self.leader).is_some_and(|it| it.counts)
+    }
+}

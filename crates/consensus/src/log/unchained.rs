@@ -13,6 +13,19 @@ use serde::{Deserialize, Serialize};
 pub struct Unchained(Vec<EntryRange>);
 
 impl Unchained {
+    /// The same entries as `ranges`, in as few.
+    pub(crate) fn joining(mut ranges: Vec<EntryRange>) -> Unchained {
+        ranges.sort_by_key(|range| (range.leader_id(), range.after.end));
+        ranges.dedup_by(|next, joined| {
+            let joins = next.leader_id() == joined.leader_id() && next.after.end <= joined.last.end;
+            if joins && next.last.end > joined.last.end {
+                joined.last = next.last;
+            }
+            joins
+        });
+        Unchained(ranges)
+    }
+
     /// In no order. They may overlap.
     pub fn ranges(&self) -> &[EntryRange] {
         &self.0

@@ -60,7 +60,9 @@ impl Replica {
         }
     }
 
+    /// A keeper holds no log.
     fn everyone(&self) -> Members {
-        self.context.roster.peers().with(self.me())
+        let keepers = self.context.roster.configuration().map(|it| it.keeper_set()).unwrap_or_default();
+        self.context.roster.peers().except(keepers).with(self.me())
     }
 }

@@ -32,6 +32,17 @@ pub struct SealedCard {
     pub bytes: Vec<u8>,
 }
 
+impl SealedCard {
+    pub(crate) fn of(cluster: ClusterId, card: &Card) -> Option<SealedCard> {
+        let bytes = seal(cluster, postcard::to_stdvec(card).ok()?);
+        Some(SealedCard { readers: card.members().map(String::from).collect(), bytes })
+    }
+
+    pub(crate) fn open(cluster: ClusterId, sealed: &[u8]) -> Option<Card> {
+        postcard::from_bytes(unseal(cluster, sealed)?).ok()
+    }
+}
+
 pub struct Door {
     /// The last such caller. It is never forgotten, since that cluster is still there when it falls silent.
     pub last_caller: Option<Caller>,
@@ -68,9 +79,7 @@ impl Replica {
 
     pub fn card(&self) -> Option<SealedCard> {
         let open = self.opened()?;
-        let card = open.consensus.card()?;
-        let bytes = seal(open.storage.cluster(), postcard::to_stdvec(&card).ok()?);
-        Some(SealedCard { readers: card.members().map(String::from).collect(), bytes })
+        SealedCard::of(open.storage.cluster(), &open.consensus.card()?)
     }
 
     pub fn handle_card(&mut self, caller: &str, could_pose: bool, sealed: &[u8]) {
@@ -80,8 +89,7 @@ impl Replica {
         }
         let is_cut_off = self.is_cut_off();
         let Life::Open(open) = &mut self.life else { return };
-        let card = unseal(open.storage.cluster(), sealed).map(postcard::from_bytes::<Card>);
-        let Some(Ok(card)) = card else { return };
+        let Some(card) = SealedCard::open(open.storage.cluster(), sealed) else { return };
         let (config, own) = (&self.context.config, open.consensus.card());
         // A removed member knows the id too, and can seal whatever it likes, for any other port of its machine.
         let is_credible = could_pose || open.consensus.is_genuine(&card);

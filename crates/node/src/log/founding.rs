@@ -6,6 +6,7 @@
 
 use super::{Context, Life, Occasion, Replica};
 use crate::api::{Founding, FoundingError, Level};
+use crate::config::Config;
 use crate::packet::Packet;
 use crate::veil::veil_number;
 use caulk_consensus::{Configuration, DirectoryId, Introduction, Member, Members, PerMember, Time, Version};
@@ -47,6 +48,36 @@ impl Blank {
     /// A peer has come within reach. It too must have its chance to differ.
     pub fn ask_soon(&mut self, now: Time) {
         (self.ask_at, self.has_asked_again) = (now, false);
+    }
+
+    pub fn on_welcome(&mut self, from: Member, cluster: Option<ClusterId>, version: Version) {
+        (self.answers[from], self.versions[from]) = (Some(cluster), version);
+    }
+
+    /// The cluster to join now, if any, and the version that it is at.
+    pub fn choice(&self, peers: Members, now: Time) -> Option<(ClusterId, Version)> {
+        let cluster = self.cluster(peers, self.has_asked_again && self.ask_at <= now)?;
+        let its_members = peers.iter().filter(|&peer| self.answers[peer] == Some(Some(cluster)));
+        Some((cluster, its_members.map(|peer| self.versions[peer]).max().unwrap_or_default()))
+    }
+
+    /// The callers that are of `cluster`.
+    pub fn sponsors(&self, cluster: ClusterId) -> Vec<String> {
+        let is_of_it = |address: &&String| self.answers[Member::at(address)] == Some(Some(cluster));
+        self.callers.iter().filter(is_of_it).cloned().collect()
+    }
+
+    /// If so, the caller must ask all the `peers`.
+    pub fn is_time_to_ask(&mut self, peers: Members, now: Time, config: &Config) -> bool {
+        let is_due = self.ask_at <= now;
+        if is_due {
+            // A peer that gets a cluster shows that in whatever it sends, and one that restarts by its link.
+            let are_all_blank = peers.iter().all(|peer| self.answers[peer] == Some(None));
+            self.ask_at =
+                now + 2 * if are_all_blank { config.election_timeout } else { config.heartbeat_interval };
+            self.has_asked_again = self.has_heard_of_a_cluster();
+        }
+        is_due
     }
 
     fn named(&self) -> impl Iterator<Item = ClusterId> + Clone {
@@ -158,7 +189,7 @@ impl Replica {
 
     pub(super) fn on_welcome(&mut self, from: Member, cluster: Option<ClusterId>, version: Version) {
         if let Life::Blank(blank) = &mut self.life {
-            (blank.answers[from], blank.versions[from]) = (Some(cluster), version);
+            blank.on_welcome(from, cluster, version);
         }
     }
 
@@ -169,24 +200,15 @@ impl Replica {
         // An `init` that has founded the others is about to found this node too.
         let expects_init =
             self.reserved.is_some_and(|reserved| now < reserved.at + config.election_timeout * 2);
-        let has_waited = blank.has_asked_again && blank.ask_at <= now;
-        if let Some(cluster) = blank.cluster(peers, has_waited).filter(|_| !expects_init) {
+        if let Some((cluster, version)) = blank.choice(peers, now).filter(|_| !expects_init) {
             let text = format!(
                 "this disk is empty, but its peers are of cluster {:x}: joining it",
                 cluster.public()
             );
-            let its_members = peers.iter().filter(|&peer| blank.answers[peer] == Some(Some(cluster)));
-            let version = its_members.map(|peer| blank.versions[peer]).max().unwrap_or_default();
-            let is_of_it = |address: &&String| blank.answers[Member::at(address)] == Some(Some(cluster));
-            self.context.sponsors = blank.callers.iter().filter(is_of_it).cloned().collect();
+            self.context.sponsors = blank.sponsors(cluster);
             self.context.notice(Level::Warning, text);
             _ = self.open_disk(Occasion::Wiped(cluster, version));
-        } else if blank.ask_at <= now {
-            // A peer that gets a cluster shows that in whatever it sends, and one that restarts by its link.
-            let are_all_blank = peers.iter().all(|peer| blank.answers[peer] == Some(None));
-            blank.ask_at =
-                now + 2 * if are_all_blank { config.election_timeout } else { config.heartbeat_interval };
-            blank.has_asked_again = blank.has_heard_of_a_cluster();
+        } else if blank.is_time_to_ask(peers, now, config) {
             peers.iter().for_each(|peer| self.context.send(peer, Packet::Hello));
         }
     }

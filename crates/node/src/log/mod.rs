@@ -35,9 +35,12 @@ mod work;
 
 pub use capacities::Capacity;
 pub use door::{Caller, SealedCard};
+pub(crate) use founding::Blank;
 pub use given_up::Preview;
 pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};
+pub(crate) use report::describe_members;
 pub use restore::{Beginning, RestoreError, restore};
+pub(crate) use roster::Roster;
 
 use crate::api::{Level, Output};
 use crate::config::{Config, Machine};
@@ -47,23 +50,21 @@ use crate::status::Counters;
 use bytes::Bytes;
 use capacities::Capacities;
 use caulk_consensus::{
-    self as consensus, Configuration, Consensus, DirectoryId, EntryId, LeaderId, Link, Loaded, Loss, Member,
-    Rng, Term, Time, Unchained, Version,
+    Configuration, Consensus, EntryId, LeaderId, Link, Loaded, Loss, Member, Rng, Term, Time, Unchained,
+    Version,
 };
 use caulk_storage::{self as storage, ClusterId, Failure, Guard, Refusal, Storage};
 use door::Door;
 use failed::Failed;
-use founding::{Blank, Reservation};
+use founding::Reservation;
 use guard::PeerGuards;
 use opening::Unreadable;
 use overheard::Overheard;
 use peers::Peers;
 use remembered::Remembered;
-use roster::Roster;
 use scrub::{Scrubber, UnsavedDamage};
 use second_look::SecondLooks;
 use std::collections::VecDeque;
-use std::time::Duration;
 use successor::ForeignPeers;
 use work::{Checkpointer, RanOut, Room};
 
@@ -394,26 +395,5 @@ impl Context {
 
     fn notice(&mut self, level: Level, text: String) {
         self.output.push_back(Output::Notice { level, text });
-    }
-
-    fn consensus_config(&self, directory: DirectoryId) -> consensus::Config {
-        let config = &self.config;
-        consensus::Config {
-            own: config.introduction(directory),
-            me: config.me(),
-            seeds: config.seeds().chain(&self.sponsors).cloned().collect(),
-            fsync_window: config.fsync_window,
-            survives: config.survives,
-            strict_recovery: config.strict_recovery,
-            allows_lone_voter_changes: config.allows_lone_voter_changes,
-            draw_secret: config.draw_secret,
-            heartbeat_interval: config.heartbeat_interval,
-            election_timeout: config.election_timeout,
-            commit_delay: (config.batch_interval * 3 / 2).max(Duration::from_micros(500)),
-            io_unit_bytes: config.io_unit_bytes,
-            io_unit_chunks: (config.io_unit_bytes / config.chunk_bytes).clamp(1, 1024) as u32,
-            pin_bytes: config.pin_bytes,
-            far_bytes: config.far_units * config.io_unit_bytes,
-        }
     }
 }

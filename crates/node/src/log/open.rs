@@ -12,7 +12,8 @@ use caulk_storage::{self as storage, Boot, Failure};
 impl Open {
     pub(super) fn new(context: &mut Context, boot: Boot, peers: &Peers) -> Open {
         context.report_boot(&boot);
-        let (config, now) = (context.consensus_config(boot.storage.directory()), context.now());
+        let (config, now) =
+            (context.config.for_consensus(boot.storage.directory(), &context.sponsors), context.now());
         let last = boot.found.holdings.ranges().last().map(|range| range.last);
         let damaged_after = last
             .filter(|&last| boot.found.tail.max(boot.found.corrupt) > AckBound::of(last))

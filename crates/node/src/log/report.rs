@@ -1,15 +1,16 @@
 //! Puts the replica into words: its part of `/status`, and a line in the operator's log for each decision.
 
 use super::words::{LEARNING, report_loss, unmounted, waiting, with_next_step, words};
-use super::{Caller, Context, Life, Open, Replica};
+use super::{Caller, Context, Life, Open, Replica, Roster};
 use crate::api::Level;
+use crate::config::Config;
 use crate::status::{
     ChangeStep, Damage, Headline, KeeperStatus, MemberKind, MemberStatus, Role, SlowWrites, SlowWritesCause,
     State, Status,
 };
 use caulk_consensus::{
-    Condition, Configuration, DirectoryId, EntryRange, Event, Exposure, KeeperInfo, MemberInfo, RoleName,
-    Stage, Step,
+    Condition, Configuration, Consensus, DirectoryId, EntryRange, Event, Exposure, KeeperInfo, MemberInfo,
+    RoleName, Stage, Step,
 };
 use caulk_storage::Boot;
 
@@ -32,7 +33,7 @@ impl Replica {
         let Context { config, roster, counters, term, .. } = &self.context;
         let mut status = Status {
             name: config.name.clone(),
-            members: self.members(),
+            members: describe_members(config, roster, self.consensus()),
             keepers: self.keepers(),
             address: config.address.clone(),
             rack: config.rack.clone(),
@@ -104,26 +105,30 @@ impl Replica {
         };
         self.context.roster.configuration().iter().flat_map(|it| it.keepers()).map(describe).collect()
     }
+}
 
-    fn members(&self) -> Vec<MemberStatus> {
-        let Some(configuration) = self.context.roster.configuration() else {
-            let seed = |(name, address)| MemberStatus { name, address, ..MemberStatus::default() };
-            return self.context.config.initial_cluster.iter().cloned().map(seed).collect();
-        };
-        let describe = |info: &MemberInfo| MemberStatus {
-            client_urls: Vec::new(),
-            name: info.name.clone(),
-            address: info.address.clone(),
-            rack: info.rack.clone(),
-            kind: kind_of(info, configuration),
-            promote: info.promote,
-            added_again: configuration.has_taken_back(info.member()),
-            directory: info.directory.map(hexadecimal),
-            supported_versions: self.consensus().and_then(|consensus| consensus.versions_of(info.member())),
-            lag_bytes: self.consensus().and_then(|consensus| consensus.learner_lag(info.member())),
-        };
-        configuration.members().iter().map(describe).collect()
-    }
+pub fn describe_members(
+    config: &Config,
+    roster: &Roster,
+    consensus: Option<&Consensus>,
+) -> Vec<MemberStatus> {
+    let Some(configuration) = roster.configuration() else {
+        let seed = |(name, address)| MemberStatus { name, address, ..MemberStatus::default() };
+        return config.initial_cluster.iter().cloned().map(seed).collect();
+    };
+    let describe = |info: &MemberInfo| MemberStatus {
+        client_urls: Vec::new(),
+        name: info.name.clone(),
+        address: info.address.clone(),
+        rack: info.rack.clone(),
+        kind: kind_of(info, configuration),
+        promote: info.promote,
+        added_again: configuration.has_taken_back(info.member()),
+        directory: info.directory.map(hexadecimal),
+        supported_versions: consensus.and_then(|consensus| consensus.versions_of(info.member())),
+        lag_bytes: consensus.and_then(|consensus| consensus.learner_lag(info.member())),
+    };
+    configuration.members().iter().map(describe).collect()
 }
 
 fn hexadecimal(directory: DirectoryId) -> String {

@@ -104,6 +104,9 @@ impl Storage {
         if !settings.is_unpacking && scan::file_length(&files, identify::PACKED_BACKUP).is_some() {
             return Err(Refusal::Packed.into());
         }
+        if crate::keeper_names::is_a_keepers(&files) {
+            return Err(Refusal::AKeepers.into());
+        }
         let (copies, failed) = read_metadata(&*disk, &settings)?;
         let memo = StoredMemo::load(memory, &settings.owner, settings.versions);
         let cluster = identify::cluster(&files, &copies);

@@ -5,7 +5,7 @@
 
 use super::Leader;
 use crate::context::Context;
-use crate::keeper::{Keep, Kept, QUIET_TIMEOUTS};
+use crate::keeping::{Keep, Kept, QUIET_TIMEOUTS};
 use crate::message::{Note, Request};
 use crate::{Batch, EntryId, Member, Members, Offset, PerMember, RunId, Task, TermIndex, Time};
 use std::time::Duration;

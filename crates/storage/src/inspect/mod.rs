@@ -1,5 +1,7 @@
 //! `caulk inspect`: makes the checks of a boot and of the scrubber on a stopped node's files, and changes nothing.
 
+mod keeper;
+
 use crate::checkpoint::{self, Checkpoints};
 use crate::cursor::Cursor;
 use crate::disk::open_with_retry;
@@ -22,6 +24,8 @@ use std::sync::Arc;
 pub struct Inspection {
     /// The member that the metadata names.
     pub name: Option<String>,
+    /// The directory is a keeper's. Its `segments` are then its shelves.
+    pub is_keeper: bool,
     /// The directory's id, in hexadecimal, if it has one.
     pub directory: Option<String>,
     /// The version that the directory is at.
@@ -63,6 +67,9 @@ pub struct Inspection {
 /// those `supported`.
 pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspection> {
     let files = disk.list()?;
+    if crate::keeper_names::is_a_keepers(&files) {
+        return keeper::inspect(&*disk, &files, supported);
+    }
     let is_read =
         |name: &str| ["meta-", "log-", checkpoint::PREFIX].iter().any(|ours| name.starts_with(ours));
     for (name, _) in files.iter().filter(|(name, _)| is_read(name)) {

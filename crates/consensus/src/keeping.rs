@@ -3,6 +3,9 @@
 use crate::{Batch, Configurations, EntryId, Introduction, LeaderId, TermIndex, Unchained};
 use serde::{Deserialize, Serialize};
 
+/// How long a keeper hears nothing while there is no news, in election timeouts.
+pub const QUIET_TIMEOUTS: u32 = 10;
+
 /// Drawn at each start of a keeper. So a *run* has forgotten nothing, whatever its disk has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId(#[serde(with = "postcard::fixint::le")] pub u64);
@@ -45,6 +48,7 @@ pub struct Kept {
 /// A keeper's answer to a survey.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tail {
+    /// The run that answers.
     pub run: RunId,
     /// The highest entry that it knows of. This run has acknowledged none beyond.
     pub end: EntryId,

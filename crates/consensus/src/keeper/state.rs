@@ -1,0 +1,87 @@
+//! What a keeper saves beside the entries, and which of those it still needs.
+
+use crate::{
+    Configurations, EntryId, EntryRange, ForcedRecovery, LeaderId, LoggedConfiguration, Term, TermIndex,
+};
+use serde::{Deserialize, Serialize};
+
+/// A batch on a keeper's disk, without its bytes.
+#[derive(Clone, Debug)]
+pub struct KeptBatch {
+    /// Which entries it has.
+    pub range: EntryRange,
+    /// The configurations that they state.
+    pub configurations: Vec<LoggedConfiguration>,
+}
+
+/// A keeper's metadata. Any earlier state, or the default, is as good after a restart: the new run vouches for nothing before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeeperState {
+    /// The highest term of a candidate or a leader.
+    pub term: Term,
+    /// The highest entry that a leader of that entry's own term has named.
+    pub end: EntryId,
+    /// The highest that is known to be committed.
+    pub commit: EntryId,
+    /// Whatever ranks no higher has aged on a majority, or can never be committed.
+    released: TermIndex,
+    /// As a voter last told them. They only say whom to talk to.
+    pub configurations: Configurations,
+    forced_recovery: Option<ForcedRecovery>,
+}
+
+impl KeeperState {
+    /// Names the history that it is in (R10).
+    pub fn era(&self) -> LeaderId {
+        self.forced_recovery.as_ref().map(|forced| forced.era).unwrap_or_default()
+    }
+
+    /// Whether this must be synced before any reply leaves, if the disk has `saved`. The rest may wait: a heartbeat is promised
+    /// nothing, and stored entries show their own end.
+    pub fn must_replace(&self, saved: &KeeperState) -> bool {
+        let essence = |state: &KeeperState| (state.term, state.era(), state.configurations.ranks());
+        essence(self) != essence(saved)
+    }
+
+    /// The part of a stored batch that is neither released nor given up. A batch is released only as a whole.
+    pub fn needed_part(&self, range: &EntryRange) -> Option<EntryRange> {
+        let admitted =
+            self.forced_recovery.as_ref().map_or(Some(*range), |forced| forced.admitted_part(range));
+        admitted.filter(|part| part.last.term_index() > self.released)
+    }
+
+    /// A start has found this batch, which a leader of `term` sent.
+    pub fn on_found(&mut self, term: Term, range: &EntryRange) {
+        if let Some(part) = self.needed_part(range) {
+            self.raise_term(term);
+            self.raise_end(term, part.last);
+        }
+    }
+
+    pub(super) fn raise_term(&mut self, term: Term) {
+        self.term = self.term.max(term);
+    }
+
+    /// As in Raft, copies of an earlier leader's entry commit nothing.
+    pub(super) fn raise_end(&mut self, sender: Term, entry: EntryId) {
+        if entry.leader_id.term == sender {
+            self.end = std::cmp::max_by_key(entry, self.end, EntryId::term_index);
+        }
+    }
+
+    /// `release` is taken even if it is lower, so that no leader is acknowledged an entry that another's word discards.
+    pub(super) fn learn_commit(&mut self, commit: EntryId, release: TermIndex) {
+        self.commit = std::cmp::max_by_key(commit, self.commit, EntryId::term_index);
+        self.released = release;
+    }
+
+    /// R10: an operator has accepted the loss of all that `forced` leaves out, so that must not show a loss again.
+    pub(super) fn enter_era(&mut self, forced: ForcedRecovery) {
+        let kept = |entry| if forced.admits(entry) { entry } else { EntryId::GENESIS };
+        (self.end, self.commit, self.released) = (kept(self.end), kept(self.commit), TermIndex::default());
+        let first =
+            LoggedConfiguration { at: forced.chain.end(), configuration: forced.configuration.clone() };
+        self.configurations = Configurations::starting_with(first);
+        self.forced_recovery = Some(forced);
+    }
+}

@@ -1,0 +1,169 @@
+//! A keeper that knows its cluster: it carries out what [`Keeper`] decides, and lets no reply out before that is synced.
+//!
+//! A disk that fails is not closed, since a survey may need what it still has. The keeper only takes no entries until a save has worked.
+
+use super::Context;
+use crate::api::Level;
+use crate::packet::Packet;
+use caulk_consensus::{
+    Batch, FetchRequest, Keeper, KeeperDisk, KeeperState, KeeperWork, Member, Message, Time,
+};
+use caulk_storage::{self as storage, Failure, KeeperStore};
+
+/// How long news of commits may wait to be saved, in election timeouts.
+const SAVE_TIMEOUTS: u32 = 2;
+/// How long empty shelves are kept for the next entries, in election timeouts.
+const SPARE_TIMEOUTS: u32 = 60;
+/// The longest pause before a failed disk is tried again, in election timeouts. Each new run makes the voters save a roster.
+const MOST_RETRY_TIMEOUTS: u32 = 8;
+
+pub struct Joined {
+    pub keeper: Keeper,
+    pub store: KeeperStore,
+    /// What the disk has.
+    saved: KeeperState,
+    save_at: Time,
+    /// When to remove a spare shelf.
+    tidy_at: Time,
+    has_free_space: bool,
+    /// Until a save has worked.
+    pub failure: Option<Failure>,
+    /// How many there have been since entries were last synced.
+    failures: u32,
+    has_put: bool,
+}
+
+impl Joined {
+    /// It saves at once, so that the directory names its cluster, and a disk that cannot be written is known before it is needed.
+    pub fn new(keeper: Keeper, store: KeeperStore, context: &mut Context) -> Joined {
+        let (saved, save_at, has_free_space, failure, failures, has_put) = Default::default();
+        let tidy_at = Time::MAX;
+        let mut joined =
+            Joined { keeper, store, saved, save_at, tidy_at, has_free_space, failure, failures, has_put };
+        joined.step(context);
+        joined
+    }
+
+    pub fn is_full(&self) -> bool {
+        !self.has_free_space
+            || self.store.is_at_its_bound()
+            || self.failure.as_ref().is_some_and(Failure::is_disk_full)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.save_at.min(self.tidy_at)
+    }
+
+    pub fn on_message(&mut self, context: &mut Context, from: Member, mut message: Message) {
+        if let Some(batch) = message.batch_mut() {
+            if !storage::verify(self.store.cluster(), batch) {
+                return;
+            }
+            batch.configurations = storage::configurations(batch);
+        }
+        let work = self.keeper.handle_message(context.now(), from, message, self.store.held());
+        self.store.release(self.keeper.state());
+        match work {
+            Some(KeeperWork::Put(term, batch)) => match self.store.put(term, batch) {
+                Ok(()) => self.has_put = true,
+                Err(failure) => self.fail(context, failure),
+            },
+            Some(KeeperWork::Read(request)) => {
+                let batch = self.read(context, &request);
+                context.counters.bytes_served += batch.as_ref().map_or(0, |batch| batch.range.bytes());
+                self.keeper.handle_read(from, request, batch);
+            }
+            None => {}
+        }
+        self.review_disk();
+    }
+
+    pub fn step(&mut self, context: &mut Context) {
+        if let Err(failure) = self.flush(context) {
+            self.fail(context, failure);
+        }
+        self.tidy(context);
+        self.review_disk();
+        for (to, message) in self.keeper.take_messages() {
+            context.send(Some(&self.store), to, Packet::Consensus(Box::new(message)));
+        }
+    }
+
+    pub fn stop(&mut self, context: &mut Context) {
+        self.save_at = Time::ZERO;
+        self.step(context);
+    }
+
+    fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
+        if std::mem::take(&mut self.has_put) {
+            self.store.sync()?;
+            self.failures = 0;
+        }
+        let (state, now) = (self.keeper.state(), context.now());
+        if self.save_at <= now || self.failure.is_none() && state.must_replace(&self.saved) {
+            self.store.save(state)?;
+            (self.saved, self.save_at) = (state.clone(), Time::MAX);
+            self.has_free_space = self.store.has_free_space();
+            if self.failure.take().is_some() {
+                context.notice(Level::Info, "the disk can be written again".into());
+            }
+        }
+        if self.save_at == Time::MAX && (!self.has_free_space || *state != self.saved) {
+            self.save_at = now + context.config.election_timeout * SAVE_TIMEOUTS;
+        }
+        Ok(())
+    }
+
+    /// On a full disk, the spare shelves may be what fills it.
+    fn tidy(&mut self, context: &Context) {
+        let now = context.now();
+        if !self.store.has_only_spare_shelves() {
+            self.tidy_at = Time::MAX;
+        } else if self.tidy_at == Time::MAX {
+            self.tidy_at =
+                now + context.config.election_timeout * if self.is_full() { 1 } else { SPARE_TIMEOUTS };
+        } else if self.tidy_at <= now {
+            self.store.remove_a_spare_shelf();
+            self.tidy_at = context.now() + context.config.heartbeat_interval;
+        }
+    }
+
+    fn read(&mut self, context: &mut Context, request: &FetchRequest) -> Option<Batch> {
+        let FetchRequest::Entries { leader_id, span } = request else { return None };
+        // What was put in this very step has yet to be written.
+        if let Err(failure) = self.flush(context) {
+            self.fail(context, failure);
+        }
+        loop {
+            match self.store.read(*leader_id, span) {
+                Ok(batch) => return batch,
+                Err(damaged) => {
+                    let (first, last) = (damaged.after.index.0 + 1, damaged.last.index.0);
+                    context.counters.damage_found += 1;
+                    context
+                        .notice(Level::Warning, format!("its copy of entries {first} to {last} is damaged"));
+                    self.keeper.begin_run();
+                }
+            }
+        }
+    }
+
+    fn fail(&mut self, context: &mut Context, failure: Failure) {
+        if self.failure.is_none() {
+            context
+                .notice(Level::Error, format!("this keeper counts no more until its disk works: {failure}"));
+            self.keeper.begin_run();
+        }
+        (self.failure, self.failures, self.has_put) = (Some(failure), self.failures.saturating_add(1), false);
+        self.save_at =
+            context.now() + context.config.election_timeout * self.failures.min(MOST_RETRY_TIMEOUTS);
+    }
+
+    fn review_disk(&mut self) {
+        self.keeper.set_disk(match self.failure {
+            Some(_) => KeeperDisk::Failed,
+            None if self.is_full() => KeeperDisk::Full,
+            None => KeeperDisk::Works,
+        });
+    }
+}

@@ -1,0 +1,67 @@
+//! `caulk inspect` on a keeper's directory.
+
+use super::Inspection;
+use crate::keeper::{read_state, shelf};
+use crate::keeper_names::{self as names, Name, STATE_COPIES};
+use crate::{Disk, Unsupported, version};
+use caulk_consensus::{Version, Versions};
+use std::io;
+
+/// The last record of a shelf may have been torn by a power loss, so only a gap before an intact one counts as damage.
+pub fn inspect(disk: &dyn Disk, files: &[(String, u64)], supported: Versions) -> io::Result<Inspection> {
+    let cluster = names::cluster(files).ok_or(io::ErrorKind::NotFound)?;
+    let open = |name: &str| {
+        disk.open(name).map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))
+    };
+    let mut report = Inspection { is_keeper: true, version: version::marked(files), ..Inspection::default() };
+    let mut copies = Vec::new();
+    for copy in 0..STATE_COPIES {
+        let name = Name::State(copy).of(cluster);
+        let length = crate::scan::file_length(files, &name);
+        length.map(|_| open(&name)).transpose()?;
+        let (version, file) = read_state(disk, cluster, copy).unwrap_or((Version::SECOND, None));
+        report.version = report.version.max(version);
+        match file {
+            Some(file) => copies.push(file),
+            None if length == Some(0) => {}
+            None => report.damage.push(format!("copy {copy} of the keeper's state is missing or damaged")),
+        }
+    }
+    Unsupported::check("this data directory", report.version, supported).map_err(io::Error::other)?;
+    let (name, state) =
+        copies.into_iter().max_by_key(|file| file.sequence).map(|it| (it.name, it.state)).unzip();
+    let mut state = state.unwrap_or_default();
+
+    let mut first = None;
+    for (shelf, length) in names::shelves(files, cluster) {
+        let mut places = Vec::new();
+        shelf::scan(
+            &*open(&Name::Shelf(shelf).of(cluster))?,
+            length,
+            disk.block_bytes(),
+            cluster,
+            |place, record| {
+                report.bytes_verified += place.end - place.start;
+                state.on_found(record.term, &record.batch.range);
+                let needed = state.needed_part(&record.batch.range).map(|range| range.after.index.0 + 1);
+                first = first.into_iter().chain(needed).min();
+                places.push((record.round, place));
+            },
+        );
+        let newest = places.iter().map(|(round, _)| *round).max();
+        places.retain(|(round, _)| Some(*round) == newest);
+        let intact: u64 = places.iter().map(|(_, place)| place.end - place.start).sum();
+        let damaged = places.last().map_or(0, |(_, place)| place.end - intact);
+        if damaged > 0 {
+            report.damage.push(format!("{damaged} bytes of the keeper's shelf {shelf} are damaged"));
+        }
+        report.segments += 1;
+    }
+    (report.name, report.term, report.commit) = (name, Some(state.term.0), Some(state.commit));
+    report.last_index = state.end.index.0;
+    report.first_index = first.unwrap_or(report.last_index + 1);
+    report
+        .notes
+        .push("this is a keeper's directory: it holds only entries that had not aged on the voters".into());
+    Ok(report)
+}

@@ -1,0 +1,324 @@
+//! A keeper's files: two copies of its state, and *shelves* of entries.
+//!
+//! A shelf is a series of envelopes, each with one batch, and is only appended to. Once all its entries are released it is filled
+//! again from its start, so that a sync need not wait for the file system's journal. Nothing is repaired: what cannot be read is passed over.
+
+pub mod shelf;
+
+use crate::envelope::{self, Purpose};
+use crate::failure::{Failure, sync_file, sync_names};
+use crate::keeper_names::{self as names, Name, STATE_COPIES};
+use crate::{ClusterId, Disk, File, OpenError, Refusal, Settings, Unsupported, version};
+use caulk_consensus::{Batch, EntryRange, KeeperState, KeptBatch, LeaderId, Offset, Term, Version};
+use serde::{Deserialize, Serialize};
+use shelf::{Filling, Record};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A shelf takes no more once it is this long, in I/O units.
+const SHELF_UNITS: u64 = 4;
+/// The most that is held, in I/O units. That is over 200 MB/s for twice the usual W.
+const MOST_UNITS: u64 = 1024;
+/// The same in batches, each of which takes a little memory.
+const MOST_BATCHES: usize = 1 << 15;
+
+/// The disk of a keeper that knows its cluster.
+pub struct KeeperStore {
+    disk: Arc<dyn Disk>,
+    cluster: ClusterId,
+    version: Version,
+    settings: Settings,
+    /// The number of the last save.
+    sequence: u64,
+    /// The version whose marker is known to be synced, with the names of both copies of the state.
+    prepared_at: Option<Version>,
+    /// In the order in which they came.
+    held: VecDeque<Held>,
+    held_bytes: u64,
+    /// Every shelf that has a file.
+    shelves: BTreeSet<u32>,
+    filling: Option<Filling>,
+    /// The number of the last filling, of any shelf.
+    round: u64,
+}
+
+struct Held {
+    batch: KeptBatch,
+    shelf: u32,
+    place: Range<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StateFile {
+    pub sequence: u64,
+    pub name: String,
+    pub state: KeeperState,
+}
+
+impl KeeperStore {
+    /// Reads whatever is intact, and writes nothing. `None` if the directory names no cluster, and none is being `joined`.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        settings: Settings,
+        joined: Option<(ClusterId, Version)>,
+    ) -> Result<Option<(KeeperStore, KeeperState)>, OpenError> {
+        let files = disk.list().map_err(Failure::Write)?;
+        if names::is_a_voters(&files) {
+            return Err(Refusal::NotAKeepers.into());
+        }
+        let Some(cluster) = names::cluster(&files).or(joined.map(|(cluster, _)| cluster)) else {
+            return Ok(None);
+        };
+        let copies = Vec::from_iter((0..STATE_COPIES).filter_map(|copy| read_state(&*disk, cluster, copy)));
+        let told = joined.filter(|&(of, _)| of == cluster).map_or(Version::SECOND, |(_, version)| version);
+        let version =
+            copies.iter().map(|(version, _)| *version).fold(version::marked(&files).max(told), Version::max);
+        Unsupported::check("this data directory", version, settings.versions).map_err(Refusal::from)?;
+        let newest = copies.into_iter().filter_map(|(_, file)| file).max_by_key(|file| file.sequence);
+        let (sequence, mut state) = newest.map(|file| (file.sequence, file.state)).unwrap_or_default();
+
+        let (prepared_at, held, held_bytes, shelves, filling, round) = Default::default();
+        let mut store = KeeperStore {
+            disk,
+            cluster,
+            version,
+            settings,
+            sequence,
+            prepared_at,
+            held,
+            held_bytes,
+            shelves,
+            filling,
+            round,
+        };
+        let mut found = Vec::new();
+        for (shelf, length) in names::shelves(&files, cluster) {
+            store.shelves.insert(shelf);
+            let Ok(file) = store.open_shelf(shelf) else { continue };
+            shelf::scan(
+                &*file,
+                length,
+                store.disk.block_bytes(),
+                cluster,
+                |place, Record { round, term, batch }| {
+                    store.round = store.round.max(round);
+                    state.on_found(term, &batch.range);
+                    if state.needed_part(&batch.range).is_some() {
+                        let batch =
+                            KeptBatch { range: batch.range, configurations: crate::configurations(&batch) };
+                        found.push((round, Held { batch, shelf, place }));
+                    }
+                },
+            );
+        }
+        found.sort_by_key(|&(round, _)| round);
+        store.set_held(found.into_iter().map(|(_, held)| held).collect());
+        Ok(Some((store, state)))
+    }
+
+    /// The cluster that the files are of.
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    /// The version that they are at, or will be after the next save.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// R15: the next sync marks the directory first.
+    pub fn raise_version(&mut self, version: Version) {
+        self.version = self.version.max(version);
+    }
+
+    /// The batches that have been put, and not released.
+    pub fn held(&self) -> impl Iterator<Item = &KeptBatch> {
+        self.held.iter().map(|held| &held.batch)
+    }
+
+    /// What they take on the disk.
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    /// Whether it holds as much as it may.
+    pub fn is_at_its_bound(&self) -> bool {
+        self.held.len() >= MOST_BATCHES || self.held_bytes >= MOST_UNITS * self.unit_bytes()
+    }
+
+    /// Whether the disk could take a few more shelves, as far as it can tell.
+    pub fn has_free_space(&self) -> bool {
+        let wanted = 4 * SHELF_UNITS * self.settings.io_unit_bytes;
+        self.disk.free_bytes().is_none_or(|free| free >= wanted)
+    }
+
+    /// Adds entries that a leader of `term` has sent. They are durable after [`KeeperStore::sync`].
+    pub fn put(&mut self, term: Term, batch: Batch) -> Result<(), Failure> {
+        self.forgetting_on_failure(|store| {
+            store.prepare()?;
+            if store.filling.as_ref().is_none_or(|it| it.length() >= SHELF_UNITS * store.unit_bytes()) {
+                store.begin_shelf()?;
+            }
+            let (unit, block) = (store.unit_bytes(), store.disk.block_bytes());
+            let filling = store.filling.as_mut().expect("one has been begun");
+            let kept = KeptBatch { range: batch.range, configurations: batch.configurations.clone() };
+            let place =
+                filling.push(Record { round: store.round, term, batch }.seal(store.cluster, block), unit)?;
+            store.held_bytes += place.end - place.start;
+            store.held.push_back(Held { batch: kept, shelf: filling.shelf, place });
+            Ok(())
+        })
+    }
+
+    /// One sync, and none if nothing has been put.
+    pub fn sync(&mut self) -> Result<(), Failure> {
+        self.forgetting_on_failure(|store| store.filling.as_mut().map_or(Ok(()), Filling::sync))
+    }
+
+    /// Writes and syncs the copy that is older, so that a tear leaves the other.
+    pub fn save(&mut self, state: &KeeperState) -> Result<(), Failure> {
+        self.forgetting_on_failure(|store| {
+            store.prepare()?;
+            let (sequence, name) = (store.sequence + 1, store.settings.owner.name.clone());
+            let (purpose, record) =
+                (Purpose::KeeperState(store.cluster), StateFile { sequence, name, state: state.clone() });
+            let file = store.disk.open(&Name::State(sequence % STATE_COPIES).of(store.cluster))?;
+            file.write(0, &envelope::seal_at(store.version, purpose, &record, store.disk.block_bytes()))?;
+            sync_file(&*file).map(|()| store.sequence = sequence)
+        })
+    }
+
+    /// Forgets the oldest batches, as far as `state` no longer needs them.
+    pub fn release(&mut self, state: &KeeperState) {
+        while let Some(held) = self.held.pop_front_if(|held| state.needed_part(&held.batch.range).is_none()) {
+            self.held_bytes -= held.place.end - held.place.start;
+        }
+    }
+
+    /// Whether it has shelves, and holds nothing.
+    pub fn has_only_spare_shelves(&self) -> bool {
+        self.held.is_empty() && !self.shelves.is_empty()
+    }
+
+    /// Gives the space of one such shelf back. If that fails, the next start finds it again.
+    pub fn remove_a_spare_shelf(&mut self) {
+        if self.held.is_empty()
+            && let Some(shelf) = self.shelves.pop_last()
+        {
+            self.filling = None;
+            self.held.shrink_to_fit();
+            _ = self.disk.remove(&Name::Shelf(shelf).of(self.cluster));
+        }
+    }
+
+    /// About an I/O unit of that leader's entries, from the first batch that touches `span`. An error names a batch that
+    /// is damaged, and is no longer held.
+    pub fn read(&mut self, leader_id: LeaderId, span: &Range<Offset>) -> Result<Option<Batch>, EntryRange> {
+        let is_wanted =
+            |held: &&Held| held.batch.range.leader_id() == leader_id && held.batch.range.touches(span);
+        let wanted = self.held.iter().enumerate().filter(|(_, held)| is_wanted(held));
+        let Some((at, first)) = wanted.min_by_key(|(_, held)| held.batch.range.after.end) else {
+            return Ok(None);
+        };
+        let mut run = vec![first];
+        for next in self.held.range(at + 1..).take_while(is_wanted) {
+            let last = run[run.len() - 1];
+            let follows = (next.shelf, next.place.start, next.batch.range.after)
+                == (last.shelf, last.place.end, last.batch.range.last);
+            if !follows || next.place.end - first.place.start > self.unit_bytes() {
+                break;
+            }
+            run.push(next);
+        }
+        // One bad block fails a whole read.
+        if let Some(batch) = self.read_run(&run).or_else(|| self.read_run(&run[..1])) {
+            return Ok(Some(batch));
+        }
+        let damaged = self.held.remove(at).expect("it was just found");
+        self.held_bytes -= damaged.place.end - damaged.place.start;
+        Err(damaged.batch.range)
+    }
+
+    /// As much as is intact of batches that follow each other, both in the log and on their shelf.
+    fn read_run(&self, run: &[&Held]) -> Option<Batch> {
+        let (first, last) = (run.first()?, run.last()?);
+        let file = self.open_shelf(first.shelf).ok()?;
+        let stored = envelope::read_exactly(&*file, first.place.start, last.place.end - first.place.start)?;
+        let (mut bytes, mut end) = (Vec::new(), first.batch.range.after);
+        for held in run {
+            let record =
+                Record::open(self.cluster, &stored[(held.place.start - first.place.start) as usize..]);
+            let Some(Record { batch, .. }) = record.filter(|it| it.batch.range == held.batch.range) else {
+                break;
+            };
+            bytes.extend_from_slice(&batch.bytes);
+            end = batch.range.last;
+        }
+        let range = EntryRange::between(first.batch.range.after, end)?;
+        Some(Batch { range, bytes: bytes.into(), configurations: Vec::new() })
+    }
+
+    fn open_shelf(&self, shelf: u32) -> std::io::Result<Box<dyn File>> {
+        crate::disk::open_with_retry(&*self.disk, &Name::Shelf(shelf).of(self.cluster))
+    }
+
+    fn unit_bytes(&self) -> u64 {
+        self.settings.io_unit_bytes.max(self.disk.block_bytes())
+    }
+
+    /// The marker also keeps release 0.1 out, which knows nothing of keepers.
+    fn prepare(&mut self) -> Result<(), Failure> {
+        if self.prepared_at != Some(self.version) {
+            for copy in 0..STATE_COPIES {
+                self.disk.create(&Name::State(copy).of(self.cluster))?;
+            }
+            version::mark(&*self.disk, self.version)?;
+            self.prepared_at = Some(self.version);
+        }
+        Ok(())
+    }
+
+    fn begin_shelf(&mut self) -> Result<(), Failure> {
+        self.sync()?;
+        let in_use = BTreeSet::from_iter(self.held.iter().map(|held| held.shelf));
+        let shelf = (0..).find(|shelf| !in_use.contains(shelf)).expect("only so many are in use");
+        let file = self.disk.create(&Name::Shelf(shelf).of(self.cluster))?;
+        // Even a known name may just have been made again, if somebody removed its file.
+        self.shelves.insert(shelf);
+        sync_names(&*self.disk)?;
+        (self.filling, self.round) = (Some(Filling::new(shelf, file)), self.round + 1);
+        Ok(())
+    }
+
+    /// After a failure, what was not synced is no longer held, and its shelf takes no more.
+    fn forgetting_on_failure(
+        &mut self,
+        act: impl FnOnce(&mut Self) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let result = act(self);
+        if result.is_err() {
+            let (filling, mut held) = (self.filling.take(), std::mem::take(&mut self.held));
+            held.retain(|held| {
+                filling.as_ref().is_none_or(|it| it.shelf != held.shelf || held.place.end <= it.synced)
+            });
+            self.set_held(held);
+            self.prepared_at = None;
+        }
+        result
+    }
+
+    fn set_held(&mut self, held: VecDeque<Held>) {
+        self.held_bytes = held.iter().map(|held| held.place.end - held.place.start).sum();
+        self.held = held;
+    }
+}
+
+/// The version of that copy if it is intact, and its record if this program can read it.
+pub fn read_state(disk: &dyn Disk, cluster: ClusterId, copy: u64) -> Option<(Version, Option<StateFile>)> {
+    let file = crate::disk::open_with_retry(disk, &Name::State(copy).of(cluster)).ok()?;
+    let bytes = (0..crate::disk::READ_ATTEMPTS)
+        .find_map(|_| envelope::read(&*file, 0, disk.block_bytes()).ok())??;
+    let purpose = Purpose::KeeperState(cluster);
+    Some((envelope::version(purpose, &bytes)?, envelope::open_any(purpose, &bytes).map(|(_, file)| file)))
+}
