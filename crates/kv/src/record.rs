@@ -294,6 +294,11 @@ impl Record {
         self.describe(key.split_off(KEY_AT), value)
     }
 
+    /// The same without an allocation: its key, its value, and the rest.
+    pub fn parts(&self) -> (&[u8], &[u8], KeyValue) {
+        (self.key(), self.present_value(), self.describe(Bytes::new(), Bytes::new()))
+    }
+
     pub(crate) fn to_key_only(&self) -> KeyValue {
         self.describe(Bytes::copy_from_slice(self.key()), Bytes::new())
     }

@@ -41,7 +41,7 @@ mod tls;
 
 pub use about::token_digest;
 pub use api::is_change_error;
-pub use handle::{Handle, HeaderInfo, WatchReceiver, WatchSender};
+pub use handle::{Audience, Handle, HeaderInfo, WatchReceiver, WatchSender};
 pub use host::process;
 pub use net::Stream;
 pub use restore::{RestoreArgs, Restored, check_restored, restore};

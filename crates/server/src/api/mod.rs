@@ -26,7 +26,7 @@ mod queue_tests;
 mod service;
 mod services;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod transport;
 
 pub(crate) use service::Service;

@@ -117,7 +117,7 @@ impl Cluster {
         })));
         for watcher in self.watchers.drain(..) {
             let news = WatchNews::Canceled(WatchId(0));
-            drop(watcher.send((Ok(WatchResponse { revision: self.store.revision(), news }), 0)));
+            watcher.send((Ok(WatchResponse { revision: self.store.revision(), news }), 0));
         }
     }
 

@@ -333,7 +333,7 @@ async fn one_stream_has_hundreds_of_renewals_under_way_while_none_is_answered() 
 }
 
 /// The change that a put of so many bytes makes.
-pub(super) fn put_of(bytes: usize) -> std::sync::Arc<caulk_node::kv::Change> {
+pub(crate) fn put_of(bytes: usize) -> std::sync::Arc<caulk_node::kv::Change> {
     use caulk_node::kv::{Change, Command, ExecContext, Op, Put, Store};
     let put = Put { key: "k".into(), value: vec![0; bytes].into(), ..Put::default() };
     let context = ExecContext { offset: 0, lease_clock: Duration::ZERO, salt: 0 };
@@ -360,7 +360,7 @@ async fn watch_revision(
         }
         let Input::WatchOpened(_, watcher) = &inputs[0] else { panic!("a stream is opened first") };
         let news = WatchNews::Events { watch: WatchId(7), prev_kv: false, events, left_in_log: None };
-        watcher.send((Ok(WatchResponse { revision: Revision(2), news }), 0)).unwrap();
+        watcher.send((Ok(WatchResponse { revision: Revision(2), news }), 0));
     };
     let body = tokio::join!(service.call(request), node).0.into_body();
     // The node keeps the stream open.
@@ -434,7 +434,7 @@ async fn a_huge_revision_is_encoded_in_pieces_that_make_one_message_and_no_error
 async fn streams_that_are_not_read_keep_no_room_from_the_watches_of_others() {
     use futures_util::FutureExt;
     let handle = port(Settings::default()).0.backend.handle.clone();
-    let (sender, _receiver) = handle.watch();
+    let (sender, _receiver) = handle.watch(Default::default());
     let ask = || Box::pin(tokio::task::unconstrained(sender.send(caulk_node::kv::WatchRequest::Progress)));
     let mut unread = Vec::from_iter((0..5000).map(|_| ask()));
     unread.retain_mut(|request| request.now_or_never().is_none());
@@ -537,7 +537,7 @@ async fn a_removed_member_ends_watches_with_an_error_after_which_etcds_client_re
         handle.0.inbox.arrival().await;
         handle.0.inbox.collect(&mut inputs);
         let Input::WatchOpened(_, watcher) = &inputs[0] else { panic!("a stream is opened first") };
-        watcher.send((Err(caulk_node::Error::NoLeader), 0)).unwrap();
+        watcher.send((Err(caulk_node::Error::NoLeader), 0));
     };
     assert_eq!(tokio::join!(refusal(&service, watch.clone()), node).0, resumable);
     watch.headers_mut().insert("token", "t".parse().unwrap());

@@ -7,8 +7,11 @@
 //! publishes only a [`Headline`]. The status is renewed when somebody wants it, and now and then in case the node sticks.
 
 pub(crate) mod mailbox;
+mod unread;
+mod waking;
 mod watch;
 
+pub use waking::Audience;
 pub(crate) use watch::Watcher;
 pub use watch::{WatchReceiver, WatchSender};
 
@@ -424,17 +427,24 @@ impl Handle {
 
     /// Runs among the clients' tasks, so that a batch of answers costs at most one wake-up across threads.
     pub(crate) async fn deliver(self) {
-        let mut batch = Vec::new();
+        let (mut batch, mut waking) = (Vec::new(), waking::Waking::default());
         loop {
-            self.0.outbox.arrival().await;
+            match waking.is_idle() {
+                true => self.0.outbox.arrival().await,
+                // This resumes once the sockets have been looked at, and the node has had its turn.
+                false => tokio::task::yield_now().await,
+            }
             self.0.outbox.collect(&mut batch);
             // A client that has gone needs no answer.
             for delivery in batch.drain(..) {
                 match delivery {
                     Delivery::Reply(reply_to, result) => drop(reply_to.send(result)),
-                    Delivery::Watch(watcher, response, weight) => drop(watcher.send((response, weight))),
+                    Delivery::Watch(watcher, response, weight) => {
+                        watcher.queue((response, weight), &mut waking)
+                    }
                 }
             }
+            waking.round();
         }
     }
 

@@ -1,48 +1,79 @@
 //! A client's stream of watches, between its task and the node: requests go in, and responses come out no faster than
 //! the client takes them.
 
+use super::unread::{Unread, Weighed};
+use super::waking::{Audience, Waking};
 use super::{Handle, Input};
 use caulk_node::kv::{WatchRequest, WatchResponse};
 use caulk_node::{Error, StreamId};
+use parking_lot::Mutex;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
-use tokio::sync::mpsc::error::SendError;
-use tokio::sync::{futures::OwnedNotified, mpsc};
+use std::task::{Context, Poll, Waker};
+use tokio::sync::futures::OwnedNotified;
 
 /// Less than this of a stream's window is given back without waking the node.
 const QUIET_WEIGHT: u64 = 32 << 10;
 
-/// A response, and its weight.
-type Weighed = (Result<WatchResponse, Error>, u64);
+/// What the two ends of a stream share. The node bounds it: it sends no more than a window beyond what was reported as sent.
+#[derive(Default)]
+struct Channel {
+    unread: Unread,
+    /// The stream's task, while it waits and is not in line to be woken.
+    waiting: Option<Waker>,
+    has_ended: bool,
+}
 
-/// The node's end of a stream. Responses are boxed, since a channel that is empty still has room for 32.
+/// The node's end of a stream, which ends with the last clone.
 #[derive(Clone)]
-pub(crate) struct Watcher(mpsc::UnboundedSender<Box<Weighed>>);
+pub(crate) struct Watcher(Arc<NodesEnd>);
+
+struct NodesEnd {
+    channel: Arc<Mutex<Channel>>,
+    audience: Audience,
+}
 
 impl Watcher {
-    /// It fails once the stream has ended.
-    pub fn send(&self, response: Weighed) -> Result<(), SendError<Box<Weighed>>> {
-        self.0.send(Box::new(response))
+    pub(super) fn queue(&self, response: Weighed, waking: &mut Waking) {
+        let mut channel = self.0.channel.lock();
+        channel.unread.push(response);
+        if let Some(task) = channel.waiting.take() {
+            waking.push(self.0.audience, task);
+        }
+    }
+
+    #[cfg(test)]
+    pub fn send(&self, response: Weighed) {
+        let mut waking = Waking::default();
+        self.queue(response, &mut waking);
+        waking.round();
+    }
+}
+
+impl Drop for NodesEnd {
+    fn drop(&mut self) {
+        let mut channel = self.channel.lock();
+        channel.has_ended = true;
+        channel.waiting.take().into_iter().for_each(Waker::wake);
     }
 }
 
 impl Handle {
     /// A stream of watches. It lasts until the receiver is dropped, or has yielded an error.
-    pub fn watch(&self) -> (WatchSender, WatchReceiver) {
+    pub fn watch(&self, audience: Audience) -> (WatchSender, WatchReceiver) {
         let stream = StreamId(self.0.streams.fetch_add(1, Relaxed));
-        // The node bounds this queue: it sends no more than a window beyond what was reported as sent.
-        let (watcher, responses) = mpsc::unbounded_channel();
-        let watcher = Watcher(watcher);
+        let channel = Arc::<Mutex<Channel>>::default();
         let hung = Some(Box::pin(self.0.hung.clone().notified_owned()));
         // Nothing empties a hung node's inbox, and its clients may try again for ever.
         let is_opened = !self.0.published.lock().is_hung;
+        let watcher = Watcher(Arc::new(NodesEnd { channel: channel.clone(), audience }));
         match is_opened {
             true => self.0.inbox.post_quietly(Input::WatchOpened(stream, watcher)),
-            false => drop(watcher.send((Err(Error::TimedOut), 0))),
+            false => channel.lock().unread.push((Err(Error::TimedOut), 0)),
         }
         let receiver =
-            WatchReceiver { handle: self.clone(), stream, is_opened, responses, hung, yielded: 0, quiet: 0 };
+            WatchReceiver { handle: self.clone(), stream, is_opened, channel, hung, yielded: 0, quiet: 0 };
         (WatchSender { handle: self.clone(), stream }, receiver)
     }
 }
@@ -81,10 +112,10 @@ pub struct WatchReceiver {
     handle: Handle,
     stream: StreamId,
     is_opened: bool,
-    responses: mpsc::UnboundedReceiver<Box<Weighed>>,
+    channel: Arc<Mutex<Channel>>,
     /// `None` once it has ended the stream.
     hung: Option<Pin<Box<OwnedNotified>>>,
-    /// The weight of the last response, not yet reported.
+    /// The weight of the last responses, not yet reported.
     yielded: u64,
     /// Reported since the node was last woken for it.
     quiet: u64,
@@ -97,17 +128,26 @@ impl WatchReceiver {
     }
 
     pub fn poll_recv(&mut self, context: &mut Context) -> Poll<Option<Result<WatchResponse, Error>>> {
-        self.report();
-        let Some(hung) = &mut self.hung else { return Poll::Ready(None) };
-        if hung.as_mut().poll(context).is_ready() {
-            self.hung = None;
-            return Poll::Ready(Some(Err(Error::TimedOut)));
+        if self.hung.is_none() {
+            return Poll::Ready(None);
         }
-        Poll::Ready(ready!(self.responses.poll_recv(context)).map(|weighed| {
-            let (response, weight) = *weighed;
-            self.yielded = weight;
-            response
-        }))
+        let mut channel = self.channel.lock();
+        let (next, has_ended) = (channel.unread.pop(), channel.has_ended);
+        channel.waiting = next.is_none().then(|| context.waker().clone());
+        drop(channel);
+        if next.is_none() || self.yielded >= QUIET_WEIGHT {
+            self.report();
+        }
+        if let Some((response, weight)) = next {
+            self.yielded += weight;
+            Poll::Ready(Some(response))
+        } else if self.hung.take_if(|hung| hung.as_mut().poll(context).is_ready()).is_some() {
+            Poll::Ready(Some(Err(Error::TimedOut)))
+        } else if has_ended {
+            Poll::Ready(None)
+        } else {
+            Poll::Pending
+        }
     }
 
     fn report(&mut self) {
@@ -145,7 +185,8 @@ async fn calls_and_streams_end_while_the_node_hangs_and_not_once_it_steps_again(
     let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
     let step = |at| handle.publish_step(Default::default(), at);
     step(Instant::now() + Duration::from_secs(3600));
-    let ((sender, mut receiver), credential) = (handle.watch(), caulk_node::kv::Credential::Node);
+    let ((sender, mut receiver), credential) =
+        (handle.watch(Audience::default()), caulk_node::kv::Credential::Node);
     let mut call = Box::pin(handle.request(credential, caulk_node::Request::Snapshot));
     let mut flood = Box::pin(async {
         for _ in 0..=super::MAX_WATCH_REQUESTS {
@@ -161,8 +202,11 @@ async fn calls_and_streams_end_while_the_node_hangs_and_not_once_it_steps_again(
     assert!(matches!(ends, (Err(Error::TimedOut), Some(Err(Error::TimedOut)), ())));
 
     handle.0.inbox.collect(&mut Vec::new());
-    assert!(matches!(handle.watch().1.recv().now_or_never(), Some(Some(Err(Error::TimedOut)))));
+    assert!(matches!(
+        handle.watch(Audience::default()).1.recv().now_or_never(),
+        Some(Some(Err(Error::TimedOut)))
+    ));
     assert!(handle.0.inbox.arrival().now_or_never().is_none());
     step(Instant::now());
-    assert!(handle.watch().1.recv().now_or_never().is_none());
+    assert!(handle.watch(Audience::default()).1.recv().now_or_never().is_none());
 }

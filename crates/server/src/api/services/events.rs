@@ -1,13 +1,11 @@
 //! A watch's events as etcd's messages: split into fragments on request, and encoded in pieces.
 
-use super::kv::key_value;
-use super::{Answer, Piece};
+use super::{Answer, Piece, event};
 use crate::admission::{Account, Claim, Resource};
 use crate::proto::etcdserverpb as pb;
-use crate::proto::mvccpb::{self, event::EventType};
 use bytes::{Buf, BufMut};
 use caulk_node::kv::{self, LeftInLog};
-use prost::encoding::{self, DecodeContext, WireType};
+use prost::encoding::{DecodeContext, WireType};
 use prost::{DecodeError, Message};
 use std::collections::VecDeque;
 use std::mem::take;
@@ -19,8 +17,8 @@ use tonic::Status;
 const MAX_INLINE_EVENTS: usize = 16_384;
 /// A message has a whole revision, which may be as large as the store. So it is encoded this much at a time.
 const PIECE_BYTES: usize = 256 << 10;
-/// The number of `WatchResponse.events`.
-const EVENTS_FIELD: u32 = 11;
+/// More than a message takes without its events.
+const MOST_HEAD_BYTES: usize = 128;
 /// So many events at a time have their previous versions read from the log, in order to be measured.
 const MEASURED_AT_A_TIME: usize = 65_536;
 /// And so much at a time in order to be sent, with what each event takes in memory beyond its encoding.
@@ -28,6 +26,13 @@ const COMPLETED_BYTES: usize = 16 << 20;
 const COMPLETED_EVENT_BYTES: usize = 128;
 /// They come from the same pool as the jobs' threads.
 static READING_THREADS: Semaphore = Semaphore::const_new(2);
+
+/// What `events` come to, if that is too little for [`split`] to do anything.
+pub(super) fn size_if_small(events: &[Arc<kv::Change>], prev_kv: bool, limit: usize) -> Option<usize> {
+    let sizes = events.iter().map(|each| event::encoded_len(each, prev_kv));
+    let bytes: usize = (events.len() <= MAX_INLINE_EVENTS).then(|| sizes.sum())?;
+    (bytes + MOST_HEAD_BYTES <= PIECE_BYTES.min(limit)).then_some(bytes)
+}
 
 /// The pieces of all the messages, each of which is within `limit` or has a single event.
 pub(super) async fn split(
@@ -39,8 +44,7 @@ pub(super) async fn split(
 ) -> Answer<VecDeque<(Response, Piece)>> {
     let (is_short, reads_log) = (events.len() <= MAX_INLINE_EVENTS, left_in_log.is_some());
     let split = move || {
-        let measure =
-            |change: &kv::Change| encoding::message::encoded_len(EVENTS_FIELD, &event(change, prev_kv));
+        let measure = |change: &kv::Change| event::encoded_len(change, prev_kv);
         let mut sizes = Vec::from_iter(events.iter().map(|each| measure(each)));
         if let Some(log) = left_in_log {
             for (events, sizes) in events.chunks(MEASURED_AT_A_TIME).zip(sizes.chunks_mut(MEASURED_AT_A_TIME))
@@ -80,14 +84,6 @@ async fn read_log<T: Send + 'static>(work: impl FnOnce() -> Option<T> + Send + '
     done.await.ok().flatten().ok_or_else(gone)
 }
 
-fn event(change: &kv::Change, prev_kv: bool) -> mvccpb::Event {
-    mvccpb::Event {
-        r#type: if change.record.is_deletion() { EventType::Delete } else { EventType::Put }.into(),
-        kv: Some(key_value(change.record.to_key_value())),
-        prev_kv: change.previous.as_ref().filter(|_| prev_kv).map(|old| key_value(old.to_key_value())),
-    }
-}
-
 /// A `WatchResponse` whose events stay as the node made them until it is encoded. There may be a million, which all their
 /// watchers share, and each would take 200 bytes more in etcd's types.
 #[derive(Default)]
@@ -98,6 +94,17 @@ pub struct Response {
     prev_kv: bool,
     /// What `events` come to, once encoded.
     event_bytes: usize,
+}
+
+impl Response {
+    pub(super) fn new(
+        head: pb::WatchResponse,
+        events: Vec<Arc<kv::Change>>,
+        prev_kv: bool,
+        event_bytes: usize,
+    ) -> Response {
+        Response { head, events, prev_kv, event_bytes }
+    }
 }
 
 impl From<pb::WatchResponse> for Response {
@@ -139,7 +146,7 @@ impl Message for Response {
     fn encode_raw(&self, out: &mut impl BufMut) {
         self.head.encode_raw(out);
         for each in &self.events {
-            encoding::message::encode(EVENTS_FIELD, &event(each, self.prev_kv), out);
+            event::encode(each, self.prev_kv, out);
         }
     }
 
@@ -221,7 +228,7 @@ mod tests {
         }));
         let shapes: Vec<_> = pieces.iter().map(|piece| (piece.events.len(), piece.fragment)).collect();
         assert_eq!(shapes, [(2, true), (1, true), (1, true), (2, false)]);
-        let expected = events.map(|each| event(&each, false));
+        let expected = events.map(|each| event::in_etcds_type(&each, false));
         assert_eq!(pieces.into_iter().flat_map(|piece| piece.events).collect::<Vec<_>>(), expected);
     }
 }

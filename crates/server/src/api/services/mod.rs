@@ -6,6 +6,7 @@ mod caller;
 pub mod cluster;
 pub mod election;
 pub mod errors;
+mod event;
 mod events;
 mod header;
 pub mod health;

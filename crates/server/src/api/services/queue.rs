@@ -237,7 +237,7 @@ pub struct Changes {
 
 impl Changes {
     async fn after(backend: &Backend, keys: Keys, revision: Revision) -> Answer<Changes> {
-        let (sender, receiver) = backend.handle.watch();
+        let (sender, receiver) = backend.watch_stream();
         let watch = Watch { keys, start: Revision(revision.0 + 1), ..Watch::default() };
         let (request, _claim) =
             backend.create_watch(watch).await?.ok_or_else(|| errors::status(Error::Overloaded))?;

@@ -3,12 +3,12 @@
 //! Both directions move only while the transport asks for responses, so a client that stops reading
 //! holds up its own stream and nothing else. Each watch is charged to its client's source for as long as it lasts.
 
-use super::events::{Completed, Response, complete, split};
+use super::events::{Completed, Response, complete, size_if_small, split};
 use super::{Answer, Backend, Piece, errors};
 use crate::admission::Claim;
 use crate::proto::etcdserverpb::watch_create_request::FilterType;
 use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
-use crate::{WatchReceiver, WatchSender};
+use crate::{Audience, WatchReceiver, WatchSender};
 use caulk_node::kv::{self, Keys, LeftInLog, Revision, WatchId, WatchNews, WatchRequest};
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use std::collections::{HashMap, VecDeque};
@@ -24,7 +24,7 @@ pub fn watch(
     backend: Arc<Backend>,
     requests: BoxStream<'static, Answer<pb::WatchRequest>>,
 ) -> impl Stream<Item = Answer<(Response, Piece)>> {
-    let (sender, receiver) = backend.handle.watch();
+    let (sender, receiver) = backend.watch_stream();
     let session = Session {
         backend,
         requests: requests.fuse(),
@@ -38,6 +38,14 @@ pub fn watch(
         completed: None,
     };
     stream::unfold(session, |mut session| async { Some((session.next().await, session)) })
+}
+
+impl Backend {
+    pub(super) fn watch_stream(&self) -> (WatchSender, WatchReceiver) {
+        // Each connection has a `seen` of its own.
+        self.handle
+            .watch(Audience { source: self.account.number, connection: Arc::as_ptr(&self.seen).addr() })
+    }
 }
 
 struct Session {
@@ -66,6 +74,7 @@ struct Admitted {
 }
 
 impl Session {
+    /// What seldom happens is boxed. One write may visit thousands of these futures, and their size is most of that cost.
     async fn next(&mut self) -> Answer<(Response, Piece)> {
         loop {
             // Thousands of requests may be at hand, and other clients share this thread.
@@ -75,7 +84,8 @@ impl Session {
                 return Ok(next);
             }
             if let Some(log) = self.left_in_log.clone() {
-                self.completed = Some(complete(&mut self.fragments, log, &self.backend.account).await?);
+                self.completed =
+                    Some(Box::pin(complete(&mut self.fragments, log, &self.backend.account)).await?);
                 self.left_in_log.take_if(|_| self.fragments.is_empty());
                 continue;
             }
@@ -86,14 +96,14 @@ impl Session {
                 let news = WatchNews::Refused { reason: "etcdserver: too many requests" };
                 let revision = match self.revision {
                     Some(revision) => revision,
-                    None => self.backend.local_revision().await?,
+                    None => Box::pin(self.backend.local_revision()).await?,
                 };
                 self.convert(kv::WatchResponse { revision, news }).await?;
                 continue;
             }
             tokio::select! {
                 Some(request) = self.requests.next(), if self.creating.len() < MAX_CREATING => {
-                    self.forward(request?).await?;
+                    Box::pin(self.forward(request?)).await?;
                 }
                 news = receive(&mut self.receiver) => self.convert(news?).await?,
             }
@@ -148,7 +158,14 @@ impl Session {
                 let wants_fragments = self.watches.get(&watch).is_some_and(|watch| watch.wants_fragments);
                 let limit = if wants_fragments { self.backend.max_message_bytes } else { usize::MAX };
                 let head = pb::WatchResponse { watch_id: watch.0, ..response };
-                self.fragments = split(head, events, prev_kv, left_in_log.clone(), limit).await?;
+                if left_in_log.is_none()
+                    && let Some(event_bytes) = size_if_small(&events, prev_kv, limit)
+                {
+                    self.fragments
+                        .push_back((Response::new(head, events, prev_kv, event_bytes), Piece::Whole));
+                    return Ok(());
+                }
+                self.fragments = Box::pin(split(head, events, prev_kv, left_in_log.clone(), limit)).await?;
                 self.left_in_log = left_in_log;
                 return Ok(());
             }
