@@ -80,6 +80,13 @@ fn lists_that_begin_together_share_their_reads_of_the_log() -> Result<()> {
 }
 
 #[test]
+fn thousands_of_watchers_of_one_prefix_are_each_shown_every_write() -> Result<()> {
+    let report = lab("fan-out --nodes 1 --connections 10 --streams 20 --watches 15 --rate 50 --duration 1s")?;
+    assert_eq!((&report["events"], &report["wrong_watchers"]), (&150_000.into(), &0.into()));
+    Ok(())
+}
+
+#[test]
 fn comparisons_can_be_merged_and_plotted() -> Result<()> {
     let (dir, caulk) = (tempfile::tempdir()?, program("caulk")?);
     let compare = "compare --scenarios leader-killed --runs 1 --seconds 3 --rate 100 --only caulk,baseline";

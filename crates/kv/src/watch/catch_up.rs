@@ -9,7 +9,7 @@ use crate::store::Store;
 use std::collections::BTreeSet;
 
 /// The most watchers that catch up together.
-const MAX_READY: usize = 1024;
+pub(super) const MAX_READY: usize = 1024;
 
 /// A request for history. Read on from `first` as far as is convenient, and give it back to
 /// [`Watchers::finish_catch_up`].

@@ -4,6 +4,7 @@
 //! [`Budget`]. A watcher that the budget does not cover becomes unsynced, just as if its stream were full, and
 //! waits for its turn to catch up. Too many watchers therefore make events late, and do not hold up the node.
 
+use super::catch_up::MAX_READY;
 use super::index::{Index, count_candidacies};
 use super::twins::Twins;
 use super::{LeftInLog, State, Watcher, Watchers};
@@ -31,6 +32,8 @@ const EVENT_WEIGHT: u64 = 256;
 
 struct Budget<'a> {
     looks: usize,
+    /// So many messages are begun for nothing.
+    free_messages: usize,
     large_events: usize,
     /// The revision that is being shown, and its keys in order if it is large.
     revision: Revision,
@@ -65,6 +68,11 @@ impl<'a> Budget<'a> {
         }
     }
 
+    /// Returns false if it must be paid for in looks.
+    fn spend_free_message(&mut self) -> bool {
+        self.free_messages.checked_sub(1).map(|left| self.free_messages = left).is_some()
+    }
+
     /// Returns false if there are none left.
     fn spend_looks(&mut self, looks: usize) -> bool {
         let before = self.looks;
@@ -90,8 +98,13 @@ impl Watcher {
         let (record, watch) = (&change.record, &self.watch);
         let filtered = if record.is_deletion() { watch.no_deletes } else { watch.no_puts };
         let wants = budget.revision >= self.next && !filtered && watch.keys.contains(record.key());
-        let looks = if wants && self.gathered.0.is_empty() { LOOKS_PER_MESSAGE } else { 1 };
-        let looks = looks * looks_to_compare(&watch.keys);
+        let (begins_message, looks) = (wants && self.gathered.0.is_empty(), looks_to_compare(&watch.keys));
+        let pay = |budget: &mut Budget| match begins_message {
+            true => {
+                looks == 1 && budget.spend_free_message() || budget.spend_looks(LOOKS_PER_MESSAGE * looks)
+            }
+            false => budget.spend_looks(looks),
+        };
         let goes_on = if wants { Verdict::Show } else { Verdict::Skip };
         if self.has_begun(budget.revision) {
             goes_on
@@ -99,7 +112,7 @@ impl Watcher {
             Verdict::SendToLog
         } else if wants && is_stream_full {
             Verdict::Block
-        } else if budget.spend_looks(looks) && (!wants || budget.spend_large_events(&watch.keys)) {
+        } else if pay(budget) && (!wants || budget.spend_large_events(&watch.keys)) {
             goes_on
         } else {
             Verdict::Postpone
@@ -128,9 +141,15 @@ impl Watchers {
     ) {
         let [looks, large_events] =
             [WINDOW_BYTES_PER_LOOK, WINDOW_BYTES_PER_LARGE_EVENT].map(|each| (self.window / each) as usize);
+        // To leave a watcher behind costs this pass more than its message would, and catching up costs that again. So a crowd
+        // that keeps up is shown a change all at once. A larger or a slower one is served in turns, with many changes in each.
+        let is_crowd_that_keeps_up =
+            (MAX_READY..=looks).contains(&self.watchers.len()) && self.waiting.is_empty();
+        let free_messages = if is_crowd_that_keeps_up { looks } else { 0 };
         let looks = if self.is_in_background { LOOKS_IN_BACKGROUND * looks } else { looks };
         let mut budget = Budget {
             looks,
+            free_messages,
             large_events,
             revision: Revision(0),
             large_keys: Vec::new(),

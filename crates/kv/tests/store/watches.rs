@@ -256,6 +256,12 @@ fn a_crowd_of_watchers_is_served_in_turns() {
 }
 
 #[test]
+fn a_smaller_crowd_that_keeps_up_is_served_in_one_pass() {
+    let watch = Watch { keys: keys("a", ""), ..Watch::default() };
+    assert_eq!(events_in_each_pass(&mut Cluster::new(), 12_000, watch, put("a", "1")), [12_000]);
+}
+
+#[test]
 fn in_the_background_one_read_of_the_log_serves_watchers_that_a_pass_would_leave_behind() {
     let mut cluster = Cluster::new();
     (0..1000).for_each(|key| _ = cluster.op(put(&format!("k{key}"), "")));
