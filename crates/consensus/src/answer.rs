@@ -1,13 +1,14 @@
 //! What a node tells a survey (R5), and what a survey can conclude.
 
+use crate::keeping::Tail;
 use crate::{
     AckBound, AgedLogs, Chain, Checkpoint, ChunkSet, Configurations, DirectoryId, EntryId, EntryRange,
-    Holdings, Index, Member, Members, Offset, Records, TermIndex, Unchained,
+    Holdings, Index, Member, Members, Offset, Records, RunId, TermIndex, Unchained,
 };
 use serde::{Deserialize, Serialize};
 
 /// One node's answer to a survey.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
     /// The node's chain, if it is serving. That makes it a witness.
     pub serving: Option<Chain>,
@@ -54,6 +55,25 @@ pub struct Answer {
     /// The entry that its last save before this boot named, if that save could be read. It is sent with the aged logs.
     #[serde(skip)]
     pub last_saved: Option<TermIndex>,
+    /// If this stands for a keeper's answer, its run.
+    #[serde(skip)]
+    pub run: Option<RunId>,
+}
+
+/// R16: like a learner's, a keeper's answer offers copies and may show a loss. Its end is `written_at_least`.
+impl From<Tail> for Answer {
+    fn from(tail: Tail) -> Answer {
+        Answer {
+            run: Some(tail.run),
+            written_at_least: tail.end.term_index(),
+            commit: tail.commit,
+            unchained: tail.entries,
+            configurations: tail.configurations,
+            records: Records::unreadable(),
+            searched_to: Offset::MAX,
+            ..Answer::default()
+        }
+    }
 }
 
 impl Answer {
@@ -122,6 +142,8 @@ pub enum LossCause {
     Diverged,
     /// Nothing need be lost yet, but `caulk recover` has halted the node (R10).
     Fenced,
+    /// Since version 2: these voters may have committed more with keepers, and they and those keepers have all restarted (R16).
+    Kept(Members),
 }
 
 /// The chunks of the checkpoint at `at` that none of the copies that are `held` has.

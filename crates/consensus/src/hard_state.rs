@@ -276,6 +276,7 @@ impl HardStateWriter {
         self.raise_term(forced.era.term);
         self.spend_vote();
         self.void_records();
+        self.edit_records(|records| records.set_on_keepers(false));
         // Those commits may have been given up.
         self.aged_logs = AgedLogs::default();
         (self.halted, self.forced_recovery) = (None, Some(forced));

@@ -1,14 +1,10 @@
 //! What voters and keepers say to each other. All of it is new in version 2, and carries R4's nonces.
 
-use crate::{Batch, Configurations, EntryId, Introduction, LeaderId, TermIndex, Unchained};
+use crate::{Batch, Configurations, EntryId, Introduction, LeaderId, RunId, TermIndex, Unchained};
 use serde::{Deserialize, Serialize};
 
 /// How long a keeper hears nothing while there is no news, in election timeouts.
 pub const QUIET_TIMEOUTS: u32 = 10;
-
-/// Drawn at each start of a keeper. So a *run* has forgotten nothing, whatever its disk has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RunId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// From a leader to a keeper. Without entries it is a heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]

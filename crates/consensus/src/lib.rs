@@ -91,7 +91,7 @@ pub use forced::{MemberReport, RecoveryPlan, next_era, plan_recovery};
 pub use hard_state::HardState;
 pub use health::Condition;
 pub use keeper::{Keeper, KeeperDisk, KeeperState, KeeperWork, KeptBatch};
-pub use keeping::{RunId, Tail};
+pub use keeping::Tail;
 pub use loaded::Loaded;
 pub use log::{
     Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Recent, Skipped,
@@ -101,7 +101,7 @@ pub use member::{MAX_PEERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};
 pub use quorum::{Exposure, Outage};
 pub use raft::{Backlog, MOST_HELD_BYTES, RoleName};
-pub use records::{Records, Roster};
+pub use records::{Records, Roster, Run, RunId, Runs};
 pub use revision::{
     LONG_REVISION, PLAUSIBLE_CLOCK, clock_above, gap_end, is_the_time, leaps_in_doubt, least_time_for,
     revision_after,

@@ -9,9 +9,11 @@
 //!
 //! A quorum makes sure that the others learn of a commit, but not that it survives. So an entry that one outage could take
 //! from all who hold it is committed only once it has aged.
+//!
+//! R16: keepers can supply the machines that a bare majority lacks. It then elects and commits at once.
 
 use crate::records::Conditions;
-use crate::{Configuration, DirectoryId, Member, Members};
+use crate::{Configuration, DirectoryId, Member, Members, Run};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
@@ -19,6 +21,9 @@ use std::time::Duration;
 
 /// R13: how long a trio inside one rack waits for the other two before it goes on alone.
 pub const RACK_PATIENCE: Duration = Duration::from_secs(10);
+
+/// R13: so many machines outlast the outage of any three.
+const ENOUGH_MACHINES: usize = 4;
 
 /// R13: the worst power cut that every commit must survive, on disks that all drop their last writes in it. This is
 /// `--survive-power-loss-of`.
@@ -79,6 +84,10 @@ impl Members {
     pub(crate) fn is_trio(self) -> bool {
         self.len() == 3
     }
+
+    pub(crate) fn outlast_any_three(self) -> bool {
+        self.len() >= ENOUGH_MACHINES
+    }
 }
 
 /// What a configuration means for quorums, worked out once.
@@ -89,6 +98,8 @@ pub struct Voters {
     directories: Vec<(Member, DirectoryId)>,
     /// The voters of each labelled rack, unless one rack has them all. Then nothing can be done about its outage.
     racks: Vec<Members>,
+    /// The keepers whose racks cannot hold a majority. A voter without a label may be in any rack.
+    keepers: Members,
 }
 
 impl Voters {
@@ -102,8 +113,14 @@ impl Voters {
         let in_rack = |rack| {
             infos().filter(|info| info.rack.as_ref() == Some(rack)).map(|info| info.member()).collect()
         };
+        let may_hold_a_majority = |rack: &String| {
+            infos().filter(|info| info.rack.as_ref().is_none_or(|own| own == rack)).count() >= all.majority()
+        };
+        let keepers = configuration.keepers().iter();
+        let keepers = keepers.filter(|info| !info.rack.as_ref().is_none_or(may_hold_a_majority));
         Voters {
             all,
+            keepers: keepers.map(|info| info.member()).collect(),
             directories: infos().filter_map(|info| Some((info.member(), info.directory?))).collect(),
             racks: infos()
                 .filter_map(|info| info.rack.as_ref())
@@ -152,6 +169,25 @@ impl Voters {
         others.has_majority_of(self.all) && !are_all_denied()
     }
 
+    /// R16: the keepers that may be counted. One rack's outage could take any other together with a whole majority.
+    pub fn well_placed_keepers(&self) -> Members {
+        self.keepers
+    }
+
+    pub fn has_keepers(&self) -> bool {
+        !self.keepers.is_empty()
+    }
+
+    /// R16: whether these `keepers` and a bare majority are enough machines.
+    pub fn are_enough_keepers(&self, keepers: Members) -> bool {
+        self.majority() + keepers.len() >= ENOUGH_MACHINES
+    }
+
+    /// The bare majorities `among` these voters. [`Voters::kept_quorum`] gives only such, and a recovery allows for each.
+    pub fn majorities(&self, among: Members) -> impl Iterator<Item = Members> + use<> {
+        among.subsets(self.majority())
+    }
+
     /// R13: whether one rack's outage would take all of `members`, and leave other voters.
     pub fn share_a_rack(&self, members: Members) -> bool {
         self.racks.iter().any(|rack| rack.contains_all(members))
@@ -171,7 +207,7 @@ impl Voters {
             Outage::All => Some(Exposure::EveryDisk),
             // A member without a label may be in any rack.
             Outage::Rack if !labelled.is_empty() && !self.share_a_rack(labelled) => None,
-            _ if holders.len() < self.all.len().min(4) => Some(Exposure::FewDisks),
+            _ if holders.len() < self.all.len().min(ENOUGH_MACHINES) => Some(Exposure::FewDisks),
             _ => self.share_a_rack(holders).then_some(Exposure::OneRack),
         }
     }
@@ -189,14 +225,33 @@ impl Voters {
                 && trio.iter().all(|voter| conditions(voter).roster.trio == Some(*trio))
         };
         let trios = willing.iter().filter_map(move |voter| conditions(voter).roster.trio).filter(is_named);
-        let has_no_absentee =
-            move |quorum: &Members| quorum.iter().all(|voter| conditions(voter).roster.admits(*quorum));
+        let quorums = willing.subsets(self.wide_quorum()).chain(trios.take(self.has_trios().into()));
+        quorums.filter(move |&quorum| self.count_together(quorum, conditions))
+    }
+
+    /// R16: a majority among `willing` that has with it all the keepers that its rosters name.
+    pub fn kept_quorum(
+        &self,
+        willing: Members,
+        conditions: impl Fn(Member) -> Conditions + Copy,
+        has_replied: impl Fn(Run) -> bool + Copy,
+    ) -> Option<Members> {
+        let has_its_keepers = |voter| {
+            let runs = conditions(voter).roster.keepers;
+            runs.iter().all(has_replied)
+                && self.are_enough_keepers(runs.keepers())
+                && self.keepers.contains_all(runs.keepers())
+        };
+        self.majorities(willing.filter(has_its_keepers))
+            .find(|&quorum| self.count_together(quorum, conditions))
+    }
+
+    /// Whether no disk of `quorum` could deny it for having one of them away, or by marks.
+    fn count_together(&self, quorum: Members, conditions: impl Fn(Member) -> Conditions) -> bool {
         // A recovery believes the marks of all but one of a quorum, so two must be unable to show any.
         let needed = if self.has_trios() { 2 } else { 0 };
-        let outweighs_marks =
-            move |quorum: &Members| quorum.filter(|voter| !conditions(voter).may_show_mark).len() >= needed;
-        let quorums = willing.subsets(self.wide_quorum()).chain(trios.take(self.has_trios().into()));
-        quorums.filter(has_no_absentee).filter(outweighs_marks)
+        quorum.iter().all(|voter| conditions(voter).roster.admits(quorum))
+            && quorum.filter(|voter| !conditions(voter).may_show_mark).len() >= needed
     }
 
     /// The first of those, if it is wide.

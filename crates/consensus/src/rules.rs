@@ -91,6 +91,16 @@ impl Rules {
         self.survives == Outage::All
     }
 
+    /// R16: whether keepers can spare a commit any wait.
+    pub fn uses_keepers(self) -> bool {
+        self.waits_to_age() && !self.every_commit_ages()
+    }
+
+    /// R16: whether a majority could have committed something with keepers, and all have dropped it.
+    pub fn may_drop_what_was_kept(self) -> bool {
+        !self.trusts_disks() && !self.every_commit_ages()
+    }
+
     /// R13: why an entry that just these `holders` have must age before it is committed, if it must.
     pub fn exposure(self, voters: &Voters, holders: Members) -> Option<Exposure> {
         voters.exposure(holders, self.survives)

@@ -98,6 +98,8 @@ pub struct Status {
     pub rosters: Vec<RosterStatus>,
     /// The term and index that a recovery must reach before those deny anything.
     pub roster_floor: (u32, u64),
+    /// So few voters keep up that writes would have to age, but for the keepers.
+    pub on_keepers: bool,
     /// Its own disk has no room for the log to grow, or for a checkpoint that it needs. Or too few of the cluster's have.
     pub disk_full: bool,
     /// The oldest entry that is retained.
@@ -197,6 +199,9 @@ pub struct RosterStatus {
     pub away: Vec<String>,
     /// The three that may commit with nobody else, or none.
     pub trio: Vec<String>,
+    /// The keepers together with whom any majority may commit at once.
+    #[serde(default)]
+    pub keepers: Vec<String>,
 }
 
 /// What one node knows of a member.
@@ -403,6 +408,9 @@ pub enum LossCause {
     OtherDirectories,
     /// `caulk recover` has halted the cluster, and has not finished.
     ForcedRecovery,
+    /// A majority of the voters lost power, and every keeper that they relied on has restarted too. So nobody can say whether they
+    /// had acknowledged more.
+    KeepersRestarted,
 }
 
 /// How long a certificate lasts.

@@ -335,7 +335,7 @@ impl Heard<'_> {
 
     fn lost(&self, loss: &Loss) -> Finding {
         Finding::new(Condition::Lost, format!("It has stopped: {}.", loss.reason)).advise(match loss.cause {
-            LossCause::NoIntactCopy => Advice::FindOldDisks,
+            LossCause::NoIntactCopy | LossCause::KeepersRestarted => Advice::FindOldDisks,
             LossCause::OtherDirectories => Advice::MountDisks { members: self.unmounted() },
             LossCause::TwoHistories => Advice::ChooseHistory,
             LossCause::ForcedRecovery => Advice::FinishRecover,

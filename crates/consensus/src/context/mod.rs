@@ -270,14 +270,12 @@ impl Context {
         let (voters, since) = (self.voters(), self.wait.since(self.now));
         let others = voters.all().except(trio);
         // If commits stall although an outsider can be heard, the switch is not to blame.
-        let is_heard_through_switch = |peer| {
-            !voters.share_a_rack(trio.with(peer))
-                && self.peers.heard_late_at(peer).is_some_and(|at| since < at)
-        };
+        let outsiders = others.filter(|peer| !voters.share_a_rack(trio.with(peer)));
+        let is_heard = |peer| self.peers.heard_late_at(peer).is_some_and(|at| since < at);
         !voters.share_a_rack(trio)
             || self.hard.records().names(trio)
             || others.iter().all(|peer| self.peers.has_closed(peer))
-            || others.iter().any(is_heard_through_switch)
+            || outsiders.union(voters.well_placed_keepers()).iter().any(is_heard)
             || since + RACK_PATIENCE <= self.now
     }
 

@@ -7,7 +7,21 @@ use crate::{Event, Members, Version};
 impl Context {
     /// What this node tells those whom it asks for a promise.
     pub fn attendance(&self, roster: Roster, silent: Members) -> Attendance {
-        Attendance { roster, silent, version: self.hard.records().version() }
+        Attendance { roster, silent, is_on_keepers: false, version: self.hard.records().version() }
+    }
+
+    /// What a new leader says first. Of the keepers it knows only what its own records do.
+    pub fn first_attendance(&self, trio: Option<Members>, silent: Members) -> Attendance {
+        let records = self.hard.records().to_saved();
+        let keepers = records.rosters().last().map(|newest| newest.keepers).unwrap_or_default();
+        let attendance = self.attendance(Roster { trio, keepers, ..Roster::default() }, silent);
+        Attendance { is_on_keepers: records.is_on_keepers(), ..attendance }
+    }
+
+    /// R16: whether this node's rosters allow for keepers, and it has lately heard them all.
+    pub fn hears_its_keepers(&self) -> bool {
+        let runs = self.own_conditions(None).roster.keepers;
+        !runs.is_empty() && runs.iter().all(|run| self.heard_lately(run.keeper))
     }
 
     /// Whether a candidate that has `asked` for that trio is waiting for their votes to age, this node's among them.
@@ -26,6 +40,9 @@ impl Context {
                 self.edit_permits(|records, node| records.follow_with_permits(attendance, promise, node))
             }
         }
+        if let Promise::Ack(_) = promise {
+            self.hard.edit_records(|records| records.set_on_keepers(attendance.is_on_keepers));
+        }
         let conditions = self.own_conditions(attendance.roster.trio);
         let away = conditions.roster.away;
         away.except(before).iter().for_each(|member| self.out.tell(Event::Away(member)));
@@ -41,6 +58,7 @@ impl Context {
         match &records.list {
             ListWriter::Rosters(rosters) => Conditions {
                 roster: rosters.in_force(self.now),
+                is_changing_keepers: rosters.is_changing_keepers(),
                 is_vote_aged: rosters.is_aged(self.term(), self.now),
                 is_newly_started: self.now
                     < self.proven_at + self.config.fsync_window.max(self.config.election_timeout),
@@ -90,7 +108,8 @@ impl Context {
         // A voter stays away until a leader or a candidate hears it again.
         let is_away =
             |voter| roster.away.contains(voter) || newest.away.contains(voter) && silent.contains(voter);
-        let wanted = Roster { away: self.fellow_voters().filter(is_away), trio };
+        let keepers = if matches!(promise, Promise::Ack(_)) { roster.keepers } else { newest.keepers };
+        let wanted = Roster { away: self.fellow_voters().filter(is_away), trio, keepers };
         let must_age = promise == Promise::Vote && self.votes_must_age(roster.trio);
         self.hard.edit_records(|records| match &mut records.list {
             ListWriter::Rosters(rosters) => {

@@ -35,7 +35,7 @@ impl Consensus {
         MemberReport {
             term: self.cx.term(),
             forced_recovery: self.forced_recovery().cloned(),
-            answer: self.answer(),
+            answer: self.tails.add_to(self.answer(), &self.cx),
             chain: self.cx.log.chain().clone(),
             ruined_next: self.search.ruined_next(),
             applied,
@@ -234,7 +234,7 @@ impl Consensus {
         self.health.enter_era(Evidence { written_at_least, ..old.with_bound(bound) });
         self.cx.hard.enter_era(forced.clone());
         self.recovery = Some(Recovery::begin(&mut self.cx));
-        (self.source, self.retention) = Default::default();
+        (self.source, self.retention, self.tails) = Default::default();
         self.cx.restart_schedule();
         self.cx.book.forget_hearsay();
         self.cx.peers.forget_reported_losses();

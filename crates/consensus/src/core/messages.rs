@@ -198,6 +198,10 @@ impl Consensus {
             (Reply::AnswerWithAgedLogs(answer, aged_logs, last_saved), _) => {
                 self.on_answer(from, term, Answer { aged_logs, last_saved, ..*answer })
             }
+            (Reply::Tail(tail), _) => {
+                self.tails.note(from, &tail, &self.cx);
+                self.on_answer(from, term, Answer::from(*tail))
+            }
             (reply, Some(role)) => role.on_reply(from, term, reply, &mut self.follower, &mut self.cx),
             (_, None) => {}
         }

@@ -15,7 +15,7 @@ pub use cards::{Card, Standing};
 
 use crate::checker::Checker;
 use crate::context::{Context, LongWrite};
-use crate::forced::Fence;
+use crate::forced::{Fence, Tails};
 use crate::health::{Health, Recovery};
 use crate::message::{Fitness, Note, Pin};
 use crate::raft::{Follower, Leader, Role};
@@ -44,6 +44,7 @@ pub struct Consensus {
     checker: Checker,
     retention: Retention,
     fence: Fence,
+    tails: Tails,
     search: Search,
     /// R10: the highest entry that the boot found. It may be later than any time that the metadata has.
     newest_at_boot: DatedEntry,

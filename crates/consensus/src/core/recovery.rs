@@ -4,6 +4,7 @@ use super::Consensus;
 use crate::answer::Answer;
 use crate::context::Context;
 use crate::evidence::Evidence;
+use crate::forced::Tails;
 use crate::hard_state::{Halt, Vote};
 use crate::health::{Decision, Health, Recovery, Target, boot};
 use crate::message::{History, Note};
@@ -81,6 +82,7 @@ impl Consensus {
             checker: Default::default(),
             retention: Default::default(),
             fence: Default::default(),
+            tails: Default::default(),
             search: Search {
                 searched_to,
                 proposed_trim,
@@ -167,6 +169,10 @@ impl Consensus {
         if self.cx.rules.heeds_denials(self.cx.voters()) && self.is_proven() {
             self.resign("it is stopping");
             self.cx.leave_mark();
+        }
+        // R16: the same save names the log's end. So a disk that has it shows all that this node has acknowledged.
+        if self.is_proven() {
+            self.cx.hard.edit_records(|records| records.set_on_keepers(false));
         }
     }
 }
@@ -258,6 +264,7 @@ impl Consensus {
             configurations: log.configurations().clone(),
             aged_logs: hard.aged_logs().clone(),
             last_saved: evidence.last_saved(),
+            run: None,
         }
     }
 
@@ -550,8 +557,11 @@ impl Consensus {
     /// A fence is not passed on. The command fences everyone whom it counts, and if it was interrupted, the rest may rightly
     /// have gone on without this node.
     fn spread_halt(&mut self, halt: Halt) {
-        if self.may_remind() && halt != Halt::Fenced {
-            self.cx.note_to_all(Note::Halt(halt));
+        if self.may_remind() {
+            Tails::ask(&mut self.cx);
+            if halt != Halt::Fenced {
+                self.cx.note_to_all(Note::Halt(halt));
+            }
         }
     }
 }

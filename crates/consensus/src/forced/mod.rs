@@ -8,8 +8,10 @@ mod fence;
 mod plan;
 mod report;
 mod roll_call;
+mod tails;
 
 pub(crate) use branches::TERM_JUMP;
 pub(crate) use fence::Fence;
 pub use plan::{RecoveryPlan, next_era, plan_recovery};
 pub use report::MemberReport;
+pub(crate) use tails::Tails;

@@ -5,6 +5,7 @@ use crate::{
     AckBound, Chain, Checkpoint, Configuration, Configurations, EntryId, EntryRange, Index, Loss, LossCause,
     Member, Members, PerMember, TermIndex,
 };
+use std::sync::Arc;
 
 /// The answers of one round, the asker's own among them.
 pub type Answers = PerMember<Option<Answer>>;
@@ -52,9 +53,9 @@ pub fn best_chain(root: EntryId, answers: &Answers) -> Chain {
     Chain::piece_together(root, all(answers).flat_map(Answer::intact).chain(gaps(answers)).copied())
 }
 
-/// All who answer are of one era, and so have the same.
+/// All who answer are of one era, and so have the same. Keepers do not tell of them.
 fn gaps(answers: &Answers) -> &[EntryRange] {
-    all(answers).next().map_or(&[], |answer| answer.gaps.ranges())
+    all(answers).find(|answer| answer.run.is_none()).map_or(&[], |answer| answer.gaps.ranges())
 }
 
 /// R9. A wiped node may have been the only one to hear that a trim was committed, and have deleted the last copy of an
@@ -119,13 +120,16 @@ pub fn manifests_to_fetch(me: Member, answers: &Answers) -> Vec<(Member, EntryId
         .collect()
 }
 
-/// The learners of the best chain that have a directory on record, and have not answered. One that has never started holds nothing.
-pub fn silent_learners(answers: &Answers) -> Members {
-    let configurations = configurations(answers);
+/// The configuration at the end of the best chain, or else one with no members.
+pub fn best_configuration(answers: &Answers) -> Arc<Configuration> {
     let best = best_chain(highest_trim(answers), answers);
-    let Some(logged) = configurations.at_end_of(&best) else { return Members::default() };
-    let members = logged.configuration.members().iter();
+    configurations(answers).at_end_of(&best).map(|logged| logged.configuration.clone()).unwrap_or_default()
+}
+
+/// The learners that have a directory on record, and have not answered. One that has never started holds nothing.
+pub fn silent_learners(configuration: &Configuration, answers: &Answers) -> Members {
+    let members = configuration.members().iter();
     let started = members.filter(|info| info.directory.is_some()).map(|info| info.member());
-    let started = started.filter(|&member| !logged.configuration.voters().contains(member));
+    let started = started.filter(|&member| !configuration.voters().contains(member));
     started.filter(|&member| answers[member].is_none()).collect()
 }

@@ -2,12 +2,14 @@
 //!
 //! A *witness* is a serving voter whose log is within the target. It holds all that it ever acknowledged, so no quorum that it was
 //! in has committed more. Any other quorum must be *denied* by what its own members answer, whether or not they are serving.
+//! Three need two denials: that they acted alone, and that they acted with keepers (R16).
 
 use super::answers::{Answers, on_named_directories, who};
+use super::keepers::vouches;
 use crate::answer::Answer;
 use crate::quorum::Voters;
 use crate::rules::Rules;
-use crate::{AckBound, Configuration, EntryId, Members};
+use crate::{AckBound, Configuration, EntryId, Members, Runs};
 
 /// What the answers of one round deny, of anything beyond a target.
 pub struct Denials<'a> {
@@ -23,6 +25,7 @@ pub struct Denials<'a> {
     by_log: Members,
     /// Those who stopped cleanly within the target.
     by_mark: Members,
+    minds_keepers: bool,
 }
 
 impl<'a> Denials<'a> {
@@ -39,7 +42,12 @@ impl<'a> Denials<'a> {
             |it: &Answer| it.serving.as_ref().is_some_and(|log| log.end().term_index() <= end.term_index());
         let witnesses = who(answers, is_witness).filter(|member| named.contains(member));
         let (by_log, by_mark) = Default::default();
-        Denials { rules, configuration, end, answers, named, witnesses, by_log, by_mark }
+        Denials { rules, configuration, end, answers, named, witnesses, by_log, by_mark, minds_keepers: true }
+    }
+
+    /// As if no three had ever been able to act with keepers. No target rests on this.
+    pub fn but_for_keepers(self) -> Self {
+        Denials { minds_keepers: false, ..self }
     }
 
     /// Logs and marks count too. One disk may be an old image, so they are believed only in pairs, and among four answers.
@@ -79,7 +87,15 @@ impl<'a> Denials<'a> {
     fn deny(&self, quorum: Members) -> bool {
         // R6: every quorum had two members whose marks could not come back. R13: a trio committed only what had aged on each.
         let by_disk = if quorum.is_trio() { self.by_mark.union(self.by_log) } else { self.by_mark };
-        !self.denying_by_records(quorum).is_empty() || quorum.except(by_disk).len() <= 1
+        let alone = !self.denying_by_records(quorum).is_empty() || quorum.except(by_disk).len() <= 1;
+        alone && (!quorum.is_trio() || quorum.except(self.by_mark).len() <= 1 || self.deny_keepers(quorum))
+    }
+
+    /// R16: whether `trio` has done nothing beyond the target with keepers. Its logs cannot show that, since nothing had to age.
+    fn deny_keepers(&self, trio: Members) -> bool {
+        let has_voucher = |runs: Runs| runs.iter().any(|run| vouches(run, self.end, self.answers));
+        let denying = self.those(|it| it.records.confine_keepers(trio, self.end.term_index(), has_voucher));
+        !self.minds_keepers || trio.iter().any(|member| denying.contains(member))
     }
 
     fn denying_by_records(&self, quorum: Members) -> Members {

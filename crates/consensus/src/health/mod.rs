@@ -9,13 +9,14 @@
 //!
 //! `boot` decides where a node starts. `recovery` asks the peers what an unproven node must hold, and `survey` is the
 //! table that weighs their `answers`. `blackout` has what it must allow for when too few kept their power. `early` lets a
-//! node acknowledge before it has repaired old entries.
+//! node acknowledge before it has repaired old entries. `keepers` has what those add to a survey.
 
 pub(crate) mod answers;
 mod blackout;
 pub(crate) mod boot;
 mod denials;
 mod early;
+mod keepers;
 mod recovery;
 pub(crate) mod survey;
 

@@ -6,6 +6,7 @@
 use super::Condition;
 use super::answers::{self, Answers};
 use super::early::EarlyProof;
+use super::keepers;
 use super::survey::{self, Verdict};
 use crate::answer::Answer;
 use crate::context::Context;
@@ -85,7 +86,12 @@ impl Survey {
             Verdict::Lost(_) => false,
             _ => return verdict,
         };
-        let silent = answers::silent_learners(&self.answers);
+        // Row 3 has waited for the keepers that may have been in a quorum. The others can add only that every disk is an old image.
+        let has_witness = answers::all(&self.answers).any(|answer| answer.serving.is_some());
+        let minds_keepers = !has_witness || matches!(verdict, Verdict::Lost(_));
+        let configuration = answers::best_configuration(&self.answers);
+        let keepers = keepers::missed(&configuration, &self.answers).filter(|_| minds_keepers);
+        let silent = answers::silent_learners(&configuration, &self.answers).union(keepers);
         if silent.is_empty() {
             return verdict;
         }

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | 1 | All the voters, and fewer than a majority from their named directories | `Lost` |
 //! | 2 | Enough that every quorum has a *witness*, or is *denied* | The highest of the witnesses' logs, or else the best chain |
-//! | 3 | Not all the voters | `Waiting` |
+//! | 3 | Not all the voters, or too few keepers | `Waiting` |
 //! | 4 | All, and something shows that an entry outside the *best chain* may have been committed | `Lost` |
 //! | 4a | All, after a *blackout*, but some from other directories than the named ones | `Unmounted` |
 //! | 5 | All | The best chain: the highest that can be pieced together from everyone's intact entries |
@@ -18,6 +18,7 @@ use super::answers::{
 };
 use super::blackout::{past_a_synced_gap, unmounted};
 use super::denials::Denials;
+use super::keepers::KeptMajorities;
 use crate::answer::Answer;
 use crate::quorum::Voters;
 use crate::rules::Rules;
@@ -96,12 +97,17 @@ impl Table<'_> {
         if is_vouched {
             return Ok(Verdict::NotAdmitted);
         }
+        let kept = KeptMajorities::beyond(rules, configuration, self.best.end(), answers);
+        if let Some(keepers) = any(kept.awaited()).filter(|_| denying.is_none()) {
+            return Ok(Verdict::Waiting(keepers));
+        }
         self.row_4_later_voters()?;
         let is_blackout = is_blackout(rules, configuration, self.best.end(), answers);
         if denying.is_none() {
             self.row_4_written(is_blackout)?;
             self.row_4_may_be_acked()?;
             self.row_4_lone_voter()?;
+            self.row_4_kept(&kept, is_blackout)?;
         }
         let chain = from_a_base(self.trim, &self.best, answers)?;
         let wait = (self.unheard_by_a_lone_voter().map(Verdict::Waiting))
@@ -152,6 +158,13 @@ impl Table<'_> {
         let is_witness = self.named().contains_all(next)
             && who(self.answers, |it| it.serving.is_some()).contains_all(next);
         self.lost_if(is_left_alone && !is_witness, LossCause::MayBeAcked(next))
+    }
+
+    /// R16: a commit that rested on keepers must not vanish in silence, where one that had to age would have survived. That leaves
+    /// only an outage that would be a blackout without keepers too, if no disk shows that they were in use.
+    fn row_4_kept(&self, kept: &KeptMajorities, is_blackout: bool) -> Result<(), Loss> {
+        let majority = if is_blackout { kept.shown() } else { kept.any() };
+        majority.map_or(Ok(()), |voters| self.lost_if(true, LossCause::Kept(voters)))
     }
 
     fn row_4a_unmounted(&self, is_blackout: bool) -> Option<Members> {
@@ -223,19 +236,29 @@ pub fn row_2_best_chain(
     end: EntryId,
     answers: &Answers,
 ) -> Option<Members> {
-    let denials = Denials::by_records(rules, configuration, end, answers).by_all_means()?;
+    by_all_means(Denials::by_records(rules, configuration, end, answers), end, answers)
+}
+
+fn by_all_means(denials: Denials, end: EntryId, answers: &Answers) -> Option<Members> {
+    let denials = denials.by_all_means()?;
     (denials.suffice() && told_beyond(end, answers).is_empty()).then(|| denials.who())
 }
 
 /// Whether the answers are those of a *blackout*: the voters that are not proven could have committed something beyond `end` at
-/// once, and all have dropped it. Otherwise every commit is known to a proven voter, or had aged on a quorum (R13).
+/// once, and all have dropped it. Otherwise every commit is known to a proven voter, or had aged on a quorum (R13), or
+/// rested on keepers, of which row 4 takes care.
 pub fn is_blackout(rules: Rules, configuration: &Configuration, end: EntryId, answers: &Answers) -> bool {
     let named = on_named_directories(configuration, answers);
     let proven = who(answers, Answer::is_proven).filter(|member| named.contains(member));
     let may_drop_a_commit =
         |voters| rules.may_drop_a_commit(&Voters::among(configuration, voters), voters.except(proven));
     configuration.voter_sets().into_iter().any(may_drop_a_commit)
-        && row_2_best_chain(rules, configuration, end, answers).is_none()
+        && by_all_means(
+            Denials::by_records(rules, configuration, end, answers).but_for_keepers(),
+            end,
+            answers,
+        )
+        .is_none()
 }
 
 /// The one that has not answered may have the only copy of a commit.

@@ -8,12 +8,12 @@ mod state;
 pub use state::{KeeperState, KeptBatch};
 
 use crate::context::AddressBook;
-use crate::keeping::{Keep, Kept, QUIET_TIMEOUTS, RunId, Tail};
+use crate::keeping::{Keep, Kept, QUIET_TIMEOUTS, Tail};
 use crate::message::{Body, Note, Reply, Request};
 use crate::nonces::{Nonces, ReceiverNonce};
 use crate::{
     Batch, Card, Config, Configurations, EntryId, FetchRequest, FetchResponse, LeaderId, Link, Member,
-    Message, Rng, Standing, Term, Time, Unchained,
+    Message, Rng, RunId, Standing, Term, Time, Unchained,
 };
 
 /// A keeper's share of the protocol.

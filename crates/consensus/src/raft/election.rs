@@ -4,7 +4,7 @@ use super::leader::KeptTerm;
 use crate::context::Context;
 use crate::message::{Fitness, Request, VoteRequest};
 use crate::records::{Attendance, Conditions, Promise};
-use crate::{Member, Members, PerMember, Roster, TermIndex, Time, Version};
+use crate::{Member, Members, PerMember, Roster, Run, RunId, Term, TermIndex, Time, Version};
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -54,13 +54,15 @@ pub struct Campaign {
     pub kept: Option<KeptTerm>,
     /// The trio that it asks for, once it has given up on a fourth node.
     trio: Option<Members>,
-    /// These four hold replies of the current round only (R4), and never this node's own.
+    /// These five hold replies of the current round only (R4), and never this node's own.
     granted: Members,
     denied: Members,
     /// They are damaged, so they count only towards going on in a term that was kept.
     would_acknowledge: Members,
     /// The conditions that came with each grant.
     conditions: PerMember<Conditions>,
+    /// R16: the runs of the keepers that have saved the term, or for a pre-vote have merely answered.
+    keepers: PerMember<Option<RunId>>,
     /// The voters that have replied, and so are serving, since the last campaign that timed out.
     heard: Members,
     /// R14: a mere suspicion never asks for a trio. This is when the election timeout would have run out.
@@ -116,6 +118,7 @@ impl Campaign {
             denied: Members::default(),
             would_acknowledge: Members::default(),
             conditions: PerMember::default(),
+            keepers: PerMember::default(),
             heard: previous
                 .filter(|_| ballot == Ballot::Vote)
                 .map(|previous| previous.heard)
@@ -147,7 +150,8 @@ impl Campaign {
     }
 
     pub fn forget_votes(&mut self) {
-        (self.granted, self.conditions, self.denied, self.would_acknowledge) = Default::default();
+        (self.granted, self.conditions, self.denied, self.would_acknowledge, self.keepers) =
+            Default::default();
     }
 
     pub fn ask_now(&mut self, cx: &Context) {
@@ -182,6 +186,18 @@ impl Campaign {
                     Request::Vote(VoteRequest { pre_vote, directory, last, fitness, attendance }),
                 );
             }
+        }
+        // Fewer than five voters elect by plain majorities.
+        for keeper in cx.voters().well_placed_keepers().filter(|_| cx.voters().has_trios()).iter() {
+            cx.request(keeper, Request::KeepTerm);
+        }
+        self.count_votes(cx)
+    }
+
+    /// A keeper has replied in `run`, and has saved `term`.
+    pub fn on_keeper(&mut self, run: Run, term: Term, cx: &mut Context) -> Outcome {
+        if self.ballot == Ballot::PreVote || term == cx.term() {
+            self.keepers[run.keeper] = Some(run.id);
         }
         self.count_votes(cx)
     }
@@ -332,10 +348,11 @@ impl Campaign {
             Ballot::PreVote => self.trio.filter(|&trio| willing.contains_all(trio)),
             Ballot::Vote => voters.aged_majority(willing, conditions),
         };
-        let Some(quorum) = voters.wide_quorum_among(willing, conditions).or_else(narrow) else {
+        let kept = voters.kept_quorum(willing, conditions, |run| self.keepers[run.keeper] == Some(run.id));
+        let Some(quorum) = voters.wide_quorum_among(willing, conditions).or(kept).or_else(narrow) else {
             return Outcome::Undecided;
         };
-        let trio = Some(quorum).filter(|&quorum| !voters.are_a_wide_quorum(quorum));
+        let trio = Some(quorum).filter(|&quorum| kept.is_none() && !voters.are_a_wide_quorum(quorum));
         match self.ballot {
             Ballot::Vote => Outcome::Elected { voters: self.willing(cx), trio },
             Ballot::PreVote => {

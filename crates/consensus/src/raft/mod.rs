@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::hard_state::Vote;
 use crate::message::{Note, Reply, VoteRequest};
 use crate::records::Promise;
-use crate::{Event, LeaderId, Member, Members, Term, Time};
+use crate::{Event, LeaderId, Member, Members, Run, Term, Time};
 use election::{Ballot, Campaign, Outcome};
 use leader::Learner;
 
@@ -225,6 +225,10 @@ impl Role {
             }
             (Role::Candidate(campaign), Reply::WouldAcknowledge) => {
                 let outcome = campaign.on_would_acknowledge(from, cx);
+                self.act_on(outcome, follower, cx);
+            }
+            (Role::Candidate(campaign), Reply::Kept(kept)) if kept.takes_entries => {
+                let outcome = campaign.on_keeper(Run { keeper: from, id: kept.run }, term, cx);
                 self.act_on(outcome, follower, cx);
             }
             (Role::Leader(leader), Reply::Ack(ack)) => leader.on_ack(from, *ack, cx),

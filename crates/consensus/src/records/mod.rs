@@ -11,12 +11,14 @@ mod mark;
 mod promise;
 mod roster;
 mod rosters;
+mod runs;
 mod version_1;
 
 pub(crate) use mark::Mark;
 pub use promise::{Attendance, Conditions, Promise};
 pub use roster::Roster;
 pub(crate) use rosters::{RosterWriter, Rosters};
+pub use runs::{Run, RunId, Runs};
 
 pub(crate) use version_1::{PermitWriter, Permits, Releases, Standpoint};
 
@@ -36,6 +38,7 @@ pub struct Records {
     /// The last term in which its vote had to age. Every copy of the metadata has that term, or a later one.
     pub(crate) lasting_term: Term,
     pub(crate) mark: Mark,
+    pub(crate) is_on_keepers: bool,
     /// What they hold if they are of version 1. `rosters` are then those that they will be converted to.
     #[serde(skip)]
     pub(crate) permits: Option<Permits>,
@@ -97,6 +100,7 @@ impl Records {
         has_list
             && (self.is_void || !new.is_void)
             && self.lasting_term == new.lasting_term
+            && self.is_on_keepers == new.is_on_keepers
             && (!self.has_stopped() || new.has_stopped())
     }
 
@@ -121,17 +125,34 @@ impl Records {
         self.is_void
     }
 
+    /// R16: when it last acknowledged, commits would have had to age but for the keepers. It has not stopped cleanly since.
+    pub fn is_on_keepers(&self) -> bool {
+        self.is_on_keepers
+    }
+
     pub(crate) fn has_stopped(&self) -> bool {
         self.mark == Mark::Stopped
     }
 
-    /// Whether they show that `quorum`, of five voters, was promised nothing by this node above `target`.
+    /// Whether they show that `quorum`, of five voters, was promised nothing by this node above `target`, unless it
+    /// had keepers.
     pub(crate) fn deny(&self, quorum: Members, target: TermIndex) -> bool {
         let is_allowed = match &self.permits {
             Some(permits) => permits.allow(quorum, self.is_void),
             None => self.is_void || self.rosters().iter().any(|roster| roster.allows(quorum)),
         };
         !is_allowed && target >= self.floor
+    }
+
+    /// Whether they show that any keepers with whom `quorum` has counted this node, above `target`, pass `test`.
+    pub(crate) fn confine_keepers(
+        &self,
+        quorum: Members,
+        target: TermIndex,
+        test: impl Fn(Runs) -> bool,
+    ) -> bool {
+        let passes = |it: &Roster| !it.admits(quorum) || it.keepers.is_empty() || test(it.keepers);
+        (self.speak_for(target) || self.deny(quorum, target)) && self.rosters().iter().all(passes)
     }
 
     /// Whether all that the node has promised above `target` was promised on this disk, and under its present settings (R6).
@@ -227,6 +248,15 @@ impl RecordsWriter {
         match &self.list {
             ListWriter::Rosters(rosters) => rosters.trio().is_some(),
             ListWriter::Permits(permits) => permits.has_any(),
+        }
+    }
+
+    /// See [`Records::is_on_keepers`].
+    #[must_use]
+    pub fn set_on_keepers(&mut self, is_on: bool) -> bool {
+        match &mut self.list {
+            ListWriter::Rosters(rosters) => std::mem::replace(&mut rosters.is_on_keepers, is_on) != is_on,
+            ListWriter::Permits(_) => false,
         }
     }
 

@@ -17,10 +17,12 @@ pub enum Promise {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Attendance {
-    /// What it asks for. Only a leader calls anyone away, and a candidate names a trio to have their votes age.
+    /// What it asks for. Only a leader calls anyone away or names keepers, and a candidate names a trio to have their votes age.
     pub roster: Roster,
     /// The voters that it does not hear serving.
     pub silent: Members,
+    /// From a leader: see [`super::Records::is_on_keepers`].
+    pub is_on_keepers: bool,
     /// In which format it is sent.
     #[serde(skip)]
     pub version: Version,
@@ -32,6 +34,8 @@ pub struct Attendance {
 pub struct Conditions {
     /// What every one of the sender's rosters allows.
     pub roster: Roster,
+    /// They do not all name the same runs of keepers (R16).
+    pub is_changing_keepers: bool,
     /// No power loss can take the sender back to before its present term.
     pub is_vote_aged: bool,
     /// The sender has only just come back, and may not stay long enough for a vote to age (R14).

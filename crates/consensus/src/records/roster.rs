@@ -1,5 +1,6 @@
 //! R3: a *roster*, which says in which quorums a node may be counted.
 
+use super::Runs;
 use crate::Members;
 use serde::{Deserialize, Serialize};
 
@@ -10,10 +11,12 @@ pub struct Roster {
     pub away: Members,
     /// The three of five, if any, that may commit with nobody else.
     pub trio: Option<Members>,
+    /// Together with all of these, any majority may elect and commit at once (R16).
+    pub keepers: Runs,
 }
 
 impl Roster {
-    /// Whether the node may be counted in this `quorum` of five voters.
+    /// Whether the node may be counted in this `quorum` of five voters, with no keepers.
     pub(crate) fn allows(self, quorum: Members) -> bool {
         self.admits(quorum) && (!quorum.is_trio() || self.trio == Some(quorum))
     }
@@ -25,7 +28,11 @@ impl Roster {
 
     /// What both allow.
     pub(crate) fn meet(self, other: Roster) -> Roster {
-        Roster { away: self.away.union(other.away), trio: self.trio.filter(|_| self.trio == other.trio) }
+        Roster {
+            away: self.away.union(other.away),
+            trio: self.trio.filter(|_| self.trio == other.trio),
+            keepers: self.keepers.meet(other.keepers),
+        }
     }
 
     pub(crate) fn without_trio(self) -> Roster {

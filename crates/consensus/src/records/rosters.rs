@@ -63,10 +63,13 @@ pub(crate) struct RosterWriter {
     lasting_term: (Term, Ageing),
     /// The trios that were struck out, which a disk can bring back until that has aged. `None` is all of them: the records were void.
     lapsed: Vec<(Option<Members>, Ageing)>,
+    pub(super) is_on_keepers: bool,
 }
 
 impl RosterWriter {
-    pub fn new(Records { is_void, rosters, floor, lasting_term, .. }: Records) -> RosterWriter {
+    pub fn new(
+        Records { is_void, rosters, floor, lasting_term, is_on_keepers, .. }: Records,
+    ) -> RosterWriter {
         let found = |roster| Listed { roster, saved: Ageing::default(), heeded_after: UNKNOWN };
         RosterWriter {
             list: rosters.0.into_iter().map(found).collect(),
@@ -74,6 +77,7 @@ impl RosterWriter {
             void: is_void.then(Ageing::default),
             lasting_term: (lasting_term, Ageing::default()),
             lapsed: Vec::new(),
+            is_on_keepers,
         }
     }
 
@@ -84,6 +88,7 @@ impl RosterWriter {
             floor: self.floor,
             lasting_term: self.lasting_term.0,
             mark,
+            is_on_keepers: self.is_on_keepers,
             permits: None,
         }
     }
@@ -122,6 +127,10 @@ impl RosterWriter {
         // Another copy of the metadata may have struck the trio out, and have been unreadable at the boot.
         let oldest = if saved.is_done(now) { roster } else { roster.without_trio() };
         self.rosters().skip(1).fold(oldest, Roster::meet)
+    }
+
+    pub fn is_changing_keepers(&self) -> bool {
+        self.list.iter().any(|listed| listed.roster.keepers != self.list[0].roster.keepers)
     }
 
     /// Moves towards the `wanted` roster, before a promise. The node is proven, and its log reaches `end`.

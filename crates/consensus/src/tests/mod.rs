@@ -4,6 +4,7 @@ mod boot;
 mod configuration;
 mod forced;
 mod history;
+mod keepers;
 mod messages;
 mod names;
 mod permits;

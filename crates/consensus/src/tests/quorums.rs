@@ -42,8 +42,11 @@ fn three_are_a_quorum_only_if_each_names_that_very_trio() {
 #[test]
 fn nobody_counts_together_with_a_member_that_it_has_on_record_as_away() {
     let n1_without_n5 = |voter| {
-        let roster =
-            Roster { away: members(&[5]).filter(|_| voter == n(1)), trio: Some(members(&[1, 2, 5])) };
+        let roster = Roster {
+            away: members(&[5]).filter(|_| voter == n(1)),
+            trio: Some(members(&[1, 2, 5])),
+            ..Roster::default()
+        };
         Conditions { roster, ..Conditions::default() }
     };
     assert!(!is_quorum(5, &[1, 2, 3, 5], n1_without_n5));
@@ -53,7 +56,7 @@ fn nobody_counts_together_with_a_member_that_it_has_on_record_as_away() {
 #[test]
 fn any_majority_elects_once_its_votes_have_aged_whatever_its_records_say() {
     let elects = |aged: &[usize]| {
-        let roster = Roster { away: members(&[1, 2, 3]), trio: None };
+        let roster = Roster { away: members(&[1, 2, 3]), ..Roster::default() };
         let is_aged = |voter| members(aged).contains(voter);
         let conditions = |voter| Conditions {
             roster,
@@ -144,7 +147,7 @@ fn a_standstill_in_a_sync_does_not_put_off_suspicion_but_two_of_them_do() {
     assert_eq!(lag.steady_allowance(at(16_001)), at(5000));
 }
 
-fn every_subset(of: Members) -> impl Iterator<Item = Members> {
+pub fn every_subset(of: Members) -> impl Iterator<Item = Members> {
     (0..=of.len()).flat_map(move |size| of.subsets(size))
 }
 

@@ -16,7 +16,7 @@ fn trio(trio: &[usize]) -> Roster {
 }
 
 fn without(away: &[usize]) -> Roster {
-    Roster { away: members(away), trio: None }
+    Roster { away: members(away), ..Roster::default() }
 }
 
 pub fn of(roster: Roster) -> Records {
@@ -28,17 +28,17 @@ pub fn naming(three: &[usize]) -> Records {
 }
 
 /// A node with W = 2 s, which saves each change at once.
-struct Node(RosterWriter);
+pub struct Node(RosterWriter);
 
 impl Node {
-    fn boot(records: Records, now: u64) -> Node {
+    pub fn boot(records: Records, now: u64) -> Node {
         let mut list = RosterWriter::new(records);
         list.on_synced(at(now + 2));
         Node(list)
     }
 
     /// Its log then ends at entry `now`. Returns what is in force.
-    fn follow(&mut self, wanted: Roster, now: u64) -> Roster {
+    pub fn follow(&mut self, wanted: Roster, now: u64) -> Roster {
         _ = self.0.follow(wanted, e(now).term_index(), at(now));
         self.0.on_synced(at(now + 2));
         self.0.in_force(at(now))

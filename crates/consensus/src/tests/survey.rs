@@ -19,6 +19,7 @@ fn holding(intact: &[u64]) -> Answer {
     Answer {
         aged_logs: Default::default(),
         last_saved: None,
+        run: None,
         serving: None,
         is_repairing: false,
         written_at_least: e(0).term_index(),
@@ -47,7 +48,7 @@ pub fn whole(last: u64) -> Answer {
     holding(&Vec::from_iter(1..=last))
 }
 
-fn serving(last: u64) -> Answer {
+pub fn serving(last: u64) -> Answer {
     Answer { serving: Some(chain(last)), written_at_least: e(last).term_index(), ..whole(last) }
 }
 
@@ -74,7 +75,7 @@ fn stranger(answer: Answer) -> Answer {
 }
 
 /// They are n1's, n2's and so on. The members after those are silent.
-fn answers<const N: usize>(answered: [Answer; N]) -> Answers {
+pub fn answers(answered: impl IntoIterator<Item = Answer>) -> Answers {
     let mut answers = Answers::default();
     for (number, answer) in (1..).zip(answered) {
         let directory = if answer.directory == NAMED { node(number).directory } else { answer.directory };
@@ -114,15 +115,15 @@ fn knowing(index: u64, configuration: &Configuration, mut answer: Answer) -> Ans
     answer
 }
 
-fn by_witnesses(last: u64, witnesses: &[usize]) -> Verdict {
+pub fn by_witnesses(last: u64, witnesses: &[usize]) -> Verdict {
     Verdict::Target { chain: chain(last), grounds: Grounds::Witnesses(members(witnesses)) }
 }
 
-fn by_everyone(chain: Chain) -> Verdict {
+pub fn by_everyone(chain: Chain) -> Verdict {
     Verdict::Target { chain, grounds: Grounds::Everyone }
 }
 
-fn lost(first: u64, last: Option<u64>, certain: bool, cause: LossCause) -> Verdict {
+pub fn lost(first: u64, last: Option<u64>, certain: bool, cause: LossCause) -> Verdict {
     Verdict::Lost(Loss { first: Index(first), last: last.map(Index), certain, cause })
 }
 

@@ -4,14 +4,14 @@
 use super::{chain, e, founded, founders, holdings, logged, members, node};
 use crate::message::*;
 use crate::records::Attendance;
-use crate::{Batch, EntryRange, LeaderId, Records, Roster, Term, Time, Version};
+use crate::{Batch, EntryRange, LeaderId, Records, Roster, Term, Time};
 
 fn samples() -> Vec<(&'static str, Body)> {
     let (round, receiver) = Default::default();
     let ask = |request| Body::Request { round, receiver, request };
     let reply = |reply| Body::Reply { round, reply };
-    let roster = Roster { away: members(&[5]), trio: Some(members(&[1, 2, 3])) };
-    let attendance = Attendance { roster, silent: members(&[4, 5]), version: Version::FIRST };
+    let roster = Roster { away: members(&[5]), trio: Some(members(&[1, 2, 3])), ..Roster::default() };
+    let attendance = Attendance { roster, silent: members(&[4, 5]), ..Attendance::default() };
     let range = EntryRange { after: e(3), last: e(4) };
     let batch = Batch { range, bytes: "entries".into(), configurations: Vec::new() };
     let mut configurations = founded(5);

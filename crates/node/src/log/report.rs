@@ -189,7 +189,9 @@ impl Open {
         let describe = |it: &caulk_consensus::Roster| crate::RosterStatus {
             away: roster.names(it.away),
             trio: roster.names(it.trio.unwrap_or_default()),
+            keepers: roster.names(it.keepers.keepers()),
         };
+        status.on_keepers = records.is_on_keepers();
         status.rosters = records.rosters().iter().map(describe).collect();
         status.roster_floor = (records.floor().term.0, records.floor().index.0);
         status.away = records.away().iter().next().map(|member| roster.name(member));

@@ -207,6 +207,13 @@ pub fn report_loss(roster: &Roster, loss: &consensus::Loss) -> Loss {
                 "two histories: entry {first} was committed, yet a node was told to cut it; both are kept"
             ),
         ),
+        LossCause::Kept(who) => (
+            status::LossCause::KeepersRestarted,
+            format!(
+                "entry {first}, and any after it, is perhaps lost: {} lost power, and their keepers have restarted too, so nobody can say whether they had acknowledged more",
+                roster.list(who)
+            ),
+        ),
         LossCause::Fenced => (status::LossCause::ForcedRecovery, "halted by `caulk recover`".into()),
     };
     Loss { certain: loss.certain, first, last, cause, reason }
@@ -223,6 +230,10 @@ pub fn with_next_step(loss: &Loss) -> String {
         status::LossCause::OtherDirectories => {
             format!("{}; mount their own disks, or if those are gone see `caulk recover`", loss.reason)
         }
+        status::LossCause::KeepersRestarted => format!(
+            "{}; nothing is lost unless all their disks dropped synced writes; reconnect a keeper that is still running, or else see `caulk recover`",
+            loss.reason
+        ),
         _ => format!("{}; see `caulk recover`", loss.reason),
     }
 }

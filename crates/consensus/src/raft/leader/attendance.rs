@@ -1,9 +1,10 @@
-//! R3, R13 and R14: whom a leader counts on. It asks for a trio when no fourth voter keeps up, and says who is away.
+//! R3, R13 and R14: whom a leader counts on. It asks for a trio when no fourth voter keeps up and keepers do not help, and
+//! says who is away.
 
 use super::Leader;
 use crate::context::Context;
 use crate::quorum::RACK_PATIENCE;
-use crate::records::Conditions;
+use crate::records::{Attendance, Conditions};
 use crate::{Event, Member, Members, Roster, Time};
 use std::time::Duration;
 
@@ -45,8 +46,10 @@ impl Leader {
         let trio =
             wanted.filter(|&trio| is_asked_for(trio) || self.rack_stalls.recur(now) || cx.may_ask_for(trio));
 
+        let prompt = self.keeping_up(cx).filter(|voter| !self.followers[voter].is_stalled());
         // If two are absent, one is enough, for any four that lack a member of the trio include both. The other then counts as soon as it is back.
-        let goes_on = cx.voters().has_trios() && silent.len() == if trio.is_some() { 2 } else { 1 };
+        let are_three_enough = trio.is_some() || silent.len() == 2 && self.keepers_help(prompt, cx);
+        let goes_on = cx.voters().has_trios() && silent.len() == if are_three_enough { 2 } else { 1 };
         let absent = silent.filter(|_| goes_on);
         let known = self.absentee.filter(|&(member, _)| absent.contains(member));
         let is_new = |&member: &Member| !cx.own_conditions(None).roster.away.contains(member);
@@ -54,7 +57,10 @@ impl Leader {
         let away = self.absentee.filter(|&(_, since)| since + AWAY_AFTER <= now).map(|(member, _)| member);
         let away = Members::from_iter(away);
 
-        let before = std::mem::replace(&mut self.attendance, cx.attendance(Roster { away, trio }, silent));
+        let roster = Roster { away, trio, keepers: self.choose_keepers(prompt, trio.is_some(), cx) };
+        let attendance =
+            Attendance { is_on_keepers: self.runs_on_keepers(prompt, cx), ..cx.attendance(roster, silent) };
+        let before = std::mem::replace(&mut self.attendance, attendance);
         if before != self.attendance {
             self.attendance_changes = self.attendance_changes.saturating_add(1);
             self.contact(fellows);
@@ -62,6 +68,12 @@ impl Leader {
         if before.roster.trio != trio {
             cx.out.tell(Event::TrioChanged(trio));
         }
+    }
+
+    /// This node, and the live voters that are not far behind it.
+    pub(super) fn keeping_up(&self, cx: &Context) -> Members {
+        let keeps_up = |peer| self.followers[peer].lags_less_than(cx.patience(), cx.now);
+        self.alive(cx).filter(keeps_up).with(cx.config.me)
     }
 
     /// R14: a follower can seem to keep up and still never complete a quorum, if it restarts before its log has aged, say. So
@@ -117,8 +129,8 @@ impl Leader {
     /// A trio that is named can hold up a later recovery, so it is asked for late, and is given up as soon as four can commit.
     fn choose_trio(&self, cx: &Context) -> Option<Members> {
         let (me, now, alive) = (cx.config.me, cx.now, self.alive(cx));
-        let within = |lag| alive.filter(|peer| self.followers[peer].lags_less_than(lag, now)).with(me);
-        let (near, keeping_up) = (within(cx.config.heartbeat_interval * 2), within(cx.patience()));
+        let is_near = |peer| self.followers[peer].lags_less_than(cx.config.heartbeat_interval * 2, now);
+        let (near, keeping_up) = (alive.filter(is_near).with(me), self.keeping_up(cx));
         let prompt =
             |voters: Members| voters.filter(|voter| voter == me || !self.followers[voter].is_stalled());
         let steady =
@@ -127,11 +139,14 @@ impl Leader {
             |voters| cx.voters().wide_quorum_among(voters, |voter| self.conditions_of(voter, cx)).is_some();
         match self.trio() {
             _ if four_can_commit(steady(prompt(near))) => None,
+            _ if self.keepers_help(keeping_up, cx) => None,
             _ if steady(keeping_up).is_trio() => Some(steady(keeping_up)),
             Some(trio) if keeping_up.contains_all(trio) => Some(trio),
             _ if keeping_up.len() > 3 => None,
             _ if keeping_up.is_trio() => Some(keeping_up),
-            _ if alive.with(me).is_trio() => Some(alive.with(me)),
+            _ if alive.with(me).is_trio() => {
+                Some(alive.with(me)).filter(|&trio| !self.keepers_help(trio, cx))
+            }
             unchanged => unchanged,
         }
     }

@@ -95,7 +95,7 @@ impl Feed {
         keepers.iter().for_each(|keeper| self.lines[keeper].told = None);
     }
 
-    fn is_gone(&self, keeper: Member, cx: &Context) -> bool {
+    pub fn is_gone(&self, keeper: Member, cx: &Context) -> bool {
         cx.peers.is_disconnected(keeper)
             || self.silent_since(keeper, cx).is_some_and(|since| since + cx.patience() <= cx.now)
     }
@@ -245,11 +245,6 @@ impl Leader {
 
     fn news_for(&self, keeper: Member, cx: &Context) -> News {
         News { commit: cx.log.commit(), release: self.feed.release, counts: self.counts_keeper(keeper, cx) }
-    }
-
-    /// Whether a majority could commit together with `keeper`.
-    pub fn counts_keeper(&self, keeper: Member, cx: &Context) -> bool {
-        self.feed.usable(keeper, cx).is_some() && self.feed.kept(keeper).is_some()
     }
 
     fn send_keep(&mut self, keeper: Member, entries: Option<Batch>, cx: &mut Context) {

@@ -58,7 +58,11 @@ impl Leader {
     }
 
     fn is_named_by_nobody(&self, keeper: Member, cx: &Context) -> bool {
-        self.voters_without_an_ack(cx).is_empty() && !self.counts_keeper(keeper, cx)
+        let names_it = |voter| {
+            let conditions = self.conditions_of(voter, cx);
+            conditions.is_changing_keepers || conditions.roster.keepers.keepers().contains(keeper)
+        };
+        self.voters_without_an_ack(cx).is_empty() && !cx.voters().all().iter().any(names_it)
     }
 
     fn voters_without_an_ack(&self, cx: &Context) -> Members {

@@ -2,12 +2,14 @@
 //!
 //! `replication` gets the log to each follower, and `quorums` works out what their acknowledgements add up to.
 //! `attendance` decides whom to count on, `membership` changes the configuration, and `transfer` passes the leadership on, as `placement` may ask.
-//! `kept_term` lets it outlast the loss of its majority. `feed` talks to the keepers, and `keeper_changes` labels and removes them.
+//! `kept_term` lets it outlast the loss of its majority. `feed` talks to the keepers, `keepers` chooses among them,
+//! and `keeper_changes` labels and removes them.
 
 mod attendance;
 mod brake;
 mod feed;
 mod keeper_changes;
+mod keepers;
 mod kept_term;
 mod membership;
 mod placement;
@@ -21,7 +23,7 @@ use crate::context::Context;
 use crate::message::{Ack, AppendPayload, History};
 use crate::records::{Attendance, Releases};
 use crate::{
-    Batch, Configuration, EntryId, Introduction, LeaderId, Member, Members, Offset, PerMember, Roster, Time,
+    Batch, Configuration, EntryId, Introduction, LeaderId, Member, Members, Offset, PerMember, Time,
 };
 use attendance::RackStalls;
 use brake::Brake;
@@ -61,6 +63,8 @@ pub struct Leader {
     /// The one voter that is silent, and since when.
     absentee: Option<(Member, Time)>,
     rack_stalls: RackStalls,
+    /// Since when the voters have been too few to commit at once by themselves.
+    short_since: Option<Time>,
     /// The voters that some live voter has on record as away, as of the last heartbeat.
     shunned: Members,
     releases: Releases,
@@ -123,9 +127,10 @@ impl Leader {
             feed: Feed::default(),
             unnamed: None,
             synced: EntryId::GENESIS,
-            attendance: cx.attendance(Roster { trio, ..Roster::default() }, cx.voters().all().except(voters)),
+            attendance: cx.first_attendance(trio, cx.voters().all().except(voters)),
             attendance_changes: 0,
             absentee: None,
+            short_since: None,
             rack_stalls: RackStalls::default(),
             shunned: Members::default(),
             releases: Releases::default(),

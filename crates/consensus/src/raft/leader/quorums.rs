@@ -3,8 +3,8 @@
 use super::Leader;
 use crate::context::Context;
 use crate::message::Ack;
-use crate::records::Promise;
-use crate::{EntryId, Exposure, MAX_VOTERS, Member, Members};
+use crate::records::{Conditions, Promise};
+use crate::{EntryId, Exposure, MAX_VOTERS, Member, Members, Run};
 use std::time::Duration;
 
 impl Leader {
@@ -43,14 +43,15 @@ impl Leader {
     pub fn takes_writes(&self, cx: &Context) -> bool {
         let there = self.alive(cx).filter(|peer| self.followers[peer].has_answered()).with(cx.config.me);
         let mut quorums = cx.voters().quorums(there, |voter| self.conditions_of(voter, cx));
-        self.has_committed(cx) && quorums.next().is_some()
+        self.has_committed(cx) && (quorums.next().is_some() || self.keepers_help(there, cx))
     }
 
     /// Why a write would have to age before it is committed, if it would, with the followers that keep up now.
     pub fn exposure(&self, cx: &Context) -> Option<Exposure> {
-        let keeps_up = |peer| self.followers[peer].lags_less_than(cx.patience(), cx.now);
-        let holders = self.alive(cx).filter(keeps_up).with(cx.config.me);
-        cx.rules.exposure(cx.voters(), holders).filter(|_| cx.rules.waits_to_age())
+        let holders = self.keeping_up(cx);
+        cx.rules
+            .exposure(cx.voters(), holders)
+            .filter(|_| cx.rules.waits_to_age() && !self.keepers_help(holders, cx))
     }
 
     /// Whether too few disks have room.
@@ -119,6 +120,11 @@ impl Leader {
                 self.releases.on_quorum(quorum, voters.are_a_wide_quorum(quorum), entry.index);
             }
         }
+        let acked = |voter| {
+            let (upto, _, conditions) = promise(voter);
+            (upto, conditions)
+        };
+        let commit = self.kept_beyond(commit, acked, cx).unwrap_or(commit);
         if commit != cx.log.commit() {
             self.announce_at = cx.now + cx.config.commit_delay;
         }
@@ -126,6 +132,28 @@ impl Leader {
         cx.edit_permits(|records, node| {
             records.review_permits(self.trio(), self.releases.up_to(self.trio()), node)
         });
+    }
+
+    /// R16: the newest entry beyond `commit` that a majority holds together with its keepers.
+    fn kept_beyond(
+        &self,
+        commit: EntryId,
+        acked: impl Fn(Member) -> (EntryId, Conditions) + Copy,
+        cx: &Context,
+    ) -> Option<EntryId> {
+        let (voters, is_new) = (cx.voters(), |it: &EntryId| it.leader_id == self.id && it.end > commit.end);
+        let kept = voters.well_placed_keepers().iter().filter_map(|keeper| Some(self.feed.kept(keeper)?.1));
+        kept.clone().find(is_new).filter(|_| cx.rules.uses_keepers())?;
+        let has_quorum = |entry: &EntryId| {
+            let holders = voters.all().filter(|voter| acked(voter).0.end >= entry.end);
+            let has_it = |run: Run| {
+                self.feed.kept(run.keeper).is_some_and(|(id, upto)| id == run.id && upto.end >= entry.end)
+                    && self.feed.other_rack(run.keeper, cx).is_none()
+            };
+            voters.kept_quorum(holders, |voter| acked(voter).1, has_it).is_some()
+        };
+        let ends = voters.all().iter().map(|voter| acked(voter).0).chain(kept);
+        ends.filter(is_new).filter(has_quorum).max_by_key(|entry| entry.end)
     }
 
     /// The highest value that a majority of `voters` has reached, counting `own` and each acknowledgement's.

@@ -74,7 +74,7 @@ impl<'de> Deserialize<'de> for records::Records {
 }
 
 fn roster(trio: Option<Members>, away: Option<Member>) -> Roster {
-    Roster { away: Members::from_iter(away), trio }
+    Roster { away: Members::from_iter(away), trio, ..Roster::default() }
 }
 
 #[derive(Serialize)]
@@ -93,7 +93,7 @@ enum AnyAttendance {
 
 impl Serialize for records::Attendance {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let records::Attendance { roster: Roster { away, trio }, silent, version } = *self;
+        let records::Attendance { roster: Roster { away, trio, .. }, silent, version, .. } = *self;
         match version {
             Version::FIRST => Attendance { trio, silent, away: away.iter().next() }.serialize(serializer),
             _ => AnyAttendance::Second(*self).serialize(serializer),
@@ -103,12 +103,12 @@ impl Serialize for records::Attendance {
 
 impl<'de> Deserialize<'de> for records::Attendance {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (roster, silent, version) = match AnyAttendance::deserialize(deserializer)? {
-            AnyAttendance::NoTrio(silent, away) => (roster(None, away), silent, Version::FIRST),
-            AnyAttendance::Trio(trio, silent, away) => (roster(Some(trio), away), silent, Version::FIRST),
-            AnyAttendance::Second(it) => (it.roster, it.silent, Version::SECOND),
+        let (roster, silent) = match AnyAttendance::deserialize(deserializer)? {
+            AnyAttendance::NoTrio(silent, away) => (roster(None, away), silent),
+            AnyAttendance::Trio(trio, silent, away) => (roster(Some(trio), away), silent),
+            AnyAttendance::Second(it) => return Ok(records::Attendance { version: Version::SECOND, ..it }),
         };
-        Ok(records::Attendance { roster, silent, version })
+        Ok(records::Attendance { roster, silent, ..Default::default() })
     }
 }
 
@@ -128,7 +128,7 @@ enum AnyConditions {
 
 impl Serialize for records::Conditions {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let records::Conditions { roster: Roster { away, trio }, may_show_mark, version, .. } = *self;
+        let records::Conditions { roster: Roster { away, trio, .. }, may_show_mark, version, .. } = *self;
         match version {
             Version::FIRST => {
                 Conditions { permit: trio, without: away.iter().next(), may_show_mark }.serialize(serializer)

@@ -27,13 +27,21 @@ pub(super) enum Absence {
 impl Permits {
     /// The rosters deny just what the away record does, and share one with any away record that the same disk could show.
     pub fn into_records(self, is_void: bool, floor: TermIndex, mark: Mark) -> Records {
-        let away = |member| Roster { away: Members::default().with(member), trio: None };
+        let away = |member| Roster { away: Members::default().with(member), ..Roster::default() };
         let rosters = match self.absence {
             Absence::None => Rosters::of([Roster::default()]),
             Absence::Unsettled(member) => Rosters::of([Roster::default(), away(member)]),
             Absence::Away(member) => Rosters::of([away(member)]),
         };
-        Records { is_void, rosters, floor, lasting_term: Term::default(), mark, permits: Some(self) }
+        Records {
+            is_void,
+            rosters,
+            floor,
+            lasting_term: Term::default(),
+            mark,
+            is_on_keepers: false,
+            permits: Some(self),
+        }
     }
 
     /// These, with the away record withdrawn.

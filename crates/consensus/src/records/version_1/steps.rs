@@ -98,6 +98,6 @@ impl PermitWriter {
     /// could forget must be of a term that a recovery without one of them skips.
     pub fn in_force(&self, asked: Option<Members>, node: Standpoint) -> Roster {
         let trio = node.own(asked).filter(|&trio| self.is_aged(trio, node.now) && node.is_epoch_aged);
-        Roster { away: Members::from_iter(self.without()), trio }
+        Roster { away: Members::from_iter(self.without()), trio, ..Roster::default() }
     }
 }

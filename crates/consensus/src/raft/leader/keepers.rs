@@ -1,0 +1,88 @@
+//! R16: which keepers a leader asks to have named, and whether they make up for the voters that are missing.
+//!
+//! Safety does not depend on which are named. But a recovery may wait for one that is, and a write for one that is not.
+
+use super::Leader;
+use crate::context::Context;
+use crate::records::Conditions;
+use crate::{Member, Members, Run, Runs};
+
+impl Leader {
+    /// Whether any majority of the live voters could commit together with `keeper`, and have it vouch for them.
+    pub fn counts_keeper(&self, keeper: Member, cx: &Context) -> bool {
+        let Some(id) = self.feed.usable(keeper, cx) else { return false };
+        let names_it =
+            |it: Conditions| !it.is_changing_keepers && it.roster.keepers.contains(Run { keeper, id });
+        self.alive(cx).with(cx.config.me).iter().all(|voter| names_it(self.expected_of(voter, cx)))
+    }
+
+    /// Whether these voters can be expected to commit at once together with keepers. A keeper that is merely slow is no help either.
+    pub(super) fn keepers_help(&self, voters: Members, cx: &Context) -> bool {
+        // A new leader gives a keeper the benefit of the doubt.
+        let works = |run: Run| match self.feed.usable(run.keeper, cx) {
+            Some(id) => id == run.id,
+            None => !self.feed.is_gone(run.keeper, cx) && !self.feed.is_unfit(run.keeper, cx),
+        };
+        cx.voters().has_keepers()
+            && cx.rules.uses_keepers()
+            && self.waited(cx) < cx.patience()
+            && cx.voters().kept_quorum(voters, |voter| self.expected_of(voter, cx), works).is_some()
+    }
+
+    /// The runs to ask for. The `prompt` voters are doing their part, and `has_trio` if one is asked for.
+    ///
+    /// Any change raises the floors. So none is made while the leader may be cut off with its rack, whose outage could follow.
+    pub(super) fn choose_keepers(&mut self, prompt: Members, has_trio: bool, cx: &Context) -> Runs {
+        let (voters, named) = (cx.voters(), self.attendance.roster.keepers);
+        if !prompt.has_majority_of(voters.all()) {
+            return named;
+        }
+        let laggard = self.find_laggard(prompt, cx);
+        let goes_on = has_trio || voters.are_a_wide_quorum(prompt);
+        let choose = |keeper| {
+            let silence = self.feed.silent_since(keeper, cx).map(|since| cx.now.saturating_sub(since));
+            // By then any voters that fell silent together with it are known to have stalled.
+            let is_gone = goes_on && silence >= Some(cx.patience() + cx.suspicion_time());
+            let heard = self.feed.usable(keeper, cx).filter(|_| silence < Some(cx.suspicion_time()));
+            let run = heard.map(|id| Run { keeper, id }).or(named.iter().find(|run| run.keeper == keeper));
+            run.filter(|_| !is_gone && laggard != Some(keeper) && !self.feed.is_unfit(keeper, cx))
+        };
+        let runs = Runs::of(voters.well_placed_keepers().iter().filter_map(choose));
+        if cx.rules.uses_keepers() && voters.are_enough_keepers(runs.keepers()) {
+            runs
+        } else {
+            Runs::default()
+        }
+    }
+
+    /// Whether the `prompt` voters commit what would have to age if there were no keepers. Once so, that stays until it is known
+    /// to be over.
+    pub(super) fn runs_on_keepers(&self, prompt: Members, cx: &Context) -> bool {
+        let are_too_few = |voters| cx.rules.exposure(cx.voters(), voters).is_some();
+        if self.attendance.is_on_keepers {
+            let own = cx.own_conditions(None);
+            let answered = prompt.filter(|it| it == cx.config.me || self.followers[it].has_answered());
+            are_too_few(answered) && (own.is_changing_keepers || !own.roster.keepers.is_empty())
+        } else {
+            are_too_few(prompt) && self.keepers_help(prompt, cx)
+        }
+    }
+
+    /// A keeper for which commits are waiting, while another has gone on answering.
+    fn find_laggard(&mut self, prompt: Members, cx: &Context) -> Option<Member> {
+        let is_short = cx.voters().wide_quorum_among(prompt, |voter| self.conditions_of(voter, cx)).is_none()
+            || cx.rules.exposure(cx.voters(), prompt).is_some();
+        self.short_since = self.short_since.or(Some(cx.now)).filter(|_| is_short);
+        let (short_since, named) = (self.short_since?, self.attendance.roster.keepers.keepers());
+        let stalls_at = |keeper| Some((self.feed.silent_since(keeper, cx)? + cx.suspicion_time(), keeper));
+        let (at, laggard) = named.iter().filter_map(stalls_at).min().filter(|&(at, _)| at <= cx.now)?;
+        let others = named.without(laggard);
+        self.feed.ask_again(others.filter(|other| self.feed.answers(other, cx)), cx);
+        others.iter().any(|other| cx.peers.heard_at(other) > Some(at.max(short_since))).then_some(laggard)
+    }
+
+    /// Until `voter` has replied in this round, it is taken to have the rosters of this node.
+    fn expected_of(&self, voter: Member, cx: &Context) -> Conditions {
+        self.followers[voter].ack().map_or_else(|| cx.own_conditions(self.trio()), |ack| ack.conditions)
+    }
+}

@@ -1,0 +1,255 @@
+//! R16: which majorities count with keepers, and what a survey makes of that. The keepers are n6 and n7, and the asker is n1.
+
+use super::quorums::every_subset;
+use super::rosters::{Node, of};
+use super::survey::{answers, by_everyone, by_witnesses, lost, serving, whole};
+use super::{chain, config, e, logged, members, n, node};
+use crate::answer::Answer;
+use crate::health::survey::{Verdict, decide};
+use crate::keeping::Tail;
+use crate::quorum::Voters;
+use crate::records::{Conditions, Mark, Rosters};
+use crate::{
+    Config, Configuration, Configurations, EntryRange, Grounds, Introduction, LossCause, Members, Records,
+    Roster, Run, RunId, Runs, Time, Unchained, Version,
+};
+
+const FIRST: RunId = RunId(1);
+const SECOND: RunId = RunId(2);
+
+fn naming(runs: &[(usize, RunId)]) -> Roster {
+    let keepers = Runs::of(runs.iter().map(|&(keeper, id)| Run { keeper: n(keeper), id }));
+    Roster { keepers, ..Roster::default() }
+}
+
+fn both() -> Roster {
+    naming(&[(6, FIRST), (7, FIRST)])
+}
+
+/// One letter for the rack of each voter, or a space for none, and one for that of each keeper.
+fn placed(voters: &str, keepers: &str) -> Configuration {
+    let labelled = |number| Introduction { rack: Some("?".into()), ..node(number) };
+    let founded = Configuration::founding(&Vec::from_iter((1..=voters.len()).map(labelled))).unwrap();
+    let mut all = founded.at_least_at(Version::SECOND);
+    for (number, rack) in (6..).zip(keepers.chars()) {
+        all = all.with_keeper(node(number).name, node(number).address).unwrap();
+        all = all.with_keeper_edit(n(number), |info| info.rack = Some(rack.into())).unwrap();
+    }
+    for (number, rack) in (1..).zip(voters.chars()) {
+        all = all.with_edit(n(number), |info| info.rack = (rack != ' ').then(|| rack.into())).unwrap();
+    }
+    all
+}
+
+fn counts(configuration: &Configuration, roster: Roster, replied: Members) -> bool {
+    let (voters, conditions) = (Voters::of(configuration), Conditions { roster, ..Conditions::default() });
+    let has_replied = |run: Run| run.id == FIRST && replied.contains(run.keeper);
+    voters.kept_quorum(replied.except(members(&[6, 7])), |_| conditions, has_replied).is_some()
+}
+
+#[test]
+fn a_majority_needs_every_keeper_that_it_names_in_that_very_run() {
+    let counts = |roster, replied| counts(&placed("aaabc", "bc"), roster, members(replied));
+    assert!(counts(both(), &[1, 2, 3, 6, 7]) && counts(naming(&[(7, FIRST)]), &[1, 2, 3, 7]));
+    assert!(!counts(both(), &[1, 2, 3, 6]) && !counts(both(), &[1, 2, 6, 7]));
+    assert!(!counts(naming(&[(6, FIRST), (7, SECOND)]), &[1, 2, 3, 6, 7]));
+    assert!(!counts(Roster::default(), &[1, 2, 3, 6, 7]));
+    assert!(!counts(Roster { away: members(&[3]), ..both() }, &[1, 2, 3, 6, 7]));
+}
+
+#[test]
+fn two_of_three_voters_need_two_keepers() {
+    let counts = |roster| counts(&placed("abc", "ab"), roster, members(&[1, 2, 6, 7]));
+    assert!(counts(both()) && !counts(naming(&[(6, FIRST)])));
+}
+
+#[test]
+fn no_keeper_counts_whose_rack_may_hold_a_majority() {
+    let counts = |voters| counts(&placed(voters, "ac"), both(), members(&[1, 2, 3, 6, 7]));
+    assert_eq!(["aabbc", "a bbb", "aaabc", "aa bb", "aaaaa"].map(counts), [true, true, false, false, false]);
+}
+
+#[test]
+fn keepers_do_not_make_up_for_marks() {
+    let counts = |marked: &[usize]| {
+        let conditions = |voter| Conditions {
+            roster: both(),
+            may_show_mark: members(marked).contains(voter),
+            ..Default::default()
+        };
+        Voters::of(&placed("aaabc", "bc")).kept_quorum(members(&[1, 2, 3]), conditions, |_| true).is_some()
+    };
+    assert!(counts(&[1]) && !counts(&[1, 2]));
+}
+
+#[test]
+fn a_run_counts_once_its_roster_has_aged_and_is_needed_until_the_next_has() {
+    let mut node = Node::boot(of(Roster::default()), 0);
+    assert_eq!([5, 6, 7].map(|now| node.follow(both(), now)), [naming(&[]), naming(&[]), both()]);
+    let one = naming(&[(6, FIRST)]);
+    assert_eq!([8, 9, 10].map(|now| node.follow(one, now)), [both(), both(), one]);
+    let restarted = naming(&[(6, SECOND)]);
+    assert_eq!([11, 12, 13].map(|now| node.follow(restarted, now)), [naming(&[]), naming(&[]), restarted]);
+}
+
+/// A keeper that knows of a commit of entry 1, and holds those after it, up to `end`.
+fn tail(run: RunId, end: u64) -> Option<Tail> {
+    let entries = Unchained::try_from(Vec::from_iter(EntryRange::between(e(1), e(end)))).unwrap();
+    Some(Tail { run, end: e(end), commit: e(1), entries, configurations: Configurations::default() })
+}
+
+struct Survey {
+    config: Config,
+    configuration: Configuration,
+    /// Every voter's.
+    records: Records,
+}
+
+impl Survey {
+    fn of(voters: &str) -> Survey {
+        Survey { config: config(), configuration: placed(voters, "bc"), records: of(both()) }
+    }
+
+    fn with(records: Records) -> Survey {
+        Survey { records, ..Survey::of("aaabc") }
+    }
+
+    fn verdict(&self, voters: impl IntoIterator<Item = Answer>, tails: [Option<Tail>; 2]) -> Verdict {
+        let mut answers = answers(voters.into_iter().map(|answer| Answer {
+            records: self.records.clone(),
+            configurations: Configurations::starting_with(logged(0, self.configuration.clone())),
+            ..answer
+        }));
+        (6..).zip(tails).for_each(|(keeper, tail)| answers[n(keeper)] = tail.map(Answer::from));
+        decide(&self.config, self.config.rules(), members(&[1]), &answers)
+    }
+}
+
+fn one_returns() -> [Answer; 3] {
+    [whole(1), serving(2), serving(2)]
+}
+
+fn three_return() -> [Answer; 5] {
+    [whole(1), serving(2), serving(2), whole(1), whole(1)]
+}
+
+fn waiting(silent: &[usize]) -> Verdict {
+    Verdict::Waiting(members(silent))
+}
+
+fn perhaps_lost(majority: &[usize]) -> Verdict {
+    lost(3, None, false, LossCause::Kept(members(majority)))
+}
+
+#[test]
+fn either_keeper_vouches_but_only_in_the_run_that_is_named() {
+    let verdict = |tails| Survey::of("aaabc").verdict(one_returns(), tails);
+    assert_eq!(verdict([tail(FIRST, 2), None]), by_witnesses(2, &[2, 3]));
+    assert_eq!(verdict([tail(SECOND, 1), tail(FIRST, 1)]), by_witnesses(2, &[2, 3]));
+    assert_eq!(verdict([tail(SECOND, 1), tail(SECOND, 1)]), waiting(&[4, 5]));
+    assert_eq!(verdict([None, None]), waiting(&[4, 5]));
+}
+
+#[test]
+fn every_roster_needs_a_voucher_unless_it_names_no_keeper_or_has_one_of_the_three_away() {
+    let verdict = |list: &[Roster]| {
+        let records = Records { rosters: Rosters::of(list.iter().copied()), ..of(both()) };
+        Survey::with(records).verdict(one_returns(), [tail(SECOND, 1), None])
+    };
+    let (restarted, away) = (naming(&[(6, SECOND)]), Roster { away: members(&[5]), ..both() });
+    assert_eq!(verdict(&[both(), restarted]), waiting(&[4, 5]));
+    assert_eq!(verdict(&[away, Roster::default(), restarted]), by_witnesses(2, &[2, 3]));
+}
+
+#[test]
+fn what_only_a_keeper_holds_is_part_of_the_target() {
+    let grounds = Grounds::Denials(members(&[1, 2, 3]));
+    let verdict = Survey::of("aaabc").verdict(one_returns(), [None, tail(FIRST, 4)]);
+    assert_eq!(verdict, Verdict::Target { chain: chain(4), grounds });
+}
+
+#[test]
+fn logs_do_not_deny_what_was_kept_but_marks_do() {
+    let four = || three_return().into_iter().take(4);
+    assert_eq!(Survey::of("aaabc").verdict(four(), [None, None]), waiting(&[5]));
+    let verdict = Survey::with(Records { mark: Mark::Stopped, ..of(both()) }).verdict(four(), [None, None]);
+    assert_eq!(
+        verdict,
+        Verdict::Target { chain: chain(2), grounds: Grounds::Denials(members(&[1, 2, 3, 4])) }
+    );
+}
+
+#[test]
+fn a_majority_is_heard_on_four_disks() {
+    let blackout = |voters: &str, tails| Survey::of(voters).verdict(voters.chars().map(|_| whole(2)), tails);
+    assert_eq!(blackout("aaabc", [None, None]), waiting(&[6, 7]));
+    assert_eq!(blackout("aaabc", [tail(SECOND, 3), None]), by_everyone(chain(3)));
+    assert_eq!(blackout("abc", [tail(SECOND, 1), None]), waiting(&[7]));
+    assert_eq!(blackout("abc", [tail(SECOND, 1), tail(SECOND, 1)]), by_everyone(chain(2)));
+    assert_eq!(blackout("abc", [tail(FIRST, 1), None]), by_everyone(chain(2)));
+}
+
+#[test]
+fn a_majority_that_lost_power_with_its_keepers_may_have_dropped_a_commit() {
+    let (survey, restarted) = (Survey::of("aaabc"), || [tail(SECOND, 1), tail(SECOND, 1)]);
+    assert_eq!(survey.verdict(three_return(), restarted()), perhaps_lost(&[1, 4, 5]));
+    assert_eq!(
+        Survey::of("abc").verdict([whole(2), whole(2), serving(2)], restarted()),
+        perhaps_lost(&[1, 2])
+    );
+
+    let mut one_crashed = three_return();
+    one_crashed[4].searched_to = Answer::PROVEN;
+    assert_eq!(survey.verdict(one_crashed, restarted()), by_everyone(chain(2)));
+    let honest_disks = Survey { config: Config { fsync_window: Time::ZERO, ..config() }, ..survey };
+    assert_eq!(honest_disks.verdict(three_return(), restarted()), by_everyone(chain(2)));
+}
+
+#[test]
+fn a_blackout_is_reported_if_a_disk_shows_that_it_ran_on_keepers_and_none_survived() {
+    let survey =
+        Survey::with(Records { is_on_keepers: true, ..of(Roster { away: members(&[4, 5]), ..both() }) });
+    let verdict = |run| survey.verdict([2; 5].map(whole), [tail(run, 2), tail(SECOND, 2)]);
+    assert_eq!([SECOND, FIRST].map(verdict), [perhaps_lost(&[1, 2, 3]), by_everyone(chain(2))]);
+}
+
+#[test]
+fn a_keeper_shows_up_old_images_of_all_five() {
+    let keeper = tail(SECOND, 1).map(|tail| Tail { end: e(9), commit: e(9), ..tail });
+    for mark in [Mark::None, Mark::Stopped] {
+        let verdict =
+            Survey::with(Records { mark, ..of(both()) }).verdict([2; 5].map(whole), [keeper.clone(), None]);
+        assert_eq!(verdict, lost(3, Some(9), true, LossCause::Written(members(&[6]))));
+    }
+}
+
+/// The voters of the quorum lose power, and drop entry 3. Each keeper does the same, or survives, or is silent.
+#[test]
+fn no_survey_passes_over_a_commit_of_any_quorum_with_keepers() {
+    let rosters = [both(), naming(&[(6, FIRST)]), Roster { away: members(&[3]), ..both() }];
+    for (voters, roster) in
+        ["abc", "aabc", "aaabc"].into_iter().flat_map(|it| rosters.map(|roster| (it, roster)))
+    {
+        let survey = Survey { records: of(roster), ..Survey::of(voters) };
+        let all = survey.configuration.voters();
+        let is_bare = |machines: &Members| machines.except(members(&[6, 7])).len() == all.majority();
+        let quorums = every_subset(all.union(members(&[6, 7]))).filter(is_bare);
+        let quorums = Vec::from_iter(quorums.filter(|&it| counts(&survey.configuration, roster, it)));
+        assert_eq!(quorums.is_empty(), voters == "abc" && roster == rosters[1]);
+        for quorum in quorums {
+            let fates =
+                |keeper| [None, tail(SECOND, 2), tail(FIRST, 2 + u64::from(quorum.contains(n(keeper))))];
+            for tails in fates(6).into_iter().flat_map(|first| fates(7).map(|second| [first.clone(), second]))
+            {
+                for answering in 1..=voters.len() {
+                    let answer = |voter| if quorum.contains(n(voter)) { whole(2) } else { serving(2) };
+                    let verdict = survey.verdict((1..=answering).map(answer), tails.clone());
+                    assert!(
+                        !matches!(verdict, Verdict::Target { chain, .. } if !chain.contains(e(3))),
+                        "{quorum:?}"
+                    );
+                }
+            }
+        }
+    }
+}
