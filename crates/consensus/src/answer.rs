@@ -3,7 +3,7 @@
 use crate::keeping::Tail;
 use crate::{
     AckBound, AgedLogs, Chain, Checkpoint, ChunkSet, Configurations, DirectoryId, EntryId, EntryRange,
-    Holdings, Index, Member, Members, Offset, Records, RunId, TermIndex, Unchained,
+    Holdings, Index, Member, Members, Offset, Records, RunId, Term, TermIndex, Unchained,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,9 @@ pub struct Answer {
     /// The entry that its last save before this boot named, if that save could be read. It is sent with the aged logs.
     #[serde(skip)]
     pub last_saved: Option<TermIndex>,
+    /// The node's term, which the message has.
+    #[serde(skip)]
+    pub term: Term,
     /// If this stands for a keeper's answer, its run.
     #[serde(skip)]
     pub run: Option<RunId>,

@@ -264,6 +264,7 @@ impl Consensus {
             configurations: log.configurations().clone(),
             aged_logs: hard.aged_logs().clone(),
             last_saved: evidence.last_saved(),
+            term: hard.term(),
             run: None,
         }
     }

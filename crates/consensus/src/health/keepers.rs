@@ -66,6 +66,12 @@ impl<'a> KeptMajorities<'a> {
         self.majorities.iter().copied().find(|majority| majority.iter().any(|voter| showing.contains(voter)))
     }
 
+    /// Whether they are merely the last to recover from a blackout: another voter has leapt, and nothing has been written since.
+    pub fn are_left_from_a_blackout(&self) -> bool {
+        let have_leapt = self.those(|answer| answer.term.has_leapt_since(self.end.leader_id.term));
+        self.any().is_some() && !have_leapt.is_empty()
+    }
+
     /// Row 3: the silent keepers, until each majority has been heard on four disks. No outage of three machines takes all those.
     pub fn awaited(&self) -> Members {
         let is_heard = |&majority: &Members| {

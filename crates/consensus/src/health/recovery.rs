@@ -270,7 +270,7 @@ impl Recovery {
     /// Takes an answer of the current round. Returns false if there is no survey.
     pub fn on_answer(&mut self, from: Member, term: Term, answer: Answer) -> bool {
         let Some(survey) = &mut self.survey else { return false };
-        survey.answers[from] = Some(answer);
+        survey.answers[from] = Some(Answer { term, ..answer });
         survey.highest_term = survey.highest_term.max(term);
         true
     }

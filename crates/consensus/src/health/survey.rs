@@ -259,6 +259,7 @@ pub fn is_blackout(rules: Rules, configuration: &Configuration, end: EntryId, an
             answers,
         )
         .is_none()
+        || KeptMajorities::beyond(rules, configuration, end, answers).are_left_from_a_blackout()
 }
 
 /// The one that has not answered may have the only copy of a commit.

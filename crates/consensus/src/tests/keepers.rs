@@ -206,6 +206,13 @@ fn a_majority_that_lost_power_with_its_keepers_may_have_dropped_a_commit() {
 }
 
 #[test]
+fn the_last_three_to_recover_from_a_blackout_report_nothing() {
+    let term = e(2).leader_id.term.leap();
+    let answers = three_return().map(|it| if it.serving.is_some() { Answer { term, ..it } } else { it });
+    assert_eq!(Survey::of("aaabc").verdict(answers, [tail(SECOND, 1), None]), by_everyone(chain(2)));
+}
+
+#[test]
 fn a_blackout_is_reported_if_a_disk_shows_that_it_ran_on_keepers_and_none_survived() {
     let survey =
         Survey::with(Records { is_on_keepers: true, ..of(Roster { away: members(&[4, 5]), ..both() }) });

@@ -10,15 +10,22 @@ impl Node {
     pub(super) fn is_blackout(&self, best: EntryId, env: &Environment) -> bool {
         let config = env.tree.config(best);
         let proven = set_of(|n| self.answers[n].is_some_and(|a| a.proven && a.name == config.names[n]));
+        // Where a majority with keepers is reported, it passes for a blackout only if it is the last to recover from one.
+        let has_leapt = self.who(best, env, |a| leaps(env.tree.term_index(best).0, a.term) > 0) != 0;
+        let minds_keepers = !env.switch.reports_kept() || has_leapt && !env.on(Switch::StragglersReport);
         let commits_at_once = |voters: NodeSet| {
             let others = voters & !proven;
             let with_keepers =
                 |q: NodeSet| q.count_ones() >= majority(voters) && !self.is_kept_denied(q, best, env);
             others.count_ones() >= majority(voters) && !env.is_exposed(others, voters)
-                || !env.on(Switch::KeptNoLeap) && subsets(others).any(with_keepers)
+                || minds_keepers && !env.on(Switch::KeptNoLeap) && subsets(others).any(with_keepers)
         };
         let is_denied = || {
-            if env.switch.has_rosters() { self.is_all_denied(best, env) } else { self.is_denied(best, env) }
+            if env.switch.has_rosters() {
+                self.is_denied_by(minds_keepers, best, env)
+            } else {
+                self.is_denied(best, env)
+            }
         };
         env.switch.minds_blackouts()
             && (commits_at_once(config.voters) || commits_at_once(config.other))

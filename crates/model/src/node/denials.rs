@@ -14,7 +14,7 @@ impl Node {
     }
 
     /// Those who pass `test`, on the directories that `target` names.
-    fn who(&self, target: EntryId, env: &Environment, test: impl Fn(&Answer) -> bool) -> NodeSet {
+    pub(super) fn who(&self, target: EntryId, env: &Environment, test: impl Fn(&Answer) -> bool) -> NodeSet {
         let names = env.tree.config(target).names;
         set_of(|n| self.answers[n].as_ref().is_some_and(|a| a.name == names[n] && test(a)))
     }
@@ -61,12 +61,11 @@ impl Node {
         self.is_denied_by(true, target, env)
     }
 
-    pub(super) fn is_denied_by(&self, logs_and_marks: bool, target: EntryId, env: &Environment) -> bool {
+    pub(super) fn is_denied_by(&self, minds_keepers: bool, target: EntryId, env: &Environment) -> bool {
         let (config, end) = (env.tree.config(target), env.tree.term_index(target));
         let witnesses = self.who(target, env, |a| a.serving);
         // One disk may be an old image. So logs and marks are believed only in pairs, and among four answers.
-        let is_checked = logs_and_marks
-            && config.voters == config.other
+        let is_checked = config.voters == config.other
             && (config.voters & self.who(target, env, |_| true)).count_ones() >= 4;
         let ages = env.any_three && !env.on(Switch::ReportingTrios) || env.on(Switch::KeepAll);
         // A trio also commits at once if a member that it calls away has a copy. So the other two must be witnesses.
@@ -87,7 +86,8 @@ impl Node {
                         || self.on_record(q, target, env, |r| {
                             r.trio != q || r.away & q != 0 || env.on(Switch::TrioIgnored)
                         }))
-                        && (self.is_kept_denied(q, target, env)
+                        && (!minds_keepers
+                            || self.is_kept_denied(q, target, env)
                             || has_not_aged && env.on(Switch::LogsDenyKept))
                         && (!env.stands(q) || is_apart())
                 }
@@ -114,7 +114,9 @@ impl Node {
         target: EntryId,
         env: &Environment,
     ) -> impl Iterator<Item = NodeSet> {
-        let (config, witnesses) = (env.tree.config(target), self.who(target, env, |a| a.serving));
+        // Among all the voters' answers, one that is proven and damaged shows a commit as well as a witness does.
+        let is_witness = |a: &Answer| a.serving || a.proven && env.switch.reports_kept();
+        let (config, witnesses) = (env.tree.config(target), self.who(target, env, is_witness));
         let of = move |voters: NodeSet| {
             subsets(voters & !witnesses).filter(move |q| q.count_ones() == majority(voters))
         };
@@ -144,9 +146,10 @@ impl Node {
                 && q & self.who(best, env, |a| a.rosters.name(q)) != 0
         };
         let was_kept = |q: NodeSet| {
-            let ran_alone = |a: &Answer| a.rosters.newest().away.count_ones() == 2;
-            env.on(Switch::ReportingKeepers)
-                && q & self.who(best, env, ran_alone) != 0
+            let is_shown =
+                q & self.who(best, env, |a| a.on_keepers) != 0 && !env.on(Switch::BlackoutHidesKeepers);
+            env.switch.reports_kept()
+                && (is_shown || !self.is_blackout(best, env) && !env.on(Switch::ReportsOnlyShown))
                 && !self.is_kept_denied(q, best, env)
         };
         self.tails.iter().flatten().any(is_beyond) && !env.on(Switch::KeeperEndIgnored)
