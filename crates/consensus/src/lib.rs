@@ -10,7 +10,7 @@
 //!   between them, and can vouch for the other three (`quorum`).
 //! - **Damage is repaired, never truncated.** Any peer's intact copy will do, and no leader is needed (`repair`).
 //!
-//! `docs/internals/protocol.md` states the rules, and comments here cite them as R1 to R15.
+//! `docs/internals/protocol.md` states the rules, and comments here cite them as R1 to R16.
 //!
 //! # How it is driven
 //!

@@ -22,7 +22,7 @@ impl Node {
             false => heard != NO_RUNS && heard == self.disk.rosters.in_force().keepers,
         };
         let is_trio = voters.count_ones() == 5 && present.count_ones() == 3;
-        self.trio = if is_trio && !is_kept { present } else { 0 };
+        self.trio = if is_trio && !(is_kept && self.may_commit_with_keepers(env)) { present } else { 0 };
         // Nobody is struck off until the rest have gone on for a while, since that raises the floor.
         let has_waited = env.now > self.trio_since + W || env.is_hasty && !is_trio;
         let goes_on = has_waited && present.count_ones() >= majority(voters);

@@ -16,6 +16,11 @@ impl Leader {
         self.alive(cx).with(cx.config.me).iter().all(|voter| names_it(self.expected_of(voter, cx)))
     }
 
+    /// The first commit after a leap does without them. Until then a survey would take their outage for the rest of that blackout.
+    pub(super) fn may_commit_with_keepers(&self, cx: &Context) -> bool {
+        cx.rules.uses_keepers() && !self.id.term.has_leapt_since(cx.log.commit().leader_id.term)
+    }
+
     /// Whether these voters can be expected to commit at once together with keepers. A keeper that is merely slow is no help either.
     pub(super) fn keepers_help(&self, voters: Members, cx: &Context) -> bool {
         // A new leader gives a keeper the benefit of the doubt.
@@ -24,7 +29,7 @@ impl Leader {
             None => !self.feed.is_gone(run.keeper, cx) && !self.feed.is_unfit(run.keeper, cx),
         };
         cx.voters().has_keepers()
-            && cx.rules.uses_keepers()
+            && self.may_commit_with_keepers(cx)
             && self.waited(cx) < cx.patience()
             && cx.voters().kept_quorum(voters, |voter| self.expected_of(voter, cx), works).is_some()
     }

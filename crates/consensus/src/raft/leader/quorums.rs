@@ -143,7 +143,7 @@ impl Leader {
     ) -> Option<EntryId> {
         let (voters, is_new) = (cx.voters(), |it: &EntryId| it.leader_id == self.id && it.end > commit.end);
         let kept = voters.well_placed_keepers().iter().filter_map(|keeper| Some(self.feed.kept(keeper)?.1));
-        kept.clone().find(is_new).filter(|_| cx.rules.uses_keepers())?;
+        kept.clone().find(is_new).filter(|_| self.may_commit_with_keepers(cx))?;
         let has_quorum = |entry: &EntryId| {
             let holders = voters.all().filter(|voter| acked(voter).0.end >= entry.end);
             let has_it = |run: Run| {
