@@ -31,9 +31,8 @@ only if it admitted them itself. After a change of leader, one that is still fet
   skips only once, so it cannot.
 - **The model's first 5,000 schedules had one election with such a node.** With a story for it, 119,756 had 12,332. One of those schedules failed, seed 69,756, in which nothing is skipped: a lone voter
   loses its metadata with a commit, and makes the same leap twice. That is not fixed.
-- **Rack seed 10247 failed, on the main branch of that hour, and is not fixed.** A wiped member served at once, and then did not fetch 5 MB of older log within 30 s. In that seed the simulator delays each
+- **Rack seed 10247 failed, on the main branch of that hour, and became [H251](bugs/h251-a-backfill-starved.md).** A wiped member served at once, and then did not fetch 5 MB of older log within 30 s. In that seed the simulator delays each
   such fetch by up to eight election timeouts, also while it waits for every disk to be whole. Before, those fetches were repair, which it does not delay. Writes went on, and nothing was lost.
-  Either a loaded new directory should fetch at repair's priority, or that delay should end with the other faults.
 
 ## Decision
 

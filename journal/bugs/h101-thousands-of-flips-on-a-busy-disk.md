@@ -1,6 +1,6 @@
 # H101: thousands of flipped bits on a busy disk kept a node from voting for over 30 s
 
-**Status: open.** This was left of [H93](h93-each-flipped-bit-cost-its-own-syncs.md). The audit's `long-log-flips` showed it.
+**Status: fixed.** This was left of [H93](h93-each-flipped-bit-cost-its-own-syncs.md). The audit's `long-log-flips` showed it.
 
 **How it shows.** Three nodes lose power, and one returns with 3,000 flipped bits in 500 MB of log. On a machine that was twice overloaded, it was whole after 35 s, where it had taken 58 s. No write is taken meanwhile. Nothing is lost.
 
@@ -42,4 +42,15 @@ so that the node would vote as soon as what it had found was repaired. That woul
 
 [Rosters](../rosters.md#what-it-costs) then took part of the gain back, where the leader is lost too. Votes age only after the repair, so the script's node serves after 25.5 s, and the first write comes after 31 s.
 
-**Tests.** Expected to fail: [`h101_scattered_flips_on_a_slow_disk`](../../crates/sim/open-bugs/h101_scattered_flips_on_a_slow_disk). At version 1, the script [`scattered_flips_on_a_slow_disk`](../../crates/sim/scripts/regressions/scattered_flips_on_a_slow_disk), and `holes_that_are_filled_out_of_order_cost_no_neighbour` in `crates/storage/src/tests/many_holes.rs`.
+**The second fix.** A trace of that script showed 250 syncs, of which 64 are the least that its segments need. Most of the rest saved the metadata, three for each report of damage. Half of those reports came from the replay,
+which stopped at each damaged entry in turn.
+
+| Each on top of the last. Simulated seconds | Whole | Elected |
+|---|---|---|
+| Before | 25.5 | The first write came after 31 |
+| Once 16 holes are found, a node that may not vote replays nothing until the scrubber has read the log. A reader's bout costs one save, and not one for each I/O unit | 21.1 | 24.4 |
+| With no leader, a report may name 32 I/O units of suspects in place of 8. It is still 128 entries at most | 18.3 | 21.4 |
+
+The node's state is loaded later for it. Saving the damage to one copy of the metadata would spare another 3 s, but a torn write could then make the node forget it ([W75](w75-found-damage-was-forgotten.md)).
+
+**Tests.** The script [`scattered_flips_and_a_lost_leader`](../../crates/sim/scripts/regressions/scattered_flips_and_a_lost_leader). At version 1, the script [`scattered_flips_on_a_slow_disk`](../../crates/sim/scripts/regressions/scattered_flips_on_a_slow_disk), and `holes_that_are_filled_out_of_order_cost_no_neighbour` in `crates/storage/src/tests/many_holes.rs`.

@@ -21,10 +21,29 @@ A larger `--pin-bytes` helps one that can fetch faster than the clients write, a
 **At a node's share of a full machine it does not happen,** now that [no loading goes ahead of the budget](../a-follower-returns.md). The load leaves it twice what the log grows by. Real nodes kept 200 MB of log,
 with pins of 100 MB, under 4.4 MB/s of writes. A wiped member with a budget of 20 MB/s served after 8 s, and had the whole log after 30 s. One that had missed 330 MB was back after 31 s. The leader slowed nobody.
 
+**With a large state it still did.** In the simulator, with a state of 290 kB, a log of 230 kB that grew by 10 kB a second, and pins of 120 kB, members that were quick enough began again, and the leader slowed its clients. There were three causes.
+
+- **Pins lapsed** while the member waited for its budget, ten election timeouts after its last request to that peer. It now renews them every three. After 60 without progress it stops, so one whose own disk is full keeps nothing on its peers'.
+  A pin still holds one checkpoint, and no more log than `--pin-bytes` or than the disk has free.
+- **It went on loading its old checkpoint** after it had jumped past that, which took half of the budget. That loading is now dropped.
+- **It fetched the state before the log,** until it heard of a trim. But one trim can free more than a pin holds, while a pinned checkpoint stays. With a leader, a node that has no state now fetches the log first.
+
+| Simulated seconds until it serves | Budget, kB/s | Before | Now |
+|---|---|---|---|
+| It was away, and so takes new entries as they come. The first two fixes, together | 6 | 82, with the brake | 76 |
+| | 10 | 65, with the brake | 46 |
+| | 21 | 30 | 23 |
+| It was wiped. Only the third fix changed this | 13 | 41, with the brake | 74 |
+| | 21 | 27, with the brake | 23 |
+
+Without the renewal, the first row takes 85 s, and at 4 kB/s the member begins again. With it, that takes 3 kB/s, where the pin is used up.
+None of those in the table begins again, or slows a client. So a wiped member that is barely quicker than the load takes longer than it did.
+
 **Why the rest cannot be fixed.** A member must take in every new entry, so one that is slower than the load gains ground only if writes are held to its pace. A server's clients
 do not all wait, so the rest would be refused, while four healthy members could take them. Promise 5 goes first.
 
 **Tests.** [`the_log_is_trimmed_faster_than_a_member_fetches`](../../crates/sim/scripts/catching_up/the_log_is_trimmed_faster_than_a_member_fetches).
-The simulator's check that a transfer outruns trimming now runs whatever the sizes of pins and I/O units. [`a_fetch_outruns_trimming_at_a_nodes_usual_share`](../../crates/sim/scripts/catching_up/a_fetch_outruns_trimming_at_a_nodes_usual_share) has the usual share. Expected to fail:
+The simulator's check that a transfer outruns trimming now runs whatever the sizes of pins and I/O units. [`a_fetch_outruns_trimming_at_a_nodes_usual_share`](../../crates/sim/scripts/catching_up/a_fetch_outruns_trimming_at_a_nodes_usual_share) has the usual share.
+`pins_outlast_a_wait_for_the_budget` and `a_large_state_is_fetched_after_its_log` have a large state. Planted bug `pins-are-not-renewed`. Expected to fail:
 [`h26_a_very_slow_member_never_catches_up`](../../crates/sim/open-bugs/h26_a_very_slow_member_never_catches_up).
-Its member can fetch a quarter of what the clients write. But a trace shows that it fails sooner than that: its round trip is over 2 s, and its survey never ends. We did not find out why.
+Its member can fetch at most a quarter of what the clients write, and a pin holds less than they write in one round trip.

@@ -23,8 +23,6 @@ and a file of its own.
 - Three full disks that had each lost some padding and a copy of the metadata did not [answer their peers](h106-one-full-disk-keeps-four-waiting.md) within 2.5 s of a start. That was seen once.
 - By reading: a second look can make a short segment's file sparse, after which a full disk cannot [split](h99-a-full-disk-cannot-mend-a-short-segment.md) it. And damage that is found just before padding fails to be restored is not
   [remembered](w75-found-damage-was-forgotten.md) for the next opening.
-- Rack seed 911001306 fails at 54e14104. Four members serve, and a wiped one has refilled only 2,436 of 3,016 entries after 30 s. With units of 2 kB and syncs of 31 ms,
-  that may be all that it can do. It was not traced further, nor tried at 778d5a8a.
 
 ## Two seeds of c49639e3, traced
 
@@ -34,5 +32,5 @@ and a file of its own.
 ## Two more leads, not traced
 
 - **`recover` may refuse again and again with "most members could not store the checkpoint".** In a usual seed on a draft, three of five were present, and each of two checkpoints had a zeroed chunk on the only member that held it. The copying never ended, and the words blame the disks' room. Nothing is given up, and the message names `--accept-few-copies`, which was not tried.
+  It did not come back in 576 staged variants of that story, nor in 600 seeds. A fence has each member read all its checkpoints, so older damage is known before the copying. By reading, a chunk that is ruined after that costs one such refusal, and the next run knows of it.
 - **The model lets a lone voter use a leap twice** (`caulk-model trace SkipsHistory 69756 strict` at b8465197). It leaps, commits, and loses power together with its metadata. The real node reports a loss when a lone voter has no metadata, so the model is probably too lenient.
-- **A survey may never end over a round trip of more than 2 s.** H26's script shows that, before it comes to its own case.

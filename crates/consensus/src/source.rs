@@ -9,7 +9,7 @@ use crate::message::{Note, Offer, Pin};
 use crate::{Batch, EntryId, FetchRequest, FetchResponse, Member, PerMember, Task, Time};
 
 /// How long a pin outlasts the request that made it, in election timeouts.
-const PIN_TIMEOUTS: u32 = 10;
+pub const PIN_TIMEOUTS: u32 = 10;
 /// For how long a peer's word that it is far behind holds, in election timeouts. It says so once in each.
 const BEHIND_TIMEOUTS: u32 = 2;
 

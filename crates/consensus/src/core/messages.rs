@@ -60,6 +60,9 @@ impl Consensus {
             Body::Reply { round, reply } if round == self.cx.nonces.round() => {
                 self.on_reply(from, message.term, reply)
             }
+            Body::Reply { reply: Reply::Answer(_) | Reply::AnswerWithAgedLogs(..), .. } => {
+                self.recovery.iter_mut().for_each(|recovery| recovery.on_late_answer(from, &self.cx))
+            }
             Body::Stale(_) | Body::Reply { .. } => {}
             Body::Note(note) => self.on_note(from, message.term, note),
         }

@@ -18,6 +18,7 @@ mod denials;
 mod early;
 mod keepers;
 mod recovery;
+mod round_time;
 pub(crate) mod survey;
 
 pub(crate) use recovery::{Decision, Recovery, Target};

@@ -7,6 +7,7 @@ use super::Condition;
 use super::answers::{self, Answers};
 use super::early::EarlyProof;
 use super::keepers;
+use super::round_time::RoundTime;
 use super::survey::{self, Verdict};
 use crate::answer::Answer;
 use crate::context::Context;
@@ -21,10 +22,6 @@ use std::time::Duration;
 
 /// How long a survey of everyone waits for a learner, once the voters have answered.
 const LEARNER_PATIENCE: Time = Time::from_secs(10);
-
-fn round_time(cx: &Context) -> Time {
-    cx.patience() * 3
-}
 
 /// While there is one, the node acknowledges nothing. It has a survey, or a target, or both.
 pub struct Recovery {
@@ -59,6 +56,7 @@ struct Survey {
     /// When this round's first request went out. A round is renewed now and then, so that a peer that has gone away
     /// since it answered is waited for.
     began_at: Option<Time>,
+    round_time: RoundTime,
     /// When the voters' answers were first and last enough for a verdict, with a learner's still missing.
     lacked_learner: Option<(Time, Time)>,
     /// Answers are given at different moments, so a loss is reported only when two rounds agree on it.
@@ -96,7 +94,7 @@ impl Survey {
             return verdict;
         }
         // Each round begins without answers. So the wait starts again only if a voter has missed a whole one.
-        let unbroken = self.lacked_learner.filter(|&(_, last)| cx.now < last + round_time(cx) * 2);
+        let unbroken = self.lacked_learner.filter(|&(_, last)| cx.now < last + self.round_time.get(cx) * 2);
         let since = unbroken.map_or(cx.now, |(first, _)| first);
         self.lacked_learner = Some((since, cx.now));
         if is_endless || cx.now < since + LEARNER_PATIENCE { Verdict::Waiting(silent) } else { verdict }
@@ -251,8 +249,10 @@ impl Recovery {
         if cx.now < self.learns_until {
             return false;
         }
-        let began_at = self.survey.as_ref().and_then(|survey| survey.began_at);
-        if began_at.is_some_and(|at| at + round_time(cx) <= cx.now) {
+        if let Some(survey) = &mut self.survey
+            && survey.began_at.is_some_and(|at| at + survey.round_time.get(cx) <= cx.now)
+        {
+            survey.round_time.on_run_out(&survey.answers);
             self.begin_round(cx);
         }
         let Some(survey) = &mut self.survey else { return false };
@@ -273,6 +273,11 @@ impl Recovery {
         survey.answers[from] = Some(Answer { term, ..answer });
         survey.highest_term = survey.highest_term.max(term);
         true
+    }
+
+    /// An answer to an earlier round has come.
+    pub fn on_late_answer(&mut self, from: Member, cx: &Context) {
+        self.survey.iter_mut().for_each(|survey| survey.round_time.on_late_answer(from, cx));
     }
 
     /// Weighs the answers so far together with this node's `own`. It has `written` that entry at least.

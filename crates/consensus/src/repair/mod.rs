@@ -2,12 +2,14 @@
 //!
 //! This file asks the peers and takes their replies. `plan` says what to ask for, `fetcher` keeps track of who has been
 //! asked, and `holes` and `checkpoints` put what arrives in its place. `pace` says when the leader must slow down.
+//! `renewal` keeps the peers from deleting what is still to come.
 
 mod checkpoints;
 mod fetcher;
 mod holes;
 mod pace;
 mod plan;
+mod renewal;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +25,7 @@ use crate::{
 };
 use fetcher::Fetcher;
 use pace::Pace;
+use renewal::Renewal;
 use std::time::Duration;
 
 /// R9: for how long an election waits for a node that is only behind. Most have their state by then, and so are one more copy of it.
@@ -31,6 +34,7 @@ const ELECTION_WAITS: Duration = Duration::from_secs(5);
 pub struct Repair {
     fetcher: Fetcher,
     pub pace: Pace,
+    renewal: Renewal,
     /// Checkpoints, or the empty state, that no peer could complete or link to the trim point.
     hopeless: Vec<EntryId>,
     /// The peers that were serving when this node took its target.
@@ -73,6 +77,7 @@ impl Repair {
         Repair {
             fetcher,
             pace: Pace::default(),
+            renewal: Renewal::default(),
             hopeless: Vec::new(),
             witnesses: Members::default(),
             progress_at: now,
@@ -171,9 +176,11 @@ impl Repair {
         if !std::mem::replace(&mut self.is_active, true) {
             self.restart(cx.now);
             self.hopeless.clear();
+            self.renewal = Renewal::default();
         }
         self.fetcher.expire(cx.book.members(), cx.now);
         self.say_if_far_behind(leader, cx);
+        self.renewal.advance(leader.is_some(), self.progress_at, cx);
         let outcome = self.ask_peers(leader, evidence.is_none(), cx);
         self.drop_needless_checkpoints(evidence, cx);
         // R9: a late reply or a broken link is remembered as a refusal long after the repair has gone on. So a node that lacks

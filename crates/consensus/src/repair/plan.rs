@@ -22,7 +22,7 @@ const LOOKAHEAD: usize = 16;
 const _: () = assert!((MAX_UNFINISHED + 4) * LOOKAHEAD < MAX_REFUSALS);
 
 impl Repair {
-    /// What to fetch next: first the state, then the log, unless trimming is gaining on it. Last comes what was skipped
+    /// What to fetch next: first the state, then the log, unless trimming may gain on it. Last comes what was skipped
     /// before the newest base, since no vote waits for that.
     pub(super) fn requests(&self, Context { config, log, .. }: &Context) -> Vec<FetchRequest> {
         let seeks_one = self.lacks_a_base(log) || self.spared_by(log.end(), log) > config.far_bytes;
@@ -75,7 +75,7 @@ impl Repair {
             ));
         }
         // A pin keeps a checkpoint for as long as it is wanted, but only so much of the log that leads on from it.
-        if self.fetcher.is_hurried() {
+        if self.fetcher.is_hurried() || log.rebuild_from().is_none() && self.awaited.is_none() {
             let base = bases(log).last().unwrap_or_default();
             requests.sort_by_key(|request| match request {
                 FetchRequest::AnyCheckpoint => 0,

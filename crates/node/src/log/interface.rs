@@ -163,6 +163,16 @@ impl Replica {
         self.log().and(self.opened()).map(Open::reader)
     }
 
+    /// Whether this node has jumped over the log that follows `entry`, so that no state there can ever follow the log.
+    pub fn has_jumped_over(&self, entry: EntryId) -> bool {
+        self.log().is_some_and(|log| entry.end < log.chain().start().end)
+    }
+
+    /// While this holds, a replay should wait for the scrubber. It would stop at each damaged entry in turn, and each stop costs a save.
+    pub fn is_mending(&self) -> bool {
+        self.opened().is_some_and(Open::is_mending)
+    }
+
     pub fn handle_suspect(&mut self, suspect: Suspect) {
         self.with_open(|open, context| open.examine(context, suspect));
     }

@@ -66,7 +66,7 @@ use scrub::{Scrubber, UnsavedDamage};
 use second_look::SecondLooks;
 use std::collections::VecDeque;
 use successor::ForeignPeers;
-use work::{Checkpointer, RanOut, Room};
+use work::{Backfill, Checkpointer, RanOut, Room};
 
 /// One member's copy of the log, in whatever state its disk is.
 pub struct Replica {
@@ -148,6 +148,7 @@ struct Open {
     read_metadata_at: Time,
     /// How much of the log has been fetched since it was last whole.
     repaired_bytes: u64,
+    backfill: Backfill,
     checkpointer: Checkpointer,
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.

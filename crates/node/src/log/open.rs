@@ -3,7 +3,7 @@
 //! Nothing may be promised before it is durable. [`Open::flush`] is the one place where that order is kept.
 
 use super::scrub::{Scrubber, UnsavedDamage};
-use super::work::{Checkpointer, Room};
+use super::work::{Backfill, Checkpointer, Room};
 use super::{Context, Era, Open, Peers};
 use crate::packet::Packet;
 use caulk_consensus::{AckBound, Consensus, Member, Message, Write};
@@ -33,6 +33,7 @@ impl Open {
             room: Room::default(),
             read_metadata_at: now,
             repaired_bytes: 0,
+            backfill: Backfill::default(),
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now, context.config.scrub_interval, boot.checked_from),
             damaged_after,

@@ -233,6 +233,8 @@ impl Applier {
             return;
         }
         self.end_warming(config, replica, out);
+        // It would take the budget from the fetching of a newer checkpoint.
+        self.loading.take_if(|it| replica.has_jumped_over(it.at)).into_iter().for_each(|it| out.discard(it));
         if self.state.is_none() && self.loading.is_none() {
             self.try_index(config, replica, out);
             if !self.working && replica.rebuild_from() == Some(EntryId::GENESIS) {
@@ -412,11 +414,11 @@ impl Applier {
     fn start_job(&mut self, how: Replay, config: &Config, replica: &mut Replica, out: &mut Outbox) {
         let Some(reader) = replica.reader().filter(|_| replica.now() >= self.retry_at) else { return };
         let is_far_behind = |state: &State| would_keep_too_much(&state.store, state.at, config, replica);
-        if !leads(replica)
+        let awaits_checkpoint = !leads(replica)
             && self.checkpoint_points_passed <= 1
             && replica.is_writing_checkpoint()
-            && self.state.as_ref().is_some_and(is_far_behind)
-        {
+            && self.state.as_ref().is_some_and(is_far_behind);
+        if awaits_checkpoint || self.state.is_some() && replica.is_mending() {
             self.wake = replica.now() + config.heartbeat_interval;
             return;
         }

@@ -33,14 +33,18 @@ const UNITS_PER_JOB: u64 = 32;
 const JOBS_PER_LOG: u64 = 16;
 /// The most that the node's own thread reads because a reader has met damage. It is as much as a boot reads.
 const UNITS_PER_BOUT: u64 = 8;
-/// Each suspect costs that thread a call to the disk, so it counts for at least this part of an I/O unit.
-const SUSPECTS_PER_UNIT: u64 = 16;
+/// Each suspect costs that thread a call to the disk, so one report has no more than this.
+const SUSPECTS_PER_REPORT: u64 = 128;
+/// A first pass that has found this many holes will probably find many more.
+const SCATTERED_HOLES: usize = 16;
 
 pub struct Scrubber {
     place: Place,
     pacing: Pacing,
     /// So far in this pass.
     jobs: u64,
+    /// Since the disk was opened.
+    holes_found: usize,
     /// Until then a vote waits for the whole first pass, if it has to wait for the newest log anyway.
     thorough_until: Time,
     /// When the node was first seen to be proven with that still unread.
@@ -92,6 +96,7 @@ impl Scrubber {
             place: Place::Log(0..checked_from),
             pacing: Pacing::new(now, interval),
             jobs: 0,
+            holes_found: 0,
             thorough_until: now,
             acknowledges_since: None,
         }
@@ -142,6 +147,14 @@ impl Open {
             self.on_scrubbed(context, scrubbed)?;
         }
         Ok(())
+    }
+
+    /// Whether this node's vote waits for a first pass through a log that is full of holes.
+    pub(super) fn is_mending(&self) -> bool {
+        self.scrubber.holes_found >= SCATTERED_HOLES
+            && matches!(self.scrubber.place, Place::Log(_))
+            && !self.scrubber.has_seen_everything()
+            && !self.consensus.log().may_serve()
     }
 
     /// The next job, if it is time for it.
@@ -234,6 +247,8 @@ impl Open {
     fn log_job(&self, mut rest: Range<Offset>, units: u64, size: u64) -> ScrubJob {
         let (reader, goes_forwards) = (self.reader(), self.scrubber.has_seen_everything());
         let is_barred = !self.consensus.log().may_serve();
+        // With no leader, no write waits for the node's thread while it reads the suspects again.
+        let most = size * if self.consensus.leader().is_some() { UNITS_PER_BOUT } else { UNITS_PER_JOB };
         Box::new(move |pace| {
             let (mut bytes, mut limit, mut suspects) = (0, units * size, Holdings::default());
             while !rest.is_empty() && bytes < limit {
@@ -246,10 +261,10 @@ impl Open {
                     found.iter().for_each(|&range| suspects.insert(range));
                     // Each report costs a save, so it takes in the rest of the bout. If the node could not vote anyway, that may
                     // be as much as its thread can read again.
-                    let cost = suspects.ranges().iter().map(|it| it.bytes().max(size / SUSPECTS_PER_UNIT));
+                    let cost = suspects.ranges().iter().map(|it| it.bytes().max(most / SUSPECTS_PER_REPORT));
                     if !is_barred {
                         limit = limit.min(bytes + UNITS_PER_BOUT * size);
-                    } else if cost.sum::<u64>() >= UNITS_PER_BOUT * size {
+                    } else if cost.sum::<u64>() >= most {
                         limit = bytes;
                     }
                 }
@@ -363,7 +378,6 @@ impl Open {
             if self.consensus.log().holdings().bytes() == held {
                 break;
             }
-            self.flush(context)?;
         }
         self.flush(context)
     }
@@ -436,6 +450,7 @@ impl Open {
         if repaired_padding || !holes.is_empty() {
             self.scrubber.pacing.on_damage(context.now());
         }
+        self.scrubber.holes_found += holes.len();
         for hole in holes {
             let all = context.unsaved_damage.log.get_or_insert(hole.span());
             *all = all.start.min(hole.after.end)..all.end.max(hole.last.end);

@@ -1,10 +1,12 @@
 //! The replica's slow work. The node's own thread must stay free to write the log, so anything else that reads or
 //! writes much becomes a job. This module starts those, and acts on their outcomes.
 
+mod backfill;
 mod checkpoints;
 mod room;
 mod tasks;
 
+pub use backfill::Backfill;
 pub use checkpoints::{Checkpointer, ChunkRun, Copies, CopyStep, next_copy};
 pub use room::{RanOut, Room};
 
@@ -91,6 +93,9 @@ impl Open {
     pub(super) fn start_background_work(&mut self, context: &mut Context) {
         if self.consensus.log().is_whole() {
             self.repaired_bytes = 0;
+        }
+        if self.consensus.log().is_complete() {
+            self.backfill = Backfill::default();
         }
         if let Some(remove) = self.storage.take_removals() {
             self.start(context, "remove", Priority::Client, |_| {

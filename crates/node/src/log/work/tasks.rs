@@ -36,9 +36,9 @@ impl Open {
             Task::Allowance { .. } if self.awaits_room(context) => self.room.hold(task),
             Task::Allowance { peer, bytes } => {
                 let io_unit = context.config.io_unit_bytes;
-                // A serving node fetches only what it skipped, which must not keep its state from loading.
+                // A serving node fetches only what it skipped.
                 let priority = if self.consensus.is_serving() && self.consensus.log().is_whole() {
-                    Priority::Checkpoint
+                    self.backfill.next_priority(context.loaded, context.now())
                 } else {
                     self.repair_priority()
                 };
