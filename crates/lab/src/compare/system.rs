@@ -91,7 +91,7 @@ pub(crate) async fn found(cluster: &mut Cluster) -> Result<()> {
             for (flag, file) in [("--cacert", &dial.cacert), ("--cert", &dial.cert), ("--key", &dial.key)] {
                 init.args(file.iter().flat_map(|file| [flag.as_ref(), file.as_os_str()]));
             }
-            let output = init.output()?;
+            let output = tokio::task::spawn_blocking(move || init.output()).await??;
             ensure!(output.status.success(), "its init failed: {}", String::from_utf8_lossy(&output.stderr));
         }
         _ => drop(admin::init(&dial.dialer()?, &dial.endpoints, PROMISED_RECOVERY).await?),

@@ -6,6 +6,7 @@ use crate::compare::found;
 use crate::grpc::Endpoint;
 use crate::load::{self, Checks, Keys, Pace, Shape, State, Threads};
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use std::sync::Arc;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
@@ -47,8 +48,7 @@ impl<'a> Tenants<'a> {
         let checks = self.read_back(kept).await?;
         self.all.truncate(kept);
         let mut filling = JoinSet::new();
-        for &rate in &rates[kept..] {
-            let tenant = self.start(rate).await?;
+        for tenant in try_join_all(rates[kept..].iter().map(|&rate| self.start(rate))).await? {
             filling.spawn_on(self.fill(&tenant), self.threads.next());
             self.all.push(tenant);
         }
