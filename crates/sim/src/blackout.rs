@@ -4,7 +4,7 @@
 //! runs the cluster. This shows how well a design tells torn writes from corrupt ones.
 
 use super::fault_kinds::Kill;
-use super::outcome::Check;
+use super::outcome::{Check, Excuse, Stop};
 use super::trace::note;
 use super::world::World;
 use crate::disk::Remains;
@@ -16,7 +16,15 @@ impl World {
             self.await_normal_operation()?;
             self.work()?;
             self.cut_power_within_a_batch()?;
-            self.everyone_resumes()?;
+            let has_needed_keepers = self.oracle.has_needed_keepers();
+            match self.everyone_resumes() {
+                // The power took so long to fail everywhere that the last voters ran on their keepers.
+                Err(Stop::Excused(Excuse::NoKeeperVouches)) if has_needed_keepers => {
+                    self.tally.add("blackouts so slow that the last voters ran on keepers", 1);
+                    return self.recover_from_false_loss();
+                }
+                result => result?,
+            }
             self.everything_is_repaired()?;
         }
         self.audit()
@@ -38,6 +46,6 @@ impl World {
         self.tally.add("blackouts with a majority in recycled segments", (recycling.len() >= 3).into());
         self.probe(everyone);
         self.burn_fuses(first)?;
-        last.map_or(Ok(()), |leader| self.kill(leader, kill))
+        last.into_iter().chain(self.setup.keepers.iter()).try_for_each(|node| self.kill(node, kill))
     }
 }

@@ -1,6 +1,6 @@
 //! `caulk-lab sim`: many seeds on all cores, and what they came to.
 
-use super::{Climate, Detail, Run, Stop, run_seed};
+use super::{Climate, Detail, Run, Stop, WithKeepers, run_seed};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -23,6 +23,9 @@ pub struct Args {
     pub first_seed: u64,
     #[arg(long, value_enum, default_value_t)]
     pub climate: Climate,
+    /// In which seeds the cluster has keepers
+    #[arg(long, value_enum, default_value_t)]
+    pub keepers: WithKeepers,
     /// Stop early, once this many crashes have been simulated
     #[arg(long)]
     pub crashes: Option<u64>,
@@ -45,6 +48,7 @@ pub struct Args {
 pub struct Report {
     pub first_seed: u64,
     pub climate: Climate,
+    pub keepers: WithKeepers,
     pub seeds: u64,
     pub crashes: u64,
     pub violations: u64,
@@ -79,7 +83,12 @@ pub struct Failure {
 pub fn run(args: &Args) -> Report {
     let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (next, done, start) = (AtomicU64::new(0), AtomicBool::new(false), Instant::now());
-    let mut report = Report { first_seed: args.first_seed, climate: args.climate, ..Report::default() };
+    let mut report = Report {
+        first_seed: args.first_seed,
+        climate: args.climate,
+        keepers: args.keepers,
+        ..Report::default()
+    };
     std::thread::scope(|scope| {
         let (sender, runs) = mpsc::sync_channel(threads);
         for sender in std::iter::repeat_n(sender, threads) {
@@ -91,7 +100,12 @@ pub fn run(args: &Args) -> Report {
                 {
                     _ = sender.send((
                         number,
-                        run_seed(args.first_seed.wrapping_add(number), args.climate, args.trace),
+                        run_seed(
+                            args.first_seed.wrapping_add(number),
+                            args.climate,
+                            args.keepers,
+                            args.trace,
+                        ),
                     ));
                 }
             });
@@ -174,10 +188,10 @@ impl fmt::Display for Report {
         let Report { slowest_recovery_s: seconds, slowest_seed: seed, .. } = self;
         writeln!(f, "The slowest recovery took {seconds:.1} simulated seconds, in seed {seed}.")?;
         if let Some(Failure { seed, .. }) = self.failures.first() {
-            let climate = format!("{:?}", self.climate).to_lowercase();
+            let flags = format!("--climate {:?} --keepers {:?}", self.climate, self.keepers).to_lowercase();
             writeln!(
                 f,
-                "To replay the first failure: caulk-lab sim --first-seed {seed} --seeds 1 --climate {climate} --trace"
+                "To replay the first failure: caulk-lab sim --first-seed {seed} --seeds 1 {flags} --trace"
             )?;
         }
         write!(f, "From seed {} on, in {:.1} s: {}.", self.first_seed, self.seconds, self.headline())

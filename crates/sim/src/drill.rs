@@ -3,6 +3,7 @@
 //! Three of five lose power under load, with or without labels. They suffer the standard damage, or in a third of the seeds that of
 //! `--all-drop-fsyncs`. The cluster must become whole with no person, no lost write and no gap in its revisions.
 //! In a quarter of the seeds there is then a second outage, as with `--already-down`, and in half of those with `--switch-first`.
+//! If there are keepers, one may die with the rack, or one or both before it.
 
 use super::dice::{Dice, millis};
 use super::fault_kinds::{DiskDamage, Kill};
@@ -21,7 +22,12 @@ impl World {
         let all_drop_fsyncs = seed.is_multiple_of(3);
         self.tally.add("drills with labels", is_labelled.into());
         self.await_normal_operation()?;
+        if !self.setup.keepers.is_empty() {
+            self.demand_of_keepers()?;
+            self.await_normal_operation()?;
+        }
         self.work()?;
+        self.perhaps_strike_one_of_two_keepers()?;
         self.strike(rack, all_drop_fsyncs)?;
         self.everyone_resumes()?;
         self.everything_is_repaired()?;

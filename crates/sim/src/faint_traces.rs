@@ -37,12 +37,12 @@ impl World {
         note!(self, Story, "== every disk drops {dropped:?}");
         self.tally.add("blackouts that dropped blocks out of order", 1);
         let (everyone, count) = (self.setup.everyone(), self.rng.pick(&[1, 2, 5]));
-        let keepers = self.rng.subset(everyone, count);
+        let patchy = self.rng.subset(everyone, count);
         for member in everyone.iter() {
             let keeping = Kill::DropsBlocks { keeps_from: dropped.end };
             self.kill(
                 member,
-                if keepers.contains(member) { keeping } else { forgetting(self.setup.config.fsync_window) },
+                if patchy.contains(member) { keeping } else { forgetting(self.setup.config.fsync_window) },
             )?;
         }
         Ok(())
@@ -101,7 +101,7 @@ impl World {
     }
 
     /// Returns the share that it dropped until now.
-    fn drop_syncs(&self, member: NodeId, share: f64) -> f64 {
+    pub fn drop_syncs(&self, member: NodeId, share: f64) -> f64 {
         std::mem::replace(&mut self[member].host.state().faults.dropped_syncs, share)
     }
 
@@ -112,6 +112,6 @@ impl World {
     }
 }
 
-fn forgetting(forget: Duration) -> Kill {
+pub fn forgetting(forget: Duration) -> Kill {
     Kill::PowerLoss { forget, remains: Remains::Nothing }
 }

@@ -21,12 +21,18 @@ impl World {
             self.tally.add("power losses of a cold node", 1);
         }
         let was_running = self.end_process(member);
+        self.tell_oracle_of_keepers();
         match kill {
             Kill::Crash if was_running => {
                 note!(self, Story, "{member:?} CRASHES");
                 self.hint_links(member, Link::Closed);
             }
             Kill::Crash => {}
+            Kill::PowerLoss { forget, remains } if member.is_keeper() => {
+                self.tally.add("power losses of a keeper", 1);
+                self.cut_power(member, forget, remains, Offset::MAX);
+                self.reboot(member, was_running);
+            }
             Kill::PowerLoss { forget, remains } => {
                 self.lose_power(member, was_running, forget, remains, Offset::MAX)
             }
@@ -57,6 +63,10 @@ impl World {
         } else {
             self.oracle.handle_going_back(member, forget);
         }
+        self.reboot(member, was_running);
+    }
+
+    fn reboot(&mut self, member: NodeId, was_running: bool) {
         self[member].host.state().reboot();
         if was_running && self.rng.percent(30) {
             self.hint_links(member, Link::Lost);
@@ -208,6 +218,12 @@ impl World {
 
     /// Applies a fault to a disk and tells the oracle. Returns false if it was taken back.
     fn try_fault(&mut self, member: NodeId, fault: impl FnOnce(&mut World) -> Cause) -> bool {
+        if member.is_keeper() {
+            if !matches!(fault(self), Cause::PowerLoss { lied: false, .. }) {
+                self.oracle.handle_keeper_harm(member);
+            }
+            return true;
+        }
         let host = self[member].host.clone();
         let may_spare = self.setup.hazards.spare_last_copy && !self.rng.percent(1);
         let saved = may_spare.then(|| (host.disk.image(), host.state().unreadable.clone()));

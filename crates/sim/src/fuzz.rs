@@ -4,6 +4,7 @@
 //! simulated cluster in mid-work, and the checksum is then made good. `fuzz/` runs these under libFuzzer.
 
 use super::fault_kinds::Kill;
+use super::keepers::WithKeepers;
 use super::outcome::{Check, Stop};
 use super::panics;
 use super::process::Input;
@@ -78,7 +79,12 @@ pub fn state(mut input: &[u8]) {
 fn in_world(input: &[u8], forge: impl FnOnce(&mut World, usize, &[u8]) -> Check) {
     let Some((&[low, high, choice], edits)) = input.split_first_chunk() else { return };
     let result = panics::capture(|| {
-        let mut world = World::from_seed(u16::from_le_bytes([low, high]).into(), Climate::Usual, Detail::Off);
+        let mut world = World::from_seed(
+            u16::from_le_bytes([low, high]).into(),
+            Climate::Usual,
+            WithKeepers::default(),
+            Detail::Off,
+        );
         world.found()?;
         world.suffer_episodes(3)?;
         forge(&mut world, choice.into(), edits)?;

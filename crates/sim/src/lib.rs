@@ -16,6 +16,7 @@
 //! is upgraded and rolled back (`upgrades`). `--climate rack` replaces the second step with rack outages alone (`rack`),
 //! and `--climate blackout` with power cuts of all five (`blackout`). In `--climate unruly` two members misbehave without end,
 //! and the other three must serve all the while (`unruly`). `--climate drill` is the outage of `caulk-lab rack-outage` (`drill`).
+//! In any climate, `--keepers` says which seeds have `keepers` too. The others take the same course whatever it says.
 //!
 //! # Two judges
 //!
@@ -54,6 +55,10 @@
 //! not admitted. The report must name no committed entry, except that of two histories, which has two excuses of its own. The
 //! seed is then run again, and `caulk recover` with every member present must keep every commit.
 //!
+//! **Keepers** excuse no lost write. One is not excused if a keeper that stayed in reach had heard of it. Nor is one that only keepers
+//! let the cluster commit, unless that began within W of a blackout of the voters. They excuse one more refusal: a majority has
+//! lost power, and no keeper that it may have run on has outlived that.
+//!
 //! While the members are being changed, these conditions need hold only for one of the sets of voters that a recovery could
 //! find in force: those of the last configuration that is safely committed, and of any later one.
 //!
@@ -85,6 +90,7 @@ mod faults;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod host;
+mod keepers;
 mod liveness;
 mod membership;
 mod moved_disks;
@@ -111,6 +117,7 @@ mod upgrades;
 mod world;
 
 pub use campaign::{Args, Report, run};
+pub use keepers::WithKeepers;
 pub use outcome::{Excuse, Stop, Tally};
 pub use setup::Climate;
 pub use trace::Detail;
@@ -133,11 +140,11 @@ pub struct Run {
     pub trace: String,
 }
 
-pub fn run_seed(seed: u64, climate: Climate, detail: Detail) -> Run {
-    let mut run = play(seed, climate, detail, World::recover_from_refusal);
+pub fn run_seed(seed: u64, climate: Climate, keepers: WithKeepers, detail: Detail) -> Run {
+    let mut run = play(seed, climate, keepers, detail, World::recover_from_refusal);
     // That operator may have missed members or met new faults, so the same refusal is reached again for another.
     if matches!(run.stop, Some(Stop::Excused(excuse)) if excuse.is_refusal()) {
-        let again = play(seed, climate, detail, World::recover_from_false_loss);
+        let again = play(seed, climate, keepers, detail, World::recover_from_false_loss);
         if again.stop == run.stop {
             run.tally.add("excused refusals after which recover kept every commit", 1);
         } else {
@@ -148,11 +155,20 @@ pub fn run_seed(seed: u64, climate: Climate, detail: Detail) -> Run {
 }
 
 /// A refusal that is right, or excused, is left to `operator`.
-fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) -> Check) -> Run {
-    let mut world = World::from_seed(seed, climate, detail);
+fn play(
+    seed: u64,
+    climate: Climate,
+    keepers: WithKeepers,
+    detail: Detail,
+    operator: fn(&mut World) -> Check,
+) -> Run {
+    let mut world = World::from_seed(seed, climate, keepers, detail);
     note!(world, Story, "seed {seed}: {:?}", world.setup);
     let result = panics::capture(|| {
         world.found()?;
+        if world.setup.program == setup::NEW_PROGRAM {
+            world.add_first_keepers()?;
+        }
         let episodes = world.rng.pick(climate.episodes());
         let result = match climate {
             Climate::Usual | Climate::Harsh => world.suffer_mixed_faults(seed, episodes),
@@ -185,10 +201,12 @@ fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) ->
 }
 
 impl World {
-    fn from_seed(seed: u64, climate: Climate, detail: Detail) -> World {
+    fn from_seed(seed: u64, climate: Climate, keepers: WithKeepers, detail: Detail) -> World {
         let mut rng = Rng::with_seed(seed);
         let program = upgrades::founding_program(seed);
-        World::new(Setup { program, ..Setup::draw(climate, &mut rng) }, rng, detail)
+        let mut setup = Setup { program, ..Setup::draw(climate, &mut rng) };
+        setup.draw_keepers(seed, climate, keepers);
+        World::new(setup, rng, detail)
     }
 
     fn suffer_mixed_faults(&mut self, seed: u64, episodes: u32) -> Check {
@@ -206,6 +224,7 @@ impl World {
             13 | 29 => self.wander_and_wipe()?,
             14 => self.tear_repairs()?,
             15 | 31 => self.destroy_newest_commit()?,
+            _ if !self.setup.keepers.is_empty() && self.rng.bool() => self.stage_an_outage_with_keepers()?,
             _ => {}
         }
         self.demand_service()?;
@@ -217,12 +236,13 @@ impl World {
 
     fn conclude(mut self, stop: Option<Stop>) -> Run {
         note!(self, Story, "== {}", stop.as_ref().map_or("all is well".into(), Stop::to_string));
-        self.setup.everyone().iter().for_each(|member| _ = self.end_process(member));
+        self.setup.machines().iter().for_each(|member| _ = self.end_process(member));
         let mut tally = self.tally;
         tally.merge(&self.clients.tally);
         tally.merge(&self.oracle.tally);
         tally.add("steps", self.steps);
         tally.add("seeds that must survive a power loss of all", self.setup.survives_all().into());
+        tally.add("seeds with keepers", (!self.setup.keeper_racks.is_empty()).into());
         tally.add("simulated seconds", self.now.as_secs());
         tally.add(
             match (self.setup.size(), self.setup.trusts_disks(), self.setup.config.strict_recovery) {

@@ -25,6 +25,9 @@ impl World {
         self.everyone_resumes()?;
         self.release(self.setup.everyone(), 100);
         self.everything_is_repaired()?;
+        if !self.setup.keepers.is_empty() {
+            self.demand_of_keepers()?;
+        }
         match self.rng.u32(..9) {
             0 | 1 if self.setup.size() == 5 && !self.setup.config.strict_recovery => {
                 self.rack_outage_ends()?
@@ -66,9 +69,9 @@ impl World {
 
     pub fn end_all_faults(&mut self) -> Check {
         self.calm();
-        self.setup.everyone().iter().for_each(|member| _ = self.put_out_fuse(member));
+        self.setup.machines().iter().for_each(|member| _ = self.put_out_fuse(member));
         (self.setup.hazards.spare_last_copy, self.setup.hazards.starve) = (false, 0);
-        let stalls = self.setup.everyone().iter().map(|member| self[member].host.state().time);
+        let stalls = self.setup.machines().iter().map(|member| self[member].host.state().time);
         self.run_for(stalls.fold(self.now, Duration::max) - self.now)
     }
 
@@ -165,11 +168,18 @@ impl World {
         let may_hold_permit =
             self.those(|status| status.permits.iter().any(|held| NodeSet::named(held) == rack));
         self.tally.add("checks that two survivors and one more resume", 1);
+        let ran_on_keepers = self.oracle.rests_on_keepers();
+        self.strike_keepers_beside(rack)?;
+        self.perhaps_strike_one_of_two_keepers()?;
         for member in rack.iter() {
             self.cut_power_sparing_metadata(member)?;
         }
         let returning = self.rng.subset(rack, 1);
         self.start_all(returning)?;
+        // What has aged since then is on their disks alone.
+        if ran_on_keepers {
+            return self.run_for(self.patience());
+        }
         // A permit that is held, or was dropped less than W ago, may be on the disk. One log cannot show what the three did (K2).
         if returning.except(may_hold_permit).is_empty() {
             self.tally.add("rack outages just after the rack had run alone", 1);
@@ -290,6 +300,7 @@ impl World {
         let is_normal = |world: &World| {
             let leader = world.leader().map(|leader| format!("{leader:?}"));
             leader.is_some()
+                && world.are_keepers_settled()
                 && world.those(|status| {
                     status.permits.is_empty()
                         && status.away.is_none()
@@ -312,6 +323,7 @@ impl World {
 
     /// With everyone there, a cluster that does not reach `goal` must report a loss, and be right.
     pub fn await_or_judge(&mut self, group: NodeSet, goal: &str, reached: impl Fn(&World) -> bool) -> Check {
+        self.start_keepers(self.setup.keepers)?;
         if self.resumes(group, reached)? {
             return Ok(());
         }
@@ -397,7 +409,7 @@ impl World {
     pub fn describe(&self, group: NodeSet) -> String {
         let describe =
             |member: NodeId| format!("{member:?} {}", self.status(member).map_or("is down".into(), standing));
-        group.iter().map(describe).collect::<Vec<_>>().join("; ")
+        group.union(self.setup.keepers).iter().map(describe).collect::<Vec<_>>().join("; ")
     }
 
     /// The last word: clients are owed nothing, and every disk holds exactly what was committed.

@@ -58,6 +58,12 @@ impl Network {
         !self.cut[from].contains(to)
     }
 
+    /// Whether every message between the two arrives, and in time.
+    pub fn is_fair(&self, one: NodeId, other: NodeId) -> bool {
+        let (Weather { loss, delay, .. }, (distant, _)) = (self.weather, self.distant);
+        self.is_open(one, other) && self.is_open(other, one) && loss + delay == 0 && distant.is_empty()
+    }
+
     pub fn cut(&mut self, from: NodeId, to: NodeId) {
         self.cut[from] = self.cut[from].with(to);
     }

@@ -1,22 +1,28 @@
-//! The simulator's machines, n1 to n8, and sets of them.
+//! The simulator's machines, n1 to n8 for voters and k1 to k3 for keepers, and sets of them.
 //!
 //! The product knows a member only by its address, which a story can change. So the simulator has names of its own.
 
 use std::fmt;
 
+/// The machines that can be voters or learners. Those for keepers follow them.
 pub const MAX_NODES: usize = 8;
+const MACHINES: usize = MAX_NODES + 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct NodeId(u8);
 
 impl NodeId {
     pub fn new(position: usize) -> NodeId {
-        assert!(position < MAX_NODES);
+        assert!(position < MACHINES);
         NodeId(position as u8)
     }
 
     pub fn position(self) -> usize {
         self.0.into()
+    }
+
+    pub fn is_keeper(self) -> bool {
+        self.position() >= MAX_NODES
     }
 
     /// Its `--name`.
@@ -33,13 +39,16 @@ impl fmt::Display for NodeId {
 
 impl fmt::Debug for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "n{}", self.0 + 1)
+        match self.position().checked_sub(MAX_NODES) {
+            Some(keeper) => write!(f, "k{}", keeper + 1),
+            None => write!(f, "n{}", self.0 + 1),
+        }
     }
 }
 
 /// One bit for each node.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct NodeSet(u8);
+pub struct NodeSet(u16);
 
 impl NodeSet {
     /// The first `count` nodes.
@@ -47,9 +56,17 @@ impl NodeSet {
         (0..count).map(NodeId::new).collect()
     }
 
+    pub fn machines() -> NodeSet {
+        NodeSet::all(MACHINES)
+    }
+
+    pub fn keepers() -> NodeSet {
+        NodeSet::machines().filter(NodeId::is_keeper)
+    }
+
     /// The nodes that the product calls by these names.
     pub fn named(names: &[String]) -> NodeSet {
-        NodeSet::all(MAX_NODES).filter(|node| names.contains(&node.name()))
+        NodeSet::machines().filter(|node| names.contains(&node.name()))
     }
 
     pub fn contains(self, node: NodeId) -> bool {
@@ -94,7 +111,7 @@ impl NodeSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = NodeId> + Clone {
-        (0..MAX_NODES).map(NodeId::new).filter(move |&node| self.contains(node))
+        (0..MACHINES).map(NodeId::new).filter(move |&node| self.contains(node))
     }
 }
 
@@ -112,7 +129,7 @@ impl fmt::Debug for NodeSet {
 
 /// One value for each node.
 #[derive(Clone, Debug, Default)]
-pub struct PerNode<T>(pub [T; MAX_NODES]);
+pub struct PerNode<T>(pub [T; MACHINES]);
 
 impl<T> std::ops::Index<NodeId> for PerNode<T> {
     type Output = T;

@@ -46,6 +46,8 @@ pub enum Excuse {
     DiskMayComeBack,
     /// Refused: a majority cannot tell where their logs ended, one of them because its disk has gone back by more than W.
     OldImages,
+    /// Refused: a majority lost power and may have run on keepers, none of which has outlived that.
+    NoKeeperVouches,
 }
 
 impl Excuse {
@@ -74,6 +76,9 @@ impl Excuse {
             }
             Excuse::OldImages => {
                 "refused because a majority cannot tell where their logs end, one being an old image"
+            }
+            Excuse::NoKeeperVouches => {
+                "refused because a majority and the keepers that it may have run on all stopped"
             }
             Excuse::DiskMayComeBack => "waited after a blackout for a disk that is wiped or not mounted",
             Excuse::MembersUnknown => {

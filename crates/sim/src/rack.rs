@@ -1,7 +1,7 @@
 //! `--climate rack`: the outage that caulk is built for, and no other fault.
 //!
 //! The nodes of one rack lose power together, forget up to a window of fsyncs, and suffer any damage. They return in any
-//! order, and may be struck again while they recover. The rack is a labelled one, or any three members whatever their
+//! order, and may be struck again while they recover. The rack is a labelled one, or any three machines whatever their
 //! labels. Its switch may die up to 15 s before its power. In a quarter of the seeds, the members are being changed meanwhile.
 //!
 //! In this climate no lost write is excused. Nor may one be reported, unless a rack that was cut off has gone on alone
@@ -12,7 +12,7 @@ use super::fault_kinds::Kill;
 use super::outcome::Check;
 use super::trace::note;
 use super::world::World;
-use crate::nodes::{MAX_NODES, NodeSet};
+use crate::nodes::{MAX_NODES, NodeId, NodeSet};
 use caulk_node::Outage;
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ impl World {
             self.await_normal_operation()?;
             self.may_lose_to_damage = false;
             let rack = self.draw_rack(self.setup.everyone());
-            if rack.len() == 3 && self.rng.percent(25) {
+            if rack.except(NodeSet::keepers()).len() == 3 && self.setup.size() == 5 && self.rng.percent(25) {
                 self.two_survivors_and_one_more_resume(rack)?;
             } else {
                 self.rack_fails_repeatedly(rack)?;
@@ -49,7 +49,7 @@ impl World {
             Some(node) if self.setup.config.survives == Outage::Rack || self.rng.bool() => {
                 machines.filter(|other| self.setup.rack_of(other) == self.setup.rack_of(node))
             }
-            _ => self.rng.subset(machines, 3),
+            _ => self.rng.subset(machines.union(self.setup.keepers), 3),
         }
     }
 
@@ -68,7 +68,12 @@ impl World {
         note!(self, Story, "== the switch of {rack:?} dies");
         self.tally.add("racks whose switch died before their power", 1);
         self.may_lose_to_damage = true;
-        self.network.isolate(rack, self.setup.everyone());
+        let (inside, outside) = match self.setup.keepers.is_empty() || self.rng.bool() {
+            true => (rack.union(self.keepers_beside(rack)), self.setup.machines()),
+            // Only the other voters are out of its reach.
+            false => (rack, self.setup.everyone()),
+        };
+        self.network.isolate(inside, outside);
         let seconds = self.rng.pick(&[1, 8, 15]);
         let time = self.rng.up_to(Duration::from_secs(seconds));
         self.run_quietly_for(time.max(Duration::from_secs(seconds / 15 * 10)))
@@ -83,12 +88,15 @@ impl World {
         for _ in 0..self.rng.pick(&[1, 1, 2, 4]) {
             self.work()?;
             // A change goes on while the switch is dead, and between two outages.
-            let rack = self.victims_in(rack);
+            let (keepers, rack) = (rack.filter(NodeId::is_keeper), self.victims_in(rack));
+            let keepers = keepers.union(self.keepers_beside(rack));
             self.cut_power_of(rack)?;
+            keepers.iter().try_for_each(|keeper| self.strike_keeper(keeper))?;
             self.network.heal();
             self.damage_disks(rack, self.setup.hazards.rot, self.setup.hazards.wipe);
             for _ in 0..self.rng.u32(1..=3) {
-                let returning = self.rng.subset(rack.except(self.running()), 1);
+                let returning =
+                    self.rng.subset(rack.union(keepers).filter(|node| self.status(node).is_none()), 1);
                 self.start_all(returning)?;
                 let pause = self.patience() / self.rng.pick(&[1, 10, 1000]);
                 let pause = self.rng.up_to(pause);

@@ -20,10 +20,14 @@ impl World {
     pub fn suffer_episodes(&mut self, episodes: u32) -> Check {
         let mut group = self.setup.everyone();
         for _ in 0..episodes {
+            if !self.setup.keepers.is_empty() && self.rng.percent(self.setup.hazards.keepers.outage) {
+                self.run_on_keepers_and_fail()?;
+            }
             group = self.next_group(group);
             self.connect(group)?;
             self.advance_upgrade()?;
             self.unsettle(group);
+            self.unsettle_keepers(group)?;
             if self.rng.percent(self.setup.hazards.linger) {
                 self.linger()?;
             }
@@ -38,7 +42,8 @@ impl World {
                     Milestone::Promised(asker) | Milestone::Voted(asker) | Milestone::Served(asker),
                 )) if self.rng.percent(hazards.ambush) => self.ambush(victim, asker)?,
                 _ if self.rng.percent(hazards.kill) => {
-                    self.attack(group, last_milestone.map(|(doer, _)| doer))?
+                    self.attack(group, last_milestone.map(|(doer, _)| doer))?;
+                    self.attack_keepers()?
                 }
                 _ => {}
             }
@@ -185,7 +190,7 @@ impl World {
     /// Ends every fault that lasts. Damage stays, and stopped nodes stay stopped.
     pub fn calm(&mut self) {
         self.network.heal();
-        for member in self.setup.everyone().iter() {
+        for member in self.setup.machines().iter() {
             self[member].host.state().end_faults();
             self[member].process.iter_mut().for_each(|process| process.paused = false);
         }
@@ -193,6 +198,16 @@ impl World {
 
     /// Troubles that last for one episode.
     fn unsettle(&mut self, group: NodeSet) {
+        self.trouble(group);
+        if let Some(leader) = self.leader().filter(|_| self.rng.percent(self.setup.hazards.transfer)) {
+            note!(self, Story, "{leader:?} is asked to transfer its leadership");
+            let delay = self.rng.up_to(self.setup.config.heartbeat_interval);
+            self.hand_in(leader, delay, Input::TransferLeadership);
+        }
+    }
+
+    /// Those of them that befall a machine.
+    pub fn trouble(&mut self, group: NodeSet) {
         let hazards = self.setup.hazards;
         for member in self.victims(hazards.pause, group).iter() {
             note!(self, Story, "{member:?} IS PAUSED");
@@ -211,11 +226,6 @@ impl World {
         for member in self.victims(hazards.wipe * 3, group).iter() {
             self.back_up(member);
         }
-        if let Some(leader) = self.leader().filter(|_| self.rng.percent(hazards.transfer)) {
-            note!(self, Story, "{leader:?} is asked to transfer its leadership");
-            let delay = self.rng.up_to(self.setup.config.heartbeat_interval);
-            self.hand_in(leader, delay, Input::TransferLeadership);
-        }
     }
 
     pub fn steer(&mut self, member: NodeId, change: impl FnOnce(Faults) -> Faults) {
@@ -225,7 +235,7 @@ impl World {
     }
 
     /// Usually nobody or one, and sometimes any number.
-    fn victims(&mut self, chance: u32, pool: NodeSet) -> NodeSet {
+    pub fn victims(&mut self, chance: u32, pool: NodeSet) -> NodeSet {
         let size = if self.rng.percent(chance) { self.rng.pick(&[1, 1, 1, 1, 2, 2, 3, 3, 4, 5]) } else { 0 };
         self.rng.subset(pool, size)
     }

@@ -7,6 +7,7 @@ use super::dice::{Dice, millis};
 use crate::disk::Rng;
 use crate::nodes::{NodeId, NodeSet};
 use caulk_node::{Config, Outage, VerifyOnStart, Version, Versions};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub const BLOCK_BYTES: u64 = 512;
@@ -26,6 +27,10 @@ pub struct Setup {
     pub members: NodeSet,
     /// Each node's `--rack`, one letter each, or `-` for none. Most faults pay no heed to these, so they are often wrong.
     pub racks: String,
+    /// The keepers that take part, whether or not the cluster lists them.
+    pub keepers: NodeSet,
+    /// The `--rack` with which each is next started.
+    pub keeper_racks: BTreeMap<NodeId, char>,
     /// What every machine runs at first. The cluster is founded at its newest version.
     pub program: Versions,
     pub timing: Timing,
@@ -107,6 +112,22 @@ pub struct Hazards {
     pub starve: u32,
     /// Before a start, an index file is damaged or deleted, or one from another time or member is put there.
     pub index: u32,
+    pub keepers: KeeperHazards,
+}
+
+/// Chances in percent, for each episode. A keeper's disk and process also meet the hazards that voters' do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct KeeperHazards {
+    /// k1 is never struck, so that it can vouch, and the run goes on.
+    pub spares_one: bool,
+    pub kill: u32,
+    pub cut: u32,
+    /// One is removed, or another added.
+    pub change: u32,
+    /// One starts in another rack.
+    pub relabel: u32,
+    /// A bare majority runs on the keepers, and then loses power.
+    pub outage: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -179,7 +200,8 @@ impl Setup {
         };
         let hazards = Hazards { index: if config.chunk_bytes == 512 { 40 } else { 0 }, ..hazards };
         let members = NodeSet::all(config.initial_cluster.len());
-        Setup { members, racks, program: NEW_PROGRAM, hazards, config, timing, load }
+        let (keepers, keeper_racks) = Default::default();
+        Setup { members, racks, keepers, keeper_racks, program: NEW_PROGRAM, hazards, config, timing, load }
     }
 
     /// The product's own timeouts, and no fault that is not asked for.
@@ -205,12 +227,19 @@ impl Setup {
         Setup {
             members: NodeSet::all(size),
             racks: String::new(),
+            keepers: NodeSet::default(),
+            keeper_racks: BTreeMap::new(),
             program: NEW_PROGRAM,
             config: small_config(size),
             timing,
             hazards: Hazards { lies: true, ..Hazards::default() },
             load,
         }
+    }
+
+    pub fn resize(&mut self, size: usize) {
+        (self.members, self.config.initial_cluster) =
+            (NodeSet::all(size), small_config(size).initial_cluster);
     }
 
     pub fn size(&self) -> usize {
@@ -225,12 +254,18 @@ impl Setup {
         self.members
     }
 
+    /// Everyone, and the keepers.
+    pub fn machines(&self) -> NodeSet {
+        self.members.union(self.keepers)
+    }
+
     pub fn majority(&self) -> usize {
         self.members.majority()
     }
 
     pub fn rack_of(&self, node: NodeId) -> Option<String> {
-        self.racks.chars().nth(node.position()).filter(|&rack| rack != '-').map(String::from)
+        let rack = self.keeper_racks.get(&node).copied().or(self.racks.chars().nth(node.position()));
+        rack.filter(|&rack| rack != '-').map(String::from)
     }
 
     /// The members that have the same label as `node`, if it has one.
@@ -349,7 +384,7 @@ fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {
         linger: rng.pick(&[0, 0, 3, 10]),
         remount: rng.pick(&[0, 0, 0, 0, 10]),
         starve: rng.pick(&[0, 100, 100]),
-        index: 0,
+        ..Hazards::default()
     }
 }
 

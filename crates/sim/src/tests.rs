@@ -1,11 +1,16 @@
 //! The share of the simulator that every test run makes. `docs/internals/testing.md` has the long runs.
 
-use super::{Args, Climate, Detail, ceilings, run, run_seed, sources};
+use super::{Args, Climate, Detail, WithKeepers, ceilings, run, run_seed, sources};
 use std::io::Write;
 use std::path::Path;
 
 fn simulate(climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
+    simulate_with(WithKeepers::Never, climate, first_seed, seeds)
+}
+
+fn simulate_with(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
     let report = run(&Args {
+        keepers,
         climate,
         seeds,
         first_seed,
@@ -126,8 +131,11 @@ fn fresh_seeds_keep_the_promises() {
 #[test]
 fn a_seed_replays_exactly_and_tracing_changes_nothing() {
     for seed in 0..8 {
-        let traced = run_seed(seed, Climate::Usual, Detail::All);
-        assert!(traced == run_seed(seed, Climate::Usual, Detail::All), "seed {seed} went another way");
-        assert_eq!(traced.tally, run_seed(seed, Climate::Usual, Detail::Off).tally);
+        let traced = run_seed(seed, Climate::Usual, WithKeepers::default(), Detail::All);
+        assert!(
+            traced == run_seed(seed, Climate::Usual, WithKeepers::default(), Detail::All),
+            "seed {seed} went another way"
+        );
+        assert_eq!(traced.tally, run_seed(seed, Climate::Usual, WithKeepers::default(), Detail::Off).tally);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The other climates demand service only once every fault has ended. Promise 5 does not wait for that. Here no fault ever
 //! touches the healthy three or the links between them, so at every moment a write that is sent to one of them from then on
-//! must be acknowledged within 30 s. Nothing is excused.
+//! must be acknowledged within 30 s. Nothing is excused. Keepers may misbehave too, and of three voters only one does.
 
 use super::dice::{Dice, millis};
 use super::fault_kinds::Kill;
@@ -69,7 +69,11 @@ impl Probes {
 impl World {
     pub fn suffer_two_unruly_members(&mut self, spells: u32) -> Check {
         self.await_normal_operation()?;
-        let unruly = self.draw_unruly();
+        let mut unruly = self.draw_unruly();
+        if !self.setup.keepers.is_empty() {
+            let voters = self.rng.subset(unruly, self.setup.size() / 2);
+            unruly = voters.union(self.victims(70, self.setup.keepers));
+        }
         let mut probes = Probes::new(self.setup.everyone().except(unruly), self.now);
         // A long log would only make the run slow.
         self.setup.load.pause *= 12;

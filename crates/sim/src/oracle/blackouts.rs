@@ -8,7 +8,7 @@ use std::time::Duration;
 
 impl Oracle {
     /// Whether the `voters` other than the `proven` could have committed an entry that all their disks then dropped.
-    fn is_blackout(&self, voters: NodeSet, proven: NodeSet) -> bool {
+    pub(super) fn is_blackout(&self, voters: NodeSet, proven: NodeSet) -> bool {
         let (others, config) = (voters.except(proven), &self.setup.config);
         let labels = || others.iter().filter_map(|other| self.setup.rack_of(other));
         let need_not_age = match config.survives {

@@ -146,13 +146,14 @@ impl Oracle {
         let has_gone_on = self.voter_sets.iter().any(|voters| voters.except(lacking).len() < voters.half())
             && lacking.iter().any(|member| self.nodes[member].leads.is_some())
             && lacking.iter().any(|member| Some(from) <= first_lacked(member));
-        if has_gone_on { Err(Stop::Excused(excuse)) } else { Ok(()) }
+        let lost = lacking.iter().filter_map(first_lacked).max().filter(|_| has_gone_on);
+        lost.map_or(Ok(()), |index| Err(self.weigh_excuse(index, excuse)))
     }
 
     pub(super) fn judge_rewrite(&self, index: Index, milestone: String) -> Stop {
         let entry = self.ledger.committed(index).expect("a rewrite is of something");
         match self.excusable {
-            Some((from, excuse)) if from <= index => Stop::Excused(excuse),
+            Some((from, excuse)) if from <= index => self.weigh_excuse(index, excuse),
             _ => Stop::Violation(format!(
                 "history is rewritten: {milestone}, without the committed {:?}, of which {:?} hold a copy",
                 entry.id,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 impl Oracle {
     /// The configurations that a recovery could find in force: the last that is safely committed, and any above it.
-    fn possible_configurations(&self) -> Vec<Arc<Configuration>> {
+    pub(super) fn possible_configurations(&self) -> Vec<Arc<Configuration>> {
         let committed = self.ledger.committed_after(Index(0));
         let safe = self.excusable.map_or(committed.len(), |(from, _)| from.0 as usize - 1);
         let last = committed[..safe].iter().rfind(|entry| entry.configuration.is_some());
@@ -102,8 +102,7 @@ impl Oracle {
 
     /// R11: whether one of those configurations announces a lone voter, which does not serve.
     pub(super) fn may_have_gone_on_alone(&self) -> bool {
-        let in_doubt =
-            self.setup.everyone().filter(|node| self.nodes[node].unproven || self.nodes[node].recovering);
+        let in_doubt = self.in_doubt();
         self.possible_configurations().iter().filter(|it| it.step() == Step::Announce).any(|it| {
             let next = it.other_voters();
             next.len() == 1 && in_doubt.iter().any(|node| next.contains(Member::at(&address(node))))

@@ -80,16 +80,8 @@ impl Duties {
         Ok(())
     }
 
-    /// R3: a node that helped a trio to commit an entry does not deny that until a fourth has got as far. With rosters, it may
-    /// instead have a floor that reaches the entry.
-    pub fn check_permits(
-        &mut self,
-        setup: &Setup,
-        member: NodeId,
-        seen: &Observation,
-        status: &Status,
-        new_commit: Option<EntryId>,
-    ) -> Check {
+    pub fn note_end(&mut self, member: NodeId, seen: &Observation, status: &Status) {
+        self.1.entry((seen.end.leader_id, seen.end.index)).or_insert(seen.time);
         let mut reached = self.0[member].reached.max(seen.end.term_index());
         if !status.proven && seen.before.proven {
             // It may have acknowledged anything earlier in this step, and its log no longer shows what.
@@ -103,9 +95,19 @@ impl Duties {
         {
             (duty.steady_above, duty.debt) = (reached, None);
         }
+    }
 
+    /// R3: a node that helped a trio to commit an entry does not deny that until a fourth has got as far. With rosters, it may
+    /// instead have a floor that reaches the entry. Call it after `note_end`.
+    pub fn check_permits(
+        &mut self,
+        setup: &Setup,
+        member: NodeId,
+        status: &Status,
+        new_commit: Option<EntryId>,
+    ) -> Check {
         if let Some(entry) = new_commit
-            && let trio = self.as_far_as(setup, entry)
+            && let trio = self.as_far_as(setup.everyone(), entry)
             && (trio.len(), setup.everyone().len()) == (3, 5)
         {
             for helper in trio.filter(|helper| self.0[helper].steady_above < entry.term_index()).iter() {
@@ -117,7 +119,7 @@ impl Duties {
         let is_covered = !status.rosters.is_empty()
             && TermIndex { term: Term(term), index: Index(index) } >= entry.term_index();
         require!(
-            self.as_far_as(setup, entry) != trio
+            self.as_far_as(setup.everyone(), entry) != trio
                 || is_covered
                 || status.permits.iter().any(|held| NodeSet::named(held) == trio),
             "{member:?} would deny {trio:?}, who alone hold the committed {entry:?}"
@@ -126,25 +128,14 @@ impl Duties {
     }
 
     /// R13: an entry that one outage could take from all who may hold it is committed no sooner than W after it was
-    /// written. Call it after `check_permits`.
-    pub fn check_ageing(&mut self, setup: &Setup, seen: &Observation, new_commit: Option<EntryId>) -> Check {
-        self.1.entry((seen.end.leader_id, seen.end.index)).or_insert(seen.time);
+    /// written. Call it after `note_end`.
+    pub fn check_ageing(&self, setup: &Setup, seen: &Observation, new_commit: Option<EntryId>) -> Check {
         let Some(entry) = new_commit.filter(|_| setup.size() > 1) else { return Ok(()) };
-        let holders = self.as_far_as(setup, entry);
-        let labels = || holders.iter().filter_map(|holder| setup.rack_of(holder));
-        let spans_racks = labels().min() != labels().max();
-        let is_in_one_rack = holders != setup.everyone()
-            && holders.iter().any(|holder| holders.except(setup.rack_mates(holder)).is_empty());
-        let must_age = match setup.config.survives {
-            Outage::All => true,
-            Outage::Rack if spans_racks => false,
-            Outage::Rack | Outage::Three => holders.len() < setup.size().min(4) || is_in_one_rack,
-        };
-        let ends = self.1.range((entry.leader_id, entry.index)..=(entry.leader_id, Index(u64::MAX)));
-        let age = ends.map(|(_, &at)| seen.time.saturating_sub(at)).max().unwrap_or_default();
+        let holders = self.as_far_as(setup.everyone(), entry);
+        let age = self.age(entry, seen.time);
         // A clock may be a tenth fast.
         require!(
-            !must_age || age >= setup.config.fsync_window * 4 / 5,
+            !must_age(setup, setup.everyone(), holders) || age >= setup.config.fsync_window * 4 / 5,
             "{entry:?} is committed after {age:?}, and only {holders:?} hold it"
         );
         Ok(())
@@ -173,8 +164,14 @@ impl Duties {
         Ok(())
     }
 
-    fn as_far_as(&self, setup: &Setup, entry: EntryId) -> NodeSet {
-        setup.everyone().filter(|member| self.0[member].reached >= entry.term_index())
+    /// How long before `time` the entry was first seen in a log.
+    pub fn age(&self, entry: EntryId, time: Duration) -> Duration {
+        let ends = self.1.range((entry.leader_id, entry.index)..=(entry.leader_id, Index(u64::MAX)));
+        ends.map(|(_, &at)| time.saturating_sub(at)).max().unwrap_or_default()
+    }
+
+    pub fn as_far_as(&self, voters: NodeSet, entry: EntryId) -> NodeSet {
+        voters.filter(|member| self.0[member].reached >= entry.term_index())
     }
 
     /// R6: a node whose sync failed is unproven when it opens its disk again.
@@ -194,5 +191,18 @@ impl Duties {
         );
         duty.sync_failed = has_failed && (duty.sync_failed || seen.sync_failed);
         Ok(())
+    }
+}
+
+/// R13: whether one outage could take an entry from all its `holders`.
+pub fn must_age(setup: &Setup, voters: NodeSet, holders: NodeSet) -> bool {
+    let labels = || holders.iter().filter_map(|holder| setup.rack_of(holder));
+    let spans_racks = labels().min() != labels().max();
+    let is_in_one_rack =
+        holders != voters && holders.iter().any(|holder| holders.except(setup.rack_mates(holder)).is_empty());
+    match setup.config.survives {
+        Outage::All => true,
+        Outage::Rack if spans_racks => false,
+        Outage::Rack | Outage::Three => holders.len() < voters.len().min(4) || is_in_one_rack,
     }
 }

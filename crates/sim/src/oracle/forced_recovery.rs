@@ -52,7 +52,9 @@ impl Oracle {
         if self.excusable.is_some_and(|(from, _)| from <= first_lost) {
             return Ok(());
         }
-        let gap = owed.iter().find(|entry| self.copies(entry).except(learners).is_empty());
+        let gap = owed.iter().find(|entry| {
+            self.copies(entry).except(learners).is_empty() && !self.is_owed_by_a_keeper(entry.id)
+        });
         let reachable = gap.map_or(top, |entry| entry.parent);
         require!(
             first_lost > reachable.index || !absent.is_empty() || !self.can_rebuild(present),

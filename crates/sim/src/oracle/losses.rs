@@ -84,11 +84,12 @@ impl Oracle {
             false => is_disk_damage && entry.id.term_index() > self.ledger.top().term_index(),
         };
         let wiped = self.setup.everyone().filter(|other| self.nodes[other].wiped).with(member);
-        let is_fatal = lost.iter().any(|entry| matters(entry) && self.copies(entry).is_empty())
-            || matches!(
-                cause,
-                Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_) | DiskDamage::OlderCopy)
-            ) && wiped.len() >= self.setup.majority()
+        let is_fatal = lost.iter().any(|entry| {
+            matters(entry) && self.copies(entry).is_empty() && self.keepers_with(entry).is_empty()
+        }) || matches!(
+            cause,
+            Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_) | DiskDamage::OlderCopy)
+        ) && wiped.len() >= self.setup.majority()
             || !self.can_rebuild(self.setup.everyone());
         let reopened_end = !before.saved_open_end && self.has_saved_open_end(member);
         let is_local = matches!(cause, Cause::DiskDamage(DiskDamage::At(..) | DiskDamage::Unreadable(_)));
@@ -309,6 +310,9 @@ impl Oracle {
         let from = self.ledger.first_resting_on(first.min(dropped.id.index));
         let is_mixed = dropped.fate.get().destroyed;
         let excuse = if is_mixed { Excuse::DroppedAndDestroyed } else { Excuse::QuorumDropped };
+        if self.excusable.is_none() {
+            self.note_what_keepers_know();
+        }
         self.excusable = self.excusable.filter(|&(earlier, _)| earlier <= from).or(Some((from, excuse)));
     }
 
@@ -328,7 +332,9 @@ impl Oracle {
     pub fn has_lost_a_commit_to_drops_alone(&self) -> bool {
         let mut owed = self.ledger.committed_after(self.owed_after()).iter();
         owed.any(|entry| {
-            entry.fate.get().extinct && !entry.fate.get().destroyed && self.copies(entry).is_empty()
+            entry.fate.get().extinct
+                && !entry.fate.get().destroyed
+                && self.copies(entry).union(self.keepers_with(entry)).is_empty()
         })
     }
 
@@ -346,7 +352,9 @@ impl Oracle {
         let mut held: Vec<_> =
             voters.iter().flat_map(|member| self.intact_entries(member)).map(|entry| entry.id.hash).collect();
         held.sort();
-        let is_gone = |entry: &Rc<Written>| held.binary_search(&entry.id.hash).is_err();
+        let is_gone = |entry: &Rc<Written>| {
+            held.binary_search(&entry.id.hash).is_err() && !self.is_owed_by_a_keeper(entry.id)
+        };
         // That a removed member has heard of a trim does not help the voters.
         let heard = self.sure_members().union(voters).iter().map(|member| self.nodes[member].trim).max();
         for gone in
@@ -393,7 +401,10 @@ impl Oracle {
             return Some(Stop::Excused(Excuse::MembersUnknown));
         }
         let lone = || self.may_have_gone_on_alone().then_some(Excuse::LoneVoterUnproven);
-        self.why_tails_are_unknown(voters).or_else(lone).map(Stop::Excused)
+        self.why_tails_are_unknown(voters)
+            .or_else(lone)
+            .or_else(|| self.why_keepers_refuse(voters, is_gone))
+            .map(Stop::Excused)
     }
 
     /// Whether anything is left to show that `entry` may have been acknowledged: a node that knows it finished

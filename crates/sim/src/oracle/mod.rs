@@ -12,6 +12,7 @@
 //! - `directories`: which disks count for their members.
 //! - `former_voters`: which sets of voters cannot know that they have been replaced.
 //! - `duties`: that permits are kept, that commits age when they must, and that a failed sync leaves its node unproven.
+//! - `keepers`, `kept_commits`: what each keeper has held and heard, and what rests on that.
 //! - `forced_recovery`: what `caulk recover` should keep.
 //! - `raw_disk`, `format`: how it reads a disk, and the little that it must know about the bytes.
 //! - `state`: what a node that starts from its index should arrive at.
@@ -26,6 +27,8 @@ mod evidence;
 mod forced_recovery;
 mod format;
 mod former_voters;
+mod keepers;
+mod kept_commits;
 mod ledger;
 mod losses;
 mod raw_disk;
@@ -40,9 +43,13 @@ use caulk_node::{ClusterId, Damage, Loss, LossCause, Role, State, Status};
 use caulk_storage::Content;
 use checks::check_standing;
 use duties::Duties;
+use keepers::KeeperHistory;
+pub use keepers::named_by;
+use kept_commits::KeptCommits;
 pub use ledger::Written;
 use ledger::{Fate, Ledger};
 pub use losses::Cause;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -58,6 +65,10 @@ pub struct Oracle {
     ledger: Ledger,
     duties: Duties,
     nodes: PerNode<NodeHistory>,
+    keepers: BTreeMap<NodeId, KeeperHistory>,
+    kept: KeptCommits,
+    /// The world's time, if it has keepers.
+    now: Duration,
     /// If the cluster goes on without this commit, or a later one, that is excused: the disks show no trace of it.
     excusable: Option<(Index, Excuse)>,
     checkpoints_damaged: bool,
@@ -151,6 +162,7 @@ struct NodeHistory {
     synced: Vec<Rc<Written>>,
     /// Entries in blocks that have become unreadable, until it serves with them repaired. Only a write does that.
     unreadable: Vec<Rc<Written>>,
+    on_keepers: bool,
     /// The term in which it leads.
     leads: Option<u32>,
     /// Who led, and in which term, when it last started with nobody's word for it.
@@ -186,6 +198,9 @@ impl Oracle {
             ledger: Ledger::new(cluster),
             duties: Duties::default(),
             nodes: PerNode::default(),
+            keepers: BTreeMap::new(),
+            kept: KeptCommits::default(),
+            now: Duration::ZERO,
             excusable: None,
             checkpoints_damaged: false,
             highest_trim_heard: Index(0),
@@ -460,7 +475,8 @@ impl Oracle {
         let is_elected = status.role == Role::Leader
             && (seen.before.role, seen.before.term) != (Role::Leader, status.term);
         let is_by_everyone = is_elected && self.voter_sets == [self.setup.everyone()];
-        self.duties.check_election(&self.setup, member, seen, status, is_by_everyone)?;
+        let is_by_voters_alone = is_by_everyone && self.keepers_that_heard_of(status.term).is_empty();
+        self.duties.check_election(&self.setup, member, seen, status, is_by_voters_alone)?;
         if is_elected {
             self.tally.add("elections won", 1);
             self.check_winner(member, Term(status.term), won_with)?;
@@ -475,7 +491,13 @@ impl Oracle {
             self.duties.forget_trios();
         }
         let new_commit = new_commit.filter(|_| self.voter_sets == [self.setup.everyone()]);
-        self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
+        self.duties.note_end(member, seen, status);
+        self.note_rosters(member, status);
+        let is_kept = !self.keepers.is_empty()
+            && (status.role == Role::Leader || !entries.is_empty())
+            && self.note_kept_commits(&entries, seen.commit, seen.time);
+        let new_commit = new_commit.filter(|_| !is_kept);
+        self.duties.check_permits(&self.setup, member, status, new_commit)?;
         self.duties.check_ageing(&self.setup, seen, new_commit.filter(|_| status.role == Role::Leader))?;
         self.duties.check_vote(member, seen, status)?;
         let may_be_lone = self.voter_sets.iter().any(|voters| voters.len() == 1);
@@ -547,7 +569,7 @@ impl Oracle {
         // Nor may a node call a loss certain when all that it has is doubt about where logs ended.
         let overstates =
             loss.is_some_and(|loss| loss.certain) && reason != Stop::Excused(Excuse::FinishedEntryGone);
-        if matches!(reason, Stop::Excused(_)) && (names_a_commit || overstates) {
+        if matches!(reason, Stop::Excused(_)) && (names_a_commit || overstates) || !fits(&reason, loss) {
             self.deny_loss(loss, context)
         } else {
             reason
@@ -568,8 +590,14 @@ impl Oracle {
 
     /// Even a report of loss that is soon taken back wakes a person.
     pub fn check_report(&self, member: NodeId, loss: &Loss, context: &str) -> Check {
-        let is_founded = self.reasons_to_refuse().next().is_some()
+        let is_founded = self.reasons_to_refuse().any(|reason| fits(&reason, Some(loss)))
             || self.is_lost_to_some_voters(member, Index(loss.first));
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }
+}
+
+/// That no keeper vouches excuses only a report which says so.
+fn fits(reason: &Stop, loss: Option<&Loss>) -> bool {
+    *reason != Stop::Excused(Excuse::NoKeeperVouches)
+        || loss.is_some_and(|loss| loss.cause == LossCause::KeepersRestarted)
 }

@@ -1,6 +1,6 @@
 //! What follows a command's name: nodes, bare words and `key=value` pairs.
 
-use crate::nodes::{MAX_NODES, NodeId, NodeSet};
+use crate::nodes::{NodeId, NodeSet};
 use goldenscript::{Argument, Command};
 use std::error::Error;
 use std::time::Duration;
@@ -41,7 +41,7 @@ impl Args<'_> {
     }
 
     pub fn nodes(&self, everyone: NodeSet) -> NodeSet {
-        NodeSet::all(MAX_NODES)
+        NodeSet::machines()
             .filter(|node| self.has("all") && everyone.contains(node) || self.has(&node.name()))
     }
 

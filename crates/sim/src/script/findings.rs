@@ -12,7 +12,7 @@ impl Story {
     /// Nodes in the same state share a line. Terms and indexes are left out: they are not what a story is about.
     pub fn status(&self) -> String {
         let mut lines: Vec<(String, String)> = Vec::new();
-        for member in self.world.setup.everyone().iter() {
+        for member in self.world.setup.machines().iter() {
             let state = self.world.status(member).map_or("down".into(), |status| self.state(status));
             match lines.iter_mut().find(|(_, known)| *known == state) {
                 Some((names, _)) => *names += &format!(" {member:?}"),
@@ -129,7 +129,8 @@ impl Story {
 
     /// The disks on which an entry is intact and can be read.
     pub fn copies(&self, args: &Args) -> Result {
-        let holders = self.world.oracle.copies(self.entry(args)?.0);
+        let (oracle, (entry, _)) = (&self.world.oracle, self.entry(args)?);
+        let holders = oracle.copies(entry).union(oracle.keepers_with(entry));
         Ok(format!("{} is on {holders:?}", args.get("at").unwrap_or_default()))
     }
 

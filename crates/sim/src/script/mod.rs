@@ -1,7 +1,7 @@
 //! Golden scripts: short stories of faults, told by hand, in the same world and under the same oracle.
 //!
 //! They are in `crates/sim/scripts`. `UPDATE_GOLDENFILES=1 cargo test script` rewrites what follows each `---`.
-//! A command takes nodes (`n1 n2`, or `all`), and `at=KEY` aims at the entry of the last put of that key.
+//! A command takes nodes (`n1 n2 k1`, or `all` the voters, or the `keepers`), and `at=KEY` aims at the entry of the last put of that key.
 //! To strike at a certain moment, wait for it with `until`: a story that counts milliseconds soon guards nothing.
 //! A script that fails prints its trace.
 
@@ -10,6 +10,7 @@ mod calls;
 mod commands;
 mod findings;
 mod harm;
+mod keepers;
 mod leases;
 mod open_bugs;
 mod records;
@@ -61,7 +62,10 @@ impl goldenscript::Runner for Runner {
 impl Story {
     fn tell(&mut self, args: &Args) -> Result {
         let (everyone, world) = (self.world.setup.everyone(), &mut self.world);
-        let nodes = args.nodes(everyone);
+        let (nodes, machines) = (
+            args.nodes(everyone).union(world.setup.keepers.filter(|_| args.has("keepers"))),
+            world.setup.machines(),
+        );
         match args.0.name.as_str() {
             "put" => return self.put(args, nodes),
             "put-together" => self.put_together(args, nodes)?,
@@ -133,6 +137,10 @@ impl Story {
             "replace" => return self.replace(args),
             "depart" => return self.depart(args.node(everyone)?),
             "add" | "promote" | "remove" => return self.change(args),
+            "add-keeper" | "remove-keeper" => return self.change_keepers(args),
+            "relabel" => self.relabel(args.node(everyone)?, args)?,
+            "settle-keepers" => self.settle_keepers()?,
+            "keepers" => return self.keepers(),
             "upgrade" => self.restart_with(NEW_PROGRAM, nodes)?,
             "roll-back" => self.restart_with(OLD_PROGRAM, nodes)?,
             "finalize" => return self.finalize(args, nodes),
@@ -162,9 +170,9 @@ impl Story {
                 world.restart_repeatedly(args.node(everyone)?, args.has("power-loss"), every)?;
                 return Ok("writes went on".into());
             }
-            "partition" => world.network.isolate(nodes, everyone),
+            "partition" => world.network.isolate(nodes, machines),
             "cut" => {
-                let far = args.nodes_in("from", everyone).ok_or("from whom?")?;
+                let far = args.nodes_in("from", machines).ok_or("from whom?")?;
                 world.network.isolate(nodes, nodes.union(far));
             }
             "slow-link" => world.network.distant = (nodes, args.time("by")?.ok_or("by how much?")?),

@@ -3,7 +3,7 @@
 use super::args::{Args, Result};
 use crate::dice::millis;
 use crate::disk::Rng;
-use crate::nodes::NodeId;
+use crate::nodes::{NodeId, NodeSet};
 use crate::oracle::Written;
 use crate::setup::{OLD_PROGRAM, Setup};
 use crate::trace::Detail;
@@ -36,10 +36,14 @@ pub struct Story {
 }
 
 impl Story {
-    /// Founds a cluster that n1 leads, unless it is `left-alone`, and waits until no disk can forget that.
+    /// Founds a cluster that n1 leads, unless it is `left-alone`, and waits until no disk can forget that. `racks` and `keepers` have a
+    /// letter for the rack of each.
     pub fn begin(args: &Args) -> Result<Story> {
         let mut setup = Setup::plain(args.words().next().ok_or("of how many?")?.parse()?);
         setup.racks = args.get("racks").unwrap_or_default().into();
+        setup.keeper_racks =
+            NodeSet::keepers().iter().zip(args.get("keepers").unwrap_or_default().chars()).collect();
+        setup.keepers = setup.keeper_racks.keys().copied().collect();
         if args.has("old-program") {
             setup.program = OLD_PROGRAM;
         }
@@ -82,6 +86,10 @@ impl Story {
             story.lead(NodeId::new(0))?;
         }
         story.world.run_for(millis(6000))?;
+        if args.get("keepers").is_some() {
+            story.world.add_first_keepers()?;
+            story.settle_keepers()?;
+        }
         Ok(story)
     }
 
@@ -119,9 +127,11 @@ impl Story {
                 None if args.has("trims") => {
                     world.status(member).is_some_and(|status| status.first_index > index)
                 }
-                None if args.has("holds") => value
-                    .and_then(|value| world.oracle.find(value))
-                    .is_some_and(|(entry, _)| world.oracle.copies(entry).contains(member)),
+                None if args.has("holds") => {
+                    value.and_then(|value| world.oracle.find(value)).is_some_and(|(entry, _)| {
+                        world.oracle.copies(entry).union(world.oracle.keepers_with(entry)).contains(member)
+                    })
+                }
                 None => args.has("down") && world.status(member).is_none(),
             };
             if nodes.iter().any(has_happened) {

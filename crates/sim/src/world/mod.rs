@@ -16,11 +16,11 @@ use super::network::{Network, Packet};
 use super::oracle::Oracle;
 use super::outcome::{Check, Tally};
 use super::process::{Input, Milestone, Process};
-use super::setup::{Setup, address};
+use super::setup::{NEW_PROGRAM, Setup, address};
 use super::trace::{Detail, Trace, note};
 use crate::disk::damage::Backup;
 use crate::disk::{Image, Rng};
-use crate::nodes::{MAX_NODES, NodeId, NodeSet};
+use crate::nodes::{NodeId, NodeSet};
 use caulk_consensus::{Link, Member, Members, Versions};
 use caulk_node::{ClusterId, Job, Role, State, Status};
 pub use eras::Eras;
@@ -122,8 +122,14 @@ pub enum Event {
 
 impl World {
     pub fn new(setup: Setup, mut rng: Rng, detail: Detail) -> World {
-        let site = |member| Site::new(Host::new(&setup, rng.fork()), address(member), setup.program);
-        let sites: Vec<_> = NodeSet::all(MAX_NODES).iter().map(site).collect();
+        // Keepers' machines have dice of their own, so that they change nothing in a run that has none.
+        let mut apart = Rng::with_seed(!rng.get_seed());
+        let site = |member: NodeId| {
+            let (dice, program) =
+                if member.is_keeper() { (apart.fork(), NEW_PROGRAM) } else { (rng.fork(), setup.program) };
+            Site::new(Host::new(&setup, dice), address(member), program)
+        };
+        let sites: Vec<_> = NodeSet::machines().iter().map(site).collect();
         let name = |node: NodeId| (format!("{:?}", Member::at(&address(node))), node.name());
         let mut world = World {
             network: Network::new(setup.timing.message),
@@ -136,7 +142,7 @@ impl World {
             trace: Trace {
                 detail,
                 text: String::new(),
-                names: NodeSet::all(MAX_NODES).iter().map(name).collect(),
+                names: NodeSet::machines().iter().map(name).collect(),
             },
             tally: Tally::default(),
             now: Duration::ZERO,
@@ -167,7 +173,7 @@ impl World {
 
     /// The nodes that are now at these members' addresses.
     pub fn nodes_at(&self, members: Members) -> NodeSet {
-        NodeSet::all(MAX_NODES).filter(|node| members.contains(self.member(node)))
+        NodeSet::machines().filter(|node| members.contains(self.member(node)))
     }
 
     pub fn running(&self) -> NodeSet {
@@ -195,7 +201,8 @@ impl World {
 
     /// Tells `member` and its peers that their connections were made, or broke.
     pub(super) fn hint_links(&mut self, member: NodeId, link: Link) {
-        let reached = self.running().without(member).filter(|peer| self.network.is_open(member, peer));
+        let running = self.running().union(self.running_keepers());
+        let reached = running.without(member).filter(|peer| self.network.is_open(member, peer));
         for peer in reached.filter(|_| self.setup.timing.link_hints).iter() {
             // A silent peer is noticed only when a connection times out.
             let delay =
@@ -235,7 +242,7 @@ impl World {
     ) -> Check<Option<(NodeId, Milestone)>> {
         let end = self.now + longest;
         loop {
-            let awake = self.setup.everyone().iter().filter_map(|member| {
+            let awake = self.setup.machines().iter().filter_map(|member| {
                 let process = self[member].process.as_ref().filter(|process| !process.paused)?;
                 Some((process.due.max(process.busy_until), member))
             });
@@ -306,7 +313,9 @@ impl World {
     /// Straight into the inbox, whatever the network is like.
     pub fn deliver(&mut self, member: NodeId, input: Input) {
         let now = self.now;
-        if let Input::Message(packet) = &input {
+        if let Input::Message(packet) = &input
+            && !packet.from.is_keeper()
+        {
             self.leaders.heard_at[member][packet.from] = now;
         }
         match (&mut self[member].process, input) {

@@ -25,7 +25,9 @@ const MAX_BUSY_STEPS: u32 = 5_000;
 
 impl World {
     pub fn start_all(&mut self, members: NodeSet) -> Check {
-        members.except(self.running()).iter().try_for_each(|member| {
+        let keepers = members.filter(NodeId::is_keeper);
+        self.start_keepers(keepers)?;
+        members.except(keepers).except(self.running()).iter().try_for_each(|member| {
             self.draw_program(member);
             self.meddle_with_index(member);
             self.start(member)
@@ -40,12 +42,14 @@ impl World {
         } else {
             self.setup.everyone()
         };
+        let listed = if member.is_keeper() { listed.with(member) } else { listed };
         let ((name, address), initial_cluster) = (seed(member), listed.iter().map(seed).collect());
         Config {
             name,
             address,
             initial_cluster,
             lists_existing_cluster: !self[member].has_old_flags,
+            is_keeper: member.is_keeper(),
             rack: self.setup.rack_of(member),
             versions: self[member].program,
             // That one leaves the files as they are.
@@ -60,8 +64,10 @@ impl World {
         let config = self.config_of(member);
         let machine = self[member].host.machine(seed);
         self[member].life += 1;
-        self.oracle.handle_start(member);
-        self.look_for_unmarked_entries(member)?;
+        if !member.is_keeper() {
+            self.oracle.handle_start(member);
+            self.look_for_unmarked_entries(member)?;
+        }
         let Some((opened, activity)) =
             self.enter(member, |_| Node::open(config, machine, &mut Tab::default()))?
         else {
@@ -146,7 +152,9 @@ impl World {
             note!(self, All, "{member:?}   disk {call}");
         }
         let result = result.map_err(|_| Stop::Violation(format!("{member:?} {}", crate::panics::take())))?;
-        self.oracle.handle_activity(member, &activity);
+        if !member.is_keeper() {
+            self.oracle.handle_activity(member, &activity);
+        }
         if blown {
             return self.handle_blown(member).map(|()| None);
         }
@@ -156,6 +164,7 @@ impl World {
     /// One step of a node, with all that has arrived for it.
     pub fn turn(&mut self, member: NodeId, first: impl FnOnce(&mut Node)) -> Check<Vec<Milestone>> {
         self.steps += 1;
+        self.tell_oracle_of_keepers();
         if self.trace.detail == Detail::All {
             self.note_inbox(member);
         }
@@ -172,6 +181,12 @@ impl World {
         drop(host);
         if self.trace.detail > Detail::Off {
             self.note_changes(member, &observed, &outputs);
+        }
+        if member.is_keeper() {
+            let Process { node, status, .. } =
+                self.sites[member.position()].process.as_ref().expect("it survived");
+            self.oracle.handle_keeper_step(member, node.kept().map(|tail| tail.run), &observed, status);
+            return self.carry_out_all(member, outputs, observed.time).map(|()| Vec::new());
         }
         self.check_version(member, &observed)?;
         if self.is_changing_members {

@@ -1,0 +1,93 @@
+//! What keepers must gain, and what their deaths must not cost.
+
+use crate::dice::{Dice, millis};
+use crate::nodes::NodeSet;
+use crate::outcome::{Check, require};
+use crate::trace::note;
+use crate::world::World;
+use std::time::Duration;
+
+impl World {
+    /// One of these comes before the other demands, and leaves the voters whole.
+    pub fn demand_of_keepers(&mut self) -> Check {
+        match self.rng.u32(..4) {
+            0 | 1 => self.writes_stay_quick(),
+            2 => {
+                let count = self.rng.usize(1..=3);
+                self.retire_keepers(count)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// So many die for good. Once they are struck off, that must cost nothing but speed.
+    pub fn retire_keepers(&mut self, count: usize) -> Check {
+        let dead = self.rng.subset(self.setup.keepers, count);
+        note!(self, Story, "== {dead:?} die for good");
+        self.tally.add("checks that dead keepers cost nothing but speed", 1);
+        dead.iter().try_for_each(|keeper| self.strike_keeper(keeper))?;
+        self.setup.keepers = self.setup.keepers.except(dead);
+        self.await_normal_operation()
+    }
+
+    /// Those that lose power together with the voters of `rack`, if that is a labelled one.
+    pub fn keepers_beside(&self, rack: NodeSet) -> NodeSet {
+        self.setup.keepers.filter(|keeper| !rack.is_empty() && self.setup.rack_mates(keeper) == rack)
+    }
+
+    pub fn strike_keepers_beside(&mut self, rack: NodeSet) -> Check {
+        self.keepers_beside(rack).iter().try_for_each(|keeper| self.strike_keeper(keeper))
+    }
+
+    /// Either of two keepers can vouch. So an outage in normal operation may take one of them too.
+    pub fn perhaps_strike_one_of_two_keepers(&mut self) -> Check {
+        let useful = self.useful_keepers();
+        if useful.len() < 2 || !self.are_keepers_settled() || self.rng.bool() {
+            return Ok(());
+        }
+        self.tally.add("rack outages that took one of two keepers too", 1);
+        self.rng.subset(useful, 1).iter().try_for_each(|keeper| self.strike_keeper(keeper))
+    }
+
+    /// All but a bare majority stop. No write may then wait to age.
+    pub fn writes_stay_quick(&mut self) -> Check {
+        self.await_normal_operation()?;
+        let (setup, config) = (&self.setup, &self.setup.config);
+        let round = (setup.timing.message + setup.timing.sync) * 8 + setup.timing.job * 4 + millis(15);
+        // Otherwise a quick write could not be told from one that has aged.
+        if self.useful_keepers().is_empty() || round > config.fsync_window / 2 {
+            return Ok(());
+        }
+        let (limit, election) = (config.fsync_window * 3 / 4, config.election_timeout * 3);
+        let few = self.rng.subset(self.setup.everyone(), self.setup.majority());
+        let keeps_leader = self.leader().is_some_and(|leader| few.contains(leader));
+        note!(self, Story, "== only {few:?} and the keepers, who must be quick");
+        self.tally.add("checks that a bare majority is quick with keepers", 1);
+        for member in self.setup.everyone().except(few).iter() {
+            let kill = self.draw_kill();
+            self.kill(member, kill)?;
+        }
+        self.must_write_within(few, if keeps_leader { limit } else { limit + election })?;
+        for _ in 0..4 {
+            self.must_write_within(few, limit)?;
+            let pause = self.rng.up_to(Duration::from_secs(3));
+            self.run_quietly_for(pause)?;
+        }
+        self.everyone_resumes()?;
+        self.everything_is_repaired()
+    }
+
+    fn must_write_within(&mut self, group: NodeSet, limit: Duration) -> Check {
+        let start = self.now;
+        while self.clients.newest_acknowledged_write() < Some(start) {
+            require!(
+                self.now < start + limit,
+                "with keepers, no write took under {limit:?}: {}",
+                self.describe(group)
+            );
+            self.probe(group);
+            self.run_for(limit / 16)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,146 @@
+//! What each keeper has held and heard, and whether the voters can ask it.
+
+use super::{Observation, Oracle, Written, raw_disk};
+use crate::nodes::{NodeId, NodeSet, PerNode};
+use crate::setup::address;
+use caulk_consensus::{EntryId, Member, RunId, TermIndex};
+use caulk_node::Status;
+use std::time::Duration;
+
+/// What has happened to a keeper.
+#[derive(Clone, Default)]
+pub struct KeeperHistory {
+    /// The highest entry that it knew of when it was last seen.
+    pub end: EntryId,
+    /// The highest that this has ever been, and the racks that it has been in since.
+    reached: (TermIndex, Vec<Option<String>>),
+    highest_term: u32,
+    /// Since when it has run, on a working disk, and with a fair link to every voter.
+    pub at_hand_since: Option<Duration>,
+    /// When a fault last took something from its disk.
+    pub harmed_at: Option<Duration>,
+    run: Option<RunId>,
+    /// The leader has said that this run counts.
+    counts: bool,
+    /// For each voter: from when until when it was seen to have just one roster, which named this run.
+    named: PerNode<Option<(Duration, Duration)>>,
+}
+
+impl Oracle {
+    pub fn handle_keeper_step(
+        &mut self,
+        keeper: NodeId,
+        run: Option<RunId>,
+        seen: &Observation,
+        status: &Status,
+    ) {
+        let known = self.keepers.entry(keeper).or_default();
+        (known.end, known.counts) = (seen.end, status.counts);
+        if std::mem::replace(&mut known.run, run) != run {
+            known.named = PerNode::default();
+        }
+        known.highest_term = known.highest_term.max(status.term);
+        if seen.end.term_index() > known.reached.0 {
+            known.reached = (seen.end.term_index(), Vec::new());
+        }
+        if !known.reached.1.contains(&status.rack) {
+            known.reached.1.push(status.rack.clone());
+        }
+        if !status.damage.is_empty() || seen.sync_failed {
+            self.handle_keeper_harm(keeper);
+        }
+    }
+
+    /// A fault may have taken anything from its disk.
+    pub fn handle_keeper_harm(&mut self, keeper: NodeId) {
+        self.keepers.entry(keeper).or_default().harmed_at = Some(self.now);
+        self.kept.forgive(keeper);
+    }
+
+    /// The world says this before each step and after each kill, if it has keepers.
+    pub fn handle_keepers_at_hand(&mut self, at_hand: NodeSet, now: Duration) {
+        self.now = now;
+        for (&keeper, known) in &mut self.keepers {
+            known.at_hand_since = known.at_hand_since.or(Some(now)).filter(|_| at_hand.contains(keeper));
+        }
+        self.kept.handle_unproven(self.in_doubt(), now);
+    }
+
+    pub(super) fn note_rosters(&mut self, voter: NodeId, status: &Status) {
+        self.nodes[voter].on_keepers = status.on_keepers;
+        let is_current = status.rosters.len() == 1 && status.leader.is_some() && status.counts;
+        for (&keeper, known) in self.keepers.iter_mut().filter(|_| status.proven) {
+            let since = known.named[voter].map_or(self.now, |(since, _)| since);
+            known.named[voter] = (is_current && known.counts && named_by(status).contains(keeper))
+                .then_some((since, self.now));
+        }
+    }
+
+    /// Whether some voter said, when it was last seen, that too few keep up to do without keepers.
+    pub fn has_needed_keepers(&self) -> bool {
+        self.nodes.0.iter().any(|known| known.on_keepers)
+    }
+
+    /// The voters that have yet to recover.
+    pub(super) fn in_doubt(&self) -> NodeSet {
+        self.setup.everyone().filter(|node| self.nodes[node].unproven || self.nodes[node].recovering)
+    }
+
+    /// The keepers that have ever run, and pass a test.
+    pub(super) fn keepers_that(&self, test: impl Fn(&KeeperHistory) -> bool) -> NodeSet {
+        self.keepers.iter().filter(|(_, known)| test(known)).map(|(&keeper, _)| keeper).collect()
+    }
+
+    /// Those that any recovery must have heard, if it began after `time`.
+    pub(super) fn keepers_at_hand_since(&self, time: Duration) -> NodeSet {
+        let at_hand = self.keepers_that(|known| known.at_hand_since.is_some_and(|since| since <= time));
+        at_hand.filter(|keeper| {
+            let member = Member::at(&address(keeper));
+            self.possible_configurations()
+                .iter()
+                .all(|it| it.keeper(member).is_some() && it.voters().len() > 2)
+        })
+    }
+
+    /// Those that have had time to end a report of a loss.
+    pub(super) fn keepers_long_at_hand(&self) -> NodeSet {
+        self.keepers_at_hand_since(self.now.saturating_sub(self.setup.config.election_timeout * 3))
+    }
+
+    /// Whether every record that `voter`'s disk could show names a run that still answers.
+    pub(super) fn has_a_keeper_to_vouch(&self, voter: NodeId) -> bool {
+        let aged = self.setup.config.fsync_window * 5 / 4 + self.setup.config.election_timeout;
+        let is_named = |known: &KeeperHistory| known.named[voter].is_some_and(|(from, to)| from + aged <= to);
+        self.can_deny(voter)
+            && self.keepers_long_at_hand().iter().any(|keeper| is_named(&self.keepers[&keeper]))
+    }
+
+    /// Those on whose disks the entry lies, though they may have released it.
+    pub fn keepers_with(&self, entry: &Written) -> NodeSet {
+        self.keepers_that(|_| true).filter(|keeper| {
+            let mut is_there = false;
+            raw_disk::visit(self.host(keeper), |_, bytes| {
+                is_there |= memchr::memmem::find(bytes, &entry.bytes).is_some()
+            });
+            is_there
+        })
+    }
+
+    /// Those who may have acknowledged `entry`, and whom the outage of no rack would take together with all its `holders`.
+    pub(super) fn keepers_apart_from(&self, holders: NodeSet, entry: EntryId) -> NodeSet {
+        let is_apart =
+            |rack: &Option<String>| holders.iter().any(|holder| self.setup.rack_of(holder) != *rack);
+        self.keepers_that(|known| {
+            known.reached.0 >= entry.term_index() && known.reached.1.iter().any(is_apart)
+        })
+    }
+
+    pub(super) fn keepers_that_heard_of(&self, term: u32) -> NodeSet {
+        self.keepers_that(|known| known.highest_term >= term)
+    }
+}
+
+/// The keepers that a voter's newest roster names.
+pub fn named_by(voter: &Status) -> NodeSet {
+    voter.rosters.last().map(|roster| NodeSet::named(&roster.keepers)).unwrap_or_default()
+}

@@ -1,0 +1,159 @@
+//! The commits that rest on keepers, and what the cluster owes if the voters lose one.
+//!
+//! The rest of the oracle judges by the voters' disks alone. Keepers add no excuse for a lost write. They take some away, and add
+//! two reasons to refuse.
+
+use super::duties::must_age;
+use super::{Oracle, Written};
+use crate::nodes::{NodeId, NodeSet, PerNode};
+use crate::outcome::{Excuse, Stop};
+use caulk_consensus::{EntryId, Index};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+#[derive(Default)]
+pub struct KeptCommits {
+    /// Those that the voters alone could not yet have committed. The oldest is first.
+    resting: VecDeque<Resting>,
+    /// When the first was committed, of all since the voters last had one on enough disks.
+    since: Option<Duration>,
+    /// When each voter was last seen to need a recovery.
+    unproven_at: PerNode<Option<Duration>>,
+    /// When the voters' disks lost the last trace of a commit, and where each keeper's end then was.
+    traceless: (Duration, PerNode<EntryId>),
+}
+
+struct Resting {
+    entry: EntryId,
+    at: Duration,
+    /// For how long commits had then rested on keepers.
+    after: Duration,
+    /// Those who must still have it.
+    keepers: NodeSet,
+}
+
+impl KeptCommits {
+    pub fn forgive(&mut self, keeper: NodeId) {
+        self.resting.iter_mut().for_each(|resting| resting.keepers = resting.keepers.without(keeper));
+    }
+
+    pub fn handle_unproven(&mut self, voters: NodeSet, now: Duration) {
+        voters.iter().for_each(|voter| self.unproven_at[voter] = Some(now));
+    }
+}
+
+impl Oracle {
+    pub fn rests_on_keepers(&self) -> bool {
+        self.kept.since.is_some()
+    }
+
+    /// A leader has these `new` commits, or none. Returns whether keepers make up for the voters that lack them.
+    pub(super) fn note_kept_commits(&mut self, new: &[Rc<Written>], commit: EntryId, time: Duration) -> bool {
+        let aged = self.setup.config.fsync_window * 4 / 5;
+        while let Some(&Resting { entry, .. }) = self.kept.resting.front()
+            && (entry.index <= commit.index && self.duties.age(entry, time) >= aged
+                || !self.is_exposed(entry))
+        {
+            self.kept.resting.pop_front();
+        }
+        let (top, is_exposed) = (self.ledger.top(), self.is_exposed(self.ledger.top()));
+        let is_caught_up = new.first().is_some_and(|first| !self.is_exposed(first.parent));
+        self.kept.since = self.kept.since.filter(|_| is_exposed && !is_caught_up);
+        let is_enough = |&voters: &NodeSet| {
+            let holders = self.duties.as_far_as(voters, top);
+            let keepers = self.keepers_apart_from(holders, top);
+            !keepers.is_empty() && holders.len() + keepers.len() >= 4 && !self.setup.survives_all()
+        };
+        if new.is_empty() || !self.voter_sets.iter().any(is_enough) {
+            return false;
+        }
+        for entry in new {
+            if self.is_exposed(entry.id) && self.duties.age(entry.id, time) < aged {
+                let (at, keepers) = (self.now, self.keepers_with(entry));
+                let after = at - *self.kept.since.get_or_insert(at);
+                self.kept.resting.push_back(Resting { entry: entry.id, at, after, keepers });
+                self.tally.add("entries committed with keepers", 1);
+            }
+        }
+        // A keeper that has come to no harm must have what it acknowledged on its disk.
+        let is_harmed = !self.keepers_that(|it| it.harmed_at.is_some()).is_empty();
+        self.kept.resting.back().is_none_or(|last| is_harmed || !last.keepers.is_empty())
+    }
+
+    /// Whether the voters that may hold `entry` are too few to commit it at once, whichever set is in force.
+    fn is_exposed(&self, entry: EntryId) -> bool {
+        self.voter_sets.iter().all(|&voters| {
+            let holders = self.duties.as_far_as(voters, entry);
+            holders.len() < voters.majority() || must_age(&self.setup, voters, holders)
+        })
+    }
+
+    /// Whether a keeper that the voters can ask must still have `entry`.
+    pub(super) fn is_owed_by_a_keeper(&self, entry: EntryId) -> bool {
+        self.kept.resting.iter().find(|resting| resting.entry == entry).is_some_and(|resting| {
+            let at_hand = self.keepers_long_at_hand();
+            resting.keepers.iter().any(|keeper| at_hand.contains(keeper))
+        })
+    }
+
+    pub(super) fn note_what_keepers_know(&mut self) {
+        self.kept.traceless.0 = self.now;
+        self.keepers.iter().for_each(|(&keeper, known)| self.kept.traceless.1[keeper] = known.end);
+    }
+
+    /// The cluster has gone on without the commit at `index`, and by the voters' disks that has an `excuse`.
+    pub(super) fn weigh_excuse(&self, index: Index, excuse: Excuse) -> Stop {
+        let (lost, (lost_at, ends)) =
+            (self.ledger.committed(index).expect("it was committed").id, &self.kept.traceless);
+        let knowing = self.keepers_at_hand_since(*lost_at).filter(|keeper| {
+            self.leads_to(lost, ends[keeper])
+                && self.keepers[&keeper].harmed_at.is_none_or(|at| at < *lost_at)
+        });
+        if !knowing.is_empty() {
+            return Stop::Violation(format!(
+                "the committed {lost:?} is lost in silence, though {knowing:?} knew of it"
+            ));
+        }
+        // The slowest clock takes a ninth longer over W.
+        let window = self.setup.config.fsync_window * 5 / 4;
+        let mut young =
+            self.kept.resting.iter().filter(|it| it.entry.index >= index && *lost_at <= it.at + window);
+        match young.find(|resting| !self.looks_like_any_blackout(resting)) {
+            Some(Resting { entry, after, .. }) => Stop::Violation(format!(
+                "{entry:?} is lost in silence, and only keepers let it be committed, as they had for {after:?}"
+            )),
+            None => Stop::Excused(excuse),
+        }
+    }
+
+    /// K1: so many voters lost power that they could have dropped a commit of their own. And that came so soon after they began to
+    /// need keepers that no disk need show it.
+    fn looks_like_any_blackout(&self, resting: &Resting) -> bool {
+        let config = &self.setup.config;
+        let proven = self.setup.everyone().filter(|voter| self.kept.unproven_at[voter] < Some(resting.at));
+        resting.after <= config.fsync_window * 5 / 4 + config.heartbeat_interval * 3
+            && self.voter_sets.iter().any(|&voters| self.is_blackout(voters, proven))
+    }
+
+    /// What keepers add to the reasons to refuse, when no commit is gone.
+    pub(super) fn why_keepers_refuse(
+        &self,
+        voters: NodeSet,
+        is_gone: impl Fn(&Rc<Written>) -> bool,
+    ) -> Option<Excuse> {
+        let points_past_a_gap = |keeper: NodeId| {
+            let known = &self.keepers[&keeper];
+            let may_lack =
+                |entry: &Written| known.harmed_at.is_some() || !self.keepers_with(entry).contains(keeper);
+            known.end.term_index() > self.ledger.top().term_index()
+                && self.ledger.branch(known.end).any(|entry| is_gone(entry) && may_lack(entry))
+        };
+        if self.keepers_that(|_| true).iter().any(points_past_a_gap) {
+            return Some(Excuse::FinishedEntryGone);
+        }
+        let in_doubt = self.in_doubt();
+        let unvouched = voters.filter(|voter| in_doubt.contains(voter) && !self.has_a_keeper_to_vouch(voter));
+        (!self.keepers.is_empty() && unvouched.len() >= voters.majority()).then_some(Excuse::NoKeeperVouches)
+    }
+}

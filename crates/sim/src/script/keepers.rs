@@ -1,0 +1,61 @@
+//! The commands that are about keepers. Those that befall a machine take `k1` to `k3`, or `keepers`, as they do any node.
+
+use super::args::{Args, Result};
+use super::calls::refusal;
+use super::story::Story;
+use crate::dice::millis;
+use crate::liveness::RESUME_WITHIN;
+use crate::nodes::{NodeId, NodeSet};
+use crate::oracle::named_by;
+use caulk_consensus::Change;
+
+impl Story {
+    /// `add-keeper`, in a `rack`, or `remove-keeper`. A new one is started first, unless it stays `down`. With `unawaited`, the story goes
+    /// on while the change is under way.
+    pub fn change_keepers(&mut self, args: &Args) -> Result {
+        let keeper = args.node(NodeSet::default())?;
+        let change = if args.0.name == "add-keeper" {
+            self.relabel(keeper, args)?;
+            self.world.setup.keepers = self.world.setup.keepers.with(keeper);
+            self.world.start_keepers(NodeSet::default().with(keeper).filter(|_| !args.has("down")))?;
+            self.world.addition_of(keeper)
+        } else {
+            Change::RemoveKeeper(self.world.member(keeper))
+        };
+        let leader = self.world.leader().ok_or("no leader")?;
+        let id = self.world.change_keepers(change, leader);
+        if args.has("unawaited") {
+            return Ok(String::new());
+        }
+        self.await_answer(leader, id)?;
+        let answer = self.world.clients.answer(id).ok_or("no answer")?;
+        Ok(format!("{} {keeper:?}: {}", args.0.name, answer.as_ref().map_or_else(refusal, |_| "done".into())))
+    }
+
+    /// The keeper has that `rack` from its next start on.
+    pub fn relabel(&mut self, keeper: NodeId, args: &Args) -> Result<()> {
+        self.world.setup.keeper_racks.insert(keeper, args.get("rack").ok_or("in which rack?")?.parse()?);
+        Ok(())
+    }
+
+    /// Until the rosters name just the keepers that are of use, and no disk can forget that.
+    pub fn settle_keepers(&mut self) -> Result<()> {
+        let world = &mut self.world;
+        let end = world.now + RESUME_WITHIN;
+        while !world.are_keepers_settled() {
+            if world.now > end {
+                return Err(
+                    format!("the keepers never settle: {}", world.describe(world.setup.everyone())).into()
+                );
+            }
+            world.run_for(millis(100))?;
+        }
+        Ok(world.run_for(world.setup.config.fsync_window * 10 / 9)?)
+    }
+
+    /// As the leader sees them.
+    pub fn keepers(&self) -> Result {
+        let leader = self.world.leader().and_then(|leader| self.world.status(leader)).ok_or("no leader")?;
+        Ok(format!("keepers {:?}, of which {:?} count", self.world.listed_keepers(), named_by(leader)))
+    }
+}
