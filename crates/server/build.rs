@@ -3,11 +3,12 @@
 use prost::Message;
 use std::path::PathBuf;
 
-const FILES: [&str; 6] = [
+const FILES: [&str; 7] = [
     "etcd/rpc.proto",
     "etcd/v3election.proto",
     "etcd/v3lock.proto",
     "grpc/health.proto",
+    "caulk/keepers.proto",
     "caulk/log.proto",
     "caulk/upgrade.proto",
 ];

@@ -3,7 +3,7 @@
 use crate::Driver;
 use crate::waiting::{Retry, wait_for_writes};
 use anyhow::{Context, Result, anyhow, ensure};
-use caulk_node::{ClusterId, Configuration, Founding, FoundingError, Introduction, State, Status};
+use caulk_node::{ClusterId, Configuration, Founding, FoundingError, Introduction, Role, State, Status};
 use futures_util::future::{join_all, try_join_all};
 use std::fmt::Display;
 use std::time::Duration;
@@ -22,6 +22,14 @@ pub async fn init<D: Driver>(
     timeout: Duration,
 ) -> Result<Status> {
     let mut members = try_join_all(endpoints.iter().map(|url| meet(driver, url, timeout))).await?;
+    for (_, keeper) in Vec::from_iter(members.extract_if(.., |(_, status)| status.role == Role::Keeper)) {
+        ensure!(
+            members.iter().flat_map(|(_, status)| &status.members).all(|it| it.address != keeper.address),
+            "{} is a keeper, so take it out of the voters' --initial-cluster, and add it afterwards with `caulk keeper \
+             add`; nothing was changed",
+            keeper.name
+        );
+    }
     members.sort_by(|a, b| a.1.name.cmp(&b.1.name));
     check_complete(&members)?;
     // A member that is going to refuse does so before any other has been asked.
@@ -70,7 +78,7 @@ async fn meet<'a, D: Driver>(
 }
 
 fn check_complete(members: &[(impl Display, Status)]) -> Result<()> {
-    let (_, first) = members.first().context("no endpoints were given")?;
+    let (_, first) = members.first().context("no voter's endpoint was given")?;
     if let Some((_, status)) = members.iter().find(|(_, status)| status.commit_index > 0) {
         return Err(refusal(status, FoundingError::AlreadyFounded));
     }

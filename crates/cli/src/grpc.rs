@@ -8,6 +8,7 @@ use hyper_util::rt::TokioIo;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+use tonic::Code;
 use tonic::transport::{Channel, Endpoint};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -64,4 +65,9 @@ pub async fn connect_for_bulk(dial: &DialArgs, dials: Arc<AtomicU64>) -> Result<
     let connected = endpoint.connect_with_connector(connector).await;
     let channel = connected.map_err(|error| anyhow!("{}", anyhow::Error::from(error).root_cause()))?;
     Ok(Session::new(channel, dial.user.clone()))
+}
+
+/// Whether a call that failed so is worth repeating. tonic reports a broken connection with one of the last two codes.
+pub fn may_pass(error: &tonic::Status) -> bool {
+    [Code::Unavailable, Code::Unknown, Code::Cancelled].contains(&error.code())
 }

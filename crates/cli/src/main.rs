@@ -8,6 +8,7 @@ mod finalize;
 mod fleet;
 mod grpc;
 mod inspect;
+mod keeper;
 mod log;
 mod migrate;
 mod recover;
@@ -72,6 +73,9 @@ enum Command {
     Recover(recover::Recover),
     /// Move a member to a new machine. If this is interrupted, run it again
     Replace(replace::Replace),
+    /// Add or remove a keeper. With two, writes stay quick while a minority of the voters is down
+    #[command(subcommand)]
+    Keeper(keeper::Keeper),
     /// End an upgrade: have the cluster use the newer formats. After this there is no going back
     ///
     /// It changes nothing unless every member is running and supports them, and says which hold it up. It is safe to
@@ -178,6 +182,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Inspect(inspect) => return inspect.run(),
         Command::Recover(recover) => block_on(recover.run())?,
         Command::Replace(replace) => block_on(replace.run())?,
+        Command::Keeper(keeper) => block_on(keeper.run())?,
         Command::Finalize(finalize) => block_on(finalize.run())?,
         Command::Aside(aside) => return aside.run(),
         Command::Restore(args) => {

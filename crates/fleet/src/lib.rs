@@ -23,6 +23,14 @@ use std::fmt;
 /// Flags of `caulk serve`, without their dashes, and their values.
 pub type Settings = BTreeMap<String, String>;
 
+/// A write on fewer disks has to age, unless every voter has it (R13).
+const MACHINES_FOR_FULL_SPEED: usize = 4;
+
+/// Whether a cluster of so many `voters` commits at once while a majority of `up` of them run, and so many `keepers`.
+pub fn is_quick(voters: usize, up: usize, keepers: usize) -> bool {
+    up == voters || up + keepers >= MACHINES_FOR_FULL_SPEED
+}
+
 /// What only `caulk serve` knows about its settings. An error is in words for whoever wrote the value.
 pub trait Server {
     fn size(&self, text: &str) -> Result<u64, String>;

@@ -259,6 +259,13 @@ pub struct KeeperStatus {
     pub supported_versions: Option<Versions>,
 }
 
+impl KeeperStatus {
+    /// By a leader's word, it could stand in for a voter that stopped now.
+    pub fn is_ready(&self) -> bool {
+        self.counts && !self.leaving && self.answers == Some(true)
+    }
+}
+
 impl From<&KeeperInfo> for KeeperStatus {
     fn from(info: &KeeperInfo) -> KeeperStatus {
         let KeeperInfo { name, address, rack, is_leaving: leaving } = info.clone();

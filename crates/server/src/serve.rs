@@ -65,7 +65,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
         note.impose(&mut args)?;
     }
     let (config, roster) = (args.config()?, args.roster()?);
-    let auto_compaction = AutoCompaction::of(&args.storage)?;
+    let auto_compaction = AutoCompaction::of(&args.storage)?.filter(|_| !args.keeper);
     let [client_tls, peer_tls] = load_tls(&args)?;
     check_schemes(&args, &roster, client_tls.is_some(), peer_tls.is_some())?;
     let names = Names::new(hints.addresses.clone());
@@ -219,6 +219,7 @@ fn api_settings(args: &ServeArgs, tls: Vec<Arc<Tls>>) -> api::Settings {
         slow_after: args.logging.warning_unary_request_duration,
         tls,
         about: crate::about::About::new(args),
+        is_keeper: args.keeper,
         ..Default::default()
     }
 }

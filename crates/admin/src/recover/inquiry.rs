@@ -115,8 +115,12 @@ impl<'a, D: Driver> Inquiry<'a, D> {
                 {
                     return Err(error);
                 }
+                Err(error) if error.downcast_ref() == Some(&RecoverError::Keeper) => {}
                 Err(error) => silences.push(error),
             }
+        }
+        if replies.is_empty() && silences.is_empty() {
+            bail!(Reason::TooFew.because("only keepers answer; give the voters' endpoints".to_owned()));
         }
         if let ([], [first, ..]) = (&replies[..], &silences[..]) {
             bail!(Reason::TooFew.because(format!("no member answers: {first:#}")));

@@ -4,7 +4,7 @@ use super::calls::{Amendment, CallError, Listed, MemberCalls};
 use super::machines::check_machine;
 use super::newcomer::{Newcomer, check_for_rival, check_for_voter};
 use crate::Driver;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use caulk_node::{ChangeError, Role};
 use futures_util::future::join_all;
 use std::time::Duration;
@@ -222,7 +222,15 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
         tell: impl FnOnce(&News),
     ) -> Result<Round> {
         let Options { old: wanted, new: address, allow_shared_machine, .. } = self.options;
-        let old = old.with_context(|| format!("there is no member {wanted}; nothing was changed"))?;
+        let Some(old) = old else {
+            let status = self.driver.status(&self.endpoints[0], STATUS_TIMEOUT).await.unwrap_or_default();
+            ensure!(
+                status.keepers.iter().all(|it| ![&it.name, &it.address].contains(&wanted)),
+                "{wanted} is a keeper, which has nothing to copy; nothing was changed. Run `caulk keeper remove`, and then \
+                 `caulk keeper add`"
+            );
+            bail!("there is no member {wanted}; nothing was changed");
+        };
         if let Some(warning) = check_machine(address, old, members, *allow_shared_machine)? {
             tell(&News::Words(warning));
         }

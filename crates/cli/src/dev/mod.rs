@@ -5,9 +5,10 @@ mod process;
 mod supervisor;
 mod trial;
 
+use crate::keeper;
 use anyhow::{Context, Result, bail, ensure};
-use caulk_node::FoundingError;
-use caulk_server::dial::Dialer;
+use caulk_node::{FoundingError, MAX_KEEPERS};
+use caulk_server::dial::{DialArgs, Dialer};
 use caulk_server::process::StopSignals;
 use caulk_server::{Url, admin};
 use futures_util::future::{join_all, select_all};
@@ -27,14 +28,17 @@ pub struct Dev {
     /// 1, 3 or 5
     #[arg(long, value_name = "N", default_value = "5")]
     nodes: u16,
+    /// 0, 1 or 2. They take the ports after the nodes' [default: as --dir was made, or else 2 for 3 or 5 nodes]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(0..=MAX_KEEPERS as i64))]
+    keepers: Option<u16>,
     /// Where the nodes keep their data and write their logs
     #[arg(long, global = true, default_value = "caulk-dev")]
     dir: PathBuf,
     /// The first node's client port. Each node takes two ports, one for clients and one for peers
-    #[arg(long, default_value = "2379", value_parser = clap::value_parser!(u16).range(1..=65526))]
+    #[arg(long, default_value = "2379", value_parser = clap::value_parser!(u16).range(1..=65522))]
     port: u16,
     /// Run every member of this fleet file, with an address on loopback for each machine. Its lock goes into --dir
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "port"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "keepers", "port"])]
     fleet: Option<PathBuf>,
     #[command(subcommand)]
     order: Option<order::Order>,
@@ -57,10 +61,14 @@ impl Dev {
         }
     }
 
-    async fn run_cluster(self) -> Result<()> {
+    async fn run_cluster(mut self) -> Result<()> {
+        let founded = fs::read_to_string(self.record()).ok();
+        let as_founded =
+            (0..=MAX_KEEPERS as u16).find(|&it| founded == Some(flags_that_matter(self.nodes, it)));
+        self.keepers = self.keepers.or(as_founded);
         self.prepare()?;
         let mut signals = StopSignals::catch()?;
-        let mut nodes = (0..self.nodes).map(|node| self.start(node)).collect::<Result<Vec<_>>>()?;
+        let mut nodes = (0..self.processes()).map(|node| self.start(node)).collect::<Result<Vec<_>>>()?;
         let result = tokio::select! {
             result = self.attend(&mut nodes) => result,
             () = signals.next() => Ok(()),
@@ -72,15 +80,16 @@ impl Dev {
     fn prepare(&self) -> Result<()> {
         let dir = self.dir.display();
         ensure!(matches!(self.nodes, 1 | 3 | 5), "--nodes must be 1, 3 or 5");
+        ensure!(self.nodes > 1 || self.keepers() == 0, "--keepers needs 3 or 5 --nodes");
         // Otherwise whatever holds the port might be taken for one of these nodes.
-        for port in self.port..=self.peer_url(self.nodes - 1).port {
+        for port in self.port..=self.peer_url(self.processes() - 1).port {
             let free = std::net::TcpListener::bind(("127.0.0.1", port));
             free.with_context(|| format!("cannot listen on port {port}; choose another --port"))?;
         }
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {dir}"))?;
         if let Ok(founded) = fs::read_to_string(self.record()) {
             ensure!(
-                founded == self.flags_that_matter(),
+                founded == flags_that_matter(self.nodes, self.keepers()),
                 "{dir} holds a cluster made with {}",
                 founded.trim()
             );
@@ -93,8 +102,17 @@ impl Dev {
         self.dir.join("founded")
     }
 
-    fn flags_that_matter(&self) -> String {
-        format!("--nodes {}\n", self.nodes)
+    fn keepers(&self) -> u16 {
+        self.keepers.unwrap_or(if self.nodes > 1 { MAX_KEEPERS as u16 } else { 0 })
+    }
+
+    /// The keepers are numbered after the voters.
+    fn processes(&self) -> u16 {
+        self.nodes + self.keepers()
+    }
+
+    fn name(&self, node: u16) -> String {
+        node.checked_sub(self.nodes).map_or(format!("n{}", node + 1), |keeper| format!("k{}", keeper + 1))
     }
 
     fn client_url(&self, node: u16) -> Url {
@@ -110,9 +128,9 @@ impl Dev {
     }
 
     fn start(&self, node: u16) -> Result<Node> {
-        let name = name(node);
-        let members: Vec<_> =
-            (0..self.nodes).map(|n| format!("{}={}", self::name(n), self.peer_url(n))).collect();
+        let (name, is_keeper) = (self.name(node), node >= self.nodes);
+        let members = (0..self.nodes).chain(is_keeper.then_some(node));
+        let members: Vec<_> = members.map(|n| format!("{}={}", self.name(n), self.peer_url(n))).collect();
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", "--stop-with-parent", "--name", &name]);
         command.arg("--data-dir").arg(self.dir.join(&name));
@@ -120,6 +138,9 @@ impl Dev {
         command.arg("--run-dir").arg(self.dir.join("run"));
         command.args(["--listen-client-urls", &self.client_url(node).to_string()]);
         command.args(["--listen-peer-urls", &self.peer_url(node).to_string()]);
+        if self.keepers() > 0 {
+            command.arg(format!("--rack=r{}", node + 1)).args(is_keeper.then_some("--keeper"));
+        }
         command.args(["--initial-cluster", &members.join(",")]).args(&self.flags);
         Ok(Node {
             process: process::start(command, &self.log(&name))
@@ -156,7 +177,7 @@ impl Dev {
                 Err(error) if error.downcast_ref() != Some(&FoundingError::AlreadyFounded) => {
                     return Err(error);
                 }
-                _ => fs::write(self.record(), self.flags_that_matter())?,
+                _ => fs::write(self.record(), flags_that_matter(self.nodes, self.keepers()))?,
             }
         }
         let began = Instant::now();
@@ -165,6 +186,7 @@ impl Dev {
             if asked.iter().flatten().any(|status| status.takes_writes)
                 && asked.iter().all(|status| status.as_ref().is_ok_and(|status| status.leader.is_some()))
             {
+                join_all((self.nodes..self.processes()).map(|node| self.add_keeper(node, endpoints))).await;
                 return Ok(true);
             }
             tokio::time::sleep(Duration::from_millis(25)).await;
@@ -172,9 +194,20 @@ impl Dev {
         Ok(false)
     }
 
+    /// The cluster is of use without it, so a failure is only reported.
+    async fn add_keeper(&self, node: u16, endpoints: &[Url]) {
+        let dial =
+            DialArgs { endpoints: endpoints.to_vec(), cacert: None, cert: None, key: None, user: None };
+        let (name, url) = (self.name(node), self.peer_url(node));
+        let add = async { keeper::Run::begin(dial, START_TIMEOUT).await?.add(&name, &[url], |_| ()).await };
+        if let Err(error) = add.await {
+            _ = writeln!(stdout(), "warning: cannot add the keeper {name}: {error:#}");
+        }
+    }
+
     fn announce(&self, nodes: &[Node], endpoints: &[Url], takes_writes: bool) -> std::io::Result<()> {
         let mut out = stdout().lock();
-        for (Node { name, process }, url) in nodes.iter().zip(endpoints) {
+        for (Node { name, process }, url) in nodes.iter().zip((0..).map(|node| self.client_url(node))) {
             let pid = process.id().unwrap_or_default();
             writeln!(out, "{name}  {url}  pid {pid}  log {}", self.log(name).display())?;
         }
@@ -191,8 +224,12 @@ impl Dev {
     }
 }
 
-fn name(node: u16) -> String {
-    format!("n{}", node + 1)
+/// Without keepers, these are the words of 0.1.
+fn flags_that_matter(nodes: u16, keepers: u16) -> String {
+    match keepers {
+        0 => format!("--nodes {nodes}\n"),
+        _ => format!("--nodes {nodes} --keepers {keepers}\n"),
+    }
 }
 
 async fn next_exit(nodes: &mut Vec<Node>) -> (String, ExitStatus) {

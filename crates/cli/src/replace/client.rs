@@ -1,6 +1,6 @@
 //! Lists and changes the members over etcd's gRPC API.
 
-use crate::grpc::connect_to_any;
+use crate::grpc::{connect_to_any, may_pass};
 use crate::session::Session;
 use anyhow::Result;
 use caulk_admin::replace::{Amendment, CallError, Listed, MemberCalls};
@@ -8,7 +8,7 @@ use caulk_server::dial::{Dialer, Login};
 use caulk_server::proto::etcdserverpb::{self as pb, cluster_client::ClusterClient};
 use caulk_server::{Url, is_change_error};
 use std::time::Duration;
-use tonic::{Code, Response, Status};
+use tonic::{Response, Status};
 
 /// Longer than a node's own timeout for a request, so that this ends only a call whose node has gone silent.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -58,8 +58,7 @@ async fn answer<T>(call: impl Future<Output = Result<Response<T>, Status>>) -> R
 }
 
 fn meaning(status: Status) -> CallError {
-    // tonic reports a broken connection as one of the last two.
-    if [Code::Unavailable, Code::Unknown, Code::Cancelled].contains(&status.code()) {
+    if may_pass(&status) {
         return CallError::Unavailable;
     }
     let cause = CallError::EXPECTED.into_iter().find(|&cause| is_change_error(&status, cause));

@@ -29,6 +29,10 @@ pub enum Advice {
     BringBack {
         members: Vec<String>,
     },
+    /// The same for keepers, of which one may be enough.
+    BringBackKeepers {
+        keepers: Vec<String>,
+    },
     /// A blank node can answer in place of a member whose disk is gone. After a blackout it takes `caulk recover` too.
     StartBlank {
         addresses: Vec<String>,
@@ -117,6 +121,11 @@ impl fmt::Display for Advice {
                 )
             }
             Advice::BringBack { members } => write!(f, "Bring back {}, and delete nothing.", list(members)),
+            Advice::BringBackKeepers { keepers } => write!(
+                f,
+                "A keeper may hold the last writes, so bring back {} with the old data directory, and see that the voters reach it.",
+                keepers.join(" or ")
+            ),
             Advice::StartBlank { addresses } => write!(
                 f,
                 "If a disk or machine is gone for good, start a blank node in its place, at {}.",

@@ -4,7 +4,7 @@ use super::advice::Advice;
 use super::drift::{drift, is_renewal_overdue};
 use super::split::{leaves_out, rivals};
 use super::warning::{Warning, warnings};
-use super::{Answer, list};
+use super::{Answer, keepers, list};
 use caulk_node::{
     Damage, LoadProgress, Loss, LossCause, MemberKind, MemberStatus, OverloadCause, Role, SlowWrites,
     SlowWritesCause, State, Status,
@@ -124,7 +124,10 @@ impl Finding {
 }
 
 pub fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
-    let everyone = Heard(answers.iter().flat_map(|answer| &answer.status).collect());
+    let statuses = || answers.iter().flat_map(|answer| &answer.status);
+    let (keepers, everyone): (Vec<&Status>, _) =
+        statuses().partition(|node| keepers::is_keeper(node, statuses()));
+    let everyone = Heard(everyone);
     // What a removed node believes of the cluster is out of date.
     let (removed, members): (Vec<&Status>, _) = everyone.0.iter().partition(|node| everyone.is_removed(node));
     let heard = Heard(members);
@@ -135,6 +138,7 @@ pub fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
         advice.push(Advice::Wait { absent: heard.absent() });
     }
     let (waiting_for, warnings) = (heard.waiting_for(), warnings(&heard.0, heard.members(), &removed));
+    let of_keepers = heard.newest().map(|guide| keepers::warnings(guide, &answers)).unwrap_or_default();
     let words: Vec<_> = advice.iter().map(Advice::to_string).collect();
     let node = |Answer { endpoint, status }| NodeReport {
         endpoint: endpoint.to_string(),
@@ -150,7 +154,7 @@ pub fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
         advice,
         action: (!words.is_empty()).then(|| words.join(" ")),
         outlook: heard.0.iter().find(|node| node.takes_writes).copied().and_then(super::outlook),
-        warnings: [warnings, drift(&heard.0)].concat(),
+        warnings: [warnings, of_keepers, drift(&heard.0, &keepers)].concat(),
         waiting_for,
         nodes: answers.into_iter().map(node).collect(),
     }
@@ -345,6 +349,8 @@ impl Heard<'_> {
     fn refusing_writes(&self) -> Finding {
         let (absent, full, awaited) = (self.absent(), self.names(|node| node.disk_full), self.waiting_for());
         let needed: Vec<_> = awaited.iter().filter(|name| absent.contains(name)).cloned().collect();
+        let keepers = self.newest().into_iter().flat_map(|node| &node.keepers).map(|it| it.name.clone());
+        let keepers = Vec::from_iter(keepers.filter(|name| awaited.contains(name)));
         let absent_leader =
             self.0.iter().find_map(|node| node.leader.clone().filter(|name| absent.contains(name)));
         let votes = |member: &&MemberStatus| member.kind != MemberKind::Learner;
@@ -359,6 +365,9 @@ impl Heard<'_> {
             |condition, why: String| Finding::new(condition, format!("It takes no writes: {why}."));
         let mut finding = if !needed.is_empty() {
             self.waiting_for_absent("it waits for", needed)
+        } else if !keepers.is_empty() {
+            no_writes(Condition::Waiting, format!("it waits for its keepers, {}", list(&keepers)))
+                .advise(Advice::Recover)
         } else if let Some(leader) = absent_leader {
             let summary =
                 format!("{leader} is said to lead, but does not answer here, so writes cannot be confirmed.");
@@ -389,6 +398,9 @@ impl Heard<'_> {
         } else {
             Finding::new(Condition::Recovering, "It takes no writes yet, and is on its way back by itself.")
         };
+        if !keepers.is_empty() {
+            finding.advice.insert(0, Advice::BringBackKeepers { keepers });
+        }
         if !failing.is_empty() {
             finding.advice.insert(0, Advice::MendDisk { members: failing });
         }
@@ -430,10 +442,13 @@ impl Heard<'_> {
         self.0.iter().filter(|node| test(node)).map(|node| node.name.clone()).collect()
     }
 
-    /// As the leader has them, or else the node that is furthest on.
+    /// The leader, or else the node that is furthest on.
+    fn newest(&self) -> Option<&Status> {
+        self.0.iter().copied().max_by_key(|node| (node.takes_writes, node.commit_index))
+    }
+
     fn members(&self) -> &[MemberStatus] {
-        let newest = self.0.iter().max_by_key(|node| (node.takes_writes, node.commit_index));
-        newest.map_or(&[], |node| &node.members)
+        self.newest().map_or(&[], |node| &node.members)
     }
 
     /// The leader knows that before the node does.

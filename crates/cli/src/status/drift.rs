@@ -15,13 +15,15 @@ pub fn is_renewal_overdue(node: &Status) -> bool {
     expires_soon(node) && node.certificate.is_some_and(|life| life.left_s < life.whole_s / 4)
 }
 
-pub(super) fn drift(nodes: &[&Status]) -> Vec<Warning> {
+/// A keeper has no use for most settings, and is refused if it differs in the others.
+pub(super) fn drift(others: &[&Status], keepers: &[&Status]) -> Vec<Warning> {
+    let nodes = [others, keepers].concat();
     let members =
         Vec::from_iter(nodes.iter().filter(|node| expires_soon(node)).map(|node| node.name.clone()));
     let left_s = nodes.iter().filter_map(|node| Some(node.certificate?.left_s)).min();
     let expiry =
         left_s.filter(|_| !members.is_empty()).map(|left_s| Warning::CertificateExpires { members, left_s });
-    differences(nodes).into_iter().chain(expiry).collect()
+    differences(others).into_iter().chain(expiry).collect()
 }
 
 /// Only a warning, since members differ during every rolling change. An older program reports no settings.

@@ -4,7 +4,7 @@ use super::advice::Advice;
 use super::diagnosis::{Report, diagnose};
 use super::listing::Listed;
 use crate::asker::{Answer, Asker};
-use caulk_node::MemberStatus;
+use caulk_node::{KeeperStatus, MemberStatus, Role};
 use caulk_server::Url;
 use futures_util::future::join_all;
 use std::time::Duration;
@@ -28,19 +28,54 @@ pub async fn confirmed<T>(look: impl AsyncFn() -> T, report: fn(&T) -> &Report) 
 
 async fn look(asker: &Asker, cluster: &Listed) -> Report {
     let mut answers = join_all(cluster.endpoints.iter().map(|url| asker.status(url.clone()))).await;
-    let known = client_urls(asker, &answers).await;
+    let mut keepers = take_keepers(&mut answers);
+    if answers.iter().all(|answer| answer.status.is_err()) {
+        let members = keepers
+            .iter()
+            .flat_map(|answer| &answer.status)
+            .take(1)
+            .flat_map(|keeper| keeper.members.iter().filter(|member| member.address != keeper.address));
+        let urls = members.filter_map(|member| member.client_urls.first()?.parse().ok());
+        let urls = urls.filter(|url| answers.iter().all(|answer| answer.endpoint != *url));
+        answers.extend(join_all(urls.map(|url| asker.status(url))).await);
+    }
+    let (known, known_keepers) = (client_urls(asker, &answers).await, keeper_urls(&answers));
     let was_asked = |member: &MemberStatus, url: &Url| {
         let is_it = |answer: &Answer| answer.status.as_ref().is_ok_and(|it| it.address == member.address);
-        answers.iter().any(|answer| answer.endpoint == *url || is_it(answer))
+        answers.iter().chain(&keepers).any(|answer| answer.endpoint == *url || is_it(answer))
     };
-    let others = known.iter().filter(|(member, url)| lacks_some(&answers) && !was_asked(member, url));
+    let others = known.iter().filter(|_| lacks_some(&answers)).chain(&known_keepers);
+    let others = others.filter(|(member, url)| !was_asked(member, url));
     answers.extend(join_all(others.map(|(_, url)| asker.status(url.clone()))).await);
+    answers.append(&mut keepers);
     let mut report = diagnose(cluster.name.clone(), answers);
     for node in report.nodes.iter_mut().filter(|node| node.status.is_none()) {
-        let found = known.iter().find(|(_, url)| url.to_string() == node.endpoint);
+        let found = known.iter().chain(&known_keepers).find(|(_, url)| url.to_string() == node.endpoint);
         node.member = found.map(|(member, _)| member.name_or_address().to_owned());
     }
     report
+}
+
+/// Their endpoints must not pass for those of members.
+fn take_keepers(answers: &mut Vec<Answer>) -> Vec<Answer> {
+    let known = keeper_urls(answers);
+    let is_keeper = |answer: &mut Answer| match &answer.status {
+        Ok(status) => status.role == Role::Keeper,
+        Err(_) => known.iter().any(|(_, url)| *url == answer.endpoint),
+    };
+    answers.extract_if(.., is_keeper).collect()
+}
+
+/// Those of the node that is furthest on. A node knows a keeper's client URL only if it has reached it since its own start.
+fn keeper_urls(answers: &[Answer]) -> Vec<(MemberStatus, Url)> {
+    let heard = || answers.iter().flat_map(|answer| &answer.status).filter(|status| !status.removed);
+    let with_url = |KeeperStatus { name, address, .. }: KeeperStatus| {
+        let mut same = heard().flat_map(|status| &status.keepers).filter(|it| it.address == address);
+        let url = same.find_map(|it| it.client_urls.first()?.parse().ok())?;
+        Some((MemberStatus { name, address: address.clone(), ..MemberStatus::default() }, url))
+    };
+    let newest = heard().max_by_key(|status| (status.takes_writes, status.commit_index));
+    newest.into_iter().flat_map(|status| status.keepers.clone()).filter_map(with_url).collect()
 }
 
 /// Whether only some of the cluster's endpoints were given.

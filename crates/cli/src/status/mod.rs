@@ -3,6 +3,8 @@
 mod advice;
 mod diagnosis;
 pub mod drift;
+mod keeper_trouble;
+pub mod keepers;
 pub mod listing;
 pub mod look;
 pub mod render;

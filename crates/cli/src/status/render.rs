@@ -2,7 +2,7 @@
 
 use super::diagnosis::{Condition, NodeReport, Report};
 use super::warning::minutes;
-use caulk_node::{Damage, State, Status, Versions};
+use caulk_node::{Damage, Role, State, Status, Versions};
 use caulk_server::units::format_size;
 use std::fmt::Debug;
 
@@ -113,7 +113,9 @@ fn row(node: &NodeReport) -> [String; 9] {
     };
     let mut damage: Vec<_> = status.damage.iter().take(MAX_DAMAGE_SHOWN).map(describe).collect();
     match status.damage.len() {
-        0 => damage.push(if status.verified { "none" } else { "none found so far" }.into()),
+        0 => damage.push(
+            if status.verified || status.role == Role::Keeper { "none" } else { "none found so far" }.into(),
+        ),
         count if count > MAX_DAMAGE_SHOWN => damage.push(format!("{} more", count - MAX_DAMAGE_SHOWN)),
         _ => {}
     }

@@ -1,7 +1,8 @@
 //! Says beforehand which failure would make a cluster's writes slow (R13), and what would prevent that.
 
 use super::list;
-use caulk_node::{MemberKind, MemberStatus, Status};
+use caulk_fleet::is_quick;
+use caulk_node::{KeeperStatus, MemberKind, MemberStatus, Status};
 use std::collections::BTreeSet;
 
 /// `None` if there is nothing to foresee: writes never wait, or always do, or any failure stops them.
@@ -22,9 +23,27 @@ pub fn outlook(leader: &Status) -> Option<String> {
     let names =
         |members: &[&MemberStatus]| Vec::from_iter(members.iter().map(|it| it.name_or_address().to_owned()));
 
-    let mut cures = Vec::new();
-    let failure = if survives == "rack" && has_labels {
-        let rack = crowded?;
+    let spares_racks = survives == "rack" && has_labels;
+    if spares_racks && crowded.is_none() {
+        return None;
+    }
+    // A keeper is no help to a majority that may lose power with it.
+    let helps = |it: &&KeeperStatus| {
+        !it.leaving && it.rack.as_ref().is_some_and(|rack| inside(rack).len() <= count / 2)
+    };
+    let keepers = Vec::from_iter(leader.keepers.iter().filter(helps));
+    if voters.iter().all(|voter| voter.rack.is_some()) && is_quick(count, count - fewest_down, keepers.len())
+    {
+        return Some(with_keepers(&voters, &keepers, window));
+    }
+
+    let mut cures = vec![match leader.keepers.is_empty() {
+        true => "two keepers, on machines of their own (`caulk keeper add`)".to_owned(),
+        false => {
+            "two keepers that run, outside any rack with a majority, and a --rack on each voter".to_owned()
+        }
+    }];
+    let failure = if let Some(rack) = crowded.filter(|_| spares_racks) {
         cures.push("no majority in one rack".to_owned());
         format!("only {}, in rack {rack}, were up", list(&names(&inside(rack))))
     } else {
@@ -51,12 +70,41 @@ pub fn outlook(leader: &Status) -> Option<String> {
     ))
 }
 
+/// For `keepers` that are enough for any majority of the `voters`.
+fn with_keepers(voters: &[&MemberStatus], keepers: &[&KeeperStatus], window: &str) -> String {
+    let count = voters.len();
+    let slows = |rack: &&str| {
+        let is_outside = |other: &&Option<String>| other.as_deref() != Some(*rack);
+        let up = voters.iter().map(|it| &it.rack).filter(is_outside).count();
+        2 * up > count && !is_quick(count, up, keepers.iter().map(|it| &it.rack).filter(is_outside).count())
+    };
+    let racks = BTreeSet::from_iter(keepers.iter().filter_map(|keeper| keeper.rack.as_deref()).filter(slows));
+    let example = match Vec::from_iter(racks).join(" or ") {
+        racks if racks.is_empty() => String::new(),
+        racks => {
+            format!(", as with rack {racks}. To prevent that, move the keepers to a rack with fewer voters")
+        }
+    };
+    let names = Vec::from_iter(keepers.iter().map(|keeper| keeper.name.as_str()));
+    format!(
+        "Keepers keep writes quick with {} down. Each would take {window} if {} were down as well{example}.",
+        if count == 5 { "any two voters" } else { "any one voter" },
+        names.join(if count == 3 { " or " } else { " and " })
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Each letter is a voter's rack, and `-` is none.
+    /// Each letter is a voter's rack, and `-` is none. Those after a `+` are keepers'.
     fn of(racks: &str, survives: &str, window: &str) -> Option<String> {
+        let (racks, keepers) = racks.split_once('+').unwrap_or((racks, ""));
+        let keeper = |(number, rack): (u32, char)| KeeperStatus {
+            name: format!("k{number}"),
+            rack: (rack != '-').then(|| rack.into()),
+            ..KeeperStatus::default()
+        };
         let member = |(number, rack): (u32, char)| MemberStatus {
             name: format!("n{number}"),
             rack: (rack != '-').then(|| rack.into()),
@@ -65,6 +113,7 @@ mod tests {
         let settings = [("fsync-window", window), ("survive-power-loss-of", survives)];
         outlook(&Status {
             members: (1..).zip(racks.chars()).map(member).collect(),
+            keepers: (1..).zip(keepers.chars()).map(keeper).collect(),
             settings: settings.map(|(name, value)| (name.into(), value.into())).into(),
             ..Status::default()
         })
@@ -76,15 +125,45 @@ mod tests {
             (
                 "---",
                 "three",
-                "2s if any one voter were down, even for a restart. To prevent that, use five voters",
+                "2s if any one voter were down, even for a restart. To prevent that, use two keepers, on machines of their own (`caulk keeper add`); or five voters",
             ),
             ("---", "rack", "or a --rack on each member"),
             ("-----", "three", "if any two voters were down. To"),
-            ("aabbc", "three", "as with rack a or b. To prevent that, use --survive-power-loss-of rack"),
-            ("aaabc", "rack", "if only n1, n2 and n3, in rack a, were up. To prevent that, use no majority"),
+            (
+                "aabbc",
+                "three",
+                "as with rack a or b. To prevent that, use two keepers, on machines of their own (`caulk keeper add`); or --survive-power-loss-of rack",
+            ),
+            (
+                "aaabc",
+                "rack",
+                "if only n1, n2 and n3, in rack a, were up. To prevent that, use two keepers, on machines of their own (`caulk keeper add`); or no majority",
+            ),
+            (
+                "abc+d",
+                "three",
+                "any one voter were down, even for a restart. To prevent that, use two keepers that run",
+            ),
+            ("aabbc+--", "three", "if any two voters were down"),
+            ("aaabc+aa", "three", "if any two voters were down"),
+            ("aabb-+cd", "three", "if any two voters were down"),
         ] {
             let said = of(racks, survives, "2s").unwrap_or_default();
             assert!(said.contains(words) && said.contains("--fsync-window 0"), "{said}");
+        }
+    }
+
+    #[test]
+    fn with_keepers_it_names_what_must_fail_besides() {
+        for (racks, ending) in [
+            ("aabbc+cc", "any two voters down. Each would take 2s if k1 and k2 were down as well."),
+            ("aaabc+ab", "any two voters down. Each would take 2s if k2 were down as well."),
+            ("abc+dd", "any one voter down. Each would take 2s if k1 or k2 were down as well."),
+            ("aabbc+aa", "as with rack a. To prevent that, move the keepers to a rack with fewer voters."),
+            ("abc+ab", "as with rack a or b. To prevent that, move the keepers to a rack with fewer voters."),
+        ] {
+            let said = of(racks, "three", "2s").unwrap_or_default();
+            assert!(said.ends_with(ending), "{racks}: {said}");
         }
     }
 

@@ -1,5 +1,6 @@
 //! Risks in how a cluster is set up. Nothing is wrong yet, so they change neither its condition nor the exit code.
 
+use super::keeper_trouble::KeeperTrouble;
 use super::list;
 use caulk_node::{LONG_REVISION, MemberKind, MemberStatus, Status, Version};
 use serde::Serialize;
@@ -14,19 +15,55 @@ const EXPECTED_HISTORY_S: u64 = 300;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Warning {
-    NoRackLabel { members: Vec<String> },
-    CrowdedRack { rack: String, members: Vec<String> },
+    NoRackLabel {
+        members: Vec<String>,
+    },
+    CrowdedRack {
+        rack: String,
+        members: Vec<String>,
+    },
     FourVoters,
-    CertificateExpires { members: Vec<String>, left_s: i64 },
-    SettingDiffers { setting: String, values: BTreeMap<String, Vec<String>> },
+    Keeper {
+        keeper: String,
+        #[serde(flatten)]
+        trouble: KeeperTrouble,
+    },
+    CertificateExpires {
+        members: Vec<String>,
+        left_s: i64,
+    },
+    SettingDiffers {
+        setting: String,
+        values: BTreeMap<String, Vec<String>>,
+    },
     LongRevision,
-    ShortHistory { history_s: u64, retain_time_s: u64 },
-    RestartIsUnsafe { members: Vec<String> },
-    NoMemo { member: String, error: String },
-    CommitsSetAside { member: String, entries: u64 },
-    Link { members: Vec<String>, trouble: String },
-    Removed { nodes: Vec<String> },
-    UpgradeNotFinalized { from: Version, to: Version, held_up_by: Vec<String> },
+    ShortHistory {
+        history_s: u64,
+        retain_time_s: u64,
+    },
+    RestartIsUnsafe {
+        members: Vec<String>,
+    },
+    NoMemo {
+        member: String,
+        error: String,
+    },
+    CommitsSetAside {
+        member: String,
+        entries: u64,
+    },
+    Link {
+        members: Vec<String>,
+        trouble: String,
+    },
+    Removed {
+        nodes: Vec<String>,
+    },
+    UpgradeNotFinalized {
+        from: Version,
+        to: Version,
+        held_up_by: Vec<String>,
+    },
 }
 
 /// `nodes` are those that answered, apart from the `removed`. `members` are those that the cluster has on record.
@@ -139,6 +176,7 @@ impl fmt::Display for Warning {
                 let hours = left_s.max(&0) / 3600;
                 write!(f, "A certificate or authority of {} has only {hours} hours left.", list(members))
             }
+            Warning::Keeper { keeper, trouble } => f.write_str(&trouble.words(keeper)),
             Warning::FourVoters => write!(
                 f,
                 "There are four voters. With one away each write is slow, and with two writes stop. Add a fifth."

@@ -5,6 +5,7 @@
 
 mod address;
 mod children;
+mod keepers;
 mod members;
 mod network;
 mod node;
@@ -18,6 +19,7 @@ pub use node::{Node, Program, empty, status_at};
 use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{Role, State, Status};
+use keepers::FIRST_KEEPER;
 use network::Network;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -47,6 +49,8 @@ pub struct Options {
     pub args: Vec<String>,
     /// Each node's `--rack`. If empty, none has a label.
     pub racks: &'static [&'static str],
+    /// The `--rack` of each keeper. They need `racks`, and their numbers are [`Cluster::keepers`].
+    pub keepers: &'static [&'static str],
     /// Puts a proxy on each directed link between nodes, so that it can be cut or slowed.
     // Off because the proxies take time and descriptors; how much time was not measured. Turn it on for a test that
     // cuts or slows a link. See journal/silent-failures.md.
@@ -55,7 +59,7 @@ pub struct Options {
     pub spare_machines: usize,
     /// Where the cluster's own directory is made.
     pub parent: PathBuf,
-    /// One for each node, if nodes share machines with other clusters. If empty, each is its own machine.
+    /// One for each node and then each keeper, if they share machines with other clusters. If empty, each is its own machine.
     pub run_dirs: Vec<PathBuf>,
 }
 
@@ -66,6 +70,7 @@ impl Default for Options {
             program: Program::Caulk,
             args: Vec::new(),
             racks: &[],
+            keepers: &[],
             links: false,
             spare_machines: 0,
             parent: std::env::temp_dir(),
@@ -83,6 +88,7 @@ impl Options {
 /// Dropping it kills its nodes and removes its files. They stay after a panic or [`Cluster::keep`].
 pub struct Cluster {
     nodes: Vec<Node>,
+    keepers: Vec<Node>,
     network: Network,
     /// Client addresses for machines that are added later.
     spares: VecDeque<SocketAddr>,
@@ -98,12 +104,21 @@ impl Cluster {
         std::fs::create_dir_all(&options.parent)?;
         let dir = tempfile::Builder::new().prefix("caulk-").tempdir_in(&options.parent)?;
         let mut subnet = Subnet::claim()?;
-        let hosts = (0..options.nodes + options.spare_machines).map(|_| subnet.next_host());
+        let hosts =
+            (0..options.nodes + options.keepers.len() + options.spare_machines).map(|_| subnet.next_host());
         let spares: VecDeque<_> = hosts.collect::<Result<_>>()?;
         let linked: Vec<_> =
             spares.iter().filter(|_| options.links).map(|&host| node::peer_address(host)).collect();
         let network = Network::between(&linked, subnet.own_ip())?;
-        let mut cluster = Cluster { nodes: Vec::new(), network, spares, subnet, dir, memory: memory_dir()? };
+        let mut cluster = Cluster {
+            nodes: Vec::new(),
+            keepers: Vec::new(),
+            network,
+            spares,
+            subnet,
+            dir,
+            memory: memory_dir()?,
+        };
         for i in 0..options.nodes {
             let name = format!("n{}", i + 1);
             let mut node = cluster.new_machine(&name, |_| name.clone())?;
@@ -116,6 +131,12 @@ impl Cluster {
         }
         let peers = cluster.peers();
         cluster.nodes.iter_mut().for_each(|node| node.peers = peers.clone());
+        for (position, rack) in (options.nodes..).zip(options.keepers) {
+            let keeper = cluster.add_keeper_machine(rack)?;
+            if let Some(run_dir) = options.run_dirs.get(position) {
+                cluster[keeper].run_dir = run_dir.clone();
+            }
+        }
         Ok(cluster)
     }
 
@@ -136,22 +157,33 @@ impl Cluster {
         nodes.iter().map(|&i| self[i].peer_address).collect()
     }
 
-    /// A new cluster that runs and takes writes.
+    /// A new cluster that runs and takes writes, and whose keepers count.
     pub fn found(options: &Options) -> Result<Cluster> {
         let mut cluster = Cluster::new(options)?;
-        let founded = cluster.start(&cluster.all()).and_then(|()| cluster.init());
+        let founded = cluster.start(&cluster.everyone()).and_then(|()| cluster.init());
+        let founded = founded.and_then(|()| cluster.add_keepers(&cluster.keepers()));
         cluster.keep_on_error(founded).map(|()| cluster)
     }
 
     /// Runs `caulk init` once every node answers.
     pub fn init(&self) -> Result<()> {
         self.wait_for(&self.all(), "an answer", PROMISED_RECOVERY, |_| true)?;
-        let mut init = match &self[0].program {
+        self.administer(&["init"])
+    }
+
+    /// Runs a command of `caulk` on the members' endpoints.
+    fn administer(&self, words: &[&str]) -> Result<()> {
+        let mut command = match &self[0].program {
             Program::CaulkAt(path) => children::child_command(path, None)?,
             _ => program("caulk")?,
         };
-        let output = init.args(["init", "--endpoints", &self.endpoints().join(",")]).output()?;
-        ensure!(output.status.success(), "caulk init failed: {}", String::from_utf8_lossy(&output.stderr));
+        let output = command.args(words).args(["--endpoints", &self.endpoints().join(",")]).output()?;
+        ensure!(
+            output.status.success(),
+            "caulk {} failed: {}",
+            words.join(" "),
+            String::from_utf8_lossy(&output.stderr)
+        );
         Ok(())
     }
 
@@ -167,9 +199,9 @@ impl Cluster {
         self.nodes.iter().map(Node::endpoint).collect()
     }
 
-    /// Of the nodes that run.
+    /// Of the nodes and keepers that run.
     pub fn pids(&self) -> Vec<u32> {
-        self.nodes.iter().filter_map(Node::pid).collect()
+        self.nodes.iter().chain(&self.keepers).filter_map(Node::pid).collect()
     }
 
     pub fn dir(&self) -> &Path {
@@ -268,7 +300,7 @@ impl Cluster {
 
     /// Governs the links both ways between these nodes and all the others.
     pub fn set_border(&self, nodes: &[usize], link: Link) {
-        let others = self.all_but(nodes);
+        let others = Vec::from_iter(self.everyone().into_iter().filter(|i| !nodes.contains(i)));
         self.set_links(nodes, &others, link);
         self.set_links(&others, nodes, link);
     }
@@ -312,8 +344,8 @@ impl Cluster {
 
     /// Stops every node, and has `caulk inspect` look at its files.
     pub fn stop_and_inspect(&mut self) -> Result<()> {
-        self.nodes.iter_mut().try_for_each(Node::check_alive)?;
-        for node in &mut self.nodes {
+        self.nodes.iter_mut().chain(&mut self.keepers).try_for_each(Node::check_alive)?;
+        for node in self.nodes.iter_mut().chain(&mut self.keepers) {
             node.stop().with_context(|| format!("{} did not stop when asked to", node.name))?;
         }
         self.nodes.iter().try_for_each(Node::inspect)
@@ -338,7 +370,7 @@ impl Cluster {
 
     /// A line for each node, for the message of a failure.
     pub fn describe(&self) -> String {
-        self.nodes.iter().map(Node::describe).collect::<Vec<_>>().join("\n")
+        self.nodes.iter().chain(&self.keepers).map(Node::describe).collect::<Vec<_>>().join("\n")
     }
 }
 
@@ -368,13 +400,13 @@ impl Index<usize> for Cluster {
     type Output = Node;
 
     fn index(&self, i: usize) -> &Node {
-        &self.nodes[i]
+        if i < FIRST_KEEPER { &self.nodes[i] } else { &self.keepers[i - FIRST_KEEPER] }
     }
 }
 
 impl IndexMut<usize> for Cluster {
     fn index_mut(&mut self, i: usize) -> &mut Node {
-        &mut self.nodes[i]
+        if i < FIRST_KEEPER { &mut self.nodes[i] } else { &mut self.keepers[i - FIRST_KEEPER] }
     }
 }
 
@@ -384,6 +416,6 @@ impl Drop for Cluster {
             eprintln!("{}", self.describe());
             eprintln!("the cluster's logs and data are kept in {}", self.keep().display());
         }
-        self.crash(&self.all());
+        self.crash(&self.everyone());
     }
 }

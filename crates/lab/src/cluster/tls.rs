@@ -13,7 +13,7 @@ pub fn secure(cluster: &mut Cluster) -> Result<()> {
     authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
     // etcd also checks the address that a peer's connection comes from.
-    let hosts = cluster.all().into_iter().map(|i| cluster[i].client_address.ip().to_string());
+    let hosts = cluster.everyone().into_iter().map(|i| cluster[i].client_address.ip().to_string());
     let mut subject = CertificateParams::new(hosts.chain(["127.0.0.1".into()]).collect::<Vec<_>>())?;
     subject.distinguished_name.push(DnType::CommonName, "root");
     let key = KeyPair::generate()?;
@@ -27,7 +27,7 @@ pub fn secure(cluster: &mut Cluster) -> Result<()> {
         fs::write(&path, pem)?;
         flags.extend(["", "peer-"].map(|port| format!("--{port}{name}-file={}", path.display())));
     }
-    for i in cluster.all() {
+    for i in cluster.everyone() {
         cluster[i].scheme = "https";
         cluster[i].args.extend(flags.clone());
     }

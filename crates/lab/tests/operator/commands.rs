@@ -140,10 +140,10 @@ fn completions_know_the_flags() -> Result<()> {
     Ok(())
 }
 
-/// Ten in a row, below those that the kernel hands out and those that the harness uses.
+/// Fourteen in a row, below those that the kernel hands out and those that the harness uses.
 fn free_ports() -> u16 {
-    let free = |&first: &u16| (first..first + 10).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-    std::iter::repeat_with(|| fastrand::u16(10_000..19_990)).find(free).expect("the search is endless")
+    let free = |&first: &u16| (first..first + 14).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    std::iter::repeat_with(|| fastrand::u16(10_000..19_980)).find(free).expect("the search is endless")
 }
 
 fn dev(dir: &Path, port: u16) -> Result<Running> {

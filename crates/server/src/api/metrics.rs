@@ -18,9 +18,15 @@ pub async fn render(transports: &Transports) -> String {
     let handle = &transports.backend.handle;
     let status = handle.status().await;
     let mut page = Page::default();
-    etcd(&mut page, &status);
-    condition(&mut page, &status);
-    progress(&mut page, &status);
+    if status.role == Role::Keeper {
+        keeper(&mut page, &status);
+    } else {
+        etcd(&mut page, &status);
+        condition(&mut page, &status);
+        progress(&mut page, &status);
+        others(&mut page, &status);
+    }
+    any_node(&mut page, &status);
     machine(&mut page, handle.metrics());
     peers(&mut page, handle.metrics(), status.cluster_id);
     calls(&mut page, &transports.calls);
@@ -52,7 +58,7 @@ fn etcd(page: &mut Page, status: &Status) {
 }
 
 #[rustfmt::skip]
-fn condition(page: &mut Page, status: &Status) {
+fn any_node(page: &mut Page, status: &Status) {
     use State::*;
     page.family("caulk_build_info", "caulk's own version.");
     page.sample(concat!(r#"version=""#, env!("CARGO_PKG_VERSION"), '"'), 1);
@@ -64,6 +70,40 @@ fn condition(page: &mut Page, status: &Status) {
         page.sample(&format!(r#"state="{state:?}""#).to_lowercase(), u8::from(status.state == state));
     }
     page.flag("caulk_takes_writes", "Whether this node leads and could commit a write now.", status.takes_writes);
+    page.flag("caulk_disk_full", "Whether the disk has no room for writes.", status.disk_full);
+    page.one("caulk_damage", "Stretches of known, unrepaired damage.", status.damage.len());
+    page.one("caulk_term", "The current term.", status.term);
+    page.flag("caulk_is_keeper", "Whether this node is a keeper.", status.role == Role::Keeper);
+}
+
+fn keeper(page: &mut Page, status: &Status) {
+    page.one(
+        "caulk_kept_bytes",
+        "The entries that this keeper holds until they have aged.",
+        status.log_bytes,
+    );
+}
+
+fn others(page: &mut Page, status: &Status) {
+    page.one("caulk_keepers", "Keepers on record.", status.keepers.len());
+    page.family(
+        "caulk_keeper_counts",
+        "On the leader: whether a majority could commit with that keeper now.",
+    );
+    for keeper in status.keepers.iter().filter(|_| status.role == Role::Leader) {
+        let labels = format!(r#"keeper="{}",{}"#, escape(&keeper.name), target(&keeper.client_urls));
+        page.sample(&labels, u8::from(keeper.is_ready()));
+    }
+}
+
+/// What Prometheus calls a node's `instance`, if it scrapes its client port.
+fn target(client_urls: &[String]) -> String {
+    let url = client_urls.first().and_then(|url| url.split_once("://"));
+    format!(r#"target="{}""#, escape(url.map_or("", |(_, authority)| authority)))
+}
+
+#[rustfmt::skip]
+fn condition(page: &mut Page, status: &Status) {
     let slow = status.slow_writes.filter(|slow| slow.cause != caulk_node::SlowWritesCause::Setting);
     page.flag("caulk_slow_writes", "Whether this node leads, and writes wait out --fsync-window for want of members.", slow.is_some());
     page.flag("caulk_proven", "Whether the node is shown to hold all that it promised.", status.proven);
@@ -72,17 +112,14 @@ fn condition(page: &mut Page, status: &Status) {
     let left = status.loading.map_or(0, |loading| loading.total_bytes - loading.read_bytes);
     page.one("caulk_loading_bytes", "What is left to read before the state is in memory.", left);
     page.flag("caulk_loaded", "Whether the key-value state is in memory.", status.loaded);
-    page.flag("caulk_disk_full", "Whether the disk has no room for writes.", status.disk_full);
     page.flag("caulk_overloaded", "Whether clients were lately turned away for lack of room.", !status.overloads.is_empty());
     page.flag("caulk_loss", "Whether a loss is proven or cannot be ruled out.", status.loss.is_some());
     page.flag("caulk_loss_certain", "Whether it is proven.", status.loss.as_ref().is_some_and(|loss| loss.certain));
-    page.one("caulk_damage", "Stretches of known, unrepaired damage.", status.damage.len());
     page.one("caulk_lacking_bytes", "What repair or recovery has still to fetch.", status.lacking_bytes);
     page.one("caulk_waiting_for_members", "Members without whom there is no going on.", status.waiting_for.len());
     page.one("caulk_permits", "Trios that this node may have acted in without a fourth voter.", status.permits.len());
     page.one("caulk_voters", "Members that vote.", status.members.iter().filter(|member| member.kind != MemberKind::Learner).count());
     page.flag("caulk_counts", "Whether this node counts in quorums.", status.counts);
-    page.one("caulk_term", "The current term.", status.term);
 }
 
 #[rustfmt::skip]

@@ -1,12 +1,12 @@
 //! The pages that people and supervisors ask for: `/status`, `/version`, `/health`, `/livez`, `/readyz`.
 
 use super::services::cluster::alarms;
-use super::services::{Backend, ETCD_MINOR_VERSION, ETCD_VERSION};
+use super::services::{Backend, ETCD_MINOR_VERSION, ETCD_VERSION, errors};
 use super::transport::{Body, Settings, json, text};
 use crate::proto::etcdserverpb::AlarmType;
 use bytes::Bytes;
-use caulk_node::State;
 use caulk_node::kv::{Command, Keys, Op, Range};
+use caulk_node::{Role, State};
 use http::{Response, StatusCode, Uri};
 use serde_json::json;
 use std::time::Duration;
@@ -31,13 +31,16 @@ pub async fn serve(backend: &Backend, settings: &Settings, uri: &Uri) -> Respons
             });
             json(StatusCode::OK, &versions)
         }
-        ("health", None) => match health(backend, query).await {
+        ("health", None) => match health(backend, settings, query).await {
             Ok(()) => json(StatusCode::OK, &json!({"health": "true", "reason": ""})),
             Err(reason) => {
                 json(StatusCode::SERVICE_UNAVAILABLE, &json!({"health": "false", "reason": reason}))
             }
         },
         ("livez", only) => probe(backend, &LIVENESS, only, query).await,
+        ("readyz", Some("keeper")) if settings.is_keeper => probe(backend, &KEEPING, None, query).await,
+        // A balancer must never send clients here, whatever checks it excludes.
+        ("readyz", _) if settings.is_keeper => serves_no_keys(),
         ("readyz", only) => probe(backend, &READINESS, only, query).await,
         _ => not_found(),
     }
@@ -51,7 +54,9 @@ pub async fn options(backend: &Backend, settings: &Settings, uri: &Uri) -> Respo
         return page;
     }
     let known = backend.handle.header_info();
-    if !known.has_leader && known.revision.is_none() {
+    if settings.is_keeper {
+        serves_no_keys()
+    } else if !known.has_leader && known.revision.is_none() {
         text(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up with a leader since it started\n")
     } else if backend.handle.status().await.removed {
         text(StatusCode::SERVICE_UNAVAILABLE, "this node is no longer a member\n")
@@ -60,7 +65,10 @@ pub async fn options(backend: &Backend, settings: &Settings, uri: &Uri) -> Respo
     }
 }
 
-async fn health(backend: &Backend, query: Query<'_>) -> Result<(), String> {
+async fn health(backend: &Backend, settings: &Settings, query: Query<'_>) -> Result<(), String> {
+    if settings.is_keeper {
+        return Err(errors::keeper().message().to_owned());
+    }
     let mut alarms = alarms(&backend.handle.status().await).map(|alarm| alarm.as_str_name());
     if let Some(alarm) = alarms.find(|alarm| !query.has("exclude", alarm)) {
         return Err(format!("ALARM {alarm}"));
@@ -87,6 +95,7 @@ enum Check {
 
 /// Restarting a node never helps it to recover or repair, so it is alive in every state.
 const LIVENESS: [(&str, Check); 1] = [("process", Check::Running)];
+const KEEPING: [(&str, Check); 1] = [("keeper", Check::Counts)];
 const READINESS: [(&str, Check); 4] = [
     ("data_corruption", Check::NoLoss),
     ("serializable_read", Check::Read { serializable: true }),
@@ -102,7 +111,9 @@ impl Check {
                 status if status.state != State::Serving || !status.counts => {
                     Err(format!("it does not count in quorums yet: {}", status.detail))
                 }
-                status if !status.loaded => Err("it is loading its keys".to_owned()),
+                status if !status.loaded && status.role != Role::Keeper => {
+                    Err("it is loading its keys".to_owned())
+                }
                 _ => Ok(()),
             },
             Check::NoLoss => {
@@ -155,6 +166,10 @@ async fn read(backend: &Backend, serializable: bool) -> Result<(), String> {
     let response =
         tokio::time::timeout(patience, node.run_as(Command::Op(Op::Range(range)), serializable)).await;
     response.map_err(|_| NO_LEADER)?.map(drop).map_err(|error| error.message().to_owned())
+}
+
+fn serves_no_keys() -> Response<Body> {
+    text(StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", errors::keeper().message()))
 }
 
 fn not_found() -> Response<Body> {

@@ -174,6 +174,7 @@ impl Handle {
         let seed = |(name, address)| MemberStatus { name, address, ..MemberStatus::default() };
         let status = Status {
             name: roster.name.clone(),
+            role: if roster.is_keeper { caulk_node::Role::Keeper } else { caulk_node::Role::Follower },
             members: roster.seeds().into_iter().map(seed).collect(),
             address: roster.address.to_string(),
             detail: "Starting: it is reading and verifying its disk.".into(),
@@ -269,6 +270,9 @@ impl Handle {
         }
         for member in &mut status.members {
             member.client_urls = self.client_urls(Member::at(&member.address));
+        }
+        for keeper in &mut status.keepers {
+            keeper.client_urls = self.client_urls(Member::at(&keeper.address));
         }
         status.overloads = self.0.refusals.overloads();
         if let Some(stall) = self.stall() {

@@ -35,7 +35,7 @@ use crate::net::{Names, Port, Stream};
 use crate::restoring::Restoring;
 use crate::settings::Url;
 use bytes::Bytes;
-use caulk_node::{Caller, Configuration, Link, Member, Outgoing, SealedCard, State, Status};
+use caulk_node::{Caller, Configuration, Link, Member, Outgoing, Role, SealedCard, State, Status};
 use handshake::{Lane, Refusal};
 use removal::Removal;
 use state::{Peer, how_it_ended};
@@ -180,7 +180,9 @@ impl Links {
             }
             (_, known) => {
                 let namesake = known.iter().flat_map(|known| known.members()).find(|info| info.name == name);
-                let name_is_at = namesake.map(|info| info.address.clone());
+                let keeper = known.iter().flat_map(|known| known.keepers()).find(|info| info.name == name);
+                let name_is_at =
+                    namesake.map(|info| &info.address).or(keeper.map(|info| &info.address)).cloned();
                 Err(Refusal::NotAMember { name_is_at, log_end: self.log_end.get() })
             }
         }
@@ -194,7 +196,7 @@ impl Links {
         let is_taken_back =
             self.configuration.borrow().as_ref().is_some_and(|known| known.has_taken_back(me));
         let is_listed = (self.configuration.borrow().iter())
-            .any(|known| known.members().iter().any(|info| info.address == status.address));
+            .any(|known| known.addresses().any(|address| *address == status.address));
         self.removal.weigh_denials(status, is_listed);
         let is_removed = self.removal.review(status, is_taken_back);
         if self.restoring.get().is_some_and(|restoring| restoring.explain(status)) {
@@ -216,9 +218,12 @@ impl Links {
                 return status.report_misplaced(&expected.escape_debug().to_string());
             }
             status.detail = format!("its peers have no member at {address}");
-            status.misplaced = Some(format!(
-                "If {name} is a new member, run `etcdctl member add {name} --peer-urls {address}`."
-            ));
+            let (kind, command) = match status.role {
+                Role::Keeper => ("keeper", "caulk keeper add"),
+                _ => ("member", "etcdctl member add"),
+            };
+            status.misplaced =
+                Some(format!("If {name} is a new {kind}, run `{command} {name} --peer-urls {address}`."));
         } else if peers.values().any(|peer| peer.unanswered_for() > TIMEOUT) {
             status.detail = format!("it reaches its peers, but their calls to {address} do not arrive");
             status.misplaced = Some(format!(
@@ -248,9 +253,10 @@ impl Links {
         if was_up != (link == Link::Up) {
             let configuration = self.configuration.borrow();
             let info = configuration.as_ref().and_then(|known| known.get(peer.member));
+            let keeper = configuration.as_ref().and_then(|known| known.keeper(peer.member));
+            let on_record = info.map(|info| &info.name).or(keeper.map(|info| &info.name));
             let seed = self.handshaker.roster.members.iter().find(|(_, url)| *url == peer.url);
-            let name =
-                info.map(|info| &info.name).or(seed.map(|(name, _)| name)).filter(|name| !name.is_empty());
+            let name = on_record.or(seed.map(|(name, _)| name)).filter(|name| !name.is_empty());
             let name = name.cloned().unwrap_or_else(|| peer.url.to_string());
             tracing::info!("the link to {name} is {}", if was_up { "down" } else { "up" });
         }

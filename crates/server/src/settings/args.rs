@@ -27,6 +27,12 @@ pub struct ServeArgs {
     // measured under the present rules. See journal/racks.md and journal/bugs/l01-three-disks-drop-a-write.md.
     #[arg(long, value_name = "NAME")]
     pub rack: Option<String>,
+    /// Run a keeper: it holds only the last few seconds of writes, so that they stay quick while voters are down. It
+    /// needs --rack, and `caulk keeper add`
+    // With two keepers, a write on a bare majority of voters does not wait out --fsync-window. Off because a cluster is
+    // founded by its voters. Give it on two more machines. See journal/keepers-for-operators.md.
+    #[arg(long)]
+    pub keeper: bool,
     /// A YAML file of settings, as etcd reads it
     #[arg(long, value_name = "FILE")]
     pub config_file: Option<PathBuf>,

@@ -20,12 +20,12 @@ pub use url::Url;
 
 use anyhow::{Context, Result, ensure};
 use caulk_node::storage::Membership;
-use caulk_node::{Config, MAX_MEMBERS};
+use caulk_node::{Config, MAX_KEEPERS, MAX_MEMBERS};
 use std::path::PathBuf;
 use std::time::Duration;
 
 /// A name is kept in the metadata and sent in every handshake.
-const MAX_NAME_BYTES: usize = 128;
+pub(crate) const MAX_NAME_BYTES: usize = 128;
 const DEFAULT_TOKEN: &str = "etcd-cluster";
 const LONGEST_PROMPT_WINDOW: Duration = Duration::from_secs(5);
 
@@ -50,6 +50,7 @@ pub(crate) struct Roster {
     pub fsync_window: Duration,
     pub survives: caulk_node::Outage,
     pub init_if_blank: bool,
+    pub is_keeper: bool,
 }
 
 impl Roster {
@@ -110,9 +111,17 @@ impl ServeArgs {
         }
         let rack_fits = |rack: &String| (1..=MAX_NAME_BYTES).contains(&rack.len());
         ensure!(self.rack.iter().all(rack_fits), "--rack has 1 to {MAX_NAME_BYTES} bytes");
+        ensure!(
+            !self.keeper || self.rack.is_some(),
+            "--keeper needs --rack: a keeper helps only voters that do not all lose power with it"
+        );
+        ensure!(
+            !self.keeper || roster.members.len() > 1,
+            "--keeper needs an --initial-cluster that lists the voters and itself"
+        );
         Ok(Config {
-            lists_existing_cluster: !self.addresses.initial_cluster.is_empty()
-                && self.addresses.initial_cluster_state.as_deref() == Some("existing"),
+            is_keeper: self.keeper,
+            lists_existing_cluster: !self.addresses.initial_cluster.is_empty() && self.joins_a_cluster(),
             rack: self.rack.clone(),
             fsync_window: storage.fsync_window,
             survives: storage.survive_power_loss_of,
@@ -137,6 +146,10 @@ impl ServeArgs {
             watch_progress_interval: tuning.watch_progress_notify_interval.max(Duration::from_millis(100)),
             ..Config::new(roster.name.clone(), roster.address.to_string(), roster.seeds())
         })
+    }
+
+    fn joins_a_cluster(&self) -> bool {
+        self.keeper || self.addresses.initial_cluster_state.as_deref() == Some("existing")
     }
 
     /// `token` is the one that this member last ran with.
@@ -182,7 +195,7 @@ impl ServeArgs {
         let members = Vec::from_iter(listed.iter().map(choose));
         let size = members.len();
         ensure!(
-            size <= MAX_MEMBERS,
+            size <= MAX_MEMBERS + if self.keeper { MAX_KEEPERS } else { 0 },
             "--initial-cluster names {size} members; a cluster has at most {MAX_MEMBERS}"
         );
         let me = members.iter().position(|(member, _)| member == name);
@@ -198,7 +211,7 @@ impl ServeArgs {
             [] => &addresses.listen_client_urls,
             urls => urls,
         };
-        let is_existing = addresses.initial_cluster_state.as_deref() == Some("existing");
+        let is_existing = self.joins_a_cluster();
         Ok(Roster {
             name: name.clone(),
             address: members[me].1.clone(),
@@ -210,6 +223,7 @@ impl ServeArgs {
             fsync_window: self.storage.fsync_window,
             survives: self.storage.survive_power_loss_of,
             init_if_blank: addresses.init_if_blank && !is_existing,
+            is_keeper: self.keeper,
             members,
             listed,
             record: self.record.clone(),
@@ -265,6 +279,8 @@ pub(crate) mod tests {
             ("--name a --initial-cluster a=h:1,=h:2,=h:3,=h:4,=h:5,=h:6,=h:7,=h:8,=h:9", "names 9 members"),
             ("--name z --initial-cluster a=h:1", "--name z is not in"),
             ("--name a --initial-cluster a=h:1,b=h:1,c=h:3", "two members the address"),
+            ("--keeper --name k --initial-cluster k=h:1,a=h:2", "--keeper needs --rack"),
+            ("--keeper --rack r", "lists the voters and itself"),
             ("--election-timeout 200", "five times"),
             ("--segment-bytes 12", "--segment-bytes must be"),
         ] {

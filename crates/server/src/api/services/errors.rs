@@ -33,6 +33,11 @@ pub fn status(error: Error) -> Status {
     etcd(code, error)
 }
 
+/// A keeper's answer to any call. The code sends a client on to its next endpoint.
+pub fn keeper() -> Status {
+    Status::unavailable("caulk: this node is a keeper, and serves no keys; call a voter")
+}
+
 /// For a program that changes members: whether a node's answer is this refusal.
 pub fn is_change_error(answer: &Status, error: ChangeError) -> bool {
     answer.message() == members(error).message()

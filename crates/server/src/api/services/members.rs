@@ -101,8 +101,12 @@ async fn look_up(backend: &Backend, id: u64) -> Answer<(Vec<MemberStatus>, Strin
 }
 
 async fn ask(backend: &Backend, request: Request) -> Answer<Vec<MemberStatus>> {
-    let Reply::Members(configuration) = backend.request(request).await? else { return Err(mismatch()) };
-    Ok(statuses(&configuration))
+    Ok(statuses(&*configuration_in(backend.request(request).await?)?))
+}
+
+pub(super) fn configuration_in(reply: Reply) -> Answer<Arc<Configuration>> {
+    let Reply::Members(configuration) = reply else { return Err(mismatch()) };
+    Ok(configuration)
 }
 
 /// A voter that is being removed is no learner: it counts until the change is finished, and then it is gone.
@@ -134,11 +138,12 @@ fn describe(backend: &Backend, members: Vec<MemberStatus>) -> Vec<pb::Member> {
 }
 
 /// The address of the member that is at any of `urls`, or else the first. A cluster's peers all use TLS, or none does.
-async fn peer_address(backend: &Backend, urls: &[String]) -> Answer<String> {
+pub(super) async fn peer_address(backend: &Backend, urls: &[String]) -> Answer<String> {
     let url = urls.first().and_then(|url| url.parse::<Url>().ok());
     let url = url.ok_or_else(|| errors::members(ChangeError::BadAddress))?;
-    let caulk_node::Status { address: own, members, .. } = backend.handle.status().await;
-    let taken = Vec::from_iter(members.iter().filter_map(|member| member.address.parse::<Url>().ok()));
+    let caulk_node::Status { address: own, members, keepers, .. } = backend.handle.status().await;
+    let taken = members.iter().map(|it| &it.address).chain(keepers.iter().map(|it| &it.address));
+    let taken = Vec::from_iter(taken.filter_map(|address| address.parse::<Url>().ok()));
     let mut given = urls.iter().filter_map(|url| url.parse::<Url>().ok());
     let known = given.find_map(|url| taken.iter().find(|it| it.is_same_place(&url)));
     let url = known.filter(|_| !taken.contains(&url)).cloned().unwrap_or(url);

@@ -10,6 +10,7 @@ mod event;
 mod events;
 mod header;
 pub mod health;
+pub mod keepers;
 pub mod kv;
 pub mod lease;
 pub mod log;

@@ -2,7 +2,7 @@
 
 use super::{Answer, Backend, errors, mismatch};
 use crate::proto::caulk as pb;
-use caulk_node::{Change, ChangeError, Error, Member, MemberStatus, Members, Reply, Request, Version};
+use caulk_node::{Change, ChangeError, Error, Member, Members, Reply, Request, Version};
 use std::sync::Arc;
 use tonic::Status;
 
@@ -19,15 +19,17 @@ pub async fn finalize(backend: Arc<Backend>, request: pb::FinalizeRequest) -> An
         Err(Error::Members(ChangeError::HeldUp(those))) => Err(Status::failed_precondition(format!(
             "caulk: the upgrade is held up by {}; nothing was changed. Every member must be running a caulk that \
              supports version {version}, or be removed. `caulk status` shows what each is running",
-            names(those, &backend.handle.status().await.members)
+            names(those, &backend.handle.status().await)
         ))),
         Err(error) => Err(errors::status(error)),
     }
 }
 
-fn names(those: Members, members: &[MemberStatus]) -> String {
-    let name = |member: Member| match members.iter().find(|known| Member::at(&known.address) == member) {
-        Some(known) => known.name_or_address().to_owned(),
+pub(super) fn names(those: Members, status: &caulk_node::Status) -> String {
+    let members = status.members.iter().map(|known| (&known.address, known.name_or_address()));
+    let known = members.chain(status.keepers.iter().map(|known| (&known.address, &*known.name)));
+    let name = |member: Member| match known.clone().find(|(address, _)| Member::at(address) == member) {
+        Some((_, name)) => name.to_owned(),
         None => "a member that has just been added".to_owned(),
     };
     let mut names = Vec::from_iter(those.iter().map(name));

@@ -61,6 +61,8 @@ pub struct Settings {
     /// For the metric of when their certificates expire.
     pub tls: Vec<Arc<Tls>>,
     pub about: crate::about::About,
+    /// Every call is refused, and only the pages are served.
+    pub is_keeper: bool,
 }
 
 impl Default for Settings {
@@ -74,6 +76,7 @@ impl Default for Settings {
             slow_after: Duration::from_millis(300),
             tls: Vec::new(),
             about: Default::default(),
+            is_keeper: false,
         }
     }
 }
@@ -100,6 +103,9 @@ struct Head {
 impl Transports {
     /// gRPC and the gateway have different names for the header that demands a leader.
     fn head(&self, call: &Call, headers: &HeaderMap, has_leader: &HeaderName) -> Answer<Head> {
+        if self.settings.is_keeper {
+            return Err(errors::keeper());
+        }
         let needs_leader = headers.get(has_leader).is_some_and(|value| value == "true");
         let backend = if call.waits_for_others { &self.backend } else { &self.backend_with_room };
         Ok(Head { backend: backend.for_request(headers), needs_leader, deadline: Deadline::of(headers)? })

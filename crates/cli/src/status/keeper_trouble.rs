@@ -1,0 +1,63 @@
+//! All that can be the matter with one keeper, and what to do about it.
+
+use serde::Serialize;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "trouble", rename_all = "snake_case")]
+pub enum KeeperTrouble {
+    NotStarted {
+        address: String,
+    },
+    Silent,
+    /// It answers here, and not the leader.
+    CutOff,
+    NotCounted,
+    Leaving,
+    Disk,
+    /// It runs, and the cluster has no record of it.
+    NotAdded {
+        address: String,
+    },
+    OtherCluster,
+    /// The node at its address is no keeper.
+    NoFlag,
+    /// Its rack holds several voters, so it would fail just when it is needed.
+    Misplaced {
+        rack: String,
+        voters: usize,
+    },
+    /// Two of three voters need two more machines.
+    Alone,
+}
+
+impl KeeperTrouble {
+    pub fn words(&self, name: &str) -> String {
+        let rest = match self {
+            KeeperTrouble::NotStarted { address } => format!(
+                "was added, and has not answered yet. Start `caulk serve --keeper` at {address}, or run `caulk keeper remove {name}`."
+            ),
+            KeeperTrouble::Silent => format!(
+                "does not answer. Bring it back, with its old data directory or an empty one, or run `caulk keeper remove {name}` \
+                 and add another."
+            ),
+            KeeperTrouble::CutOff => {
+                "is not heard by the leader. If this lasts, read its log, and check the network between the peer ports.".into()
+            }
+            KeeperTrouble::NotCounted => "does not count yet. That takes a few seconds after its start.".into(),
+            KeeperTrouble::Leaving => "is being removed, which ends once every voter answers. Let it run until then.".into(),
+            KeeperTrouble::Disk => "has a disk that is full or fails. Make room, or start it on another disk.".into(),
+            KeeperTrouble::NotAdded { address } => {
+                format!("is not on the cluster's record. Stop it, or run `caulk keeper add {name} --peer-urls {address}`.")
+            }
+            KeeperTrouble::OtherCluster => {
+                "is of another cluster. If this one was restored, start the keeper on an empty directory, and add it again.".into()
+            }
+            KeeperTrouble::NoFlag => "was started without --keeper. Start it with that, on an empty directory.".into(),
+            KeeperTrouble::Misplaced { rack, voters } => format!(
+                "shares rack {rack} with {voters} voters, so it would fail just when it is needed. Put it in a rack with at most one."
+            ),
+            KeeperTrouble::Alone => "is no help alone, since two of three voters need two more machines. Add a second.".into(),
+        };
+        format!("The keeper {name} {rest}")
+    }
+}
