@@ -7,7 +7,7 @@ use crate::grpc::{connect_to_any, may_pass};
 use crate::session::Session;
 use crate::status::{keepers, list, outlook};
 use anyhow::{Result, bail, ensure};
-use caulk_node::{KeeperStatus, Role, Status};
+use caulk_node::{KeeperStatus, Status};
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Dialer};
 use caulk_server::proto::caulk::{self as pb, keepers_client::KeepersClient};
@@ -67,7 +67,8 @@ impl Keeper {
                 let leader =
                     Run::begin(reach.dial, reach.timeout).await?.add(&name, &peer_urls, tell).await?;
                 let warnings = keepers::placement(&leader).into_iter().map(|it| format!("Warning: {it}"));
-                let lines = [format!("The keeper {name} counts.")].into_iter().chain(warnings);
+                let counts = leader.keepers.iter().any(|it| it.name == name && it.is_ready());
+                let lines = [format!("Added {name}{}.", if counts { ", and it counts" } else { "" })].into_iter().chain(warnings);
                 Vec::from_iter(lines.chain(outlook(&leader))).join("\n")
             }
             Keeper::Remove { name, reach } => {
@@ -102,17 +103,34 @@ impl Run {
         Ok(Run { dialer, dial, timeout, began: Instant::now() })
     }
 
-    /// Returns the leader's status, once that shows that the keeper counts.
+    /// Puts a keeper on record, and returns its address there.
+    pub async fn enter(&mut self, name: &str, peer_urls: Vec<String>) -> Result<String> {
+        let any = self.dialer.status(&self.dial.endpoints[0], STATUS_TIMEOUT).await.unwrap_or_default();
+        if let Some(flag) = keepers::needless_under(&any) {
+            bail!("the cluster runs with {flag}, under which a keeper never counts; nothing was changed");
+        }
+        let request = pb::AddKeeperRequest { name: name.into(), peer_urls };
+        Ok(self.insist(async |mut client| client.add(request.clone()).await).await?.peer_url)
+    }
+
+    /// Returns the leader's status, once that shows that the keeper counts, or lacks only a second one.
     pub async fn add(mut self, name: &str, urls: &[Url], tell: impl Fn(&str)) -> Result<Status> {
-        let request =
-            pb::AddKeeperRequest { name: name.into(), peer_urls: urls.iter().map(Url::to_string).collect() };
-        let address = self.insist(async |mut client| client.add(request.clone()).await).await?.peer_url;
+        let address = self.enter(name, urls.iter().map(Url::to_string).collect()).await?;
         let (added_at, mut told) = (Instant::now(), None);
         loop {
             let mut why = "no leader answers at its client URL".to_owned();
             if let Some(leader) = self.leader().await {
                 match leader.keepers.iter().find(|it| it.address == address && !it.leaving) {
                     Some(keeper) if keeper.is_ready() => return Ok(leader),
+                    Some(keeper) if keeper.rack.is_some() && !keepers::could_help(keeper, &leader) => bail!(
+                        "{name} is on record, but cannot count: a majority of the voters may lose power with rack {}. Start it \
+                         with another --rack, or remove it",
+                        keeper.rack.as_deref().unwrap_or_default()
+                    ),
+                    // The second can be added only after this has returned.
+                    Some(keeper) if keeper.rack.is_some() && keeper.answers == Some(true) && keepers::is_alone(keeper, &leader) => {
+                        return Ok(leader);
+                    }
                     Some(keeper) => {
                         let advice =
                             self.advice(keeper, &leader).await.filter(|_| added_at.elapsed() > FOUND_WITHIN);

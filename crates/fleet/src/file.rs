@@ -1,8 +1,8 @@
 //! `fleet.yaml`: what a person asks for. Everything keeps its line, so that a refusal can point at it.
 
-use crate::lock::{Retirement, Tls};
+use crate::lock::{Backups, Retirement, Tls};
 use crate::names::{MAX_NAMES, expand};
-use crate::{Profile, Refusal, Server, Settings, flags};
+use crate::{Profile, Refusal, Server, Settings, flags, is_quick};
 use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_saphyr::{Spanned, UserMessageFormatter};
@@ -12,6 +12,8 @@ use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 
 const DEFAULT_PORTS: RangeInclusive<u16> = 20000..=20999;
+pub(crate) const MAX_KEEPERS: usize = 2;
+const HOUR: u64 = 3600;
 /// It is part of the name of a directory and of a unit.
 const MAX_NAME_BYTES: usize = 100;
 
@@ -21,6 +23,7 @@ pub struct FleetFile {
     pub(crate) hosts: BTreeMap<String, Host>,
     pub(crate) capacity: Capacity,
     pub tls: Option<Tls>,
+    pub(crate) backups: Option<Backups>,
     pub(crate) clusters: BTreeMap<String, Wanted>,
 }
 
@@ -44,6 +47,8 @@ pub(crate) struct Capacity {
 pub(crate) struct Wanted {
     pub line: u64,
     pub voters: usize,
+    /// `None` asks for as many as help, and have room.
+    pub keepers: Option<usize>,
     pub settings: Settings,
     /// Of each of those.
     pub lines: BTreeMap<String, u64>,
@@ -64,6 +69,7 @@ impl FleetFile {
             hosts: BTreeMap::new(),
             capacity: capacity(written.machine, server)?,
             tls: written.tls,
+            backups: written.backups.map(|it| backups(it, server)).transpose()?,
             clusters: BTreeMap::new(),
         };
         written.racks.0.iter().try_for_each(|(rack, hosts)| file.add_rack(rack, hosts))?;
@@ -134,7 +140,19 @@ impl FleetFile {
             Some(voters) if matches!(voters.value, 3 | 5) => voters.value,
             Some(voters) => return Err(Refusal::at(line(voters), "a cluster of a fleet has 3 or 5 voters")),
         };
-        let wanted = Wanted { line: line(names), voters, settings, lines, profile };
+        let helps = |keepers| keepers <= MAX_KEEPERS && is_quick(voters, voters / 2 + 1, keepers);
+        if let Some(keepers) = cluster.keepers.as_ref().filter(|it| it.value > 0 && !helps(it.value)) {
+            return Err(Refusal::at(
+                line(keepers),
+                "five voters have 0, 1 or 2 keepers, and three have 0 or 2",
+            ));
+        }
+        if let Some(keepers) = cluster.keepers.as_ref().filter(|it| it.value > 0 && !profile.gains_by_keepers) {
+            let cause = "keepers gain nothing with this cluster's fsync-window and survive-power-loss-of";
+            return Err(Refusal::at(line(keepers), cause));
+        }
+        let keepers = cluster.keepers.as_ref().map(|keepers| keepers.value);
+        let wanted = Wanted { line: line(names), voters, keepers, settings, lines, profile };
         for name in read(names, expand)? {
             if name.len() > MAX_NAME_BYTES || self.clusters.len() == MAX_NAMES {
                 let cause =
@@ -172,6 +190,24 @@ fn capacity(machine: Option<Spanned<WrittenMachine>>, server: &dyn Server) -> Re
     Ok(Capacity { line, disk: size(disk)?, memory: size(memory)?, ports })
 }
 
+fn backups(
+    WrittenBackups { to, full, changes, keep }: WrittenBackups,
+    server: &dyn Server,
+) -> Result<Backups, Refusal> {
+    if let Some(changes) = changes {
+        let cause = "this caulk takes only full backups, and cannot keep the changes between them; leave `changes` out";
+        return Err(Refusal::at(line(&changes), cause));
+    }
+    if !to.value.starts_with('/') {
+        return Err(Refusal::at(line(&to), "`to` must be an absolute path"));
+    }
+    let seconds = |text: &str| {
+        Some(server.seconds(text)?).filter(|&it| it > 0).ok_or("expected a second or more".to_owned())
+    };
+    let time = |word: Option<Word>, default| word.map_or(Ok(default), |word| read(&word, seconds));
+    Ok(Backups { to: to.value, every_s: time(full, HOUR)?, keep_s: time(keep, 24 * HOUR)? })
+}
+
 fn line<T>(spanned: &Spanned<T>) -> u64 {
     spanned.referenced.line()
 }
@@ -190,9 +226,19 @@ struct Written {
     #[serde(default)]
     retire: Entries<Retirement>,
     tls: Option<Tls>,
+    backups: Option<WrittenBackups>,
     #[serde(default)]
     settings: Entries<Value>,
     clusters: Entries<Option<WrittenCluster>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenBackups {
+    to: Word,
+    full: Option<Word>,
+    changes: Option<Word>,
+    keep: Option<Word>,
 }
 
 #[derive(Default, Deserialize)]
@@ -207,6 +253,7 @@ struct WrittenMachine {
 #[serde(deny_unknown_fields)]
 struct WrittenCluster {
     voters: Option<Spanned<usize>>,
+    keepers: Option<Spanned<usize>>,
     #[serde(default)]
     settings: Entries<Value>,
 }

@@ -10,6 +10,7 @@ pub(crate) fn check_settable(name: &str) -> Result<(), String> {
     let why = match name.strip_prefix("peer-").unwrap_or(name) {
         "cert-file" | "key-file" | "trusted-ca-file" => "give it under `tls`",
         "init-if-blank" => "only `caulk fleet apply --found` founds a cluster of a fleet",
+        "keeper" => "give a cluster `keepers`",
         "config-file" => "it would override the lock",
         "name" | "data-dir" | "rack" | "route" | "initial-cluster" | "initial-cluster-state" => {
             "it differs for each member"
@@ -47,7 +48,10 @@ impl Lock {
         set("listen-peer-urls", &self.url(own, member.peer_port));
         set("advertise-client-urls", &self.client_url(member));
         set("initial-advertise-peer-urls", &self.peer_url(member));
-        let newcomer = member.replaces.as_ref().map(|_| member);
+        if member.keeper.is_some() {
+            set("keeper", "true");
+        }
+        let newcomer = Some(member).filter(|it| it.replaces.is_some() || it.keeper.is_some());
         let seeds = self.clusters[cluster].settled().chain(newcomer);
         let seeds = seeds.map(|seed| format!("{}={}", seed.name, self.peer_url(seed)));
         set("initial-cluster", &Vec::from_iter(seeds).join(","));

@@ -13,7 +13,7 @@ mod plan;
 mod select;
 
 pub use file::FleetFile;
-pub use lock::{Cluster, Founding, Lock, Machine, Member, Retirement, Tls, Trial};
+pub use lock::{Backups, Cluster, Founding, Lock, Machine, Member, Needs, Retirement, Stage, Tls, Trial};
 pub use plan::{Consent, Move, Plan, Reason, Running, RunningMember, plan};
 pub use select::{Selection, Selector};
 
@@ -34,6 +34,7 @@ pub fn is_quick(voters: usize, up: usize, keepers: usize) -> bool {
 /// What only `caulk serve` knows about its settings. An error is in words for whoever wrote the value.
 pub trait Server {
     fn size(&self, text: &str) -> Result<u64, String>;
+    fn seconds(&self, text: &str) -> Result<u64, String>;
     /// An error names the setting at fault as a flag, with its dashes.
     fn profile(&self, settings: &Settings) -> Result<Profile, String>;
 }
@@ -43,6 +44,8 @@ pub trait Server {
 pub struct Profile {
     pub disk: u64,
     pub memory: u64,
+    /// Without keepers, some failure would make its writes slow.
+    pub gains_by_keepers: bool,
     /// Those on which members must agree, but for the token. Defaults are included, and each has one spelling.
     pub agreed: Settings,
 }

@@ -17,6 +17,7 @@ pub struct Lock {
     pub serial: u64,
     pub tls: Option<Tls>,
     pub trial: Option<Trial>,
+    pub backups: Option<Backups>,
     pub machines: BTreeMap<String, Machine>,
     pub clusters: BTreeMap<String, Cluster>,
 }
@@ -28,6 +29,17 @@ pub struct Tls {
     pub ca: String,
     pub cert: String,
     pub key: String,
+}
+
+/// What `caulk fleet backup` is to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Backups {
+    /// It gets a folder for each cluster.
+    pub to: String,
+    /// How often each is backed up, and for how long a backup is kept, in seconds.
+    pub every_s: u64,
+    pub keep_s: u64,
 }
 
 /// The whole fleet runs on one computer, under `caulk dev`.
@@ -71,6 +83,29 @@ pub struct Cluster {
     pub memory: u64,
     /// All that are to run. During a move those are the old member and the new.
     pub members: Vec<Member>,
+    /// Each has a [`Stage`]. One that is leaving may share its machine with one of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keepers: Vec<Member>,
+}
+
+/// How far a keeper has come. It has nothing to copy, so it moves by leaving while another is added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Planned,
+    Added,
+    Leaving,
+}
+
+/// What a process needs of its machine, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Needs {
+    pub disk: u64,
+    pub memory: u64,
+}
+
+impl Needs {
+    pub const OF_A_KEEPER: Needs = Needs { disk: 500_000_000, memory: 128_000_000 };
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,17 +129,19 @@ pub struct Member {
     pub peer_port: u16,
     /// Its data directory. No later member gets the same, so none starts on a removed one's files.
     pub dir: String,
-    /// The member of rank 1 is to lead.
+    /// The member of rank 1 is to lead. A keeper has 0.
     pub rank: u8,
     /// The machine whose member it is to replace, until that is done.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replaces: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keeper: Option<Stage>,
 }
 
 impl Default for Lock {
     fn default() -> Lock {
         let (machines, clusters) = Default::default();
-        Lock { format: FORMAT, serial: 0, tls: None, trial: None, machines, clusters }
+        Lock { format: FORMAT, serial: 0, tls: None, trial: None, backups: None, machines, clusters }
     }
 }
 
@@ -142,12 +179,18 @@ impl Lock {
             if let Some(old) = member.replaces.as_ref().filter(|old| !machines.contains(old)) {
                 return Err(format!("{name} has no member on {old} to replace"));
             }
-            if !self.machines.contains_key(machine) {
-                return Err(format!("{name} has a member on {machine}, which is not among the machines"));
-            }
             if !machines.insert(machine) {
                 return Err(format!("{name} has two members on {machine}"));
             }
+        }
+        if let Some(Member { machine, .. }) =
+            cluster.everyone().find(|it| !self.machines.contains_key(&it.machine))
+        {
+            return Err(format!("{name} has a member on {machine}, which is not among the machines"));
+        }
+        let is_in_place = |it: &Member| it.keeper.is_some() && cluster.keeper_on(&it.machine) == Some(it);
+        if cluster.members.iter().any(|it| it.keeper.is_some()) || !cluster.keepers.iter().all(is_in_place) {
+            return Err(format!("{name} mixes up its members and keepers, or has two keepers on a machine"));
         }
         Ok(())
     }
@@ -158,17 +201,22 @@ impl Lock {
         }
         let machine = |(name, machine)| format!("  {}: {}", json(name), json(machine));
         let cluster = |(name, cluster): (&String, &Cluster)| {
-            let head = json(&Cluster { members: Vec::new(), ..cluster.clone() });
+            let head = json(&Cluster { members: Vec::new(), keepers: Vec::new(), ..cluster.clone() });
             let head = head.strip_suffix("]}").expect("the members come last");
-            let members = Vec::from_iter(cluster.members.iter().map(json)).join(",\n    ");
-            format!("  {}: {head}\n    {members}\n  ]}}", json(name))
+            let list = |members: &[Member]| {
+                format!("\n    {}\n  ]", Vec::from_iter(members.iter().map(json)).join(",\n    "))
+            };
+            let keepers =
+                (!cluster.keepers.is_empty()).then(|| format!(",\"keepers\":[{}", list(&cluster.keepers)));
+            format!("  {}: {head}{}{}}}", json(name), list(&cluster.members), keepers.unwrap_or_default())
         };
-        let Lock { format, serial, tls, trial, machines, clusters } = self;
+        let Lock { format, serial, tls, trial, backups, machines, clusters } = self;
         format!(
-            "{{\n\"format\": {format},\n\"serial\": {serial},\n\"tls\": {},\n\"trial\": {},\n\"machines\": {{\n{}\n}},\n\
-             \"clusters\": {{\n{}\n}}\n}}\n",
+            "{{\n\"format\": {format},\n\"serial\": {serial},\n\"tls\": {},\n\"trial\": {},\n\"backups\": {},\n\
+             \"machines\": {{\n{}\n}},\n\"clusters\": {{\n{}\n}}\n}}\n",
             json(tls),
             json(trial),
+            json(backups),
             Vec::from_iter(machines.iter().map(machine)).join(",\n"),
             Vec::from_iter(clusters.iter().map(cluster)).join(",\n"),
         )
@@ -182,9 +230,9 @@ impl Lock {
         self.serial += u64::from(self != old);
     }
 
-    /// With the name of each one's cluster.
+    /// Keepers too, and with the name of each one's cluster.
     pub fn members(&self) -> impl Iterator<Item = (&String, &Member)> {
-        self.clusters.iter().flat_map(|(name, cluster)| cluster.members.iter().map(move |it| (name, it)))
+        self.clusters.iter().flat_map(|(name, cluster)| cluster.everyone().map(move |it| (name, it)))
     }
 
     pub fn machine_of(&self, member: &Member) -> &Machine {
@@ -241,6 +289,39 @@ impl Founding {
 impl Cluster {
     pub fn on(&self, machine: &str) -> Option<&Member> {
         self.members.iter().find(|member| member.machine == machine)
+    }
+
+    pub fn keeper_on(&self, machine: &str) -> Option<&Member> {
+        self.keepers.iter().find(|keeper| keeper.machine == machine)
+    }
+
+    /// The members, and then the keepers.
+    pub fn everyone(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.members.iter().chain(&self.keepers)
+    }
+
+    pub fn needs_of(&self, member: &Member) -> Needs {
+        if member.keeper.is_some() {
+            Needs::OF_A_KEEPER
+        } else {
+            Needs { disk: self.disk, memory: self.memory }
+        }
+    }
+
+    /// Those that are not leaving.
+    pub fn planned_keepers(&self) -> impl Iterator<Item = &Member> {
+        self.keepers.iter().filter(|keeper| keeper.keeper != Some(Stage::Leaving))
+    }
+
+    /// Those that `apply` has yet to add or remove.
+    pub fn changing_keepers(&self) -> impl Iterator<Item = &Member> {
+        self.keepers.iter().filter(|keeper| keeper.keeper != Some(Stage::Added))
+    }
+
+    /// Records that `keeper` has been added or removed, unless a later plan has changed its stage.
+    pub fn finish_change(&mut self, keeper: &Member) {
+        self.keepers.retain(|it| it != keeper || it.keeper != Some(Stage::Leaving));
+        self.keepers.iter_mut().filter(|it| *it == keeper).for_each(|it| it.keeper = Some(Stage::Added));
     }
 
     /// The members as they were before the moves that are not known to be done.

@@ -1,9 +1,9 @@
 //! What a plan promises, on fleets of the size that it is made for.
 
 use caulk_fleet::{
-    Consent, FleetFile, Founding, Lock, Plan, Profile, Reason, Refusal, Selection, Server, Settings,
+    Consent, FleetFile, Founding, Lock, Plan, Profile, Reason, Refusal, Selection, Server, Settings, Stage,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const LARGE: &str = "\
 racks:
@@ -36,11 +36,21 @@ impl Server for Toy {
         text.parse().map_err(|_| "expected a size".into())
     }
 
+    fn seconds(&self, text: &str) -> Result<u64, String> {
+        text.parse().map_err(|_| "expected a time".into())
+    }
+
     fn profile(&self, settings: &Settings) -> Result<Profile, String> {
         let disk = settings.get("retain-bytes").map_or(Ok(1), |it| self.size(it));
         let window = settings.get("fsync-window").cloned().unwrap_or_default();
+        let gains_by_keepers = window != "0";
         let agreed = [("fsync-window".into(), window)].into();
-        Ok(Profile { disk: disk.map_err(|_| "--retain-bytes is wrong")?, memory: 1, agreed })
+        Ok(Profile {
+            disk: disk.map_err(|_| "--retain-bytes is wrong")?,
+            memory: 1,
+            gains_by_keepers,
+            agreed,
+        })
     }
 }
 
@@ -59,7 +69,23 @@ fn plan(text: &str, old: &Lock) -> Result<Plan, Refusal> {
 fn founded(text: &str) -> Lock {
     let mut lock = plan(text, &Lock::default()).unwrap().lock;
     lock.clusters.values_mut().zip(1..).for_each(|(cluster, id)| cluster.state = Founding::with_id(id));
+    for cluster in lock.clusters.values_mut() {
+        cluster.keepers.clone().iter().for_each(|keeper| cluster.finish_change(keeper));
+    }
     lock
+}
+
+/// The racks whose loss would slow each cluster's writes.
+fn slowing_racks(lock: &Lock) -> impl Iterator<Item = usize> {
+    lock.clusters.values().map(|cluster| {
+        let slows = |rack: &&String| {
+            let is_outside = |member: &&caulk_fleet::Member| lock.machine_of(member).rack != **rack;
+            let (up, keepers) =
+                (cluster.planned().filter(is_outside), cluster.planned_keepers().filter(is_outside));
+            !caulk_fleet::is_quick(cluster.planned().count(), up.count(), keepers.count())
+        };
+        BTreeSet::from_iter(cluster.planned().map(|member| &lock.machine_of(member).rack).filter(slows)).len()
+    })
 }
 
 fn tally<T: Ord>(things: impl Iterator<Item = T>) -> [usize; 2] {
@@ -84,6 +110,7 @@ fn check(lock: &Lock) {
         let [_, most] = tally(cluster.planned().map(|member| &lock.machine_of(member).rack));
         assert!(2 * most < cluster.planned().count(), "{cluster:?}");
         assert_eq!(tally(cluster.planned().map(|member| member.rank)), [1, 1]);
+        assert_eq!(tally(cluster.planned().chain(cluster.planned_keepers()).map(|it| &it.machine)), [1, 1]);
     }
 }
 
@@ -103,10 +130,59 @@ fn retiring_a_machine_moves_only_its_members() {
     for (name, cluster) in &old.clusters {
         let moves = Vec::from_iter(new.moves.iter().filter(|it| it.cluster == *name).map(|it| &*it.from));
         assert_eq!(moves, Vec::from_iter(cluster.on("m017").map(|_| "m017")));
-        assert_eq!(moves.is_empty(), new.lock.clusters[name] == *cluster);
+        assert_eq!(
+            moves.is_empty() && cluster.keeper_on("m017").is_none(),
+            new.lock.clusters[name] == *cluster
+        );
     }
     let [members, leaders] = [5, 1].map(|rank| spread(&new.lock, rank));
     assert!(members[1] - members[0] <= 1 && leaders[1] - leaders[0] <= 2, "{members:?} {leaders:?}");
+}
+
+#[test]
+fn keepers_are_placed_so_that_no_racks_loss_slows_five_voters() {
+    let three_racks = LARGE.replace("101].example\n  r4: m[102-", "");
+    for (text, racks_of_keepers) in [(LARGE, 2), (&three_racks, 1)] {
+        let old = founded(text);
+        let new = plan(&format!("{text}retire: {{m017: dead}}"), &old).unwrap().lock;
+        assert_eq!(slowing_racks(&old).chain(slowing_racks(&new)).max(), Some(0));
+        for (before, after) in old.clusters.values().zip(new.clusters.values()) {
+            let racks = BTreeSet::from_iter(before.keepers.iter().map(|keeper| &old.machine_of(keeper).rack));
+            assert_eq!((racks.len(), after.planned_keepers().count()), (racks_of_keepers, 2));
+            assert!(
+                after.keepers.iter().all(|it| (it.machine == "m017") == (it.keeper == Some(Stage::Leaving)))
+            );
+        }
+    }
+}
+
+#[test]
+fn three_voters_get_two_keepers_or_none_and_at_most_one_rack_slows_them() {
+    let of = |racks: &str| {
+        founded(&format!(
+            "racks: {{{racks}}}\nsettings: {{allow-plain-text: true}}\nclusters: {{c: {{voters: 3}}}}"
+        ))
+    };
+    let roomy = of("a: 'a[1-3]', b: 'b[1-3]', c: 'c[1-3]'");
+    assert_eq!(Vec::from_iter(slowing_racks(&roomy)), [1]);
+    assert_eq!(of("a: 'a[1-2]', b: b1, c: c1").clusters["c"].keepers, []);
+}
+
+#[test]
+fn a_keeper_gives_way_to_a_voter_and_leaves_when_it_is_no_longer_wanted() {
+    let text = SMALL.replace("disk: 100, memory: 100, ", "").replace("c[1-6]", "c");
+    let old = founded(&text);
+    let voter = &old.clusters["c"].members[0].machine;
+    for changed in
+        [format!("{text}retire: {{{voter}: drain}}"), text.replace("  c:\n", "  c: {keepers: 0}\n")]
+    {
+        let mut cluster = plan(&changed, &old).unwrap().lock.clusters.remove("c").unwrap();
+        assert_eq!(Vec::from_iter(cluster.keepers.iter().map(|it| it.keeper)), [Some(Stage::Leaving)]);
+        // A run with the old lock must not undo the plan.
+        cluster.finish_change(&old.clusters["c"].keepers[0]);
+        cluster.finish_change(&cluster.keepers[0].clone());
+        assert_eq!(cluster.keepers, []);
+    }
 }
 
 #[test]
@@ -204,7 +280,12 @@ fn a_wrong_file_gets_its_line_and_its_cause() {
         (new, "100-199", "100-108", "are out of ports"),
         (new, "retain-bytes: 1", "retain-bytes: x", "line 7: --retain-bytes is wrong"),
         (new, "retain-bytes: 1", "init-if-blank: true", "line 7: init-if-blank cannot be set"),
-        (new, "tls:", "backups: {to: b}\ntls:", "line 6: unknown field `backups`"),
+        (new, "tls:", "backups: {to: b}\ntls:", "line 6: `to` must be an absolute path"),
+        (new, "tls:", "backups: {to: /b, changes: 9}\ntls:", "line 6: this caulk takes only full backups"),
+        (new, "tls:", "backups: {to: /b, full: 0}\ntls:", "line 6: expected a second or more"),
+        (new, "c[1-6]:", "c1: {keepers: 3}", "line 9: five voters have 0, 1 or 2 keepers"),
+        (new, "c[1-6]:", "c1: {keepers: 1, voters: 3}", "and three have 0 or 2"),
+        (new, "c[1-6]:", "c1: {keepers: 2}", "line 9: there is no place for the keepers of c1"),
         (new, "tls:", "#", "line 9: c1 would speak plain text"),
         (new, "c[1-6]:", "c[1-6]:\n  c3:", "line 10: c3 is on line 9 already"),
         (new, "c[1-6]:", "c1:\nretire: {m9: dead}", "line 10: m9 is in no rack"),

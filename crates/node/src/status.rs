@@ -62,6 +62,8 @@ pub struct Status {
     pub members: Vec<MemberStatus>,
     /// As the end of this node's log has them. They are not among `members`.
     pub keepers: Vec<KeeperStatus>,
+    /// The addresses of those of both that are held for maintenance.
+    pub held: Vec<String>,
     /// How far a change of voters has come at the end of its log, if one is under way.
     pub change: Option<ChangeStep>,
     /// It follows the log without counting: it is no voter, or its directory is not yet the one on record.

@@ -147,7 +147,8 @@ impl Supervisor {
                 self.programs.get(machine).map_or_else(std::env::current_exe, |it| Ok(it.clone()))?,
             );
             command.args(["serve", "--stop-with-parent", "--fleet"]).arg(self.lock_path());
-            command.args(["--cluster", cluster, "--machine", machine]).args(&self.flags);
+            command.args(["--cluster", cluster, "--machine", machine]);
+            command.args(member.keeper.map(|_| "--keeper")).args(&self.flags);
             let started = fs::create_dir_all(self.trial.disk(machine))
                 .and_then(|()| process::start(command, &log(&member.dir)));
             self.running.insert(

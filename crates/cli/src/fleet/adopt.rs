@@ -27,22 +27,33 @@ fn running(name: &str, report: &Report, file: &FleetFile, program: &ThisProgram)
     let settings = file.settings_of(name).context("the fleet file does not have it")?;
     let Some((_, leader)) = report.leader() else { bail!("{}", report.summary) };
     let mut members = Vec::new();
-    for member in &leader.members {
-        let who = member.name_or_address();
-        ensure!(member.kind == MemberKind::Voter, "{who} is no voter; finish that change, or remove it");
-        let found = report.heard().find(|(_, status)| status.address == member.address);
+    if let Some(member) = leader.members.iter().find(|member| member.kind != MemberKind::Voter) {
+        bail!("{} is no voter; finish that change, or remove it", member.name_or_address());
+    }
+    let voters = leader.members.iter().map(|it| (it.name_or_address(), &it.address, false));
+    for (who, address, is_keeper) in
+        voters.chain(leader.keepers.iter().map(|it| (&*it.name, &it.address, true)))
+    {
+        let found = report.heard().find(|(_, status)| status.address == *address);
         let (endpoint, status) = found.with_context(|| format!("{who} does not answer"))?;
         ensure!(!status.data_dir.is_empty(), "{who} does not say where its data is; upgrade it first");
         check_settings(status, &settings, program)?;
-        let [client, peer] = [endpoint, &member.address].map(|url| url.parse::<Url>().map_err(Error::msg));
+        let [client, peer] = [endpoint, address].map(|url| url.parse::<Url>().map_err(Error::msg));
         let (client, Url { tls, host, port }) = (client?, peer?);
         ensure!(
             (client.tls, &client.host) == (tls, &host),
-            "a fleet's member has both ports on one host, with one scheme, but {who} has {client} and {}",
-            member.address
+            "a fleet's member has both ports on one host, with one scheme, but {who} has {client} and {address}"
         );
         let (name, dir) = (status.name.clone(), status.data_dir.clone());
-        members.push(RunningMember { name, host, tls, client_port: client.port, peer_port: port, dir });
+        members.push(RunningMember {
+            name,
+            host,
+            tls,
+            client_port: client.port,
+            peer_port: port,
+            dir,
+            is_keeper,
+        });
     }
     members.sort_by_key(|member| member.name != leader.name);
     Ok(Running { name: name.into(), id: leader.cluster_id, members })

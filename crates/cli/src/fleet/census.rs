@@ -4,8 +4,8 @@ use super::scope::Scope;
 use crate::asker::{Answer, Asker};
 use crate::status::{Condition, Report, diagnose, look};
 use anyhow::{Context, Result};
-use caulk_fleet::{Cluster, Founding, Lock, Member, Selection, Tls};
-use caulk_node::{MemberKind, MemberStatus, State, Status};
+use caulk_fleet::{Cluster, Founding, Lock, Member, Selection, Stage, Tls};
+use caulk_node::{KeeperStatus, MemberKind, MemberStatus, State, Status};
 use caulk_server::dial::{DialArgs, Login};
 use caulk_server::units::parse_duration;
 use caulk_server::{Url, token_digest};
@@ -62,6 +62,8 @@ pub struct Seen<'a> {
     pub cluster: &'a Cluster,
     /// One for each of its members.
     pub answers: Vec<(&'a Member, Result<Status, String>)>,
+    /// And for each of its keepers.
+    pub keepers: Vec<(&'a Member, Result<Status, String>)>,
     pub report: Report,
     selection: Selection<'a>,
 }
@@ -96,7 +98,7 @@ async fn see_settled<'a>(asker: &Asker, lock: &'a Lock, name: &'a String) -> See
     let seen = see(asker, lock, name).await;
     let proven = seen.heard().filter(|(_, status)| status.proven).count();
     let waits = matches!(seen.report.condition, Condition::Waiting | Condition::Unreachable);
-    if !waits || 2 * proven <= seen.report.nodes.len() {
+    if !waits || 2 * proven <= seen.cluster.planned().count() {
         return seen;
     }
     tokio::time::sleep(SECOND_LOOK_AFTER).await;
@@ -120,12 +122,20 @@ pub async fn see<'a>(asker: &Asker, lock: &'a Lock, name: &'a String) -> Seen<'a
             status => (member, status),
         }
     };
-    let answers = join_all(cluster.members.iter().map(ask)).await;
+    let mut answers = join_all(cluster.everyone().map(ask)).await;
     // A newcomer that nobody has added yet is blank by design, and says nothing about the cluster.
     let belongs = |member: &Member| {
-        let mut listed = answers.iter().flat_map(|(_, status)| status).flat_map(|status| &status.members);
-        member.replaces.is_none()
-            || listed.any(|it| it.directory.is_some() && it.address == lock.peer_url(member))
+        let (mut voters, address) =
+            (answers[..cluster.members.len()].iter().flat_map(|(_, status)| status), lock.peer_url(member));
+        match member.keeper {
+            None if member.replaces.is_none() => true,
+            None => voters
+                .any(|voter| voter.members.iter().any(|it| it.directory.is_some() && it.address == address)),
+            Some(Stage::Added) => true,
+            Some(_) => {
+                voters.any(|voter| !voter.removed && voter.keepers.iter().any(|it| it.address == address))
+            }
+        }
     };
     let counted = answers.iter().filter(|(member, _)| belongs(member));
     let said = counted
@@ -136,7 +146,8 @@ pub async fn see<'a>(asker: &Asker, lock: &'a Lock, name: &'a String) -> Seen<'a
     {
         node.member = Some(member.name.clone());
     }
-    Seen { lock, name, cluster, answers, report, selection: Selection::default() }
+    let keepers = answers.split_off(cluster.members.len());
+    Seen { lock, name, cluster, answers, keepers, report, selection: Selection::default() }
 }
 
 impl<'a> Seen<'a> {
@@ -195,7 +206,23 @@ impl<'a> Seen<'a> {
     pub fn has_outgrown_the_lock(&self) -> bool {
         matches!(self.identity(), Identity::AsRecorded | Identity::Unrecorded(_))
             && self.leader().is_some()
-            && !self.lock_knows_every_member()
+            && !(self.lock_knows_every_member() && self.lock_knows_every_keeper())
+    }
+
+    pub fn lock_knows_every_keeper(&self) -> bool {
+        let known = self.cluster.keepers.iter().filter(|keeper| self.keeper_record(keeper).is_some()).count();
+        self.leader().is_some_and(|(_, leader)| leader.keepers.len() == known)
+    }
+
+    /// What the leader has on record for `keeper`.
+    pub fn keeper_record(&self, keeper: &Member) -> Option<&KeeperStatus> {
+        self.leader()?.1.keepers.iter().find(|it| it.address == self.lock.peer_url(keeper))
+    }
+
+    /// By its own word too, since the leader may not have noticed its restart.
+    pub fn is_ready(&self, keeper: &Member) -> bool {
+        self.keeper_record(keeper).is_some_and(KeeperStatus::is_ready)
+            && self.keepers.iter().any(|(it, own)| *it == keeper && own.as_ref().is_ok_and(|own| own.counts))
     }
 
     /// What the leader has on record for `member`.

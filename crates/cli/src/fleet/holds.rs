@@ -8,18 +8,12 @@ use super::census::{Identity, Seen};
 use super::work::{Hindrance, Work};
 use crate::session::Session;
 use anyhow::Result;
-use caulk_fleet::Member;
-use caulk_node::MemberKind;
+use caulk_fleet::{Member, is_quick};
+use caulk_node::{MemberKind, hold_leases};
 use caulk_server::proto::etcdserverpb::{self as pb, lease_client::LeaseClient};
 use futures_util::future::try_join_all;
 use std::time::Duration;
 use tonic::Code;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-/// The ids that a member has. Each run takes one of its own, so one that gives way leaves an earlier hold in place.
-const SLOTS: u64 = 3;
-/// A write on fewer disks has to age (R13).
-pub const VOTERS_FOR_FULL_SPEED: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct Hold<'a> {
@@ -29,9 +23,8 @@ pub struct Hold<'a> {
 }
 
 fn slots<'a>(seen: &Seen<'a>, member: &'a Member) -> impl Iterator<Item = Hold<'a>> + use<'a> {
-    let name = format!("hold {}", seen.lock.peer_url(member));
-    let lease = move |slot| (xxh3_64_with_seed(name.as_bytes(), slot) >> 1 | 1).cast_signed();
-    (0..SLOTS).map(move |slot| Hold { member, left: Duration::ZERO, lease: lease(slot) })
+    let leases = hold_leases(&seen.lock.peer_url(member));
+    leases.into_iter().map(move |lease| Hold { member, left: Duration::ZERO, lease })
 }
 
 /// Those that are in force.
@@ -41,7 +34,7 @@ pub async fn list<'a>(work: &Work<'_>, seen: &Seen<'a>) -> Result<Vec<Hold<'a>>>
         let left = LeaseClient::new(session).lease_time_to_live(request).await?.into_inner().ttl;
         anyhow::Ok(left.try_into().ok().map(|left| Hold { left: Duration::from_secs(left), ..slot }))
     };
-    let all = seen.cluster.members.iter().flat_map(|member| slots(seen, member));
+    let all = seen.cluster.everyone().flat_map(|member| slots(seen, member));
     let found = work.call(seen, async |session| try_join_all(all.map(|it| read(session.clone(), it))).await);
     Ok(found.await?.into_iter().flatten().collect())
 }
@@ -83,6 +76,10 @@ pub struct Remainder<'a> {
     pub sound: Vec<&'a Member>,
     /// What is the matter with each of the others.
     pub doubts: Vec<String>,
+    /// How many keepers would stand in at once. That takes all of them, since a commit waits for each that is named.
+    keepers: usize,
+    /// What is the matter with any that stay.
+    pub keeper_doubts: Vec<String>,
 }
 
 impl<'a> Remainder<'a> {
@@ -96,7 +93,21 @@ impl<'a> Remainder<'a> {
         let votes =
             |member: &&Member| seen.record_of(member).is_some_and(|it| it.kind != MemberKind::Learner);
         let voters = Vec::from_iter(seen.cluster.members.iter().filter(votes));
-        let mut rest = Remainder { voters: voters.len(), sound: Vec::new(), doubts: Vec::new() };
+        let stays = |keeper: &&Member| {
+            seen.keeper_record(keeper).is_some_and(|it| !it.leaving) && !going.contains(keeper)
+        };
+        let staying = Vec::from_iter(seen.cluster.keepers.iter().filter(stays));
+        let doubt = |keeper: &&Member| match holds.iter().any(|hold| hold.member == *keeper) {
+            true => Some(format!("the keeper on {} is held", keeper.machine)),
+            false => {
+                (!seen.is_ready(keeper)).then(|| format!("the keeper on {} does not count", keeper.machine))
+            }
+        };
+        let keeper_doubts = Vec::from_iter(staying.iter().filter_map(doubt));
+        let keepers =
+            if keeper_doubts.is_empty() && staying.len() == leader.keepers.len() { staying.len() } else { 0 };
+        let mut rest =
+            Remainder { voters: voters.len(), sound: Vec::new(), doubts: Vec::new(), keepers, keeper_doubts };
         for member in voters.into_iter().filter(|member| !going.contains(member)) {
             let doubt = match seen.heard().find(|(it, _)| *it == member) {
                 _ if holds.iter().any(|hold| hold.member == member) => "is held",
@@ -115,5 +126,13 @@ impl<'a> Remainder<'a> {
         }
         rest.sound.sort_by_key(|member| member.rank);
         Ok(rest)
+    }
+
+    pub fn is_quick(&self) -> bool {
+        is_quick(self.voters, self.sound.len(), self.keepers)
+    }
+
+    pub fn is_quick_without_keepers(&self) -> bool {
+        is_quick(self.voters, self.sound.len(), 0)
     }
 }

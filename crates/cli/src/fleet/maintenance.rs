@@ -2,7 +2,7 @@
 
 use super::census::{Identity, Seen, see};
 use super::files::Misuse;
-use super::holds::{self, Hold, Remainder, VOTERS_FOR_FULL_SPEED};
+use super::holds::{self, Hold, Remainder};
 use super::leading;
 use super::scope::{Exit, Scope, count};
 use super::work::{Hindrance, Work, WorkArgs};
@@ -23,9 +23,9 @@ pub struct HoldArgs {
     /// How long the hold lasts, unless it is released
     #[arg(long = "for", value_name = "TIME", value_parser = parse_hold, default_value = "30m")]
     time: Duration,
-    /// Go on even if fewer than four voters are left, so that writes are slow and one more failure may stop them
-    // It lets clusters of three, and whole racks, be held. Off because each write then waits out --fsync-window. See
-    // journal/holds.md.
+    /// Go on even if writes will be slow, or a cluster that already lacks a voter is left with a bare majority
+    // It lets clusters of three, and whole racks, be held without keepers. Off because each write then waits out
+    // --fsync-window. See journal/holds.md.
     #[arg(long)]
     allow_slow: bool,
 }
@@ -62,8 +62,7 @@ impl Machines {
         );
         let machines = lock.machines_named(&self.which).map_err(|cause| anyhow!(Misuse(cause)))?;
         let parts = lock.clusters.iter().map(|(name, cluster)| {
-            let members =
-                cluster.members.iter().filter(|member| machines.contains(&member.machine)).collect();
+            let members = cluster.everyone().filter(|member| machines.contains(&member.machine)).collect();
             Part { lock, name, members, taken: Vec::new() }
         });
         Ok(parts.filter(|part| !part.members.is_empty()).collect())
@@ -139,16 +138,20 @@ impl HoldArgs {
         first.leader().ok_or_else(Hindrance::no_writes)?;
         let holds = holds::list(work, &first).await?;
         let seen = part.see(work).await;
-        let Remainder { voters, sound, doubts } = Remainder::of(&seen, &holds, &part.members)?;
-        let harm = match sound.len() {
-            left if 2 * left <= voters => "writes would stop",
-            left if left < VOTERS_FOR_FULL_SPEED && !self.allow_slow => {
-                "writes would be slow, which needs --allow-slow"
-            }
-            _ => return Ok(Some(Allowed { seen, holds, sound })),
+        let rest = Remainder::of(&seen, &holds, &part.members)?;
+        let (left, voters) = (rest.sound.len(), rest.voters);
+        // Keepers make up for speed, but not for a spare. So they excuse only what this one hold takes away.
+        let is_harmless = rest.is_quick_without_keepers() || rest.is_quick() && rest.doubts.is_empty();
+        let harm = match () {
+            () if 2 * left <= voters => "writes would stop",
+            () if is_harmless || self.allow_slow => return Ok(Some(Allowed { seen, holds, rest })),
+            () if rest.is_quick() => "one more failure would stop writes, which needs --allow-slow",
+            () => "writes would be slow, which needs --allow-slow",
         };
-        let doubts = String::from_iter(doubts.iter().map(|doubt| format!("; {doubt}")));
-        Err(Hindrance::for_now(format!("with {} of {voters} voters left, {harm}{doubts}", sound.len())))
+        let doubts = String::from_iter(
+            rest.doubts.iter().chain(&rest.keeper_doubts).map(|doubt| format!("; {doubt}")),
+        );
+        Err(Hindrance::for_now(format!("with {left} of {voters} voters left, {harm}{doubts}")))
     }
 
     async fn take(&self, work: &Work<'_>, part: &mut Part<'_>) -> Result<(), Hindrance> {
@@ -160,14 +163,14 @@ impl HoldArgs {
     }
 
     async fn move_leader_away(&self, work: &Work<'_>, part: &Part<'_>) -> Result<Granted, Hindrance> {
-        let Some(Allowed { seen, sound, .. }) = self.judge(work, part).await? else {
+        let Some(Allowed { seen, rest, .. }) = self.judge(work, part).await? else {
             return Ok(Granted::default());
         };
         let leads = seen.leader().is_some_and(|(leader, _)| part.members.contains(&leader));
         if leads {
-            leading::hand_over(work, &seen, sound[0]).await?;
+            leading::hand_over(work, &seen, rest.sound[0]).await?;
         }
-        Ok(Granted { is_slow: sound.len() < VOTERS_FOR_FULL_SPEED, has_moved_leader: leads })
+        Ok(Granted { is_slow: !rest.is_quick(), has_moved_leader: leads })
     }
 }
 
@@ -175,7 +178,7 @@ impl HoldArgs {
 struct Allowed<'a> {
     seen: Seen<'a>,
     holds: Vec<Hold<'a>>,
-    sound: Vec<&'a Member>,
+    rest: Remainder<'a>,
 }
 
 #[derive(Default)]
@@ -206,9 +209,9 @@ impl<'a> Part<'a> {
         if seen.identity() == Identity::Unfounded && seen.is_mostly_blank() {
             return Ok(());
         }
-        let others =
-            Vec::from_iter(seen.cluster.members.iter().filter(|member| !self.members.contains(member)));
-        if let Some(doubt) = Remainder::of(&seen, &[], &others)?.doubts.pop() {
+        let others = Vec::from_iter(seen.cluster.everyone().filter(|member| !self.members.contains(member)));
+        let mut own = Remainder::of(&seen, &[], &others)?;
+        if let Some(doubt) = own.doubts.pop().or(own.keeper_doubts.pop()) {
             return Err(Hindrance::for_now(doubt));
         }
         for hold in

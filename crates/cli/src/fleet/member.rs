@@ -25,7 +25,7 @@ pub struct MemberArgs {
     /// Take the other flags from this lock, which `caulk fleet plan` wrote. Those on the command line override it
     #[arg(long, value_name = "LOCK", requires = "cluster")]
     pub fleet: Option<PathBuf>,
-    /// The cluster whose member to run
+    /// The cluster whose member to run, or with --keeper whose keeper
     #[arg(long, value_name = "NAME", requires = "fleet")]
     cluster: Option<String>,
     /// Which machine of the fleet this is [default: its host name]
@@ -51,7 +51,11 @@ pub fn with_flags_of_lock(words: Vec<String>) -> Result<Vec<String>> {
     let machine = lock.find_machine(&name);
     let machine =
         machine.with_context(|| format!("the fleet has no machine {name}; name this one with --machine"))?;
-    let member = lock.clusters.get(&cluster).and_then(|cluster| cluster.on(machine));
+    let is_keeper = words.iter().any(|word| matches!(&**word, "--keeper" | "--keeper=true"));
+    let member = lock
+        .clusters
+        .get(&cluster)
+        .and_then(|it| if is_keeper { it.keeper_on(machine) } else { it.on(machine) });
     let mut flags =
         lock.flags(&cluster, member.ok_or_else(|| anyhow!(NoMember(format!("{cluster} on {machine}"))))?);
     flags.retain(|name, _| words.iter().all(|word| flag_name(word) != Some(name)));

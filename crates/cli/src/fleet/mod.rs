@@ -2,6 +2,7 @@
 
 mod adopt;
 mod apply;
+mod backup;
 pub mod census;
 pub mod files;
 mod holds;
@@ -46,6 +47,8 @@ enum Action {
     Release(maintenance::Machines),
     /// The way out for clusters that have stopped. Without --accept-loss it only says what would be given up
     Recover(recover::RecoverArgs),
+    /// Take, verify and expire every cluster's backups, as the lock says, until this is stopped
+    Backup(backup::BackupArgs),
 }
 
 impl Fleet {
@@ -54,6 +57,7 @@ impl Fleet {
             Action::Plan(plan) => plan.run(&self.scope).await,
             Action::Render(render) => render.run(&self.scope).map(|()| Exit::Done),
             Action::Apply(apply) => apply.run(&self.scope).await,
+            Action::Backup(backup) => backup.run(&self.scope).await,
             Action::Hold(hold) => hold.run(&self.scope).await,
             Action::Release(machines) => machines.release(&self.scope).await,
             Action::Recover(recover) => recover.run(&self.scope).await,

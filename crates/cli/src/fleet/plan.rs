@@ -2,11 +2,10 @@
 
 use super::census::Reach;
 use super::files::{Writer, read_file, read_lock_if_any, unusable};
-use super::holds::VOTERS_FOR_FULL_SPEED;
 use super::scope::{Exit, Scope, count, some_of};
 use super::settings::ThisProgram;
 use anyhow::{Context, Result};
-use caulk_fleet::{Consent, Founding, Lock, Move, Plan, Reason, Retirement, names};
+use caulk_fleet::{Consent, Founding, Lock, Move, Plan, Reason, Retirement, is_quick, names};
 use caulk_server::units::format_size;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -66,7 +65,7 @@ impl PlanArgs {
         let json = json!({
             "serial": serial, "changed": changed, "written": changed && self.write, "clusters": plan.lock.clusters.len(),
             "adopted": plan.adopted, "placed": plan.placed, "moves": plan.moves, "reconfigured": plan.reconfigured,
-            "dropped": plan.dropped, "afterwards": outcome, "notes": plan.notes,
+            "keepers_changed": plan.keepers_changed, "dropped": plan.dropped, "afterwards": outcome, "notes": plan.notes,
         });
         scope.print(&Vec::from_iter(lines).join("\n"), &json).map(|()| Exit::Done)
     }
@@ -85,6 +84,7 @@ fn changes(plan: &Plan) -> Vec<String> {
     let clusters = [
         ("adopt", &plan.adopted, ""),
         ("place", &plan.placed, ""),
+        ("keep", &plan.keepers_changed, ", with other keepers"),
         ("set", &plan.reconfigured, ", once their members restart"),
         ("drop", &plan.dropped, ""),
     ];
@@ -109,6 +109,7 @@ struct Outcome {
     /// What is left for `apply`, from earlier plans too.
     to_found: usize,
     to_move: usize,
+    keepers_to_change: usize,
 }
 
 impl Outcome {
@@ -121,7 +122,8 @@ impl Outcome {
                 let (left, [stopped, slowed]) =
                     (racks.len() - lost.len(), losses.entry(lost[0]).or_default());
                 *stopped += usize::from(left <= lost.len());
-                *slowed += usize::from(left > lost.len() && left < VOTERS_FOR_FULL_SPEED);
+                let keepers = cluster.planned_keepers().filter(|it| lock.machine_of(it).rack != *lost[0]);
+                *slowed += usize::from(left > lost.len() && !is_quick(racks.len(), left, keepers.count()));
             }
         }
         let [stopped_by_a_rack, slowed_by_a_rack] =
@@ -137,6 +139,7 @@ impl Outcome {
             slowed_by_a_rack,
             to_found: lock.clusters.values().filter(|it| !matches!(it.state, Founding::Founded(_))).count(),
             to_move: lock.clusters.values().flat_map(|it| it.arriving()).count(),
+            keepers_to_change: lock.clusters.values().flat_map(|it| it.changing_keepers()).count(),
         }
     }
 
@@ -153,9 +156,10 @@ impl Outcome {
             ),
             format!("Losing any rack stops {stopped}, and slows down at most {slowed}."),
         ];
-        if self.to_found + self.to_move > 0 {
+        if self.to_found + self.to_move + self.keepers_to_change > 0 {
             let (clusters, members) = (count(self.to_found, "cluster"), count(self.to_move, "member"));
-            lines.push(format!("For `caulk fleet apply`: {clusters} to found, and {members} to move."));
+            let keepers = count(self.keepers_to_change, "keeper");
+            lines.push(format!("For `caulk fleet apply`: {clusters} to found, {members} to move, and {keepers} to add or remove."));
         }
         lines
     }

@@ -144,7 +144,7 @@ fn read_review(path: &Path) -> Result<Review> {
 async fn propose(work: &Work<'_>, seen: &Seen<'_>, gone: &BTreeSet<String>) -> Result<Summary, Hindrance> {
     let check_absent = |what: &str, names: Vec<&String>| {
         let machine =
-            |name: &String| seen.cluster.members.iter().find(|it| it.name == *name).map(|it| &it.machine);
+            |name: &String| seen.cluster.everyone().find(|it| it.name == *name).map(|it| &it.machine);
         let awaited =
             BTreeSet::from_iter(names.into_iter().map(|name| machine(name).unwrap_or(name).clone()));
         match some_of(awaited.difference(gone)) {

@@ -45,6 +45,11 @@ impl Server for ThisProgram {
         units::parse_size(text)
     }
 
+    fn seconds(&self, text: &str) -> Result<u64, String> {
+        let time = humantime::parse_duration(text).map_err(|_| "expected a time such as 30m, 1h or 7d")?;
+        Ok(time.as_secs())
+    }
+
     /// By the rules of the manual, under "Disk space" and "The quota", for a cluster that has filled its quota.
     fn profile(&self, settings: &Settings) -> Result<Profile, String> {
         let args = self.parse(settings)?;
@@ -56,6 +61,8 @@ impl Server for ThisProgram {
         Ok(Profile {
             disk: config.needed_disk_bytes(config.most_retained_bytes(), quota),
             memory: quota * 5 / 4 + 512_000_000,
+            // Under `rack` they add nothing, since no rack of a fleet has a majority.
+            gains_by_keepers: !config.fsync_window.is_zero() && config.survives == caulk_node::Outage::Three,
             agreed: args.agreed_settings(),
         })
     }

@@ -28,6 +28,7 @@ pub enum KeeperTrouble {
     },
     /// Two of three voters need two more machines.
     Alone,
+    Needless { flag: &'static str },
 }
 
 impl KeeperTrouble {
@@ -52,11 +53,12 @@ impl KeeperTrouble {
             KeeperTrouble::OtherCluster => {
                 "is of another cluster. If this one was restored, start the keeper on an empty directory, and add it again.".into()
             }
+            KeeperTrouble::Needless { flag } => format!("never counts under {flag}. Run `caulk keeper remove {name}`."),
             KeeperTrouble::NoFlag => "was started without --keeper. Start it with that, on an empty directory.".into(),
             KeeperTrouble::Misplaced { rack, voters } => format!(
                 "shares rack {rack} with {voters} voters, so it would fail just when it is needed. Put it in a rack with at most one."
             ),
-            KeeperTrouble::Alone => "is no help alone, since two of three voters need two more machines. Add a second.".into(),
+            KeeperTrouble::Alone => "counts only together with a second, since two of three voters need two more machines.".into(),
         };
         format!("The keeper {name} {rest}")
     }

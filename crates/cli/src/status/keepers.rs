@@ -3,7 +3,7 @@
 use super::keeper_trouble::KeeperTrouble;
 use super::warning::Warning;
 use crate::asker::Answer;
-use caulk_node::{KeeperStatus, MemberKind, Role, Status};
+use caulk_node::{KeeperStatus, MemberKind, MemberStatus, Role, Status};
 
 /// Whether `node` is a keeper, or stands where one of the `others` expects one.
 pub fn is_keeper<'a>(node: &Status, others: impl IntoIterator<Item = &'a Status>) -> bool {
@@ -26,7 +26,8 @@ pub fn warnings(guide: &Status, answers: &[Answer]) -> Vec<Warning> {
             None if keeper.rack.is_some() => standing(keeper, KeeperTrouble::Silent),
             None => standing(keeper, KeeperTrouble::NotStarted { address: keeper.address.clone() }),
         };
-        Some(warning(&keeper.name, trouble?))
+        let is_placed_ill = || placement_of(keeper, guide).is_some() || !could_help(keeper, guide);
+        Some(warning(&keeper.name, trouble.filter(|it| *it != KeeperTrouble::NotCounted || !is_placed_ill())?))
     });
     let strays = heard().filter(|node| {
         node.role == Role::Keeper && guide.keepers.iter().all(|it| it.address != node.address)
@@ -58,17 +59,41 @@ fn standing(keeper: &KeeperStatus, unheard: KeeperTrouble) -> Option<KeeperTroub
     }
 }
 
-/// What would be wrong even if all of them ran.
+/// A keeper is no help to a majority that may lose power with it.
+pub fn could_help(keeper: &KeeperStatus, guide: &Status) -> bool {
+    let sharers = voters(guide).filter(|voter| voter.rack.is_none() || voter.rack == keeper.rack);
+    !keeper.leaving && keeper.rack.is_some() && 2 * sharers.count() <= voters(guide).count()
+}
+
+/// Whether there are three voters, and no second keeper works.
+pub fn is_alone(keeper: &KeeperStatus, guide: &Status) -> bool {
+    let works = |other: &KeeperStatus| could_help(other, guide) && other.answers != Some(false);
+    voters(guide).count() == 3 && !guide.keepers.iter().any(|other| other != keeper && works(other))
+}
+
+fn voters(guide: &Status) -> impl Iterator<Item = &MemberStatus> {
+    guide.members.iter().filter(|member| member.kind != MemberKind::Learner)
+}
+
+/// The flag under which keepers never count, if `node` runs with one.
+pub fn needless_under(node: &Status) -> Option<&'static str> {
+    let is = |setting: &str, value: &str| node.settings.get(setting).is_some_and(|it| it == value);
+    let all = is("survive-power-loss-of", "all").then_some("--survive-power-loss-of all");
+    is("fsync-window", "0ns").then_some("--fsync-window 0").or(all)
+}
+
+/// What is wrong with keepers even though they work.
 pub fn placement(guide: &Status) -> Vec<Warning> {
-    let voters = || guide.members.iter().filter(|member| member.kind != MemberKind::Learner);
-    let staying = Vec::from_iter(guide.keepers.iter().filter(|keeper| !keeper.leaving));
-    let misplaced = staying.iter().filter_map(|keeper| {
-        let (rack, voters) =
-            (keeper.rack.clone()?, voters().filter(|voter| voter.rack == keeper.rack).count());
-        (voters > 1).then(|| warning(&keeper.name, KeeperTrouble::Misplaced { rack, voters }))
-    });
-    let alone = staying.iter().filter(|_| staying.len() == 1 && voters().count() == 3);
-    misplaced.chain(alone.map(|keeper| warning(&keeper.name, KeeperTrouble::Alone))).collect()
+    guide.keepers.iter().filter_map(|keeper| Some(warning(&keeper.name, placement_of(keeper, guide)?))).collect()
+}
+
+pub fn placement_of(keeper: &KeeperStatus, guide: &Status) -> Option<KeeperTrouble> {
+    let rack = keeper.rack.clone().filter(|_| !keeper.leaving)?;
+    match (needless_under(guide), voters(guide).filter(|voter| voter.rack == keeper.rack).count()) {
+        (Some(flag), _) => Some(KeeperTrouble::Needless { flag }),
+        (None, voters @ 2..) => Some(KeeperTrouble::Misplaced { rack, voters }),
+        _ => (is_alone(keeper, guide) && keeper.answers != Some(false)).then_some(KeeperTrouble::Alone),
+    }
 }
 
 fn warning(keeper: &str, trouble: KeeperTrouble) -> Warning {

@@ -27,11 +27,7 @@ pub fn outlook(leader: &Status) -> Option<String> {
     if spares_racks && crowded.is_none() {
         return None;
     }
-    // A keeper is no help to a majority that may lose power with it.
-    let helps = |it: &&KeeperStatus| {
-        !it.leaving && it.rack.as_ref().is_some_and(|rack| inside(rack).len() <= count / 2)
-    };
-    let keepers = Vec::from_iter(leader.keepers.iter().filter(helps));
+    let keepers = Vec::from_iter(leader.keepers.iter().filter(|keeper| super::keepers::could_help(keeper, leader)));
     if voters.iter().all(|voter| voter.rack.is_some()) && is_quick(count, count - fewest_down, keepers.len())
     {
         return Some(with_keepers(&voters, &keepers, window));

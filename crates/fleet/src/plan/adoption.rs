@@ -1,7 +1,7 @@
 //! Takes clusters that are running already into a lock, just where they are.
 
 use crate::file::FleetFile;
-use crate::lock::{Cluster, Founding, Lock, Member};
+use crate::lock::{Cluster, Founding, Lock, Member, Stage};
 use crate::{Profile, Refusal};
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 pub struct Running {
     pub name: String,
     pub id: u64,
-    /// The leader comes first.
+    /// The leader comes first, and the keepers last.
     pub members: Vec<RunningMember>,
 }
 
@@ -23,6 +23,7 @@ pub struct RunningMember {
     pub client_port: u16,
     pub peer_port: u16,
     pub dir: String,
+    pub is_keeper: bool,
 }
 
 /// Returns the names of those that the lock did not have in just that way.
@@ -38,7 +39,7 @@ pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> R
             return Err(refuse(format!("it is the same cluster as {other}")));
         }
         let member = |(rank, it): (u8, &RunningMember)| {
-            let RunningMember { name, host, tls, client_port, peer_port, dir } = it.clone();
+            let RunningMember { name, host, tls, client_port, peer_port, dir, is_keeper } = it.clone();
             if tls != lock.tls.is_some() {
                 return Err(refuse(format!("{name} and the file differ in whether there is `tls`")));
             }
@@ -46,13 +47,15 @@ pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> R
             let (machine, _) =
                 machine.ok_or_else(|| refuse(format!("{name} is on {host}, which is in no rack")))?;
             let machine = machine.clone();
-            Ok(Member { name, machine, client_port, peer_port, dir, rank, replaces: None })
+            let (rank, keeper) = if is_keeper { (0, Some(Stage::Added)) } else { (rank, None) };
+            Ok(Member { name, machine, client_port, peer_port, dir, rank, replaces: None, keeper })
         };
-        let members = (1..).zip(members).map(member).collect::<Result<_, _>>()?;
+        let everyone = (1..).zip(members).map(member).collect::<Result<Vec<_>, _>>()?;
+        let (keepers, members) = everyone.into_iter().partition(|member| member.keeper.is_some());
         let (known, settings) = (lock.clusters.get(name), wanted.settings.clone());
         let (generation, Profile { disk, memory, .. }) =
             (known.map_or(0, |it| it.generation), &wanted.profile);
-        let cluster = Cluster { state, generation, settings, disk: *disk, memory: *memory, members };
+        let cluster = Cluster { state, generation, settings, disk: *disk, memory: *memory, members, keepers };
         lock.check(name, &cluster)
             .map_err(|cause| refuse(format!("{cause}. Move one with `caulk replace`")))?;
         // Moves that an earlier adoption planned are still to be made.
@@ -65,5 +68,6 @@ pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> R
 }
 
 fn places(cluster: &Cluster) -> BTreeSet<(&String, u16, &String)> {
-    cluster.settled().map(|member| (&member.machine, member.peer_port, &member.dir)).collect()
+    let keepers = cluster.keepers.iter().filter(|it| it.keeper != Some(Stage::Planned));
+    cluster.settled().chain(keepers).map(|member| (&member.machine, member.peer_port, &member.dir)).collect()
 }

@@ -9,12 +9,18 @@ use std::net::Ipv4Addr;
 pub(super) fn updated(file: &FleetFile, old: &Lock) -> Result<Lock, Refusal> {
     let mut lock = old.clone();
     lock.tls = file.tls.clone().map(|tls| old.trial.as_ref().map_or(tls, |trial| trial.tls()));
+    lock.backups = file.backups.clone();
+    if let (Some(backups), Some(trial)) = (&mut lock.backups, &old.trial) {
+        // A trial of the real file must not write among the real backups.
+        backups.to = format!("{}/backups", trial.dir);
+    }
     lock.machines.retain(|_, machine| file.hosts.contains_key(&machine.host));
     for (name, cluster) in &mut lock.clusters {
-        let unlisted = cluster.members.iter().find(|member| !lock.machines.contains_key(&member.machine));
+        let unlisted = cluster.everyone().find(|member| !lock.machines.contains_key(&member.machine));
         let cause = match unlisted {
             Some(_) if cluster.state == Founding::Planned => {
                 cluster.members.clear();
+                cluster.keepers.clear();
                 continue;
             }
             Some(member) => format!(

@@ -38,6 +38,8 @@ pub struct Plan {
     /// Clusters that are new, or were placed anew before they were founded.
     pub placed: Vec<String>,
     pub moves: Vec<Move>,
+    /// Founded clusters that get or lose a keeper.
+    pub keepers_changed: Vec<String>,
     /// Clusters whose members take up other settings at their next start.
     pub reconfigured: Vec<String>,
     pub dropped: Vec<String>,
@@ -73,6 +75,7 @@ pub fn plan(
                 ));
             }
             cluster.members.clear();
+            cluster.keepers.clear();
         } else if cluster.settings != wanted.settings {
             if cluster.state != Founding::Planned && !consent.stopped.contains(name) {
                 check_agreement(name, cluster, wanted, server)?;
@@ -150,7 +153,25 @@ impl Plan {
                 }
             }
         }
+        // After all the voters, which a keeper must never crowd out.
+        let mut short = Vec::new();
+        for &(name, wanted) in wanted {
+            let cluster = clusters.get_mut(name).expect("it has been entered");
+            let before = cluster.keepers.clone();
+            short.extend((!floor.settle_keepers(name, cluster, wanted)?).then_some(name));
+            if cluster.keepers != before {
+                let is_new = cluster.state == Founding::Planned;
+                if is_new { &mut self.placed } else { &mut self.keepers_changed }.push(name.clone());
+            }
+        }
+        if !short.is_empty() {
+            self.notes.push(format!(
+                "There is no room for two keepers, on machines of their own, for {}. Add machines, or set `keepers`.",
+                abbreviate(short)
+            ));
+        }
         self.placed.sort();
+        self.placed.dedup();
         Ok(())
     }
 }

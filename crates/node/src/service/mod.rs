@@ -331,6 +331,13 @@ impl Service {
             status.revision_gaps = state.store.gaps().to_vec();
             status.keys = state.store.key_count();
             status.leases = state.store.lease_count();
+            let listed = status
+                .members
+                .iter()
+                .map(|it| &it.address)
+                .chain(status.keepers.iter().map(|it| &it.address));
+            status.held =
+                listed.filter(|address| crate::holds::is_held(address, &state.store)).cloned().collect();
             status.state_bytes = state.store.memory_bytes();
             status.history_s = trimming::history_age(&state.store, replica).map(|age| age.as_secs());
         }

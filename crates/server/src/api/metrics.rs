@@ -9,7 +9,7 @@ use crate::handle::member_id;
 use crate::metrics::{Counter, Histogram, Metrics, PRIORITY_NAMES, PeerMetrics};
 use crate::tls::Tls;
 use caulk_node::{MemberKind, Role, State, Status};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
 use std::sync::Arc;
 use tonic::Code;
@@ -94,6 +94,11 @@ fn others(page: &mut Page, status: &Status) {
         let labels = format!(r#"keeper="{}",{}"#, escape(&keeper.name), target(&keeper.client_urls));
         page.sample(&labels, u8::from(keeper.is_ready()));
     }
+    page.family("caulk_held", "1 for each member or keeper that is held for maintenance.");
+    let members = status.members.iter().map(|it| (&it.address, &it.client_urls));
+    let everyone = members.chain(status.keepers.iter().map(|it| (&it.address, &it.client_urls)));
+    let held = everyone.filter(|(address, urls)| status.held.contains(address) && !urls.is_empty());
+    BTreeSet::from_iter(held.map(|(_, urls)| target(urls))).iter().for_each(|labels| page.sample(labels, 1));
 }
 
 /// What Prometheus calls a node's `instance`, if it scrapes its client port.

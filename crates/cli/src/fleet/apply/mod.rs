@@ -1,10 +1,11 @@
-//! `caulk fleet apply`: founds clusters, moves members, and evens out the leaders.
+//! `caulk fleet apply`: founds clusters, moves members, adds and removes keepers, and evens out the leaders.
 //!
 //! Each step goes by what the members say now, and the lock only records what is done. So it can be killed at any point,
 //! and anyone with the lock can go on.
 
 mod finalizing;
 mod founding;
+mod keepers;
 mod moving;
 
 use super::census::census;
@@ -66,14 +67,26 @@ impl Apply {
         let finalize =
             async |name: &String| work.note(name, finalizing::raise_version(&work, &lock, name).await);
         let finalized = changes(join_all(names.clone().filter(|_| self.finalize).map(finalize)).await);
+        let changed = join_all(names.clone().map(|name| keepers::change_keepers(&work, &lock, name))).await;
+        let lock = change_lock(&scope.lock, |lock| {
+            for (name, done) in names.clone().zip(&changed) {
+                let Some(cluster) = lock.clusters.get_mut(name) else { continue };
+                done.iter().for_each(|keeper| cluster.finish_change(keeper));
+            }
+        })?;
+
+        let names = names.filter(|it| lock.clusters.contains_key(*it));
         let led = join_all(
             names.map(async |name| work.note(name, leading::follow_ranks(&work, &lock, name).await)),
         );
-        let (moved, led) = (moved.concat().len(), changes(led.await));
+        let (moved, changed, led) = (moved.concat().len(), changed.concat().len(), changes(led.await));
 
         let [clusters, members, leaders] =
             [(founded, "cluster"), (moved, "member"), (led, "leader")].map(|(n, it)| count(n, it));
         let mut text = format!("Founded {clusters}, and moved {members} and {leaders}.");
+        if changed > 0 {
+            text += &format!(" Added or removed {}.", count(changed, "keeper"));
+        }
         if self.finalize {
             text += &format!(" Finalized {}.", count(finalized, "cluster"));
         }
@@ -89,7 +102,10 @@ impl Apply {
         work.conclude(
             scope,
             text,
-            json!({"founded": founded, "moved": moved, "finalized": finalized, "leaders_moved": led, "serial": lock.serial}),
+            json!({
+                "founded": founded, "moved": moved, "keepers_changed": changed, "finalized": finalized, "leaders_moved": led,
+                "serial": lock.serial,
+            }),
         )
     }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 pub enum Render {
     /// One machine's units, and a target that wants them. It replaces and deletes only what it wrote itself
     Systemd(systemd::Systemd),
-    /// Targets for Prometheus's file_sd_configs, labelled with cluster, machine and rack
+    /// Targets for Prometheus's file_sd_configs, labelled with cluster, machine, rack and role
     Prometheus,
     /// Each cluster's client URLs, as JSON. During a move they are those of the old members and the new
     Endpoints,
@@ -51,9 +51,10 @@ fn targets(lock: &Lock, selection: Selection) -> Value {
     let scheme = if lock.tls.is_some() { "https" } else { "http" };
     Value::from_iter(selection.members(lock).map(|(cluster, member)| {
         let machine = lock.machine_of(member);
+        let role = if member.keeper.is_some() { "keeper" } else { "voter" };
         json!({
             "targets": [format!("{}:{}", machine.address(), member.client_port)],
-            "labels": {"__scheme__": scheme, "cluster": cluster, "machine": member.machine, "rack": machine.rack},
+            "labels": {"__scheme__": scheme, "cluster": cluster, "machine": member.machine, "rack": machine.rack, "role": role},
         })
     }))
 }

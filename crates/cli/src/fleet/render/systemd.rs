@@ -14,7 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const TARGET: &str = "caulk.target";
 /// Not `caulk@`, which is the package's unit for a node outside any fleet.
-const UNIT: (&str, &str) = ("caulk-member@", ".service");
+const PREFIXES: [&str; 2] = ["caulk-member@", "caulk-keeper@"];
+const SUFFIX: &str = ".service";
 
 #[derive(clap::Args)]
 pub struct Systemd {
@@ -40,17 +41,19 @@ impl Systemd {
         fs::create_dir_all(&self.out).with_context(|| format!("cannot make {}", self.out.display()))?;
         let present = self.own_units().with_context(|| format!("cannot read {}", self.out.display()))?;
         let mut wanted = present.clone();
-        wanted.retain(|cluster, _| !scope.selection().takes_member(lock, cluster, machine));
+        wanted.retain(|unit, _| {
+            !cluster_of(unit).is_some_and(|it| scope.selection().takes_member(lock, it, machine))
+        });
         for (name, member) in scope.selection().members(lock).filter(|(_, member)| member.machine == *machine)
         {
-            wanted.insert(name.clone(), self.unit(&lock.clusters[name], member)?);
+            let unit = [PREFIXES[usize::from(member.keeper.is_some())], name, SUFFIX].concat();
+            wanted.insert(unit, self.unit(&lock.clusters[name], member)?);
         }
-        let mut files =
-            Vec::from_iter(wanted.iter().map(|(cluster, text)| (unit_name(cluster), text.clone())));
+        let mut files = Vec::from_iter(wanted.clone());
         files.push((TARGET.into(), target(wanted.keys())));
         self.write(&files)?;
         let only_in = |one: &BTreeMap<String, String>, other: &BTreeMap<String, String>| {
-            Vec::from_iter(one.keys().filter(|cluster| !other.contains_key(*cluster)).map(|it| unit_name(it)))
+            Vec::from_iter(one.keys().filter(|unit| !other.contains_key(*unit)).cloned())
         };
         let (added, removed) = (only_in(&wanted, &present), only_in(&present, &wanted));
         for unit in &removed {
@@ -68,13 +71,13 @@ impl Systemd {
         scope.print(&text, &json!({"units": wanted.len(), "added": added, "removed": removed}))
     }
 
-    /// By cluster.
+    /// By name.
     fn own_units(&self) -> Result<BTreeMap<String, String>> {
         let mut units = BTreeMap::new();
         for entry in fs::read_dir(&self.out)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if let Some(cluster) = name.strip_prefix(UNIT.0).and_then(|rest| rest.strip_suffix(UNIT.1)) {
-                units.extend(own_text(&self.out.join(&name)).map(|text| (cluster.into(), text)));
+            if cluster_of(&name).is_some() {
+                units.extend(own_text(&self.out.join(&name)).map(|text| (name, text)));
             }
         }
         Ok(units)
@@ -116,18 +119,20 @@ impl Systemd {
             lock = self.installed_lock,
             machine = member.machine,
             no_member = NO_MEMBER,
-            memory = cluster.memory.saturating_mul(2),
+            kind = member.keeper.map_or("member", |_| "keeper"),
+            flag = member.keeper.map_or("", |_| " --keeper"),
+            memory = cluster.needs_of(member).memory.saturating_mul(2),
             data = data,
         ))
     }
 }
 
-fn unit_name(cluster: &str) -> String {
-    [UNIT.0, cluster, UNIT.1].concat()
+fn cluster_of(unit: &str) -> Option<&str> {
+    PREFIXES.iter().find_map(|prefix| unit.strip_prefix(prefix)?.strip_suffix(SUFFIX))
 }
 
-fn target<'a>(clusters: impl Iterator<Item = &'a String>) -> String {
-    let wants = String::from_iter(clusters.map(|cluster| format!("Wants={}\n", unit_name(cluster))));
+fn target<'a>(units: impl Iterator<Item = &'a String>) -> String {
+    let wants = String::from_iter(units.map(|unit| format!("Wants={unit}\n")));
     format!(
         "[Unit]\nDescription=caulk members of this machine\n{wants}\n[Install]\nWantedBy=multi-user.target\n"
     )

@@ -10,7 +10,9 @@ use caulk_node::Status;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub fn causes(clusters: &[Seen]) -> Vec<Cause> {
-    let members = Vec::from_iter(clusters.iter().flat_map(Seen::heard));
+    let answers = clusters.iter().flat_map(|seen| seen.answers.iter().chain(&seen.keepers));
+    let members =
+        Vec::from_iter(answers.filter_map(|(member, status)| Some((*member, status.as_ref().ok()?))));
     let found = [settings(clusters), certificates(&members), builds(&members), leaders(clusters)];
     found.into_iter().flatten().chain(warnings(clusters)).collect()
 }

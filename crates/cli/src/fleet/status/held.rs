@@ -17,7 +17,7 @@ pub async fn cause(work: &Work<'_>, clusters: &[Seen<'_>]) -> Option<Cause> {
     let quick =
         clusters.iter().filter(|seen| seen.leader().is_some_and(|(_, leader)| leader.slow_writes.is_none()));
     let asked =
-        quick.filter(|seen| seen.cluster.members.iter().filter(|it| covered.insert(&it.machine)).count() > 0);
+        quick.filter(|seen| seen.cluster.everyone().filter(|it| covered.insert(&it.machine)).count() > 0);
     let answers = join_all(asked.map(|seen| tokio::time::timeout(TIMEOUT, holds::list(work, seen)))).await;
     let holds = Vec::from_iter(answers.into_iter().flatten().flatten().flatten());
     let minutes = holds.iter().map(|hold| hold.left.as_secs().div_ceil(60) as usize).max()?;

@@ -1,5 +1,6 @@
 //! `caulk fleet status`: one paragraph for each cause, however many clusters it strikes.
 
+mod backups;
 mod cause;
 mod drift;
 mod held;
@@ -115,6 +116,7 @@ fn causes(clusters: &[Seen]) -> Vec<Cause> {
     let mut causes = outages::causes(clusters);
     causes.extend(troubles::causes(clusters));
     causes.extend(drift::causes(clusters));
+    causes.extend(backups::cause(clusters));
     causes.sort_by_key(|cause| cause.section);
     causes
 }

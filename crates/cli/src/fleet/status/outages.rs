@@ -4,7 +4,7 @@ use super::cause::{Cause, Section};
 use crate::fleet::census::{Identity, Seen};
 use crate::fleet::scope::{count, some_of};
 use crate::status::Condition;
-use caulk_fleet::{Member, Retirement};
+use caulk_fleet::{Member, Retirement, Stage};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,7 +24,7 @@ type Silent<'a> = (&'a Member, &'a Seen<'a>, &'a String);
 pub fn waits_for_the_silent(seen: &Seen) -> bool {
     matches!(seen.report.condition, Condition::Waiting | Condition::Unreachable)
         && seen.identity() == Identity::AsRecorded
-        && missed(seen).next().is_some()
+        && missed(seen).any(|(it, ..)| it.keeper.is_none() || seen.report.waiting_for.contains(&it.name))
 }
 
 /// A member that has been moved away may be stopped before the lock says so.
@@ -32,8 +32,13 @@ fn missed<'a>(seen: &'a Seen) -> impl Iterator<Item = Silent<'a>> {
     let has_left = |old: &Member| {
         seen.leader().is_some() && seen.record_of(old).is_none() && seen.cluster.planned().all(|it| it != old)
     };
+    let keepers = seen
+        .keepers
+        .iter()
+        .filter(|(it, _)| it.keeper == Some(Stage::Added) || seen.keeper_record(it).is_some());
     seen.silent()
         .filter(move |(member, _)| !has_left(member))
+        .chain(keepers.filter_map(|(keeper, status)| Some((*keeper, status.as_ref().err()?))))
         .map(move |(member, error)| (member, seen, error))
 }
 
@@ -42,7 +47,8 @@ pub fn causes(clusters: &[Seen]) -> Vec<Cause> {
     // A member that was not asked may be running, so its machine is not called silent.
     let asked = BTreeSet::from_iter(clusters.iter().map(|seen| seen.name));
     let unasked = lock.members().filter(|(cluster, _)| !asked.contains(cluster)).map(|(_, member)| member);
-    let running = clusters.iter().flat_map(Seen::heard).map(|(member, _)| member).chain(unasked);
+    let answers = clusters.iter().flat_map(|seen| seen.answers.iter().chain(&seen.keepers));
+    let running = answers.filter(|(_, status)| status.is_ok()).map(|(member, _)| *member).chain(unasked);
     let (machines, racks): (BTreeSet<_>, BTreeSet<_>) =
         running.map(|member| (&member.machine, &lock.machine_of(member).rack)).unzip();
     let mut extents = BTreeMap::<Extent, Vec<Silent>>::new();

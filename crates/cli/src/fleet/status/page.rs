@@ -114,7 +114,7 @@ fn racks(clusters: &[Seen]) -> String {
 
 fn tile(name: &str, machine: &Machine, row: Option<&Row>) -> String {
     let (standing, none) = (Standing::of(row), Row::default());
-    let Row { members, silent, serving, leaders, lacking_bytes, builds } = row.unwrap_or(&none);
+    let Row { members, silent, serving, leaders, lacking_bytes, builds, .. } = row.unwrap_or(&none);
     let state = match standing {
         Standing::Serving => format!("{serving} serve, {leaders} lead"),
         Standing::Mending if *lacking_bytes > 0 => format!("{} to fetch", format_size(*lacking_bytes)),

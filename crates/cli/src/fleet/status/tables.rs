@@ -15,10 +15,12 @@ pub enum Grouping {
 
 #[derive(Default, Serialize)]
 pub struct Row<'a> {
+    /// With the keepers, as are the next two.
     pub members: usize,
     pub silent: usize,
     pub serving: usize,
     pub leaders: usize,
+    pub keepers: usize,
     pub lacking_bytes: u64,
     pub builds: BTreeSet<&'a str>,
 }
@@ -26,11 +28,14 @@ pub struct Row<'a> {
 pub fn rows<'a>(clusters: &'a [Seen], grouping: Grouping) -> BTreeMap<&'a String, Row<'a>> {
     let mut rows = BTreeMap::<_, Row>::new();
     for seen in clusters {
-        for (member, answer) in seen.answers.iter().filter(|(member, _)| seen.is_selected(member)) {
+        for (member, answer) in
+            seen.answers.iter().chain(&seen.keepers).filter(|(member, _)| seen.is_selected(member))
+        {
             let name =
                 if grouping == Grouping::Rack { &seen.lock.machine_of(member).rack } else { &member.machine };
             let row = rows.entry(name).or_default();
             row.members += 1;
+            row.keepers += usize::from(member.keeper.is_some());
             row.silent += usize::from(answer.is_err());
             if let Ok(status) = answer {
                 row.serving += usize::from(status.state == State::Serving && !status.removed);
@@ -45,12 +50,13 @@ pub fn rows<'a>(clusters: &'a [Seen], grouping: Grouping) -> BTreeMap<&'a String
 
 pub fn table(rows: &BTreeMap<&String, Row>, grouping: Grouping) -> String {
     let first = if grouping == Grouping::Rack { "RACK" } else { "MACHINE" };
-    let header = [first, "MEMBERS", "SILENT", "SERVING", "LEADERS", "TO FETCH", "BUILD"].map(String::from);
+    let header =
+        [first, "MEMBERS", "SILENT", "SERVING", "LEADERS", "KEEPERS", "TO FETCH", "BUILD"].map(String::from);
     let cells = |(name, row): (&&String, &Row)| {
-        let [members, silent, serving, leaders] =
-            [row.members, row.silent, row.serving, row.leaders].map(|it| it.to_string());
+        let [members, silent, serving, leaders, keepers] =
+            [row.members, row.silent, row.serving, row.leaders, row.keepers].map(|it| it.to_string());
         let builds = Vec::from_iter(row.builds.iter().copied()).join(" ");
-        [name.to_string(), members, silent, serving, leaders, format_size(row.lacking_bytes), builds]
+        [name.to_string(), members, silent, serving, leaders, keepers, format_size(row.lacking_bytes), builds]
     };
     render::table(&Vec::from_iter(std::iter::once(header).chain(rows.iter().map(cells))))
 }

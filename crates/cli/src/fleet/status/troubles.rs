@@ -5,6 +5,7 @@ use super::outages::waits_for_the_silent;
 use crate::fleet::census::{Identity, Seen};
 use crate::fleet::scope::some_of;
 use crate::status::{Advice, Condition};
+use caulk_fleet::Stage;
 use caulk_node::State;
 use caulk_server::units::format_size;
 use std::collections::BTreeMap;
@@ -17,9 +18,11 @@ enum Trouble {
     Diagnosed(Condition, String),
     Recovering,
     Repairing,
+    IdleKeeper,
     Unfounded,
     Unrecorded,
     Moving,
+    ChangingKeepers,
     /// Its members are not those of the lock.
     OtherMembers,
 }
@@ -27,7 +30,7 @@ enum Trouble {
 pub fn causes(clusters: &[Seen]) -> Vec<Cause> {
     let mut groups = BTreeMap::<Trouble, Vec<&Seen>>::new();
     for seen in clusters {
-        for trouble in [health(seen), membership(seen)].into_iter().flatten() {
+        for trouble in [health(seen), idle_keeper(seen), membership(seen)].into_iter().flatten() {
             groups.entry(trouble).or_default().push(seen);
         }
     }
@@ -52,6 +55,13 @@ fn health(seen: &Seen) -> Option<Trouble> {
     })
 }
 
+fn idle_keeper(seen: &Seen) -> Option<Trouble> {
+    let mut running = seen.keepers.iter().filter(|(it, own)| it.keeper == Some(Stage::Added) && own.is_ok());
+    running
+        .any(|(it, _)| seen.keeper_record(it).is_some() && !seen.is_ready(it))
+        .then_some(Trouble::IdleKeeper)
+}
+
 /// Without what is said once for a whole machine.
 fn own_advice<'a>(seen: &'a Seen) -> impl Iterator<Item = &'a Advice> {
     seen.report
@@ -67,8 +77,13 @@ fn membership(seen: &Seen) -> Option<Trouble> {
     if seen.cluster.arriving().next().is_some() {
         return Some(Trouble::Moving);
     }
+    if seen.identity() == Identity::AsRecorded && seen.cluster.changing_keepers().next().is_some() {
+        return Some(Trouble::ChangingKeepers);
+    }
     let (members, on_record) = (&seen.cluster.members, seen.leader()?.1.members.len());
-    (on_record != members.len() || members.iter().any(|it| seen.record_of(it).is_none()))
+    let has_its_keepers =
+        seen.lock_knows_every_keeper() && seen.cluster.keepers.len() == seen.leader()?.1.keepers.len();
+    (!has_its_keepers || on_record != members.len() || members.iter().any(|it| seen.record_of(it).is_none()))
         .then_some(Trouble::OtherMembers)
 }
 
@@ -98,6 +113,11 @@ fn cause(trouble: &Trouble, clusters: &[&Seen]) -> Cause {
         }
         Trouble::Recovering => new(Section::Mending, "recovering", "on their way back").advise(progress(clusters)),
         Trouble::Repairing => new(Section::Mending, "repairing", "repairing or catching up").advise(progress(clusters)),
+        Trouble::IdleKeeper => new(Section::Mending, "idle_keeper", "with a keeper that runs and does not count")
+            .advise("You, if this lasts: `caulk fleet status --only cluster=NAME` says why."),
+        Trouble::ChangingKeepers => {
+            new(Section::ToApply, "changing_keepers", "with keepers to add or remove").advise("You: caulk fleet apply")
+        }
         Trouble::Unfounded => new(Section::ToApply, "unfounded", "not founded").advise("You: caulk fleet apply --found"),
         Trouble::Unrecorded => {
             new(Section::ToApply, "unrecorded", "founded, which the lock does not say").advise("You: caulk fleet apply")

@@ -112,7 +112,9 @@ impl Trial {
         for target in self.json("fleet render prometheus")?.as_array().context("no list")? {
             let text = |path| target.pointer(path).and_then(Value::as_str).map(String::from).context(path);
             let member = (text("/labels/machine")?, format!("https://{}", text("/targets/0")?));
-            clusters.entry(text("/labels/cluster")?).or_default().push(member);
+            if text("/labels/role")? == "voter" {
+                clusters.entry(text("/labels/cluster")?).or_default().push(member);
+            }
         }
         Ok(clusters)
     }

@@ -1,6 +1,4 @@
-//! `caulk backup`: takes, verifies and rotates backups. The timer in deploy/ runs `take`.
-//!
-//! A backup is verified by loading it as `caulk restore` would, so one that passes can be restored.
+//! One cluster's backups: taking one, verifying it, and only then deleting the oldest.
 
 use crate::grpc::connect_for_bulk;
 use anyhow::{Context, Result, anyhow, ensure};
@@ -9,10 +7,9 @@ use caulk_server::backup;
 use caulk_server::dial::DialArgs;
 use caulk_server::proto::etcdserverpb::{SnapshotRequest, maintenance_client::MaintenanceClient};
 use std::fs::{self, DirBuilder, File};
-use std::io::{Write, stdout};
+use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 /// How long a member may send nothing.
@@ -20,52 +17,16 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// The download has this name until it has been verified. The next `take` overwrites one that is left.
 const UNVERIFIED: &str = "unverified.part";
 
-#[derive(clap::Subcommand)]
-pub enum Backup {
-    /// Save a backup in a folder, verify it, and only then delete the oldest ones
-    Take(Take),
-    /// Check that backups are whole and can be restored. Exits 0 only if all are
-    Verify {
-        #[arg(required = true, value_name = "FILE")]
-        files: Vec<PathBuf>,
-    },
+pub struct Folder {
+    pub dir: PathBuf,
+    /// At least one.
+    pub keep: usize,
+    /// Those that were taken after this are kept too.
+    pub keep_since: Option<SystemTime>,
 }
 
-#[derive(clap::Args)]
-pub struct Take {
-    /// The folder for this cluster's backups. Files with other names are left alone
-    #[arg(long, env = "CAULK_BACKUP_DIR", value_name = "DIR")]
-    dir: PathBuf,
-    /// How many to keep. Those of another cluster, or from before a recover, are kept besides
-    #[arg(long, env = "CAULK_BACKUP_KEEP", value_name = "N", default_value_t = 24)]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    keep: u32,
-    #[command(flatten)]
-    dial: DialArgs,
-}
-
-impl Backup {
-    pub async fn run(self) -> Result<ExitCode> {
-        match self {
-            Backup::Take(take) => take.run().await.map(|()| ExitCode::SUCCESS),
-            Backup::Verify { files } => verify(&files),
-        }
-    }
-}
-
-fn verify(files: &[PathBuf]) -> Result<ExitCode> {
-    let mut all_are_whole = true;
-    for file in files {
-        let verdict =
-            backup::load(file).map(|backup| format!("whole, with {}", crate::contents(&backup.store)));
-        all_are_whole &= verdict.is_ok();
-        writeln!(stdout(), "{}: {}", file.display(), verdict.unwrap_or_else(|error| error.to_string()))?;
-    }
-    Ok(crate::exit_code(all_are_whole))
-}
-
-impl Take {
-    async fn run(mut self) -> Result<()> {
+impl Folder {
+    pub async fn take(&self, dial: DialArgs, out: &mut impl Write) -> Result<()> {
         let dir = self.dir.clone();
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&dir);
         let folder =
@@ -74,22 +35,26 @@ impl Take {
 
         let part = dir.join(UNVERIFIED);
         let (cluster, store) =
-            self.fetch_from_any(&part).await.inspect_err(|_| drop(fs::remove_file(&part)))?;
+            Folder::fetch_from_any(dial, &part).await.inspect_err(|_| drop(fs::remove_file(&part)))?;
         let history = format!("c{cluster:x}-h{}", store.history_began().0);
         let file = dir.join(name(SystemTime::now(), &history, store.revision()));
         fs::rename(part, &file)?;
         // The new name must survive a power loss before an old one goes.
         folder.sync_all()?;
-        writeln!(stdout(), "Saved and verified {}: {}.", file.display(), crate::contents(&store))?;
-        self.rotate(&file, &history, store.revision())
+        writeln!(out, "Saved and verified {}: {}.", file.display(), crate::contents(&store))?;
+        self.rotate(&file, &history, store.revision(), out)
     }
 
     /// Also returns the cluster's id.
-    async fn fetch_from_any(&mut self, part: &Path) -> Result<(u64, Store)> {
+    async fn fetch_from_any(mut dial: DialArgs, part: &Path) -> Result<(u64, Store)> {
         let mut failures = Vec::new();
-        for url in std::mem::take(&mut self.dial.endpoints) {
-            self.dial.endpoints = vec![url.clone()];
-            match download(&self.dial, part).await.and_then(|cluster| Ok((cluster, backup::load(part)?))) {
+        for url in std::mem::take(&mut dial.endpoints) {
+            dial.endpoints = vec![url.clone()];
+            let fetched = async {
+                let (cluster, part) = (download(&dial, part).await?, part.to_owned());
+                anyhow::Ok((cluster, tokio::task::spawn_blocking(move || backup::load(&part)).await??))
+            };
+            match fetched.await {
                 Ok((cluster, backup)) => return Ok((cluster, backup.store)),
                 Err(error) => failures.push(format!("{url}: {}", error.root_cause())),
             }
@@ -99,7 +64,7 @@ impl Take {
 
     /// Only a backup of the same history makes an older one needless. Another cluster, or this one after a forced
     /// recovery, may be empty, and the backups that would go are then the very ones that are needed.
-    fn rotate(&self, newest: &Path, history: &str, current: Revision) -> Result<()> {
+    fn rotate(&self, newest: &Path, history: &str, current: Revision, out: &mut impl Write) -> Result<()> {
         let mut others = Vec::new();
         for entry in fs::read_dir(&self.dir)? {
             let path = entry?.path();
@@ -122,11 +87,12 @@ impl Take {
         let (own, foreign): (Vec<_>, Vec<_>) = others.into_iter().partition(|&(.., is_own)| is_own);
         if !foreign.is_empty() {
             let words = "from another cluster, or from before a recover, until you delete them";
-            writeln!(stdout(), "Keeping the backups that are {words}: {} of them.", foreign.len())?;
+            writeln!(out, "Keeping the backups that are {words}: {} of them.", foreign.len())?;
         }
-        for (_, path, _) in &own[..own.len().saturating_sub(self.keep as usize - 1)] {
+        let spare = own[..own.len().saturating_sub(self.keep - 1)].iter().map(|(_, path, _)| path);
+        for path in spare.filter(|path| self.keep_since.is_none_or(|since| taken_at(path) < Some(since))) {
             fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
-            writeln!(stdout(), "Deleted {}.", path.display())?;
+            writeln!(out, "Deleted {}.", path.display())?;
         }
         Ok(())
     }
@@ -170,4 +136,23 @@ fn parse_name(path: &Path) -> Option<(&str, Revision)> {
     let name = path.file_name()?.to_str()?.strip_prefix("backup-")?.strip_suffix(".caulk")?;
     let (history, revision) = name.split_once("Z-")?.1.rsplit_once("-r")?;
     Some((history, Revision(revision.parse().ok()?)))
+}
+
+fn taken_at(path: &Path) -> Option<SystemTime> {
+    let stamp = parse_name(path).and(path.file_name())?.to_str()?.strip_prefix("backup-")?;
+    let [year, month, day_and_hour, minute, second] =
+        [0..4, 4..6, 6..11, 11..13, 13..16].map(|part| stamp.get(part));
+    humantime::parse_rfc3339(&format!("{}-{}-{}:{}:{}", year?, month?, day_and_hour?, minute?, second?)).ok()
+}
+
+/// When the newest backup in `dir` was taken. One from the future is by a wrong clock, and must not put off the next.
+pub fn newest(dir: &Path) -> Option<SystemTime> {
+    let times = fs::read_dir(dir).ok()?.flatten().filter_map(|entry| taken_at(&entry.path()));
+    times.filter(|&time| time <= SystemTime::now()).max()
+}
+
+#[test]
+fn a_name_gives_back_its_time() {
+    let at = SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_012_345);
+    assert_eq!(taken_at(Path::new(&name(at, "c1-h0", Revision(7)))), Some(at));
 }

@@ -1,8 +1,10 @@
 //! Which members must move, and which machine gets each new one.
 
+mod keepers;
+
 use crate::Refusal;
 use crate::file::{Capacity, Wanted};
-use crate::lock::{Cluster, Machine, Member, Retirement, Trial};
+use crate::lock::{Cluster, Machine, Member, Needs, Retirement, Trial};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -43,6 +45,7 @@ struct Load<'a> {
     machine: &'a Machine,
     /// Those that will stay. The other figures include members that have yet to leave.
     members: usize,
+    keepers: usize,
     disk: u64,
     memory: u64,
     ports: BTreeSet<u16>,
@@ -64,16 +67,17 @@ impl<'a> Floor<'a> {
     ) -> Floor<'a> {
         let mut floor = Floor { capacity, trial, serial, machines: BTreeMap::new(), racks: BTreeMap::new() };
         for (name, machine) in machines {
-            floor
-                .machines
-                .insert(name, Load { machine, members: 0, disk: 0, memory: 0, ports: BTreeSet::new() });
+            floor.machines.insert(
+                name,
+                Load { machine, members: 0, keepers: 0, disk: 0, memory: 0, ports: BTreeSet::new() },
+            );
             floor.racks.entry(&machine.rack).or_default().machines += usize::from(machine.retired.is_none());
         }
         floor
     }
 
     pub fn count(&mut self, cluster: &Cluster) {
-        cluster.members.iter().for_each(|member| self.occupy(cluster, member));
+        cluster.everyone().for_each(|member| self.occupy(cluster, member));
         cluster.planned().for_each(|member| self.add_members(&member.machine, 1));
     }
 
@@ -104,9 +108,10 @@ impl<'a> Floor<'a> {
         let mut staying = Vec::from_iter(cluster.planned().map(|member| member.machine.clone()));
         let before = self.shape(&staying);
         let mut leaving = self.evict(&mut staying, wanted);
+        let keepers = Vec::from_iter(cluster.planned_keepers().map(|keeper| keeper.machine.clone()));
         let mut arriving = Vec::new();
         while staying.len() < wanted.voters {
-            let machine = self.choose(name, &staying, wanted)?;
+            let machine = self.choose(name, &staying, &keepers, wanted)?;
             staying.push(machine.into());
             let member = self.new_member(name, cluster, machine, staying.len() as u8);
             self.occupy(cluster, &member);
@@ -145,8 +150,14 @@ impl<'a> Floor<'a> {
         leaving
     }
 
-    /// The machine with the fewest members, of those that the rules allow.
-    fn choose(&self, cluster: &str, others: &[String], wanted: &Wanted) -> Result<&'a str, Refusal> {
+    /// The machine with the fewest members, of those that the rules allow. It keeps clear of the cluster's `keepers` if it can.
+    fn choose(
+        &self,
+        cluster: &str,
+        others: &[String],
+        keepers: &[String],
+        wanted: &Wanted,
+    ) -> Result<&'a str, Refusal> {
         let racks = Vec::from_iter(others.iter().map(|other| self.rack(other)));
         let neighbours = |load: &Load| racks.iter().filter(|&&rack| rack == load.machine.rack).count();
         let allowed = self.machines.iter().filter(|&(name, load)| {
@@ -159,13 +170,17 @@ impl<'a> Floor<'a> {
             let rack = &self.racks[&*load.machine.rack];
             // The hash gives a machine many partners, so that its repairs draw on many disks.
             let chance = xxh3_64_with_seed(name.as_bytes(), seed);
-            (load.members, neighbours(load), (rack.members << 16) / rack.machines, chance)
+            let crowds_a_keeper = keepers.iter().any(|it| it == name)
+                || slows_without(wanted, neighbours(load) + 1)
+                    && self.in_rack(keepers, &load.machine.rack) > 0;
+            (crowds_a_keeper, load.members, neighbours(load), (rack.members << 16) / rack.machines, chance)
         };
-        let roomy = allowed.clone().filter(|(_, load)| self.shortage(load, wanted).is_none());
+        let needs = Needs { disk: wanted.profile.disk, memory: wanted.profile.memory };
+        let roomy = allowed.clone().filter(|(_, load)| self.shortage(load, needs).is_none());
         if let Some((name, _)) = roomy.min_by_key(merit) {
             return Ok(name);
         }
-        let cause = match allowed.min_by_key(merit).and_then(|(_, load)| self.shortage(load, wanted)) {
+        let cause = match allowed.min_by_key(merit).and_then(|(_, load)| self.shortage(load, needs)) {
             Some(shortage) => format!(
                 "there is no room for {cluster}: the machines that could take a member are out of {shortage}. Each \
                  member needs {} of disk, {} of memory and two ports. Add machines, or lower retain-bytes and \
@@ -187,11 +202,11 @@ impl<'a> Floor<'a> {
     }
 
     /// What a machine lacks for one more member.
-    fn shortage(&self, load: &Load, wanted: &Wanted) -> Option<&'static str> {
+    fn shortage(&self, load: &Load, needs: Needs) -> Option<&'static str> {
         let Capacity { disk, memory, ports, .. } = self.capacity;
-        if load.disk.saturating_add(wanted.profile.disk) > *disk {
+        if load.disk.saturating_add(needs.disk) > *disk {
             Some("disk")
-        } else if load.memory.saturating_add(wanted.profile.memory) > *memory {
+        } else if load.memory.saturating_add(needs.memory) > *memory {
             Some("memory")
         } else {
             (load.ports.len() + 2 > ports.len()).then_some("ports")
@@ -213,13 +228,15 @@ impl<'a> Floor<'a> {
             dir: format!("{root}/{name}.{}", self.serial),
             rank,
             replaces: None,
+            keeper: None,
         }
     }
 
     fn occupy(&mut self, cluster: &Cluster, member: &Member) {
         let load = self.machines.get_mut(&*member.machine).expect("a lock has each member's machine");
-        load.disk = load.disk.saturating_add(cluster.disk);
-        load.memory = load.memory.saturating_add(cluster.memory);
+        let Needs { disk, memory } = cluster.needs_of(member);
+        (load.disk, load.memory) = (load.disk.saturating_add(disk), load.memory.saturating_add(memory));
+        load.keepers += usize::from(member.keeper.is_some());
         let ports = [member.client_port, member.peer_port];
         load.ports.extend(ports.into_iter().filter(|port| self.capacity.ports.contains(port)));
     }
@@ -247,6 +264,11 @@ impl<'a> Floor<'a> {
         counts.sort();
         Vec::from_iter(counts.iter().rev().map(usize::to_string)).join("-")
     }
+}
+
+/// Whether the loss of so many voters would slow writes, but for keepers.
+fn slows_without(wanted: &Wanted, lost: usize) -> bool {
+    !crate::is_quick(wanted.voters, wanted.voters - lost, 0)
 }
 
 fn most_in_a_rack(wanted: &Wanted) -> usize {

@@ -1,0 +1,145 @@
+//! `caulk fleet backup`: does for every cluster what `caulk backup take` does for one.
+//!
+//! It keeps no record but the backups, whose names have their times. So it can be killed, restarted, and divided among machines.
+
+use super::census::{Identity, Reach, client_url, see};
+use super::files::{Misuse, write_whole};
+use super::scope::{Exit, Scope, count};
+use super::work::{Hindrance, Work};
+use crate::backup::folder::{Folder, newest};
+use anyhow::{Context, Result};
+use caulk_fleet::{Backups, Founding, Lock};
+use futures_util::stream::{self, StreamExt};
+use serde_json::json;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A backup that has failed is tried again after this, or after a tenth of the time between two, if that is less.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// Back up each cluster now, and end
+    // There is no gain to measure. Off because a service also tries a failed backup again. Turn it on for a timer. See
+    // journal/fleets.md.
+    #[arg(long)]
+    once: bool,
+    /// Take only this share of the clusters, such as 1/4. The shares 1/4 to 4/4 cover each cluster once
+    #[arg(long, value_name = "I/N", default_value = "1/1")]
+    shard: Shard,
+    /// How many to take at a time. Each is loaded into memory to be verified
+    #[arg(long, value_name = "N", default_value = "2", value_parser = clap::value_parser!(u16).range(1..))]
+    at_once: u16,
+    /// Keep the time of each cluster's newest backup in this file, for the textfile collector of Prometheus's node exporter
+    #[arg(long, value_name = "FILE")]
+    metrics: Option<PathBuf>,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+#[derive(Clone, Copy)]
+struct Shard {
+    number: u64,
+    of: u64,
+}
+
+impl FromStr for Shard {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Shard, Self::Err> {
+        match text.split_once('/').map(|(number, of)| (number.parse(), of.parse())) {
+            Some((Ok(number @ 1..), Ok(of))) if number <= of => Ok(Shard { number, of }),
+            _ => Err("expected a share such as 1/4, up to 4/4"),
+        }
+    }
+}
+
+impl BackupArgs {
+    pub async fn run(self, scope: &Scope) -> Result<Exit> {
+        loop {
+            // The lock and the certificates may both have been replaced.
+            let lock = scope.read_lock()?;
+            let missing = || {
+                Misuse(
+                    "the lock has no `backups`. Put `backups: {to: DIR}` into the fleet file, and plan"
+                        .into(),
+                )
+            };
+            let backups = lock.backups.as_ref().with_context(missing)?;
+            let exit = self.round(&lock, backups, scope).await?;
+            if self.once {
+                return Ok(exit);
+            }
+            tokio::time::sleep(LONGEST_PAUSE.min(Duration::from_secs(backups.every_s) / 10)).await;
+        }
+    }
+
+    async fn round(&self, lock: &Lock, backups: &Backups, scope: &Scope) -> Result<Exit> {
+        let is_own = |name: &&String| {
+            matches!(lock.clusters[*name].state, Founding::Founded(_))
+                && xxh3_64(name.as_bytes()) % self.shard.of + 1 == self.shard.number
+                && scope.selection().takes(lock, name)
+        };
+        let own = Vec::from_iter(lock.clusters.keys().filter(is_own));
+        let mut due = Vec::from_iter(own.iter().map(|&name| (age(backups, name), name)));
+        due.retain(|(age, _)| self.once || age.as_secs() >= backups.every_s);
+        due.sort();
+        let (work, is_idle) = (Work::new(&self.reach, lock)?, due.is_empty() && !self.once);
+        let longest_waiting_first = stream::iter(due.into_iter().rev());
+        let taken = longest_waiting_first
+            .map(async |(_, name)| work.note(name, take(&work, lock, backups, name).await));
+        let taken: Vec<_> =
+            taken.buffer_unordered(self.at_once.into()).filter_map(async |it| it).collect().await;
+        if let Some(path) = &self.metrics {
+            write_whole(path, &metrics(backups, &own))?;
+        }
+        if is_idle {
+            return Ok(Exit::Done);
+        }
+        let text = format!("{}Backed up {}.", taken.concat(), count(taken.len(), "cluster"));
+        work.conclude(scope, text, json!({"backed_up": taken.len()}))
+    }
+}
+
+/// Returns what there is to say of it.
+async fn take(work: &Work<'_>, lock: &Lock, backups: &Backups, name: &String) -> Result<String, Hindrance> {
+    let seen = see(&work.asker, lock, name).await;
+    seen.leader().filter(|_| seen.identity() == Identity::AsRecorded).ok_or_else(Hindrance::no_writes)?;
+    // The leader has the least time to spare.
+    let mut sources = Vec::from_iter(seen.heard().filter(|(_, status)| status.counts || status.takes_writes));
+    sources.sort_by_key(|(_, status)| status.takes_writes);
+    let mut dial = work.dial_args(&seen);
+    dial.endpoints = sources.iter().map(|(member, _)| client_url(lock, member)).collect();
+    // By number as well as by age, so that neither a long outage nor a clock that jumps leaves only one.
+    let folder = Folder {
+        dir: folder(backups, name),
+        keep: backups.keep_s.div_ceil(backups.every_s.max(1)).max(1) as usize,
+        keep_since: SystemTime::now().checked_sub(Duration::from_secs(backups.keep_s)).or(Some(UNIX_EPOCH)),
+    };
+    let mut said = Vec::new();
+    folder.take(dial, &mut said).await?;
+    Ok(String::from_utf8_lossy(&said).into_owned())
+}
+
+fn folder(backups: &Backups, cluster: &str) -> PathBuf {
+    Path::new(&backups.to).join(cluster)
+}
+
+/// Of the cluster's newest backup. It is endless if there is none.
+pub fn age(backups: &Backups, cluster: &str) -> Duration {
+    newest(&folder(backups, cluster)).and_then(|at| at.elapsed().ok()).unwrap_or(Duration::MAX)
+}
+
+fn metrics(backups: &Backups, clusters: &[&String]) -> String {
+    let family = |name: &str, help: &str, value: &dyn Fn(&str) -> u64| {
+        let samples =
+            clusters.iter().map(|cluster| format!("{name}{{cluster=\"{cluster}\"}} {}\n", value(cluster)));
+        format!("# HELP {name} {help}\n# TYPE {name} gauge\n{}", String::from_iter(samples))
+    };
+    let taken = |cluster: &str| newest(&folder(backups, cluster))?.duration_since(UNIX_EPOCH).ok();
+    family("caulk_backup_timestamp_seconds", "When the newest backup was taken, or 0.", &|it| {
+        taken(it).unwrap_or_default().as_secs()
+    }) + &family("caulk_backup_interval_seconds", "How often one is to be taken.", &|_| backups.every_s)
+}
