@@ -10,6 +10,7 @@ import shutil
 import signal
 import statistics
 import subprocess
+from collections.abc import Callable
 from time import monotonic as now, sleep
 
 from clients import ALL, REQUEST_TIMEOUT, value_of
@@ -274,11 +275,16 @@ DISKS = [rack_outage, rack_outage, aftershocks, blackout, rot, other_disk, other
           survive_all=dict(rounds=NETWORK + DISKS + [all_forget] * 3, flags=SHORT_LOG + " --survive-power-loss-of all"),
           survive_rack=dict(rounds=NETWORK + DISKS, racks="aaabc", flags=SHORT_LOG + " --survive-power-loss-of rack"))
 def storm(c, rounds, flood=3000, each=False, **cluster):
-    """With `each`, every kind of round is dealt once, however short the storm."""
     c.stage(LAB or not cluster.get("lab"), "CAULK_LAB_BIN is not set")
     c.found(**cluster)
     c.board.retry_locks = "racks" in cluster
-    c.board.flood, deadline = flood, now() + float(os.environ["STORM_SECONDS"])
+    c.board.flood = flood
+    deal(c, rounds, each)
+
+
+def deal(c: Cluster, rounds: list[Callable[[Cluster], None]], each: bool) -> None:
+    """With `each`, every kind of round is dealt once, however short the storm."""
+    deadline = now() + float(os.environ["STORM_SECONDS"])
     while now() < deadline:
         for round in random.sample(rounds, len(rounds)):
             if each or now() < deadline:

@@ -28,6 +28,48 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="CaulkAllMembersDown", cluster="dark"}', value: 1 }
+  - name: a hold silences its own machine, and only while it lasts
+    interval: 1m
+    input_series:
+      - { series: 'up{job="caulk", cluster="a", instance="held:1"}', values: 0x30 }
+      - { series: 'up{job="caulk", cluster="a", instance="overdue:1"}', values: 0x30 }
+      - { series: 'up{job="caulk", cluster="a", instance="other:1"}', values: 0x30 }
+      - { series: 'up{job="caulk", cluster="a", instance="leader:1"}', values: 1x30 }
+      - { series: 'caulk_state{state="serving", cluster="a", instance="held:1"}', values: 0x30 }
+      - { series: 'caulk_held{cluster="a", instance="leader:1", target="held:1"}', values: 1x30 }
+      - { series: 'caulk_held{cluster="a", instance="follower:1", target="held:1"}', values: 1x30 }
+      - { series: 'caulk_held{cluster="a", instance="leader:1", target="overdue:1"}', values: 1x10 stale }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CaulkMemberDown", instance="overdue:1"}', value: 1 }
+          - { labels: '{alertname="CaulkMemberDown", instance="other:1"}', value: 1 }
+  - name: a keeper that does not count is reported whoever leads, unless it is held or soon back
+    interval: 1m
+    input_series:
+      - { series: 'caulk_keeper_counts{cluster="a", instance="n1", keeper="dead", target="k:1"}', values: 0x6 stale }
+      - { series: 'caulk_keeper_counts{cluster="a", instance="n2", keeper="dead"}', values: _x7 0x6 }
+      - { series: 'caulk_keeper_counts{cluster="a", instance="n1", keeper="back", target="k:2"}', values: 0x5 1x7 }
+      - { series: 'caulk_keeper_counts{cluster="b", instance="n1", keeper="held", target="k:3"}', values: 0x12 }
+      - { series: 'caulk_held{cluster="b", instance="n2", target="k:3"}', values: 1x12 }
+    promql_expr_test:
+      - expr: count by (alertname, keeper) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="CaulkKeeperDoesNotCount", keeper="dead"}', value: 1 }
+  - name: a backup may be slow, but not be missed
+    interval: 1m
+    input_series:
+      - { series: 'caulk_backup_timestamp_seconds{cluster="stuck"}', values: 0x60 }
+      - { series: 'caulk_backup_timestamp_seconds{cluster="slow"}', values: 0x25 1500x25 3000x10 }
+      - { series: 'caulk_backup_interval_seconds{cluster="stuck"}', values: 600x60 }
+      - { series: 'caulk_backup_interval_seconds{cluster="slow"}', values: 600x60 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (max_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="CaulkBackupLate", cluster="stuck"}', value: 1 }
   - name: a restart is not damage
     interval: 10s
     input_series:

@@ -1,4 +1,5 @@
 # Prometheus rules. They expect the job to be named `caulk`, and each target to have a `cluster` label.
+# `caulk fleet hold` silences those that mention `caulk_held`, for members that are scraped at their advertised client URL.
 groups:
   - name: caulk
     rules:
@@ -36,19 +37,33 @@ groups:
           summary: "Cluster {{ $labels.cluster }} has no member that answers."
           action: "Start them all. After all five have lost power, the cluster waits for all five."
       - alert: CaulkMemberDown
-        expr: up{job="caulk"} == 0
+        expr: up{job="caulk"} == 0 unless on (cluster, instance) label_replace(max by (cluster, target) (caulk_held), "instance", "$1", "target", "(.+)")
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: "Cluster {{ $labels.cluster }} has lacked {{ $labels.instance }} for ten minutes."
           action: "Bring it back, with its old data directory or an empty one."
       - alert: CaulkMemberNotServing
-        expr: caulk_state{state="serving"} == 0
+        expr: caulk_state{state="serving"} == 0 unless on (cluster, instance) label_replace(max by (cluster, target) (caulk_held), "instance", "$1", "target", "(.+)")
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "Cluster {{ $labels.cluster }} has had {{ $labels.instance }} out of service for 15 minutes."
           action: "`caulk status` says how far its repair has come, or whom it waits for."
+      - alert: CaulkKeeperDoesNotCount
+        expr: max by (cluster, keeper) (caulk_keeper_counts unless on (cluster, target) caulk_held) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has not counted its keeper {{ $labels.keeper }} for ten minutes."
+          action: "The next failure may make writes slow. `caulk status` says what is the matter with the keeper."
+      - alert: CaulkBackupLate
+        expr: time() - caulk_backup_timestamp_seconds > 2 * caulk_backup_interval_seconds
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has missed a backup."
+          action: "See that `caulk fleet backup` runs, and read its log."
       - alert: CaulkDiskKeepsFailing
         # A restart changes the counter too.
         expr: changes(caulk_damage_found_total[1d]) - resets(caulk_damage_found_total[1d]) >= 3
@@ -96,7 +111,7 @@ groups:
         expr: >-
           sum by (cluster) (
             max by (cluster) (increase(etcd_server_leader_changes_seen_total[15m]))
-            or -clamp_max(resets(process_cpu_seconds_total{job="caulk"}[15m]), 2)
+            or -clamp_max(resets(process_cpu_seconds_total{job="caulk"}[15m]) unless max_over_time(caulk_is_keeper[15m]) == 1, 2)
           ) >= 4
         for: 5m
         labels: { severity: warning }
@@ -109,7 +124,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Cluster {{ $labels.cluster }} has so few members up that each write waits out the fsync window."
-          action: "Start or replace those that `caulk status` names."
+          action: "Start or replace those that `caulk status` names. Two keepers would prevent this."
       - alert: CaulkSlowDisk
         expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket[5m])) > 0.5
         for: 10m

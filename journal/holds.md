@@ -24,5 +24,11 @@ a fresh one, and if it is refused it removes only that. More than three runs at 
 
 **`--allow-slow`** lowers the bar from four voters to a majority. It is off because each write then takes 2 s by default.
 
-**Cost.** Reading a cluster's holds is 15 calls on one connection. `status` asks only enough clusters to cover every machine, so it can miss
+**Keepers excuse only what one hold takes.** With them, three of five write at full speed, so speed alone would let two operators each take a voter, and leave no
+spare. So a bare majority passes only if nothing else is down or held: one machine of three, or one rack. All the keepers must stay, since a commit waits for each until it is struck off.
+
+**Alerts.** Each node looks the ids up in its own leases, and exports `caulk_held` with the held member's client address. The rules join that to `instance`. A silence
+in Alertmanager would need its address and credentials, and could outlive the hold.
+
+**Cost.** Reading a cluster's holds is three calls for each member and keeper, on one connection. `status` asks only enough clusters to cover every machine, so it can miss
 what a killed `hold` left in some. A refusal names those.

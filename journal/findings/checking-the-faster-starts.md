@@ -25,7 +25,7 @@ watches. These faults were added too. Neither is in the repository.
 1. **The index weakened promise 2. Fixed up to 600 MB.** A value was ruined on all five, and they restarted. 346 revisions were made before the loss was
    reported, and the plan of `recover` gave them up. Now there are none. Above 600 MB it is [K4](../bugs/k04-damage-that-nobody-has-read.md), unless
    `--verify-on-start full` is given.
-2. **Misleading advice. Open.** All five lose power, and one's metadata is put back in place. The cluster waits, and says to mount a disk that is mounted.
+2. **Misleading advice. Fixed as [W190](../bugs/w190-advice-to-mount-a-mounted-disk.md).** All five lose power, and one's metadata is put back in place. The cluster waits, and says to mount a disk that is mounted.
    `caulk recover` kept every write.
 3. **A slow failover outlasts its description. Open.** With the leader and one more frozen, writes stopped for 7.1 to 8.2 s in six of six trials, on two
    earlier builds and an overloaded machine. `limits.md` implies 6 s at most.

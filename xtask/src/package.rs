@@ -11,11 +11,12 @@ use std::process::Command;
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// Files of the repository, and where each goes under `/usr`.
-const COPIED: [(&str, &str); 9] = [
+const COPIED: [(&str, &str); 10] = [
     ("deploy/caulk@.service", "lib/systemd/system/caulk@.service"),
     ("deploy/caulk-backup@.service", "lib/systemd/system/caulk-backup@.service"),
     ("deploy/caulk-backup@.timer", "lib/systemd/system/caulk-backup@.timer"),
     ("deploy/node.env", "share/doc/caulk/examples/node.env"),
+    ("deploy/keeper.env", "share/doc/caulk/examples/keeper.env"),
     ("deploy/backup.env", "share/doc/caulk/examples/backup.env"),
     ("deploy/alerts.yml", "share/doc/caulk/examples/alerts.yml"),
     ("deploy/dashboard.json", "share/doc/caulk/examples/dashboard.json"),

@@ -68,7 +68,9 @@ impl Keeper {
                     Run::begin(reach.dial, reach.timeout).await?.add(&name, &peer_urls, tell).await?;
                 let warnings = keepers::placement(&leader).into_iter().map(|it| format!("Warning: {it}"));
                 let counts = leader.keepers.iter().any(|it| it.name == name && it.is_ready());
-                let lines = [format!("Added {name}{}.", if counts { ", and it counts" } else { "" })].into_iter().chain(warnings);
+                let lines = [format!("Added {name}{}.", if counts { ", and it counts" } else { "" })]
+                    .into_iter()
+                    .chain(warnings);
                 Vec::from_iter(lines.chain(outlook(&leader))).join("\n")
             }
             Keeper::Remove { name, reach } => {
@@ -128,7 +130,11 @@ impl Run {
                         keeper.rack.as_deref().unwrap_or_default()
                     ),
                     // The second can be added only after this has returned.
-                    Some(keeper) if keeper.rack.is_some() && keeper.answers == Some(true) && keepers::is_alone(keeper, &leader) => {
+                    Some(keeper)
+                        if keeper.rack.is_some()
+                            && keeper.answers == Some(true)
+                            && keepers::is_alone(keeper, &leader) =>
+                    {
                         return Ok(leader);
                     }
                     Some(keeper) => {

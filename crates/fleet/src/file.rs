@@ -147,7 +147,8 @@ impl FleetFile {
                 "five voters have 0, 1 or 2 keepers, and three have 0 or 2",
             ));
         }
-        if let Some(keepers) = cluster.keepers.as_ref().filter(|it| it.value > 0 && !profile.gains_by_keepers) {
+        if let Some(keepers) = cluster.keepers.as_ref().filter(|it| it.value > 0 && !profile.gains_by_keepers)
+        {
             let cause = "keepers gain nothing with this cluster's fsync-window and survive-power-loss-of";
             return Err(Refusal::at(line(keepers), cause));
         }

@@ -141,7 +141,8 @@ impl fmt::Display for Advice {
             Advice::MountDisks { members } => write!(
                 f,
                 "Delete nothing. Look for a missing mount or a wrong --data-dir on {}: with the right disks it goes on by \
-                 itself. If they are gone, `caulk recover` says what can be kept.",
+                 itself. Files that were copied, or put back from a copy, count as another disk, even in the same place. Then, or \
+                 if the disks are gone, there is nothing to mount: `caulk recover` says what can be kept.",
                 list(members)
             ),
             Advice::ReplaceDisk { members } => {

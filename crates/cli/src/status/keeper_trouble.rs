@@ -28,7 +28,9 @@ pub enum KeeperTrouble {
     },
     /// Two of three voters need two more machines.
     Alone,
-    Needless { flag: &'static str },
+    Needless {
+        flag: &'static str,
+    },
 }
 
 impl KeeperTrouble {

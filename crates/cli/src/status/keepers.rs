@@ -27,7 +27,10 @@ pub fn warnings(guide: &Status, answers: &[Answer]) -> Vec<Warning> {
             None => standing(keeper, KeeperTrouble::NotStarted { address: keeper.address.clone() }),
         };
         let is_placed_ill = || placement_of(keeper, guide).is_some() || !could_help(keeper, guide);
-        Some(warning(&keeper.name, trouble.filter(|it| *it != KeeperTrouble::NotCounted || !is_placed_ill())?))
+        Some(warning(
+            &keeper.name,
+            trouble.filter(|it| *it != KeeperTrouble::NotCounted || !is_placed_ill())?,
+        ))
     });
     let strays = heard().filter(|node| {
         node.role == Role::Keeper && guide.keepers.iter().all(|it| it.address != node.address)
@@ -84,7 +87,11 @@ pub fn needless_under(node: &Status) -> Option<&'static str> {
 
 /// What is wrong with keepers even though they work.
 pub fn placement(guide: &Status) -> Vec<Warning> {
-    guide.keepers.iter().filter_map(|keeper| Some(warning(&keeper.name, placement_of(keeper, guide)?))).collect()
+    guide
+        .keepers
+        .iter()
+        .filter_map(|keeper| Some(warning(&keeper.name, placement_of(keeper, guide)?)))
+        .collect()
 }
 
 pub fn placement_of(keeper: &KeeperStatus, guide: &Status) -> Option<KeeperTrouble> {

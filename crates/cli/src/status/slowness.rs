@@ -27,7 +27,8 @@ pub fn outlook(leader: &Status) -> Option<String> {
     if spares_racks && crowded.is_none() {
         return None;
     }
-    let keepers = Vec::from_iter(leader.keepers.iter().filter(|keeper| super::keepers::could_help(keeper, leader)));
+    let keepers =
+        Vec::from_iter(leader.keepers.iter().filter(|keeper| super::keepers::could_help(keeper, leader)));
     if voters.iter().all(|voter| voter.rack.is_some()) && is_quick(count, count - fewest_down, keepers.len())
     {
         return Some(with_keepers(&voters, &keepers, window));

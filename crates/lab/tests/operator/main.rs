@@ -8,6 +8,7 @@ mod fleet;
 mod guarded_recovery;
 mod init_if_blank;
 mod initial_flags;
+mod keepers;
 mod members;
 mod monitoring;
 mod mounts;

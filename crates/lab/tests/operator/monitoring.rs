@@ -29,7 +29,7 @@ fn ruin(node: &Node) -> Result<()> {
     node.harm(&Harm::Flip(0), node.locate(Files::Segments, VALUE)?.first().context("no such value")?)
 }
 
-fn get(node: &Node, path: &str) -> Result<(u16, String)> {
+pub fn get(node: &Node, path: &str) -> Result<(u16, String)> {
     let request = ureq::get(format!("{}{path}", node.endpoint())).config().http_status_as_error(false);
     let mut response = request.build().call()?;
     Ok((response.status().as_u16(), response.body_mut().read_to_string()?))

@@ -167,7 +167,8 @@ pub fn waiting(roster: &Roster, silent: Members) -> String {
 
 pub fn unmounted(roster: &Roster, voters: Members) -> String {
     format!(
-        "waiting for the disks on record for {}, which may hold the only copy of a write; mount them, or if they are gone see `caulk recover`",
+        "waiting for the disks on record for {}, which may hold the only copy of a write; mount them, or see `caulk \
+         recover` if they are gone or their files were put back from a copy",
         roster.list(voters)
     )
 }

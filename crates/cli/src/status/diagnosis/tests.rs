@@ -274,3 +274,24 @@ fn a_certificate_that_runs_out_is_trouble_and_a_setting_that_differs_a_warning()
         Vec::from_iter(report.warnings.iter().map(Warning::to_string).filter(|it| it.starts_with("--")));
     assert_eq!(words, ["--max-txn-ops is 1 on n1 and n2, but 2 on n3. Give every member the same."]);
 }
+
+#[test]
+fn a_wait_for_a_disk_that_is_mounted_has_a_way_out() {
+    let report = report(5, |nodes| {
+        (nodes[0].takes_writes, nodes[2].waiting_for, nodes[2].directory) =
+            (false, vec!["n3".into()], Some("copy".into()));
+    });
+    assert_eq!(report.advice, [Advice::MountDisks { members: vec!["n3".into()] }]);
+    assert!(report.action.unwrap().contains("put back from a copy, count as another disk"));
+}
+
+#[test]
+fn a_wait_for_keepers_names_them_first() {
+    let report = report(5, |nodes| {
+        for node in nodes {
+            node.keepers = vec![caulk_node::KeeperStatus { name: "k1".into(), ..Default::default() }];
+            (node.takes_writes, node.waiting_for) = (false, vec!["k1".into()]);
+        }
+    });
+    assert_eq!(report.advice, [Advice::BringBackKeepers { keepers: vec!["k1".into()] }, Advice::Recover]);
+}

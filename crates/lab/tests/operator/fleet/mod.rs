@@ -1,6 +1,8 @@
 //! A small fleet through its life: planned, founded, cut off, moved, restarted and rendered.
 
+mod backups;
 mod consent;
+mod keepers;
 mod trial;
 
 use crate::Running;

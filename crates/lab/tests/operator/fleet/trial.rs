@@ -123,7 +123,12 @@ impl Trial {
 impl Drop for Trial {
     /// A member whose folder vanishes would make it again.
     fn drop(&mut self) {
-        _ = self.order("power-off rack=r1,r2,r3");
+        let lock = fs::read(self.path("fleet.lock"))
+            .ok()
+            .and_then(|bytes| serde_json::from_slice::<Value>(&bytes).ok());
+        let machines =
+            lock.iter().filter_map(|lock| lock["machines"].as_object()).flat_map(|all| all.keys().cloned());
+        _ = self.order(&format!("power-off {}", Vec::from_iter(machines).join(",")));
     }
 }
 

@@ -1,0 +1,55 @@
+//! A fleet whose clusters have keepers.
+
+use super::trial::{Load, TLS, Trial, WAIT, urls};
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+
+/// Each cluster has a voter in three of the racks, and its keepers in the other two.
+const FILE: &str = "\
+racks: {r1: m1, r2: m2, r3: m3, r4: m4, r5: m5}
+machine: {ports: 30000-30099}
+tls: {ca: /etc/caulk/ca.pem, cert: /etc/caulk/machine.pem, key: /etc/caulk/machine.key}
+settings: {segment-bytes: 1MB, quota-backend-bytes: 512MB, fsync-window: 200ms}
+clusters:
+  small: {voters: 3}
+";
+
+/// The machine of the cluster's first of its `members` or `keepers`.
+fn first_of(trial: &Trial, kind: &str) -> Result<String> {
+    let lock: Value = serde_json::from_slice(&std::fs::read(trial.path("fleet.lock"))?)?;
+    Ok(lock["clusters"]["small"][kind][0]["machine"].as_str().context("it has none")?.into())
+}
+
+#[test]
+fn keepers_let_one_of_three_voters_be_held_and_move_off_a_retired_machine() -> Result<()> {
+    let trial = &Trial::found(FILE)?;
+    let (load, voter, keeper) =
+        (Load::start(trial)?, first_of(trial, "members")?, first_of(trial, "keepers")?);
+    trial.says(0, &format!("fleet status {WAIT}"), "All is well")?;
+    ensure!(trial.json("fleet render endpoints")?["small"].as_array().map(Vec::len) == Some(3));
+    let render = format!("fleet render systemd --machine {keeper} --out units --json");
+    trial.says(0, &render, "caulk-keeper@small.service")?;
+
+    trial.says(0, &format!("fleet hold {voter} {WAIT}"), "0 will have slow writes")?;
+    let status = format!("status --json {TLS} --endpoints {}", urls(&trial.members()?["small"]).join(","));
+    trial.comes_to_say(0, &status, r#""held":["https://"#)?;
+    trial.comes_to_say(1, &format!("fleet hold {keeper} --wait 0s"), "writes would be slow")?;
+    trial.caulk(0, &format!("fleet release {voter} {WAIT}"))?;
+    trial.says(0, &format!("fleet hold {keeper} {WAIT}"), "0 will have slow writes")?;
+    trial.comes_to_say(
+        1,
+        &format!("fleet hold {voter} --wait 0s"),
+        &format!("the keeper on {keeper} is held"),
+    )?;
+    trial.order(&format!("power-off {keeper}"))?;
+    trial.comes_to_say(1, &format!("fleet release {keeper} --wait 0s"), "does not count")?;
+    trial.comes_to_say(1, "fleet status", "is dark")?;
+
+    let larger = FILE.replace("m5}", "m5, r6: m6, r7: m7}");
+    trial.plan(&format!("{larger}retire: {{{keeper}: dead, {voter}: drain}}\n"), "with other keepers")?;
+    trial.says(0, &format!("fleet apply {WAIT}"), "Added or removed 2 keepers")?;
+    trial.says(0, &format!("fleet status {WAIT}"), "Keepers keep writes quick")?;
+    ensure!(trial.caulk(0, "fleet render machines")?.lines().all(|it| it != keeper && it != voter));
+    load.wait_for_writes()?;
+    load.finish()
+}

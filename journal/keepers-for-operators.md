@@ -1,0 +1,19 @@
+# What an operator sees of keepers
+
+**The problem.** A keeper is a member that serves no keys. Every tool that lists, probes or counts members could take it for a voter, and every new step is one that can be left half done.
+
+| Question | Chosen | Otherwise |
+|---|---|---|
+| `keeper add` before the keeper runs | It goes on record, the command prints its flags and waits, and the leader takes every later step. So a kill or a timeout leaves nothing to undo | To refuse would forbid one order of the two steps. To return at once would let a script stop a voter too early |
+| The first keeper of three voters, which cannot count alone | `add` returns once it answers, and says so | To wait would hang the script before its second `add` |
+| `remove` of a name that is not there | It succeeds, and lists those that are left | The cluster remembers removals by address only, so a second run cannot be told from a mistyped name. Stopping a keeper by that mistake costs only speed |
+| `/readyz` | It always fails, and `/readyz/keeper` is for restarts | Balancers send clients by it, and it is promised to pass only on a voter |
+| The error for a call | `UNAVAILABLE` | Clients go to their next endpoint for no other code |
+| A dead keeper in `caulk status` | A warning | `degraded` has meant that a voter is missing. `fleet status` does count it, since it looks for dead machines |
+| `caulk dev` on an old directory | It has the keepers that it was made with | Adding them needs `finalize`, which is never automatic |
+
+**In a fleet,** keepers are a list of their own in the lock, with units of their own. With one unit for each cluster and machine, a fleet of six machines could not retire one:
+the voter would have no place but the keeper's. They are placed after all the voters, and by default only as far as there is room, so that no file is refused for them.
+
+A keeper goes in a rack whose loss leaves four voters, or all three, and the second in another such rack if there is one. Three voters in three racks have none. Apart, the
+keepers would then be missing in two racks' outages of three, and together in one, so they go together. A voter that moves keeps out of the keepers' racks, so that retiring a machine still moves only its own members.
