@@ -105,7 +105,8 @@ pub struct Needs {
 }
 
 impl Needs {
-    pub const OF_A_KEEPER: Needs = Needs { disk: 500_000_000, memory: 128_000_000 };
+    /// It holds at most 1 GiB of entries, and none of them in memory.
+    pub const OF_A_KEEPER: Needs = Needs { disk: 1_200_000_000, memory: 128_000_000 };
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

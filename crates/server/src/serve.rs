@@ -9,7 +9,7 @@ use crate::api::listener::{Listener, Routes};
 use crate::handle::{Handle, Input};
 use crate::hints::Hints;
 use crate::host::process::{self, StopSignals};
-use crate::host::{Budget, Jobs, MeteredDisk, Monotonic, Naps, RunDir, WatchedMemo, data_dir};
+use crate::host::{Budget, Jobs, MeteredDisk, Monotonic, Naps, NoMemo, RunDir, WatchedMemo, data_dir};
 use crate::net::{Names, Port};
 use crate::peer::Handshaker;
 use crate::restoring::{Note, Restoring};
@@ -18,7 +18,7 @@ use crate::runtime::standby::StandbyThread;
 use crate::settings::{AutoCompaction, Learnt, Roster, ServeArgs, Url};
 use crate::tls::Tls;
 use anyhow::{Context, Result, anyhow, ensure};
-use caulk_node::storage::{Directory, Disk, Membership, PACKED_BACKUP};
+use caulk_node::storage::{Directory, Disk, Membership, Memory, PACKED_BACKUP};
 use caulk_node::{Machine, Role, Status};
 use std::path::Path;
 use std::sync::Arc;
@@ -82,10 +82,9 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let keeping_hints = hints.keep(directory.clone(), names.clone(), args.token_to_keep(), handle.clone());
     let metrics = handle.0.metrics.clone();
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
-    let memo = run_dir.memory(&data_dir)?.at_address(&roster.token, &roster.address).reserved();
     let machine = Machine {
         disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), metrics, budget: budget.clone() }),
-        memory: Box::new(WatchedMemo::new(memo).context("cannot start a thread")?),
+        memory: memory(&run_dir, &data_dir, &roster)?,
         clock: Arc::new(Monotonic),
         seed: rand::random(),
     };
@@ -149,6 +148,14 @@ fn take_over_process(args: &ServeArgs) -> Result<()> {
     args.auth.warning().inspect(|warning| tracing::warn!("{warning}"));
     args.window_warning().inspect(|warning| tracing::warn!("{warning}"));
     Ok(())
+}
+
+fn memory(run_dir: &RunDir, data_dir: &Path, roster: &Roster) -> Result<Box<dyn Memory>> {
+    if roster.is_keeper {
+        return Ok(Box::new(NoMemo));
+    }
+    let memo = run_dir.memory(data_dir)?.at_address(&roster.token, &roster.address).reserved();
+    Ok(Box::new(WatchedMemo::new(memo).context("cannot start a thread")?))
 }
 
 /// For the client port, and for the peer port.
