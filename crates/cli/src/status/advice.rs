@@ -86,6 +86,8 @@ pub enum Advice {
         sources: Vec<String>,
     },
     FindOldDisks,
+    /// Every machine that had the last writes has lost power, so no disk can settle whether some are gone.
+    AcceptDoubt,
     ChooseHistory,
     EndSplit,
     FinishRecover,
@@ -207,6 +209,11 @@ impl fmt::Display for Advice {
                 f,
                 "Delete nothing. If a member's old disk can be found, put it back. Otherwise `caulk recover` \
                  says what can be kept."
+            ),
+            Advice::AcceptDoubt => write!(
+                f,
+                "Delete nothing, and start every voter and keeper. Waiting will not end this: `caulk recover` keeps all that \
+                 their disks have. Writes of the last --fsync-window are gone only if all of those disks dropped them."
             ),
             Advice::ChooseHistory => {
                 write!(f, "Copy every data directory. `caulk recover` then says which history it would keep.")

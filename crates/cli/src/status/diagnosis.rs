@@ -241,6 +241,9 @@ impl Heard<'_> {
         if let Some(slow) = leader.slow_writes {
             finding.note_slow_writes(slow);
         }
+        if leader.on_keepers {
+            finding.note_trouble("Writes are quick only because the keepers stand in.".into());
+        }
         let (unstarted, absent): (Vec<_>, Vec<_>) =
             self.absent_members().partition(|member| member.name.is_empty());
         if !absent.is_empty() {
@@ -339,7 +342,8 @@ impl Heard<'_> {
 
     fn lost(&self, loss: &Loss) -> Finding {
         Finding::new(Condition::Lost, format!("It has stopped: {}.", loss.reason)).advise(match loss.cause {
-            LossCause::NoIntactCopy | LossCause::KeepersRestarted => Advice::FindOldDisks,
+            LossCause::NoIntactCopy => Advice::FindOldDisks,
+            LossCause::KeepersRestarted => Advice::AcceptDoubt,
             LossCause::OtherDirectories => Advice::MountDisks { members: self.unmounted() },
             LossCause::TwoHistories => Advice::ChooseHistory,
             LossCause::ForcedRecovery => Advice::FinishRecover,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{BACKGROUND, Cluster, Options, PROMISED_RECOVERY, poll, tls};
 use caulk_lab::grpc::Pool;
 use caulk_node::{Role, State};
-use caulk_server::proto::etcdserverpb::{self as pb, MemberListRequest, RangeRequest};
+use caulk_server::proto::etcdserverpb::{self as pb, MemberListRequest};
 use std::fs::File;
 use std::process::Stdio;
 use std::time::Duration;
@@ -67,8 +67,8 @@ fn a_keeper_serves_no_keys_and_status_warns_when_it_is_gone() -> Result<()> {
     ensure!(
         get(keeper, "/status")?.1.contains(r#""role":"keeper""#) && metric(keeper, "caulk_is_keeper")? == 1.0
     );
-    let refusal = keeper.call(&RangeRequest { key: "a".into(), serializable: true, ..Default::default() })?;
-    ensure!(format!("{refusal:?}").contains("is a keeper, and serves no keys"), "{refusal:?}");
+    fails(&format!("finalize --endpoints {}", keeper.endpoint()), "is a keeper, and serves no keys")?;
+    ensure!(post(&keeper.endpoint(), "/v3/kv/range", r#"{"key": "YQ==", "serializable": true}"#).is_err());
     for (path, code) in
         [("/livez", 200), ("/readyz", 503), ("/health?serializable=true", 503), ("/readyz/keeper", 200)]
     {
@@ -163,6 +163,11 @@ fn with_tls_and_users_only_the_administrator_changes_keepers() -> Result<()> {
         pool.call(&pb::AuthUserGrantRoleRequest { user: "root".into(), role: "root".into() }).await?;
         anyhow::Ok(pool.call(&pb::AuthEnableRequest {}).await?)
     })?;
+    // From here on, the certificate is an ordinary client's.
+    cluster.crash(&cluster.all());
+    cluster.all().into_iter().for_each(|i| cluster[i].args.push("--admin-cert-allowed-cn=another".into()));
+    cluster.start(&cluster.all())?;
+    comes_to_say(&format!("status {files} {}", endpoints(&cluster)), |it| it.contains("healthy: "))?;
     let remove = format!("keeper remove k1 {}", endpoints(&cluster));
     let [first, second] = [0, 1].map(|keeper| add(&cluster, cluster.keepers()[keeper]));
     for (line, words) in [(first, "Added k1"), (second, "Added k2, and it counts"), (remove, "Removed k1")] {

@@ -85,6 +85,7 @@ fn keeper(page: &mut Page, status: &Status) {
 }
 
 fn others(page: &mut Page, status: &Status) {
+    page.flag("caulk_on_keepers", "Whether writes would be slow, but for the keepers.", status.on_keepers);
     page.one("caulk_keepers", "Keepers on record.", status.keepers.len());
     page.family(
         "caulk_keeper_counts",
