@@ -32,6 +32,8 @@ impl Consensus {
 
     /// What this node tells `caulk recover`. `applied` is the entry that its state in memory is at.
     pub fn report(&self, applied: Option<EntryId>) -> MemberReport {
+        let mut inventory = self.fence.inventory().clone();
+        inventory.searches += u32::from(self.tails.are_awaited(&self.cx));
         MemberReport {
             term: self.cx.term(),
             forced_recovery: self.forced_recovery().cloned(),
@@ -41,7 +43,7 @@ impl Consensus {
             applied,
             fenced_for: self.fence.era(),
             may_forget_fence: !self.cx.hard.records().is_void_for_good(self.cx.now),
-            inventory: self.fence.inventory().clone(),
+            inventory,
         }
     }
 

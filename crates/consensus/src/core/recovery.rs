@@ -4,7 +4,6 @@ use super::Consensus;
 use crate::answer::Answer;
 use crate::context::Context;
 use crate::evidence::Evidence;
-use crate::forced::Tails;
 use crate::hard_state::{Halt, Vote};
 use crate::health::{Decision, Health, Recovery, Target, boot};
 use crate::message::{History, Note};
@@ -171,7 +170,8 @@ impl Consensus {
             self.cx.leave_mark();
         }
         // R16: the same save names the log's end. So a disk that has it shows all that this node has acknowledged.
-        if self.is_proven() {
+        if self.is_proven() && self.records().is_on_keepers() {
+            self.resign("it is stopping");
             self.cx.hard.edit_records(|records| records.set_on_keepers(false));
         }
     }
@@ -366,6 +366,7 @@ impl Consensus {
 
     pub(super) fn advance_recovery(&mut self) {
         if let Some(halt) = self.cx.hard.halted() {
+            self.tails.ask(&mut self.cx);
             return self.spread_halt(halt);
         }
         let Some(recovery) = &mut self.recovery else { return };
@@ -558,11 +559,8 @@ impl Consensus {
     /// A fence is not passed on. The command fences everyone whom it counts, and if it was interrupted, the rest may rightly
     /// have gone on without this node.
     fn spread_halt(&mut self, halt: Halt) {
-        if self.may_remind() {
-            Tails::ask(&mut self.cx);
-            if halt != Halt::Fenced {
-                self.cx.note_to_all(Note::Halt(halt));
-            }
+        if self.may_remind() && halt != Halt::Fenced {
+            self.cx.note_to_all(Note::Halt(halt));
         }
     }
 }

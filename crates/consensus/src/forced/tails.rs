@@ -9,25 +9,40 @@ use crate::{Member, PerMember, Time};
 /// In election timeouts. A plan that counted on a keeper that has gone could not be carried out.
 const BELIEVED_FOR: u32 = 3;
 
-/// Each keeper's last answer to a survey of this era, and when it came.
 #[derive(Default)]
-pub struct Tails(PerMember<Option<(Tail, Time)>>);
+pub struct Tails {
+    /// Each keeper's last answer to a survey of this era, and when it came.
+    heard: PerMember<Option<(Tail, Time)>>,
+    first_asked_at: Option<Time>,
+    ask_at: Time,
+}
 
 impl Tails {
     /// For a halted node, which makes no survey of its own.
-    pub fn ask(cx: &mut Context) {
-        let survey = Request::Survey { recovery: Default::default(), loss: None };
-        cx.log.configuration().keeper_set().iter().for_each(|keeper| cx.request(keeper, survey.clone()));
+    pub fn ask(&mut self, cx: &mut Context) {
+        if self.ask_at <= cx.now {
+            self.first_asked_at.get_or_insert(cx.now);
+            self.ask_at = cx.now + cx.retry_interval();
+            let survey = Request::Survey { recovery: Default::default(), loss: None };
+            keepers(cx).for_each(|keeper| cx.request(keeper, survey.clone()));
+        }
+    }
+
+    /// Whether a halted node has yet to hear from a keeper that may well answer. It forgets them whenever it opens its disk afresh.
+    pub fn are_awaited(&self, cx: &Context) -> bool {
+        let is_early = self.first_asked_at.is_none_or(|at| cx.now < at + cx.patience());
+        cx.is_halted() && is_early && keepers(cx).any(|keeper| self.heard[keeper].is_none())
     }
 
     pub fn note(&mut self, keeper: Member, tail: &Tail, cx: &Context) {
-        self.0.retain(cx.book.members());
-        self.0[keeper] = Some((tail.clone(), cx.now));
+        self.heard.retain(cx.book.members());
+        self.heard[keeper] = Some((tail.clone(), cx.now));
     }
 
     /// This node's `answer`, as if it held and remembered what the keepers do.
     pub fn add_to(&self, mut answer: Answer, cx: &Context) -> Answer {
-        let fresh = self.0.values().flatten().filter(|(_, at)| cx.now < *at + cx.patience() * BELIEVED_FOR);
+        let fresh =
+            self.heard.values().flatten().filter(|(_, at)| cx.now < *at + cx.patience() * BELIEVED_FOR);
         for (tail, _) in fresh {
             let untrimmed = tail.entries.ranges().iter().filter(|range| range.last.end > answer.trim.end);
             untrimmed.for_each(|&range| answer.unchained.insert(range));
@@ -38,4 +53,14 @@ impl Tails {
         }
         answer
     }
+}
+
+/// A node with no target has no configuration in force, so this goes by the newest.
+fn keepers(cx: &Context) -> impl Iterator<Item = Member> + use<> {
+    cx.log
+        .configurations()
+        .newest()
+        .map(|logged| logged.configuration.keeper_set())
+        .unwrap_or_default()
+        .iter()
 }
