@@ -5,6 +5,7 @@ mod remote;
 pub use remote::{Remote, init};
 
 use crate::admission::{Account, Claim, Resource};
+use crate::api::RequestBody;
 use crate::dial::{Dialer, SECRET_HEADER, secret_header};
 use crate::handle::Handle;
 use crate::host::RunDir;
@@ -14,7 +15,6 @@ use bytes::Bytes;
 use caulk_admin::Forbidden;
 use caulk_node::RecoverError;
 use http_body_util::{BodyExt, Limited};
-use hyper::body::Incoming;
 use hyper::{Method, Request, Response, StatusCode, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -59,7 +59,7 @@ pub(crate) fn shows_secret<B>(request: &Request<B>, run_dir: &RunDir) -> bool {
 pub(crate) async fn answer(
     handle: &Handle,
     account: &Arc<Account>,
-    request: Request<Incoming>,
+    request: Request<impl RequestBody>,
     is_proven: bool,
 ) -> Response<Bytes> {
     let (status, body) = match route(handle, account, request, is_proven).await {
@@ -74,7 +74,7 @@ pub(crate) async fn answer(
 async fn route(
     handle: &Handle,
     account: &Arc<Account>,
-    request: Request<Incoming>,
+    request: Request<impl RequestBody>,
     is_proven: bool,
 ) -> Result<String, Refusal> {
     // The node has the last word. But where this is known already, a stranger's request is not even read.
@@ -101,7 +101,7 @@ async fn route(
 /// The body is charged to its source as it arrives, like any other request's.
 async fn decode<T: DeserializeOwned + Send + 'static>(
     account: &Arc<Account>,
-    request: Request<Incoming>,
+    request: Request<impl RequestBody>,
     limit: usize,
 ) -> Result<(T, Claim), Refusal> {
     let bad = |reason: String| (StatusCode::BAD_REQUEST, format!("{reason:.300}"));

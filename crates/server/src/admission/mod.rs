@@ -30,4 +30,4 @@ pub(crate) use pools::two_sources;
 pub(crate) use pools::{Account, Claim, HASHING_THREADS, Pools, Resource};
 pub(crate) use refusals::Refusals;
 pub(crate) use source::Source;
-pub(crate) use time_slicer::TimeSlicer;
+pub(crate) use time_slicer::{TimeSlicer, Unstarted};

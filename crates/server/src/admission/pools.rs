@@ -400,6 +400,15 @@ impl Claim {
         self.resize(amount.max(self.amount))
     }
 
+    /// Makes it a [charge](Account::charge) for something else.
+    pub fn turn_into(&mut self, resource: Resource, amount: usize) {
+        if resource != self.resource {
+            self.set(0);
+            self.resource = resource;
+        }
+        self.set(amount);
+    }
+
     fn set(&mut self, amount: usize) {
         let (account, index) = (&self.account, self.resource as usize);
         let (pool, own) = (&account.pools.pools[index], &account.held[index]);

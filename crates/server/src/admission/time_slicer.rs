@@ -75,6 +75,25 @@ impl TimeSlicer {
         tokio::spawn(self.slice(task).map(drop));
     }
 
+    /// Begins a call that has a task of its own.
+    pub fn execute(&self, task: impl Future + Send + 'static) {
+        let unstarted = self.begin_call();
+        self.spawn(lazy(move |_| drop(unstarted)).then(|()| task));
+    }
+
+    pub fn begin_call(&self) -> Unstarted {
+        if self.0.sources.begun.fetch_add(1, Relaxed) + 1 == BEGUN_AT_A_TIME {
+            let slice = self.0.clone();
+            tokio::spawn(async move {
+                tokio::task::yield_now().await;
+                slice.sources.number.fetch_add(1, Relaxed);
+                slice.sources.begun.store(0, Relaxed);
+            });
+        }
+        self.0.unstarted.fetch_add(1, Relaxed);
+        Unstarted(self.0.clone())
+    }
+
     /// A number for this spell, if too many calls have just begun for much to be read from any connection.
     pub fn crowd(&self) -> Option<u64> {
         let Crowd { begun, number } = &*self.0.sources;
@@ -150,19 +169,12 @@ impl TimeSlice {
     }
 }
 
-impl<F: Future + Send + 'static> hyper::rt::Executor<F> for TimeSlicer {
-    fn execute(&self, task: F) {
-        let slice = self.0.clone();
-        slice.unstarted.fetch_add(1, Relaxed);
-        self.spawn(lazy(move |_| slice.unstarted.fetch_sub(1, Relaxed)).then(|_| task));
-        if self.0.sources.begun.fetch_add(1, Relaxed) + 1 == BEGUN_AT_A_TIME {
-            let slice = self.0.clone();
-            tokio::spawn(async move {
-                tokio::task::yield_now().await;
-                slice.sources.number.fetch_add(1, Relaxed);
-                slice.sources.begun.store(0, Relaxed);
-            });
-        }
+/// A call that has begun, until it first runs.
+pub(crate) struct Unstarted(Arc<TimeSlice>);
+
+impl Drop for Unstarted {
+    fn drop(&mut self) {
+        self.0.unstarted.fetch_sub(1, Relaxed);
     }
 }
 

@@ -4,18 +4,20 @@
 //! full, is noticed by the kernel (`net::tune`).
 
 use super::costly_frames::CostlyFrames;
+use super::hpack::{PREFACE, PREFACE_BYTES};
 use super::pseudo_headers::Rewriter;
 use super::transport::Client;
 use crate::admission::{Claim, Resource};
 use crate::net::Stream;
 use futures_util::future::{BoxFuture, FutureExt};
+use futures_util::stream::{self, BoxStream, StreamExt};
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -53,9 +55,39 @@ pub(super) struct Activity {
     pub sent_bytes: AtomicU64,
 }
 
+pub(super) type Orders<'a> = BoxStream<'a, Order>;
+
+/// What the node wants of a connection.
+pub(super) enum Order {
+    /// A call that crosses this on its way is still answered, and the client makes its next on a new connection.
+    Leave,
+    /// An error is the reason.
+    End(io::Result<()>),
+}
+
 impl Deadlines {
+    /// A connection is asked to leave once it is idle or its port is `closed`, and is ended if it is idle after that.
+    pub(super) fn orders(
+        &self,
+        activity: &Activity,
+        client: &Client,
+        closed: impl Future<Output = ()>,
+    ) -> impl futures_core::Stream<Item = Order> {
+        let leave = async {
+            tokio::select! {
+                () = self.idle(activity, client) => Order::Leave,
+                () = closed => Order::Leave,
+            }
+        };
+        let end = self.idle(activity, client).map(|()| Order::End(Ok(())));
+        let missed = async {
+            Order::End(Err(io::Error::new(io::ErrorKind::TimedOut, self.missed(activity, client).await)))
+        };
+        stream::select(stream::once(missed), stream::once(leave).chain(stream::once(end)))
+    }
+
     /// Returns the reason once the client has missed a deadline that no honest one would.
-    pub(super) async fn missed(&self, activity: &Activity, client: &Client) -> &'static str {
+    async fn missed(&self, activity: &Activity, client: &Client) -> &'static str {
         sleep(self.greeting).await;
         // A gRPC client may connect long before its first call, but the node has then answered its preface.
         if activity.requests.load(Relaxed) == 0 && activity.sent_bytes.load(Relaxed) == 0 {
@@ -71,7 +103,7 @@ impl Deadlines {
     }
 
     /// Returns once the connection has had no call, not even a watch, for long.
-    pub(super) async fn idle(&self, activity: &Activity, client: &Client) {
+    async fn idle(&self, activity: &Activity, client: &Client) {
         let mut periods = 0;
         while periods < self.idle_periods {
             let before = activity.requests.load(Relaxed);
@@ -101,6 +133,8 @@ pub(super) struct Counted {
     frames: CostlyFrames,
     rewriter: Rewriter,
     unfinished_header: Option<Claim>,
+    /// What [`Counted::is_http2`] has read. It is read again.
+    beginning: Vec<u8>,
 }
 
 impl Counted {
@@ -116,7 +150,21 @@ impl Counted {
             frames,
             rewriter: Rewriter::default(),
             unfinished_header: None,
+            beginning: Vec::new(),
         }
+    }
+
+    /// For a connection of which nothing has been read yet.
+    pub async fn is_http2(&mut self) -> io::Result<bool> {
+        let (mut bytes, mut length) = ([0; PREFACE_BYTES], 0);
+        while length < PREFACE_BYTES && PREFACE.starts_with(&bytes[..length]) {
+            match self.read(&mut bytes[length..]).await? {
+                0 => break,
+                more => length += more,
+            }
+        }
+        self.beginning = bytes[..length].to_vec();
+        Ok(self.beginning == PREFACE)
     }
 
     /// For what has been read so far. HTTP/2 asks for more as soon as it has decoded that.
@@ -169,13 +217,18 @@ impl AsyncRead for Counted {
         context: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if !self.beginning.is_empty() {
+            let length = into.remaining().min(self.beginning.len());
+            into.put_slice(self.beginning.drain(..length).as_slice());
+            return Poll::Ready(Ok(()));
+        }
         self.charge_header()?;
         if self.read_bytes >= READ_AT_A_TIME {
             ready!(self.pause.get_or_insert_with(|| yield_now().boxed()).poll_unpin(context));
             (self.read_bytes, self.pause) = (0, None);
         }
         let crowd = self.client.account.slicer.crowd();
-        // HTTP/2 asks again after each call that it begins, so one yield would hold nothing back.
+        // Its task may ask again within the same run, so one yield would hold nothing back.
         if self.client.account.slicer.has_backlog() || crowd.is_some() && self.read_in_crowd == crowd {
             _ = pin!(yield_now()).poll(context);
             return Poll::Pending;
@@ -227,9 +280,7 @@ impl AsyncWrite for Counted {
 mod tests {
     use super::*;
     use crate::admission::{Pools, Refusals};
-    use hyper::rt::Executor;
     use std::net::SocketAddr;
-    use tokio::io::AsyncReadExt;
 
     #[tokio::test]
     async fn once_one_source_has_begun_many_calls_another_is_read_only_a_little_until_the_node_has_had_its_turn()

@@ -1,6 +1,7 @@
 //! The layout of HTTP/2's frames and of the fields in a header (RFC 9113 and 7541), as far as the filters in front of `h2` need it.
 
-pub(super) const PREFACE_BYTES: usize = 24;
+pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+pub(super) const PREFACE_BYTES: usize = PREFACE.len();
 /// Of a frame.
 pub(super) const HEADER_BYTES: usize = 9;
 pub(super) const HEADERS: u8 = 1;

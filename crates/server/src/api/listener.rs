@@ -2,22 +2,23 @@
 
 use super::browsers::{self, BrowserPolicy, Rejection};
 use super::costly_frames::MAX_HEAD_BYTES;
-use super::deadlines::{Activity, Counted, Deadlines};
+use super::deadlines::{Activity, Counted, Deadlines, Order, Orders};
+use super::http2::{self, Received, Responder};
 use super::services::{Caller, ClientCertificate};
 use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
-use super::{Service, Settings, calls};
+use super::{RequestBody, Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
-use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot, TimeSlicer};
+use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot};
 use crate::handle::Handle;
 use crate::host::RunDir;
 use crate::net::{self, Port, Stream};
 use crate::settings::ServeArgs;
 use crate::tls::Tls;
-use hyper::body::Incoming;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, StreamExt};
+use hyper::server::conn::http1;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use hyper_util::server::conn::auto;
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -65,6 +66,8 @@ pub(crate) struct Listener {
 
 /// On each connection beyond a source's usual share. HTTP/2 keeps room for as many as it ever had at once (S85).
 const SPARE_STREAMS: u32 = 100;
+/// A stream's next message waits while HTTP/2 has this much of it to send.
+const SEND_BUFFER_BYTES: usize = 400 << 10;
 
 struct PortLimits {
     connections: Arc<Allowance>,
@@ -75,18 +78,15 @@ struct PortLimits {
 }
 
 impl PortLimits {
-    fn http(&self, slicer: TimeSlicer, most_streams: u32) -> auto::Builder<TimeSlicer> {
-        let streams = self.streams.min(most_streams);
-        let mut http = auto::Builder::new(slicer);
-        http.http1().max_buf_size(MAX_HEAD_BYTES);
-        http.http2()
-            .max_concurrent_streams(streams)
+    fn http2(&self, most_streams: u32) -> h2::server::Builder {
+        let (streams, mut http) = (self.streams.min(most_streams), h2::server::Builder::new());
+        http.max_concurrent_streams(streams)
             // A client whose deadlines all pass at once cancels that many streams, and means no harm.
             .max_pending_accept_reset_streams(streams as usize)
             .max_header_list_size(MAX_HEAD_BYTES as u32)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES as u32)
+            .initial_window_size(STREAM_WINDOW_BYTES as u32)
             .initial_connection_window_size(self.window_bytes)
-            .auto_date_header(false);
+            .max_send_buffer_size(SEND_BUFFER_BYTES);
         http
     }
 }
@@ -271,45 +271,94 @@ impl Listener {
         most_streams: u32,
         slot: &Slot,
     ) -> io::Result<()> {
-        let activity = Arc::<Activity>::default();
-        let service = hyper::service::service_fn(|request| {
+        let (activity, client) = (Arc::<Activity>::default(), &connection.client);
+        let note_request = || {
             // Anybody can make a request of a metrics port, so that earns a connection no standing.
             if activity.requests.fetch_add(1, Relaxed) == 0 && connection.routes == Routes::Everything {
                 slot.establish();
             }
-            let (listener, connection) = (self.clone(), connection.clone());
-            // Boxed, or a stream's task would keep the room of this future for as long as the stream lasts.
-            Box::pin(async move {
-                let mut response = listener.answer(&connection, request).await;
-                // Any other is charged through its body.
-                if http_body::Body::is_end_stream(response.body()) {
-                    connection.client.carry_in(response.headers_mut());
-                }
-                Ok::<_, Infallible>(response)
-            })
-        });
-        let stream = TokioIo::new(Counted::new(stream, activity.clone(), connection.client.clone()));
-        let builder = self.ports[connection.routes as usize]
-            .http(connection.client.account.slicer.clone(), most_streams);
-        let mut http = pin!(builder.serve_connection(stream, service));
-        let mut missed = pin!(self.deadlines.missed(&activity, &connection.client));
-        let mut asked_to_leave = false;
-        loop {
-            tokio::select! {
-                biased;
-                // How a client leaves is its own business.
-                _ = http.as_mut() => return Ok(()),
-                reason = &mut missed => return Err(io::Error::new(io::ErrorKind::TimedOut, reason)),
-                () = self.deadlines.idle(&activity, &connection.client) => if asked_to_leave { return Ok(()) },
-                () = self.closed(), if !asked_to_leave => {}
-            }
-            // A call that crosses this on its way is still answered, and the client makes its next on a new connection.
-            http.as_mut().graceful_shutdown();
-            asked_to_leave = true;
+        };
+        let mut stream = Box::new(Counted::new(stream, activity.clone(), client.clone()));
+        let mut orders = self.deadlines.orders(&activity, client, self.closed()).boxed();
+        let is_http2 = tokio::select! {
+            biased;
+            is_http2 = stream.is_http2() => is_http2,
+            Some(order) = orders.next() => return if let Order::End(end) = order { end } else { Ok(()) },
+        };
+        // How a client leaves is its own business.
+        let Ok(is_http2) = is_http2 else { return Ok(()) };
+        // Both are boxed, so that a connection has room only for its own protocol.
+        if is_http2 {
+            let settings = self.ports[connection.routes as usize].http2(most_streams);
+            let begin = |request, responder| {
+                note_request();
+                self.begin(&connection, request, responder)
+            };
+            http2::serve(stream, &settings, &client.account.slicer, orders, begin).boxed().await
+        } else {
+            self.serve_http1(stream, &connection, orders, note_request).boxed().await
         }
     }
 
-    async fn answer(&self, connection: &Connection, request: Request<Incoming>) -> Response<Body> {
+    async fn serve_http1(
+        self: &Arc<Self>,
+        stream: Box<Counted>,
+        connection: &Arc<Connection>,
+        mut orders: Orders<'_>,
+        note_request: impl Fn(),
+    ) -> io::Result<()> {
+        let service = hyper::service::service_fn(|request| {
+            note_request();
+            self.answer_apart(connection, request).never_error()
+        });
+        let mut builder = http1::Builder::new();
+        let mut http =
+            pin!(builder.max_buf_size(MAX_HEAD_BYTES).serve_connection(TokioIo::new(stream), service));
+        loop {
+            tokio::select! {
+                biased;
+                _ = http.as_mut() => return Ok(()),
+                Some(order) = orders.next() => match order {
+                    Order::Leave => http.as_mut().graceful_shutdown(),
+                    Order::End(end) => return end,
+                },
+            }
+        }
+    }
+
+    /// Returns the rest of a brief call, for its connection to run. Any other request gets a task.
+    fn begin<'a>(
+        self: &Arc<Self>,
+        connection: &'a Arc<Connection>,
+        request: Request<Received>,
+        responder: Responder,
+    ) -> Option<impl Future<Output = ()> + Send + use<'a>> {
+        if let Some(call) = grpc::Brief::asked_for(&connection.service.0, &request)
+            && connection.routes == Routes::Everything
+            && self.browsers.check(&request, connection.tls) == Ok(None)
+        {
+            let (call, function) = call.begin(request);
+            return Some(async move {
+                let response = pin!(call.unary(function).map(|it| connection.client.carry_head(it)));
+                responder.send(response).await
+            });
+        }
+        // Fused, or a stream's task would keep the room of this future for as long as the stream lasts.
+        let response = self.answer_apart(connection, request).fuse();
+        connection.client.account.slicer.execute(async move { responder.send(pin!(response)).await });
+        None
+    }
+
+    fn answer_apart(
+        self: &Arc<Self>,
+        connection: &Arc<Connection>,
+        request: Request<impl RequestBody>,
+    ) -> BoxFuture<'static, Response<Body>> {
+        let (listener, connection) = (self.clone(), connection.clone());
+        Box::pin(async move { connection.client.carry_head(listener.answer(&connection, request).await) })
+    }
+
+    async fn answer(&self, connection: &Connection, request: Request<impl RequestBody>) -> Response<Body> {
         let Connection { client, tls, .. } = connection;
         // The refusal of a gRPC call has no body. Any other would, and a client could leave thousands of them unread.
         let _open = match grpc::is_grpc(&request) {
@@ -335,7 +384,7 @@ impl Listener {
         response
     }
 
-    async fn route(&self, connection: &Connection, request: Request<Incoming>) -> Response<Body> {
+    async fn route(&self, connection: &Connection, request: Request<impl RequestBody>) -> Response<Body> {
         let (path, client) = (request.uri().path(), &connection.client);
         if connection.routes == Routes::Monitoring && !MONITORING_PATHS.contains(&path) {
             text(StatusCode::NOT_FOUND, "").map(|_| Body::default())

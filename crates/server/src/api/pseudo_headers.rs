@@ -25,6 +25,8 @@ const LAST_STATIC: usize = 61;
 const READ_AHEAD: usize = 8 << 10;
 /// Honest clients hardly ever send a header that is longer.
 const ORDINARY_HEADER_BYTES: usize = 4 << 10;
+/// The room that each buffer keeps between two reads.
+const KEPT_BYTES: usize = 2 << 10;
 
 fn invalid() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "a header is malformed or too long")
@@ -91,8 +93,8 @@ impl Rewriter {
         self.received = received;
         let has_given = into.remaining() < before;
         if has_given {
-            self.received.shrink_to_fit();
-            self.rewritten.shrink_to_fit();
+            self.received.shrink_to(KEPT_BYTES);
+            self.rewritten.shrink_to(KEPT_BYTES);
         }
         Ok(has_given)
     }
@@ -107,8 +109,9 @@ impl Rewriter {
         match kind {
             HEADERS | CONTINUATION if length <= MAX_FRAME_BYTES => {
                 let Some(frame) = rest.split_off(..HEADER_BYTES + length) else { return Ok(false) };
-                let fields = self.rewrite(kind, flags, &frame[HEADER_BYTES..]).ok_or_else(invalid)?;
-                self.write_frames(kind, flags, stream, &fields);
+                self.rewritten.extend_from_slice(&frame[..HEADER_BYTES]);
+                self.rewrite(kind, flags, &frame[HEADER_BYTES..]).ok_or_else(invalid)?;
+                self.finish_frames(kind, flags, stream);
             }
             HEADERS | CONTINUATION | PUSH_PROMISE => return Err(invalid()),
             _ => self.to_pass = HEADER_BYTES + length,
@@ -116,8 +119,8 @@ impl Rewriter {
         Ok(true)
     }
 
-    /// Returns the fields that end in this frame.
-    fn rewrite(&mut self, kind: u8, flags: u8, payload: &[u8]) -> Option<Vec<u8>> {
+    /// Adds the fields that end in this frame to what is rewritten.
+    fn rewrite(&mut self, kind: u8, flags: u8, payload: &[u8]) -> Option<()> {
         let (mut divided, mut block) = (std::mem::take(&mut self.divided), payload);
         if kind == CONTINUATION {
             divided.extend_from_slice(block);
@@ -128,28 +131,29 @@ impl Rewriter {
             block = block.get(priority..block.len().checked_sub(padding.into())?)?;
         }
         // A header may name each pseudo-header once.
-        let (most, mut fields) = (block.len() + 2 * TABLE_BYTES, Vec::with_capacity(block.len() + 128));
+        let (most, fields) = (HEADER_BYTES + block.len() + 2 * TABLE_BYTES, &mut self.rewritten);
         while let Some(field) = hpack::field(&mut block) {
-            self.table.rewrite(&field, &mut fields).filter(|()| fields.len() <= most)?;
+            self.table.rewrite(&field, fields).filter(|()| fields.len() <= most)?;
         }
         self.divided = block.to_vec();
-        (block.is_empty() || flags & END_HEADERS == 0).then_some(fields)
+        (block.is_empty() || flags & END_HEADERS == 0).then_some(())
     }
 
-    /// More than one, if the fields have outgrown theirs.
-    fn write_frames(&mut self, mut kind: u8, flags: u8, stream: &[u8], mut fields: &[u8]) {
+    /// Corrects the head of the frame that was rewritten. There is more than one, if the fields have outgrown theirs.
+    fn finish_frames(&mut self, mut kind: u8, flags: u8, stream: &[u8]) {
+        let mut at = 0;
         loop {
-            let (part, later) = fields.split_at(fields.len().min(MAX_FRAME_BYTES));
+            let end = self.rewritten.len().min(at + HEADER_BYTES + MAX_FRAME_BYTES);
             let of_first = if kind == HEADERS { END_STREAM } else { 0 };
-            let of_last = if later.is_empty() { END_HEADERS } else { 0 };
-            let [.., high, low] = part.len().to_be_bytes();
-            for bytes in [&[0, high, low, kind, flags & (of_first | of_last)], stream, part] {
-                self.rewritten.extend_from_slice(bytes);
-            }
-            if later.is_empty() {
+            let of_last = if end == self.rewritten.len() { END_HEADERS } else { 0 };
+            let [.., high, low] = (end - at - HEADER_BYTES).to_be_bytes();
+            let head = [0, high, low, kind, flags & (of_first | of_last)];
+            self.rewritten[at..][..head.len()].copy_from_slice(&head);
+            if end == self.rewritten.len() {
                 return;
             }
-            (kind, fields) = (CONTINUATION, later);
+            self.rewritten.splice(end..end, head.iter().chain(stream).copied());
+            (kind, at) = (CONTINUATION, end);
         }
     }
 }

@@ -89,7 +89,7 @@ impl Cluster {
                     Input::Request(_, credential, .., to, _)
                         if self.denies && credential != Credential::Node =>
                     {
-                        drop(to.send(Err(Error::Kv(AuthError::InvalidToken.into()))))
+                        _ = to.send(Err(Error::Kv(AuthError::InvalidToken.into())))
                     }
                     Input::Abandoned(_) => self.abandoned += 1,
                     Input::Request(_, _, _, Request::Kv { command, .. }, to, _) => {
@@ -101,7 +101,7 @@ impl Cluster {
             }
             let Some((command, to)) = requests.pop_front_if(|_| served < most) else { return };
             let fails = fail_reads && command.is_read();
-            drop(to.send(if fails { Err(Error::TimedOut) } else { Ok(self.execute(&command)) }));
+            _ = to.send(if fails { Err(Error::TimedOut) } else { Ok(self.execute(&command)) });
         }
     }
 

@@ -7,10 +7,12 @@
 //! publishes only a [`Headline`]. The status is renewed when somebody wants it, and now and then in case the node sticks.
 
 pub(crate) mod mailbox;
+mod replies;
 mod unread;
 mod waking;
 mod watch;
 
+pub(crate) use replies::ReplySender;
 pub use waking::Audience;
 pub(crate) use watch::Watcher;
 pub use watch::{WatchReceiver, WatchSender};
@@ -26,11 +28,12 @@ use caulk_node::{
 };
 use mailbox::Mailbox;
 use parking_lot::Mutex;
+use replies::{Replies, ReplyReceiver};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -75,13 +78,13 @@ pub(crate) struct Shared {
     client_urls: Mutex<BTreeMap<Member, Vec<String>>>,
     published: Mutex<Published>,
     status_renewed: Notify,
-    /// Rings while the node [is hung](Published::is_hung), and ends all that waits for it.
+    /// Rings while the node [is hung](Published::is_hung), and ends the streams that wait for it.
     hung: Arc<Notify>,
     pub has_listened: tokio::sync::watch::Sender<bool>,
     me: Member,
     room: Arc<Semaphore>,
     watch_room: Arc<Semaphore>,
-    requests: AtomicU64,
+    replies: Arc<Replies>,
     streams: AtomicU64,
 }
 
@@ -141,8 +144,6 @@ pub struct HeaderInfo {
 pub(crate) fn member_id(cluster: u64, member: Member) -> u64 {
     xxh3_64_with_seed(&u32::from(member).to_le_bytes(), cluster) >> 1 | 1
 }
-
-pub(crate) type ReplySender = oneshot::Sender<Result<Reply, Error>>;
 
 /// For the node's thread.
 pub(crate) enum Input {
@@ -206,7 +207,7 @@ impl Handle {
             me,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
             watch_room: Arc::new(Semaphore::new(MAX_WATCH_REQUESTS)),
-            requests: AtomicU64::new(1),
+            replies: Arc::default(),
             streams: AtomicU64::new(1),
         }))
     }
@@ -216,42 +217,46 @@ impl Handle {
         self.request_from(Origin::default(), credential, request).await
     }
 
-    /// The same, for a client's connection.
-    pub async fn request_from(
+    /// The same, for a client's connection. It asks at once, so that the future need not have room for the request.
+    pub fn request_from(
         &self,
         origin: Origin,
         credential: Credential,
         request: Request,
-    ) -> Result<Reply, Error> {
+    ) -> impl Future<Output = Result<Reply, Error>> {
+        let (posted, mut has_told) = (self.post(origin, credential, request), false);
+        poll_fn(move |context| {
+            let reply = match &posted {
+                Ok(reply) => {
+                    if is_abandoned() && !std::mem::replace(&mut has_told, true) {
+                        self.0.inbox.post_quietly(Input::Abandoned(reply.id));
+                    }
+                    ready!(reply.poll(context))
+                }
+                Err(refusal) => Err(refusal.clone()),
+            };
+            if matches!(reply, Err(Error::Overloaded)) {
+                self.0.refusals.shed(OverloadCause::Requests, None);
+            }
+            Poll::Ready(reply)
+        })
+    }
+
+    fn post(
+        &self,
+        origin: Origin,
+        credential: Credential,
+        request: Request,
+    ) -> Result<ReplyReceiver<'_>, Error> {
         // A removed member's state will never change again, and nor will the users in it.
         let may_be_stale = matches!(request, Request::Kv { serializable: true, .. });
         if self.is_stuck() || may_be_stale && self.0.published.lock().status.removed {
             return Err(Error::NoLeader);
         }
-        let shed = |error: &Error| {
-            if *error == Error::Overloaded {
-                self.0.refusals.shed(OverloadCause::Requests, None);
-            }
-        };
-        let permit =
-            self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded).inspect_err(shed)?;
-        let id = RequestId(self.0.requests.fetch_add(1, Relaxed));
-        let ((reply_to, mut answer), mut news) = (oneshot::channel(), Some(Input::Abandoned(id)));
-        self.0.inbox.post(Input::Request(id, credential, origin, request, reply_to, permit));
-        let answer = poll_fn(|context| {
-            if let Some(news) = news.take_if(|_| is_abandoned()) {
-                self.0.inbox.post_quietly(news);
-            }
-            Pin::new(&mut answer).poll(context)
-        });
-        tokio::select! {
-            biased;
-            answer = answer => answer.unwrap_or(Err(Error::TimedOut)).inspect_err(shed),
-            () = self.0.hung.notified() => {
-                self.0.inbox.post_quietly(Input::Abandoned(id));
-                Err(Error::TimedOut)
-            }
-        }
+        let permit = self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
+        let (reply_to, reply) = self.0.replies.open();
+        self.0.inbox.post(Input::Request(reply.id, credential, origin, request, reply_to, permit));
+        Ok(reply)
     }
 
     /// Answers in every state, also while the node is opening or its disk hangs.
@@ -417,6 +422,9 @@ impl Handle {
             if published.at.elapsed() >= call_timeout.max(STUCK_AFTER) {
                 published.is_hung = true;
                 self.0.hung.notify_waiters();
+                for id in self.0.replies.time_out_all() {
+                    self.0.inbox.post_quietly(Input::Abandoned(id));
+                }
             }
         }
     }
@@ -442,7 +450,7 @@ impl Handle {
             // A client that has gone needs no answer.
             for delivery in batch.drain(..) {
                 match delivery {
-                    Delivery::Reply(reply_to, result) => drop(reply_to.send(result)),
+                    Delivery::Reply(reply_to, result) => _ = reply_to.send(result),
                     Delivery::Watch(watcher, response, weight) => {
                         watcher.queue((response, weight), &mut waking)
                     }

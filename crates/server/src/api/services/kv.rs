@@ -6,6 +6,7 @@ use crate::proto::etcdserverpb::{self as pb, range_request, request_op, response
 use crate::proto::mvccpb;
 use bytes::Bytes;
 use caulk_node::kv::{self, Command, Keys, LeaseId, Op, Operand, Outcome, Relation, Revision};
+use futures_util::FutureExt;
 use std::sync::Arc;
 use tonic::{Code, Status};
 
@@ -50,9 +51,9 @@ pub async fn compact(
     Ok(pb::CompactionResponse { header: backend.header(response.revision) })
 }
 
-async fn run(backend: &Backend, op: Op, serializable: bool) -> Answer<response_op::Response> {
-    let response = backend.run_as(Command::Op(op), serializable).await?;
-    outcome(backend.header(response.revision), response.outcome)
+fn run(backend: &Backend, op: Op, serializable: bool) -> impl Future<Output = Answer<response_op::Response>> {
+    let convert = |response: kv::Response| outcome(backend.header(response.revision), response.outcome);
+    backend.run_as(Command::Op(op), serializable).map(move |response| response.and_then(convert))
 }
 
 /// Whether neither branch can write. The decoder has bounded the nesting, and with it this recursion.

@@ -33,6 +33,7 @@ use crate::admission::{Account, Claim, Resource};
 use bytes::Bytes;
 use caulk_node::kv::{Command, Response};
 use caulk_node::{Reply, Request};
+use futures_util::FutureExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 
@@ -89,19 +90,19 @@ impl Backend {
         Kept { bytes: Bytes::copy_from_slice(bytes), _claim }
     }
 
-    async fn request(&self, request: Request) -> Answer<Reply> {
-        self.ask(request).await.map_err(errors::status)
+    fn request(&self, request: Request) -> impl Future<Output = Answer<Reply>> {
+        self.ask(request).map(|reply| reply.map_err(errors::status))
     }
 
-    async fn run(&self, command: Command) -> Answer<Response> {
-        self.run_as(command, false).await
+    fn run(&self, command: Command) -> impl Future<Output = Answer<Response>> {
+        self.run_as(command, false)
     }
 
-    pub async fn run_as(&self, command: Command, serializable: bool) -> Answer<Response> {
-        match self.request(Request::Kv { command, serializable }).await? {
+    pub fn run_as(&self, command: Command, serializable: bool) -> impl Future<Output = Answer<Response>> {
+        self.request(Request::Kv { command, serializable }).map(|reply| match reply? {
             Reply::Kv(response) | Reply::Promised(response, _) => Ok(response),
             _ => Err(mismatch()),
-        }
+        })
     }
 }
 

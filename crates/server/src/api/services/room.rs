@@ -8,6 +8,7 @@ use crate::admission::{Account, Claim, Resource};
 use crate::handle::{abandoned, is_abandoned};
 use caulk_node::kv::{Outcome, Response, Revision};
 use caulk_node::{Error, Origin, Reply, Request, Snapshot};
+use futures_util::FutureExt;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -41,29 +42,33 @@ impl Backend {
         }
     }
 
-    pub(super) async fn ask(&self, request: Request) -> Result<Reply, Error> {
-        let reply = self.ask_with_room(request).await?;
-        if let Reply::Kv(response) | Reply::Promised(response, _) = &reply {
-            self.seen.fetch_max(response.revision.0, Relaxed);
-        }
-        Ok(reply)
+    /// It may ask before it is polled, so that an ordinary call's future has no room for the request.
+    pub(super) fn ask(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> {
+        let apart = |request, timeout, is_urgent| Box::pin(self.ask_for_room(request, timeout, is_urgent));
+        let reply = match self.room {
+            Room::Held => {
+                self.handle.request_from(self.origin(), self.caller.credential.clone(), request).left_future()
+            }
+            Room::Each(timeout) => apart(request, timeout, false).right_future(),
+            Room::Urgent(timeout) => apart(request, timeout, true).right_future(),
+        };
+        reply.inspect(|reply| {
+            if let Ok(Reply::Kv(response) | Reply::Promised(response, _)) = reply {
+                self.seen.fetch_max(response.revision.0, Relaxed);
+            }
+        })
     }
 
     fn origin(&self) -> Origin {
         Origin { seen: Some(Revision(self.seen.load(Relaxed))), share: Some(self.account.clone()) }
     }
 
-    async fn ask_with_room(&self, request: Request) -> Result<Reply, Error> {
-        let (timeout, is_urgent) = match self.room {
-            Room::Held => {
-                return self
-                    .handle
-                    .request_from(self.origin(), self.caller.credential.clone(), request)
-                    .await;
-            }
-            Room::Each(timeout) => (timeout, false),
-            Room::Urgent(timeout) => (timeout, true),
-        };
+    async fn ask_for_room(
+        &self,
+        request: Request,
+        timeout: Duration,
+        is_urgent: bool,
+    ) -> Result<Reply, Error> {
         loop {
             let (wanted, demand) = oneshot::channel();
             let (mut answer, mut demand) =

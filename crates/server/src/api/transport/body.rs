@@ -1,33 +1,54 @@
-//! The body of every response of the port.
+//! The body of every request and response of the port.
 
 use super::Client;
 use bytes::Bytes;
-use futures_util::stream::{BoxStream, StreamExt};
+use futures_util::stream::{self, BoxStream, StreamExt};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use http_body::{Frame, SizeHint};
 use std::convert::Infallible;
+use std::error::Error;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+/// As HTTP/1 or HTTP/2 gives it.
+pub trait RequestBody:
+    http_body::Body<Data = Bytes, Error: Error + Send + Sync> + Send + Unpin + 'static
+{
+}
+
+impl<B: http_body::Body<Data = Bytes, Error: Error + Send + Sync> + Send + Unpin + 'static> RequestBody
+    for B
+{
+}
+
 #[derive(Default)]
-pub struct Body {
-    pub(super) data: Option<Bytes>,
-    pub(super) stream: Option<BoxStream<'static, Frame<Bytes>>>,
-    pub(super) trailers: Option<HeaderMap>,
+pub enum Body {
+    #[default]
+    Empty,
+    Whole(Bytes),
+    /// The answer of a unary call in gRPC. The trailers of [success](Body::success) follow it.
+    Message(Bytes),
+    Streamed(BoxStream<'static, Frame<Bytes>>),
 }
 
 impl Body {
-    /// Counts a body that is not a stream as unread, until it has gone to the socket.
+    /// Counts a whole body as unread, until it has gone to the socket.
     pub fn charged_to(self, client: &Arc<Client>) -> Body {
-        Body { data: self.data.map(|data| client.carry(data)), ..self }
+        if let Body::Whole(data) = self { Body::Whole(client.carry(data)) } else { self }
+    }
+
+    pub fn success() -> HeaderMap {
+        let mut trailers = HeaderMap::with_capacity(1);
+        trailers.insert(tonic::Status::GRPC_STATUS, const { HeaderValue::from_static("0") });
+        trailers
     }
 }
 
 impl From<Bytes> for Body {
     fn from(data: Bytes) -> Body {
-        Body { data: Some(data), ..Body::default() }
+        Body::Whole(data)
     }
 }
 
@@ -39,25 +60,28 @@ impl http_body::Body for Body {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        if let Some(data) = self.data.take() {
-            Poll::Ready(Some(Ok(Frame::data(data))))
-        } else if let Some(stream) = &mut self.stream {
-            stream.poll_next_unpin(context).map(|frame| frame.map(Ok))
-        } else {
-            Poll::Ready(self.trailers.take().map(Frame::trailers).map(Ok))
+        if let Body::Streamed(frames) = &mut *self {
+            return frames.poll_next_unpin(context).map(|frame| frame.map(Ok));
         }
+        Poll::Ready(match std::mem::take(&mut *self) {
+            Body::Whole(data) => Some(Ok(Frame::data(data))),
+            Body::Message(data) => {
+                *self = Body::Streamed(stream::iter([Frame::trailers(Body::success())]).boxed());
+                Some(Ok(Frame::data(data)))
+            }
+            Body::Empty | Body::Streamed(_) => None,
+        })
     }
 
     fn is_end_stream(&self) -> bool {
-        self.data.is_none() && self.stream.is_none() && self.trailers.is_none()
+        matches!(self, Body::Empty)
     }
 
     fn size_hint(&self) -> SizeHint {
-        match self {
-            Body { data: Some(data), stream: None, trailers: None } => {
-                SizeHint::with_exact(data.len() as u64)
-            }
-            _ => SizeHint::default(),
+        if let Body::Whole(data) = self {
+            SizeHint::with_exact(data.len() as u64)
+        } else {
+            SizeHint::default()
         }
     }
 }
@@ -74,6 +98,7 @@ pub fn json(status: StatusCode, value: &impl serde::Serialize) -> Response<Body>
 pub(super) fn respond(status: StatusCode, content_type: &'static str, body: Body) -> Response<Body> {
     let mut response = Response::new(body);
     *response.status_mut() = status;
+    *response.headers_mut() = HeaderMap::with_capacity(1);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     response
 }

@@ -1,12 +1,11 @@
 //! A call: its names, its function with the message types hidden, and its counters.
 
-use super::client::{Charge, Client, LARGE_BYTES, too_many_requests};
+use super::client::{Charge, LARGE_BYTES, too_many_requests};
 use super::record::CallMetrics;
 use crate::admission::Resource;
 use crate::api::services::outline::Outline;
-use crate::api::services::{Answer, Backend, Piece, errors};
+use crate::api::services::{Answer, Backend, Piece};
 use bytes::{BufMut, Bytes};
-use caulk_node::Error;
 use futures_util::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures_util::stream::{BoxStream, Stream, StreamExt, TryStreamExt};
 use prost::Message;
@@ -21,18 +20,28 @@ const OFFLOAD_BYTES: usize = 1 << 20;
 static OFFLOAD_THREADS: Semaphore = Semaphore::const_new(4);
 
 pub type Messages = BoxStream<'static, Answer<Bytes>>;
-pub type UnaryFn = Box<dyn Fn(Arc<Backend>, Bytes, Recipient) -> Running + Send + Sync>;
-pub type Running = BoxFuture<'static, Answer<Ran>>;
+/// Decodes a request, and begins its call. It sets the flag if that only reads.
+pub type UnaryFn = Box<dyn Fn(Arc<Backend>, Bytes, &mut bool) -> Running + Send + Sync>;
+pub type Running = BoxFuture<'static, Answer<Encodable>>;
+pub type Encodable = Box<dyn Encode>;
 /// Only the piece that begins a message has a prefix.
 pub type Pieces = BoxStream<'static, Answer<(Bytes, Piece)>>;
 pub type StreamFn = Box<dyn Fn(Arc<Backend>, Messages) -> Pieces + Send + Sync>;
 
-/// Where the answer of a unary call goes.
-pub struct Recipient {
-    pub client: Arc<Client>,
-    pub dialect: Dialect,
-    /// The room that it has waited for.
-    pub reserved: Option<Charge>,
+/// The answer of a unary call.
+pub trait Encode: Send {
+    fn length(&self) -> usize;
+    fn framed(&self, length: usize) -> Answer<Bytes>;
+}
+
+impl<A: Message> Encode for A {
+    fn length(&self) -> usize {
+        self.encoded_len()
+    }
+
+    fn framed(&self, length: usize) -> Answer<Bytes> {
+        frame(self, length, length)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -43,20 +52,12 @@ pub enum Dialect {
 
 impl Dialect {
     /// A list is held in both forms while it is translated, and base64 is a third longer.
-    fn room_for(self, length: usize) -> usize {
+    pub(super) fn room_for(self, length: usize) -> usize {
         match self {
             Dialect::Json if length >= LARGE_BYTES => length / 3 * 7,
             _ => length,
         }
     }
-}
-
-/// How a run of a unary call has ended.
-pub enum Ran {
-    /// A framed message.
-    Answered(Bytes),
-    /// It only reads, and its client has no room for an answer of so many bytes.
-    NeedsRoom(usize),
 }
 
 pub struct Call {
@@ -134,11 +135,10 @@ impl Call {
         A: Message + 'static,
         F: Future<Output = Answer<A>> + Send + 'static,
     {
-        let function = Function::Unary(Box::new(move |backend, request, recipient| match decode(request) {
+        let function = Function::Unary(Box::new(move |backend, request, is_a_read| match decode(request) {
             Ok(request) => {
-                let only_reads = only_reads(&request);
-                let encode = move |response| encode_offloaded(response, recipient, only_reads);
-                function(backend, request).and_then(encode).boxed()
+                *is_a_read = only_reads(&request);
+                function(backend, request).map_ok(|response| Box::new(response) as Encodable).boxed()
             }
             Err(error) => future::err(error).boxed(),
         }));
@@ -245,36 +245,22 @@ pub(super) async fn offload<T: Send + 'static>(bytes: usize, work: impl FnOnce()
     }
 }
 
-async fn encode_offloaded(
-    response: impl Message + 'static,
-    Recipient { client, dialect, reserved }: Recipient,
-    only_reads: bool,
-) -> Answer<Ran> {
-    let length = response.encoded_len();
-    let bytes = dialect.room_for(length);
-    match client.room_for(bytes, reserved) {
-        Some(room) => {
-            offload(length, move || Ok(Ran::Answered(room.carry(frame(response, length, length)?)))).await
-        }
-        None if only_reads => Ok(Ran::NeedsRoom(bytes)),
-        None => {
-            client.drop_answer(bytes);
-            Err(errors::status(Error::TimedOut))
-        }
-    }
+/// The framed `response`, which keeps its `room` for as long as any of it is held.
+pub(super) async fn encode_within(room: Charge, response: Encodable, length: usize) -> Answer<Bytes> {
+    offload(length, move || Ok(room.carry(response.framed(length)?))).await
 }
 
 fn encode(part: impl Message, piece: Piece) -> Answer<(Bytes, Piece)> {
     let length = part.encoded_len();
     let bytes = match piece {
-        Piece::Whole => frame(part, length, length)?,
-        Piece::First(whole_length) => frame(part, length, whole_length)?,
+        Piece::Whole => frame(&part, length, length)?,
+        Piece::First(whole_length) => frame(&part, length, whole_length)?,
         Piece::Middle | Piece::Last => part.encode_to_vec().into(),
     };
     Ok((bytes, piece))
 }
 
-fn frame(part: impl Message, length: usize, whole_length: usize) -> Answer<Bytes> {
+fn frame(part: &impl Message, length: usize, whole_length: usize) -> Answer<Bytes> {
     let too_large = |_| Status::resource_exhausted("grpc: trying to send message larger than max");
     let prefix = i32::try_from(whole_length).map_err(too_large)?;
     let mut framed = Vec::with_capacity(PREFIX_BYTES + length);

@@ -9,12 +9,13 @@
 //! An answer that finds no room is dropped, for it would take memory while it waited. If it was a read's, the call waits for
 //! room of that size, and reads again.
 
+use super::Body;
 use crate::admission::{Account, Claim, Resource};
 use crate::api::services::{Answer, errors};
 use bytes::Bytes;
 use caulk_node::Error;
 use http::header::CONTENT_LENGTH;
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderValue, Response};
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -53,9 +54,11 @@ pub struct Client {
 
 /// A call, from its head to its last answer.
 pub struct OpenCall {
-    client: Arc<Client>,
-    _claim: Claim,
+    counted: CountedCall,
+    claim: Claim,
 }
+
+struct CountedCall(Arc<Client>);
 
 /// The room for one answer.
 pub struct Charge {
@@ -103,20 +106,24 @@ impl Client {
     pub(crate) fn open(self: &Arc<Self>, resource: Resource) -> Answer<OpenCall> {
         let claim = self.account.claim(resource, 1).ok_or_else(too_many_requests)?;
         self.open_calls.fetch_add(1, Relaxed);
-        Ok(OpenCall { client: self.clone(), _claim: claim })
+        Ok(OpenCall { counted: CountedCall(self.clone()), claim })
     }
 
     /// Room for a unary call's answer. The refusal is fit only for a read.
     pub(crate) fn admit(self: &Arc<Self>, bytes: usize) -> Answer<Charge> {
-        self.room_for(bytes, None).ok_or_else(|| self.drop_answer(bytes))
+        self.room_for(bytes).ok_or_else(|| self.drop_answer(bytes))
     }
 
-    /// The same, if there is any. `reserved` is what [`Client::await_turn`] gave, and does for an answer that has grown a little.
-    pub(super) fn room_for(self: &Arc<Self>, bytes: usize, reserved: Option<Charge>) -> Option<Charge> {
+    /// The same, if there is any.
+    fn room_for(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
+        self.may_answer(bytes, None).then(|| self.charge(resource_for(bytes), bytes))
+    }
+
+    /// `reserved` is what [`Client::await_turn`] gave, and does for an answer that has grown a little.
+    pub(super) fn may_answer(&self, bytes: usize, reserved: Option<Charge>) -> bool {
         let resource = resource_for(bytes);
         let is_reserved = reserved.is_some_and(|room| bytes <= room.bytes + room.bytes / 8);
-        (is_reserved || resource == Resource::Calls || self.has_room(resource, bytes))
-            .then(|| self.charge(resource, bytes))
+        is_reserved || resource == Resource::Calls || self.has_room(resource, bytes)
     }
 
     pub(super) fn drop_answer(&self, bytes: usize) -> Status {
@@ -131,7 +138,7 @@ impl Client {
         let _waiting =
             self.account.claim(Resource::WaitingReads, 1).ok_or_else(|| self.drop_answer(bytes))?;
         let _place = self.places[line].lock().await;
-        let take = || self.room_for(bytes, None);
+        let take = || self.room_for(bytes);
         let mut turn = std::pin::pin!(self.account.take_in_turn(line, take));
         loop {
             let stood = self.account.line_moved_at(line).max(began).elapsed();
@@ -181,6 +188,14 @@ impl Client {
         value.set_sensitive(true);
     }
 
+    /// Any response but one without a body is charged through that.
+    pub(crate) fn carry_head(self: &Arc<Self>, mut response: Response<Body>) -> Response<Body> {
+        if matches!(response.body(), Body::Empty) {
+            self.carry_in(response.headers_mut());
+        }
+        response
+    }
+
     /// Whether its source has left so many answers unread that not even refusals can be kept for it.
     pub fn is_past_refusing(&self) -> bool {
         !self.account.has_room(Resource::Calls, 0) && !self.account.may_overdraw(Resource::Calls)
@@ -188,10 +203,18 @@ impl Client {
 
     /// Room for an answer that cannot be refused.
     pub(crate) fn charge(self: &Arc<Self>, resource: Resource, bytes: usize) -> Charge {
+        self.charge_with(self.account.charge(resource, 0), resource, bytes)
+    }
+
+    /// The same, in place of what `claim` was for.
+    fn charge_with(self: &Arc<Self>, mut claim: Claim, resource: Resource, bytes: usize) -> Charge {
         let bytes = bytes + MESSAGE_OVERHEAD_BYTES;
-        let amount = if resource == Resource::Calls { bytes.div_ceil(SMALL_BYTES) } else { bytes };
+        claim.turn_into(
+            resource,
+            if resource == Resource::Calls { bytes.div_ceil(SMALL_BYTES) } else { bytes },
+        );
         self.unread_bytes.fetch_add(bytes, Relaxed);
-        Charge { client: self.clone(), bytes, _claim: self.account.charge(resource, amount) }
+        Charge { client: self.clone(), bytes, _claim: claim }
     }
 }
 
@@ -214,9 +237,20 @@ impl fmt::Display for Client {
     }
 }
 
-impl Drop for OpenCall {
+impl OpenCall {
+    pub(super) fn client(&self) -> &Arc<Client> {
+        &self.counted.0
+    }
+
+    /// A small answer counts just as its call did, so no pool changes.
+    pub(super) fn answer(self, bytes: usize) -> Charge {
+        self.counted.0.charge_with(self.claim, resource_for(bytes), bytes)
+    }
+}
+
+impl Drop for CountedCall {
     fn drop(&mut self) {
-        self.client.open_calls.fetch_sub(1, Relaxed);
+        self.0.open_calls.fetch_sub(1, Relaxed);
     }
 }
 
@@ -329,7 +363,7 @@ mod tests {
         let reserved = [(); 2].map(|()| client.admit(8 << 20).ok());
         let _list = client.admit(LIST_BYTES);
         let [one, other] = reserved;
-        assert!(client.room_for(9 << 20, one).is_some() && client.room_for(10 << 20, other).is_none());
+        assert!(client.may_answer(9 << 20, one) && !client.may_answer(10 << 20, other));
     }
 
     #[test]

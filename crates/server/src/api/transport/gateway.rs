@@ -65,7 +65,7 @@ where
         Input { kind: method.input(), max_steps: Command::max_txn_steps(transports.settings.max_txn_ops) };
     let (function, requests) = match &call.function {
         Function::Unary(function) => {
-            let request = only_object(reader, input, limit);
+            let request = || only_object(reader, input, limit);
             let response = transports.unary(call, function, Dialect::Json, head, request).await?;
             // It keeps its room until the JSON is charged, or a read that waits would take that.
             let json = translate(method.output(), response.clone(), Piece::Whole, ["", ""]).await?;
@@ -190,7 +190,7 @@ async fn streamed(mut lines: Messages) -> Answer<Response<Body>> {
             format!("{}\n", json!({"error": error})).into()
         }))
     });
-    let body = Body { stream: Some(lines.boxed()), ..Body::default() };
+    let body = Body::Streamed(lines.boxed());
     let mut response = respond(StatusCode::OK, "application/json", body);
     // Or nginx would keep the events until it had a buffer full.
     response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));

@@ -1,17 +1,17 @@
 //! gRPC over HTTP/2: messages behind a five-byte prefix, and the status in the trailers.
 
 use super::body::respond;
-use super::call::{Dialect, Function, Messages, PREFIX_BYTES};
+use super::call::{Dialect, Function, Messages, PREFIX_BYTES, StreamFn, UnaryFn};
 use super::compression::{Encoding, expand};
 use super::outgoing::Framing;
 use super::reader::Reader;
-use super::{Body, Client, Transports};
+use super::{Body, Call, Client, Head, Transports};
 use crate::admission::{Account, Claim, Resource};
 use crate::api::services::Answer;
 use bytes::{Buf, Bytes};
 use futures_util::{StreamExt, future, stream};
 use http::header::CONTENT_TYPE;
-use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
+use http::{HeaderMap, HeaderName, Request, Response, StatusCode};
 use http_body::Frame;
 use std::sync::Arc;
 use tonic::Status;
@@ -27,31 +27,84 @@ pub async fn serve<B>(transports: &Transports, request: Request<B>) -> Response<
 where
     B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
 {
-    let name = request.uri().path().trim_start_matches('/');
-    let Some(call) = transports.calls.iter().find(|call| call.name == name) else {
-        return Status::unimplemented(format!("caulk: {name:.200} is not implemented")).into_http();
+    let Some(call) = find(transports, &request) else {
+        return Status::unimplemented(format!("caulk: {:.200} is not implemented", name(&request)))
+            .into_http();
     };
-    let head = match transports.head(call, request.headers(), &HAS_LEADER) {
-        Ok(head) => head,
-        Err(error) => return error.into_http(),
-    };
-    let form = Form { limit: transports.max_message_bytes(), encoding: Encoding::of(request.headers()) };
-    let reader = transports.reader(request.into_body());
-    let body = match &call.function {
-        Function::Unary(function) => {
-            match transports.unary(call, function, Dialect::Grpc, head, only_message(reader, form)).await {
-                Ok(response) => Body { trailers: Some(trailers(None)), ..response.into() },
-                Err(error) => return error.into_http(),
+    let begun = Begun::new(transports, call, request);
+    match &call.function {
+        Function::Unary(function) => begun.unary(function).await,
+        Function::Stream(function) | Function::Duplex(function) => begun.stream(function),
+    }
+}
+
+/// A unary call that waits for nobody but the node. It needs no task of its own.
+pub struct Brief<'a>(&'a Transports, &'a Call, &'a UnaryFn);
+
+impl<'a> Brief<'a> {
+    pub fn asked_for<B>(transports: &'a Transports, request: &Request<B>) -> Option<Brief<'a>> {
+        match find(transports, request).filter(|call| !call.waits_for_others && is_grpc(request))? {
+            call @ Call { function: Function::Unary(function), .. } => {
+                Some(Brief(transports, call, function))
             }
+            _ => None,
         }
-        Function::Stream(function) | Function::Duplex(function) => {
-            let requests = messages(reader, form, transports.client.account.clone());
+    }
+
+    /// Reads the request's head, and keeps nothing of it.
+    pub fn begin<B>(self, request: Request<B>) -> (Begun<'a, B>, &'a UnaryFn)
+    where
+        B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
+    {
+        let Brief(transports, call, function) = self;
+        (Begun::new(transports, call, request), function)
+    }
+}
+
+fn name<B>(request: &Request<B>) -> &str {
+    request.uri().path().trim_start_matches('/')
+}
+
+fn find<'a, B>(transports: &'a Transports, request: &Request<B>) -> Option<&'a Call> {
+    let name = name(request);
+    transports.calls.iter().find(|call| call.name == name)
+}
+
+/// A call whose head has been read.
+pub struct Begun<'a, B> {
+    transports: &'a Transports,
+    call: &'a Call,
+    head: Answer<Head>,
+    form: Form,
+    body: B,
+}
+
+impl<'a, B: http_body::Body<Data = Bytes> + Send + Unpin + 'static> Begun<'a, B> {
+    fn new(transports: &'a Transports, call: &'a Call, request: Request<B>) -> Self {
+        let head = transports.head(call, request.headers(), &HAS_LEADER);
+        let form = Form { limit: transports.max_message_bytes(), encoding: Encoding::of(request.headers()) };
+        Begun { transports, call, head, form, body: request.into_body() }
+    }
+
+    pub async fn unary(self, function: &UnaryFn) -> Response<Body> {
+        let Begun { transports, call, head, form, body } = self;
+        let read = move || only_message(transports.reader(body), form);
+        let answer = match head {
+            Ok(head) => transports.unary(call, function, Dialect::Grpc, head, read).await,
+            Err(error) => Err(error),
+        };
+        answer.map_or_else(Status::into_http, |message| respond(StatusCode::OK, GRPC, Body::Message(message)))
+    }
+
+    fn stream(self, function: &StreamFn) -> Response<Body> {
+        let Begun { transports, call, head, form, body } = self;
+        head.map_or_else(Status::into_http, |head| {
+            let requests = messages(transports.reader(body), form, transports.client.account.clone());
             let responses = transports
                 .stream(call, function, head, requests, Framing::Pieces, |bytes, _| future::ok(bytes));
-            streamed(responses, &transports.client)
-        }
-    };
-    respond(StatusCode::OK, GRPC, body)
+            respond(StatusCode::OK, GRPC, streamed(responses, &transports.client))
+        })
+    }
 }
 
 async fn only_message<B>(mut reader: Reader<B>, form: Form) -> Answer<(Bytes, Claim)>
@@ -135,14 +188,12 @@ fn streamed(responses: Messages, client: &Arc<Client>) -> Body {
             }
         })
     });
-    Body { stream: Some(frames.fuse().boxed()), ..Body::default() }
+    Body::Streamed(frames.fuse().boxed())
 }
 
 fn trailers(error: Option<Status>) -> HeaderMap {
-    let mut trailers = HeaderMap::with_capacity(1);
-    match error {
-        None => drop(trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"))),
-        Some(error) => error.add_header(&mut trailers).expect("the text is percent-encoded"),
-    }
+    let Some(error) = error else { return Body::success() };
+    let mut trailers = HeaderMap::new();
+    error.add_header(&mut trailers).expect("the text is percent-encoded");
     trailers
 }

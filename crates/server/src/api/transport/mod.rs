@@ -12,10 +12,11 @@ pub mod grpc;
 mod outgoing;
 mod reader;
 mod record;
+mod ticket;
 mod timeout;
 mod to_json;
 
-pub use body::{Body, json, text};
+pub use body::{Body, RequestBody, json, text};
 pub use call::Call;
 pub use client::Client;
 pub use reader::STREAM_WINDOW_BYTES;
@@ -23,12 +24,11 @@ pub use reader::STREAM_WINDOW_BYTES;
 pub(super) use to_json::LARGEST_DECODED;
 
 use super::services::{Answer, Backend, Piece, errors};
-use crate::admission::{Admitted, Claim, Resource};
+use crate::admission::{Claim, Resource};
 use crate::tls::Tls;
 use bytes::Bytes;
-use call::{Dialect, Messages, Pieces, Ran, Recipient, Running, StreamFn, UnaryFn};
+use call::{Dialect, Messages, Pieces, StreamFn, UnaryFn};
 use caulk_node::Error;
-use client::too_many_requests;
 use futures_util::{StreamExt, stream};
 use http::{HeaderMap, HeaderName};
 use outgoing::{Framing, Outgoing};
@@ -38,6 +38,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
+use ticket::Ticket;
 use timeout::Deadline;
 use tonic::{Code, Status};
 
@@ -126,44 +127,48 @@ impl Transports {
     }
 
     /// Returns a framed message.
-    async fn unary(
+    async fn unary<R: Future<Output = Answer<(Bytes, Claim)>>>(
         &self,
         call: &Call,
         function: &UnaryFn,
         dialect: Dialect,
         Head { backend, needs_leader, deadline }: Head,
-        request: impl Future<Output = Answer<(Bytes, Claim)>>,
+        read: impl FnOnce() -> R,
     ) -> Answer<Bytes> {
         let record = self.record(call);
         let answer = async {
-            let _open =
-                self.client.open(if call.waits_for_others { Resource::Streams } else { Resource::Calls })?;
-            let (request, mut claim) = request.await?;
-            self.await_leader(needs_leader).await?;
+            let resource = if call.waits_for_others { Resource::Streams } else { Resource::Calls };
+            let mut ticket = Ticket::issue(&self.client, resource)?;
+            let (request, claim) = read().await?;
+            if needs_leader {
+                self.await_leader().await?;
+            }
             if request.len() > self.settings.max_request_bytes {
                 return Err(errors::etcd(Code::InvalidArgument, "request is too large"));
             }
             record.received(&request);
             let weight = call.outline.weigh(&request, self.settings.max_txn_ops)?;
-            if !claim.grow_to(weight) {
-                return Err(too_many_requests());
-            }
-            let (timeout, mut reserved) = (self.settings.request_timeout, None);
+            ticket.hold_request(claim, weight)?;
             loop {
-                let recipient = Recipient { client: self.client.clone(), dialect, reserved };
-                let run = || function(backend.clone(), request.clone(), recipient);
-                let ran = if call.waits_for_others {
-                    run().await
-                } else {
-                    let room = self.backend.account.enter_node(weight, timeout).await;
-                    let room = room.ok_or_else(too_many_requests)?;
-                    InNode(Some((run(), room))).answer().await
+                let (timeout, mut only_reads) = (self.settings.request_timeout, false);
+                let mut start = || function(backend.clone(), request.clone(), &mut only_reads);
+                let response = match call.waits_for_others {
+                    true => start().await?,
+                    false => ticket.run_in_node(weight, timeout, start).await?,
                 };
-                reserved = match ran? {
-                    Ran::Answered(answer) => return Ok(answer),
-                    // It has no room in the node meanwhile. Boxed, so that the future of an ordinary call stays small.
-                    Ran::NeedsRoom(bytes) => Some(Box::pin(self.client.await_turn(bytes, timeout)).await?),
+                let length = response.length();
+                let bytes = dialect.room_for(length);
+                ticket = match ticket.exchange(bytes) {
+                    Ok(room) => return call::encode_within(room, response, length).await,
+                    Err(ticket) => ticket,
                 };
+                drop(response);
+                if !only_reads {
+                    self.client.drop_answer(bytes);
+                    return Err(errors::status(Error::TimedOut));
+                }
+                // Boxed, so that the future of an ordinary call stays small.
+                Box::pin(ticket.await_room(bytes, timeout)).await?;
             }
         };
         let result = timeout::within(deadline, pin!(answer)).await;
@@ -224,13 +229,13 @@ impl Transports {
     }
 
     /// The node would hold a call for several election timeouts. One that waits here can still be refused in time.
-    async fn await_leader(&self, needs_leader: bool) -> Answer<()> {
+    async fn await_leader(&self) -> Answer<()> {
         loop {
-            self.check_leader(needs_leader)?;
-            if !needs_leader || self.backend.handle.header_info().has_leader {
+            self.check_leader(true)?;
+            if self.backend.handle.header_info().has_leader {
                 return Ok(());
             }
-            tokio::time::sleep(ELECTION_POLL).await;
+            Box::pin(tokio::time::sleep(ELECTION_POLL)).await;
         }
     }
 
@@ -261,27 +266,4 @@ fn cut_short(responses: Pieces, error: impl Future<Output = Status> + Send + 'st
         Poll::Ready(next.or_else(|| responses.take_result().map(Err)))
     })
     .boxed()
-}
-
-/// A call with the room that it takes in the node.
-///
-/// The node may already have sent a request to its leader, and then cannot drop it. If cancelling gave the room back,
-/// a client that cancels each call at once could fill the node. So a call that is dropped runs to its end in a task of
-/// its own.
-struct InNode(Option<(Running, Admitted)>);
-
-impl InNode {
-    async fn answer(mut self) -> Answer<Ran> {
-        let answer = (&mut self.0.as_mut().expect("it is answered once").0).await;
-        self.0 = None;
-        answer
-    }
-}
-
-impl Drop for InNode {
-    fn drop(&mut self) {
-        if let Some((call, room)) = self.0.take() {
-            tokio::spawn(async move { drop((crate::handle::abandoned(call).await, room)) });
-        }
-    }
 }

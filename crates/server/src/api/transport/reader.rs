@@ -5,8 +5,10 @@ use crate::admission::{Account, Claim, Resource};
 use crate::api::services::Answer;
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
-use http_body_util::BodyExt;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
@@ -46,6 +48,14 @@ impl<B: http_body::Body<Data = Bytes> + Unpin> Reader<B> {
         if self.body.is_end_stream() {
             return Ok(false);
         }
+        // As a rule a body comes with its head, and needs no timer.
+        match poll_fn(|context| Poll::Ready(self.poll_frame(context))).await {
+            Poll::Ready(more) => more,
+            Poll::Pending => Box::pin(self.fill_in_time()).await,
+        }
+    }
+
+    async fn fill_in_time(&mut self) -> Answer<bool> {
         let timeout = self.timeout;
         let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
         let late =
@@ -59,10 +69,16 @@ impl<B: http_body::Body<Data = Bytes> + Unpin> Reader<B> {
     }
 
     async fn read_frame(&mut self) -> Answer<bool> {
-        let Some(frame) = self.body.frame().await else { return Ok(false) };
-        let frame = frame.map_err(|_| Status::cancelled("context canceled"))?;
-        self.buffer.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
-        self.claim.resize(self.buffer.len()).then_some(true).ok_or_else(too_many_requests)
+        poll_fn(|context| self.poll_frame(context)).await
+    }
+
+    fn poll_frame(&mut self, context: &mut Context) -> Poll<Answer<bool>> {
+        Pin::new(&mut self.body).poll_frame(context).map(|frame| {
+            let Some(frame) = frame else { return Ok(false) };
+            let frame = frame.map_err(|_| Status::cancelled("context canceled"))?;
+            self.buffer.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+            self.claim.resize(self.buffer.len()).then_some(true).ok_or_else(too_many_requests)
+        })
     }
 
     /// Once `fill` has returned false: the whole body, and the claim on it.

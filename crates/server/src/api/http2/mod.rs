@@ -1,0 +1,122 @@
+//! One connection in HTTP/2, as one task on the `h2` crate.
+//!
+//! A unary call has no task of its own. Its future lies in the connection's [`CallSet`], and is run by the connection's task. So a
+//! batch of answers costs one run of one task, and one write to the socket. A stream, which may last for days, has a task.
+//! journal/one-task-for-a-connection.md has the alternatives.
+
+mod agenda;
+mod call_set;
+mod stream;
+mod wire;
+
+pub(super) use stream::{Received, Responder};
+
+use super::deadlines::{Order, Orders};
+use crate::admission::TimeSlicer;
+use crate::net::Stream;
+use agenda::{Agenda, Bell, Item};
+use bytes::Bytes;
+use call_set::CallSet;
+use futures_util::StreamExt;
+use h2::server::{Builder, Connection};
+use http::Request;
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+use wire::Wire;
+
+/// After so long, the task lets others run. Its source's time slice can end only between two runs.
+const TURN: Duration = Duration::from_micros(250);
+
+/// Until the client leaves, or `orders` end it. `begin` either returns the rest of a call, or gives that a task.
+pub(super) async fn serve<F: Future<Output = ()>>(
+    socket: impl Stream,
+    settings: &Builder,
+    slicer: &TimeSlicer,
+    mut orders: Orders<'_>,
+    mut begin: impl FnMut(Request<Received>, Responder) -> Option<F>,
+) -> io::Result<()> {
+    let (wire, agenda) = (Wire::new(socket), Agenda::new());
+    let mut http = match Box::pin(shake_hands(&wire, settings, &mut orders)).await {
+        Ok(http) => http,
+        Err(end) => return end,
+    };
+    let [socket_bell, orders_bell] = [Item::Socket, Item::Orders].map(|item| agenda.bell(item));
+    [&socket_bell, &orders_bell].into_iter().for_each(Bell::ring);
+    let mut calls = CallSet::new(&agenda, slicer);
+    poll_fn(|context| {
+        let began = Instant::now();
+        while let Some(item) = agenda.next_or_sleep(context.waker()) {
+            match item {
+                Item::Call(place) => calls.run(place),
+                Item::Socket => {
+                    let begin = |request, responder| begin(request, responder).map_or((), |it| calls.add(it));
+                    // How a client leaves is its own business.
+                    if exchange(&mut http, &wire, &mut socket_bell.answer(), begin).is_ready() {
+                        return Poll::Ready(Ok(()));
+                    }
+                }
+                Item::Orders => {
+                    let context = &mut orders_bell.answer();
+                    while let Poll::Ready(Some(order)) = orders.poll_next_unpin(context) {
+                        match order {
+                            Order::Leave => http.graceful_shutdown(),
+                            Order::End(end) => return Poll::Ready(end),
+                        }
+                        socket_bell.ring();
+                    }
+                }
+            }
+            if began.elapsed() >= TURN {
+                context.waker().wake_by_ref();
+                break;
+            }
+        }
+        Poll::Pending
+    })
+    .await
+}
+
+/// The error is how the connection has ended.
+async fn shake_hands<'a, S: Stream>(
+    wire: &'a Wire<S>,
+    settings: &Builder,
+    orders: &mut Orders<'_>,
+) -> Result<Connection<&'a Wire<S>, Bytes>, io::Result<()>> {
+    let (mut handshake, mut must_leave) = (pin!(settings.handshake(wire)), false);
+    let mut http = loop {
+        tokio::select! {
+            biased;
+            http = &mut handshake => break http.map_err(|_| Ok(()))?,
+            Some(order) = orders.next() => match order {
+                Order::Leave => must_leave = true,
+                Order::End(end) => return Err(end),
+            },
+        }
+    };
+    if must_leave {
+        http.graceful_shutdown();
+    }
+    Ok(http)
+}
+
+/// Takes in what has come, and sends what is ready. It is ready once the connection has ended.
+fn exchange<S: Stream>(
+    http: &mut Connection<&Wire<S>, Bytes>,
+    wire: &Wire<S>,
+    context: &mut Context,
+    mut begin: impl FnMut(Request<Received>, Responder),
+) -> Poll<()> {
+    wire.begin_exchange();
+    while let Poll::Ready(accepted) = http.poll_accept(context) {
+        let Some(Ok((request, responder))) = accepted else { return Poll::Ready(()) };
+        wire.stop_reading();
+        begin(request.map(Received), Responder(responder));
+    }
+    match wire.end_exchange(context) {
+        Poll::Ready(Err(_)) => Poll::Ready(()),
+        _ => Poll::Pending,
+    }
+}
