@@ -133,6 +133,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A quicker replay, and how often to write a checkpoint](replaying-at-a-start.md)
 - [Batches and wake-ups on a crowded machine](crowded-machine.md)
 - [One thread for a node, to save CPU](cpu-per-write.md)
+- [One task for a connection, and none for a call](one-task-for-a-connection.md)
 - [Profile-guided optimisation](profile-guided-optimisation.md)
 - [Relieving the leader's thread at saturation](saturation.md)
 - [Memory while a large checkpoint is written](large-state-memory.md)

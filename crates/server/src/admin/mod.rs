@@ -5,10 +5,10 @@ mod remote;
 pub use remote::{Remote, init};
 
 use crate::admission::{Account, Claim, Resource};
-use crate::api::RequestBody;
 use crate::dial::{Dialer, SECRET_HEADER, secret_header};
 use crate::handle::Handle;
 use crate::host::RunDir;
+use crate::net::RequestBody;
 use crate::settings::Url;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;

@@ -68,6 +68,8 @@ pub(crate) enum Resource {
     Connections,
     /// Those beyond a source's share of that allowance. They all count, and for more.
     SpareConnections,
+    /// Of the room that HTTP/2 keeps for calls that have ended.
+    KeptBytes,
     /// Of the node's views of old revisions. It has a pool of its own for them.
     ViewBytes,
     /// Passwords that wait to be hashed or verified.
@@ -98,7 +100,7 @@ impl Resource {
             Resource::WaitingReads => 4096,
             Resource::AnswerBytes => 256 << 20,
             Resource::LargeAnswerBytes => 384 << 20,
-            Resource::StreamedBytes => 128 << 20,
+            Resource::StreamedBytes | Resource::KeptBytes => 128 << 20,
             Resource::Backups => 4,
             Resource::Handshakes | Resource::Connections | Resource::SpareConnections => 2048,
             Resource::ViewBytes => MOST_COUNTED_BYTES,
@@ -108,7 +110,7 @@ impl Resource {
     }
 
     /// Those that take up memory worth counting, and about how much for each unit.
-    const BYTES_EACH: [(Resource, usize); 11] = [
+    const BYTES_EACH: [(Resource, usize); 12] = [
         (Resource::RequestBytes, 1),
         (Resource::Calls, 4 << 10),
         (Resource::Streams, 18 << 10),
@@ -119,6 +121,7 @@ impl Resource {
         (Resource::Handshakes, 75 << 10),
         (Resource::Connections, 48 << 10),
         (Resource::SpareConnections, 64 << 10),
+        (Resource::KeptBytes, 1),
         (Resource::ViewBytes, 1),
     ];
 
@@ -134,9 +137,10 @@ impl Resource {
 
     fn cause(self) -> OverloadCause {
         match self {
-            Resource::Handshakes | Resource::Connections | Resource::SpareConnections => {
-                OverloadCause::Connections
-            }
+            Resource::Handshakes
+            | Resource::Connections
+            | Resource::SpareConnections
+            | Resource::KeptBytes => OverloadCause::Connections,
             Resource::ViewBytes => OverloadCause::Requests,
             Resource::RequestBytes | Resource::Calls | Resource::Streams | Resource::WatchBytes => {
                 OverloadCause::Requests
@@ -175,6 +179,7 @@ pub(crate) struct Account {
     pools: Arc<Pools>,
     held: [AtomicUsize; Resource::COUNT],
     released: [Notify; Resource::COUNT],
+    evictions: Notify,
     lines: [Line; Resource::WITH_LINES.len()],
     in_node: Arc<NodeRoom>,
     reserve: Semaphore,
@@ -218,6 +223,7 @@ impl Pools {
                 pools,
                 held,
                 released,
+                evictions: Notify::new(),
                 lines,
                 in_node,
                 hashing_turns,
@@ -258,12 +264,12 @@ impl Account {
     }
 
     fn memory_bytes_with(&self, added: Resource, amount: usize) -> usize {
-        let bytes = Resource::BYTES_EACH.map(|(resource, bytes_each)| {
+        let bytes = Resource::BYTES_EACH.iter().map(|&(resource, bytes_each)| {
             let held =
                 self.held[resource as usize].load(Relaxed) + if resource == added { amount } else { 0 };
             held.min(resource.most_counted()) * bytes_each
         });
-        bytes.iter().sum()
+        bytes.sum()
     }
 
     fn fits_overdraft(&self, resource: Resource, amount: usize) -> bool {
@@ -292,6 +298,19 @@ impl Account {
         self.held[index].load(Relaxed) < limit / 4 * 3
             && self.pools.pools[index].used.load(Relaxed) < limit
             && self.memory_bytes() < SOURCE_BYTES + OVERDRAFT_BYTES
+    }
+
+    /// If the source holds as much as the whole pool, which takes charges that cannot be refused, one of those who wait to be
+    /// [evicted](Account::evicted) goes on.
+    pub fn evict_if_over(&self, resource: Resource) {
+        if self.held[resource as usize].load(Relaxed) >= resource.limit() {
+            self.evictions.notify_one();
+        }
+    }
+
+    /// They take turns, in the order in which they began to wait.
+    pub async fn evicted(&self) {
+        self.evictions.notified().await;
     }
 
     pub fn report_shortage(&self, resource: Resource) {

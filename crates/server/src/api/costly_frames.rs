@@ -20,6 +20,7 @@ use tokio::time::{Sleep, sleep};
 pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
 /// How the preface of HTTP/2 begins. No request in HTTP/1 does.
 const PREFACE: &[u8] = b"PRI * HTTP/2.0";
+const DATA: u8 = 0;
 const SETTINGS: u8 = 4;
 const GOAWAY: u8 = 7;
 /// With 4,096 streams, these take about one time slice.
@@ -39,6 +40,8 @@ pub(super) struct CostlyFrames {
     to_skip: usize,
     header: Vec<u8>,
     since_pause: usize,
+    /// Frames with a part of a body, since [`CostlyFrames::take_count`].
+    count: usize,
     pause: Option<Pin<Box<Sleep>>>,
     /// What came behind the frame that began the pause. It is never more than one read.
     held_back: Vec<u8>,
@@ -54,6 +57,7 @@ impl Default for CostlyFrames {
             to_skip: PREFACE_BYTES,
             header,
             since_pause,
+            count: 0,
             pause,
             held_back,
         }
@@ -91,6 +95,10 @@ impl CostlyFrames {
         Poll::Ready(Ok(()))
     }
 
+    pub fn take_count(&mut self) -> usize {
+        std::mem::take(&mut self.count)
+    }
+
     pub fn is_http2(&self) -> bool {
         self.beginning == PREFACE
     }
@@ -116,7 +124,7 @@ impl CostlyFrames {
                 self.since_pause += usize::from(matches!(kind, SETTINGS | GOAWAY));
                 let is_unfinished = matches!(kind, HEADERS | CONTINUATION) && flags & END_HEADERS == 0;
                 self.unfinished_bytes = if is_unfinished { self.unfinished_bytes + self.to_skip } else { 0 };
-                self.kind = kind;
+                (self.kind, self.count) = (kind, self.count + usize::from(kind == DATA));
                 self.header.clear();
                 if kind == HEADERS && flags & (PADDED | PRIORITY) == 0 && self.is_http2() {
                     let end = bytes.len().min(at + self.to_skip);

@@ -167,6 +167,11 @@ impl Counted {
         Ok(self.beginning == PREFACE)
     }
 
+    /// How many frames of bodies have been read since this was last asked.
+    pub fn take_frame_count(&mut self) -> usize {
+        self.frames.take_count()
+    }
+
     /// For what has been read so far. HTTP/2 asks for more as soon as it has decoded that.
     fn charge_header(&mut self) -> io::Result<()> {
         if !self.frames.is_inside_a_header() && !self.rewriter.is_inside_a_long_header() {

@@ -6,12 +6,12 @@ use super::deadlines::{Activity, Counted, Deadlines, Order, Orders};
 use super::http2::{self, Received, Responder};
 use super::services::{Caller, ClientCertificate};
 use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
-use super::{RequestBody, Service, Settings, calls};
+use super::{Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
 use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot};
 use crate::handle::Handle;
 use crate::host::RunDir;
-use crate::net::{self, Port, Stream};
+use crate::net::{self, Port, RequestBody, Stream};
 use crate::settings::ServeArgs;
 use crate::tls::Tls;
 use futures_util::future::BoxFuture;
@@ -64,7 +64,7 @@ pub(crate) struct Listener {
     closing: watch::Sender<bool>,
 }
 
-/// On each connection beyond a source's usual share. HTTP/2 keeps room for as many as it ever had at once (S85).
+/// On each connection beyond a source's usual share. They are those of a proxy, which has one for each client.
 const SPARE_STREAMS: u32 = 100;
 /// A stream's next message waits while HTTP/2 has this much of it to send.
 const SEND_BUFFER_BYTES: usize = 400 << 10;
@@ -168,7 +168,11 @@ impl Listener {
                     // Load balancers connect and leave all the time, and some leave with a reset.
                     && !matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe)
                 {
-                    let kind = if error.kind() == io::ErrorKind::TimedOut { "deadline" } else { "handshake" };
+                    let kind = match error.kind() {
+                        io::ErrorKind::TimedOut => "deadline",
+                        io::ErrorKind::OutOfMemory => "memory",
+                        _ => "handshake",
+                    };
                     listener.handle.refusals().connection(kind, format_args!("refused a client at {from}: {error}"));
                 }
             });
@@ -294,7 +298,7 @@ impl Listener {
                 note_request();
                 self.begin(&connection, request, responder)
             };
-            http2::serve(stream, &settings, &client.account.slicer, orders, begin).boxed().await
+            http2::serve(stream, &settings, client, orders, begin).boxed().await
         } else {
             self.serve_http1(stream, &connection, orders, note_request).boxed().await
         }

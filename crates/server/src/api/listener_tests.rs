@@ -172,3 +172,38 @@ async fn a_source_that_never_reads_its_refusals_loses_connections() {
         }
     }
 }
+
+/// S85. Each burst leaves 7 MB behind, and a source's share is 64 MiB.
+#[tokio::test]
+async fn a_source_whose_connections_keep_room_for_their_bursts_is_asked_to_reconnect() {
+    let args = crate::settings::tests::parse("");
+    let (limits, handle) =
+        (ConnectionLimits::within(1024, 99).unwrap(), Handle::new(&args.roster().unwrap()));
+    handle.publish_step(Default::default(), std::time::Instant::now() + NEVER);
+    let listener = Arc::new(Listener::new(&args, Settings::default(), limits, None, handle.clone()));
+    let (mut connections, mut senders) = (tokio::task::JoinSet::new(), Vec::new());
+    for number in 0..12 {
+        let (listener, (near, far)) = (listener.clone(), tokio::io::duplex(1 << 20));
+        tokio::spawn(async move { listener.serve_stream(far).await });
+        let (mut sender, connection) =
+            hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(near)).await.unwrap();
+        connections.spawn(async move { connection.await.map(|()| number) });
+        let answers = Vec::from_iter((0..4000).map(|_| {
+            let mut put = super::tests::grpc("KV/Put", super::tests::put(1));
+            *put.uri_mut() = format!("http://a{}", put.uri()).parse().unwrap();
+            sender.send_request(put)
+        }));
+        let (mut unanswered, mut inputs) = (Vec::new(), Vec::new());
+        while unanswered.len() < answers.len() {
+            in_time(handle.0.inbox.arrival()).await;
+            handle.0.inbox.collect(&mut inputs);
+            unanswered.append(&mut inputs);
+        }
+        drop(unanswered);
+        in_time(futures_util::future::try_join_all(answers)).await.unwrap();
+        senders.push(sender);
+    }
+    for _ in 0..3 {
+        assert!(in_time(connections.join_next()).await.unwrap().unwrap().unwrap() >= 9);
+    }
+}

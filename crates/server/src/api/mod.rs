@@ -32,4 +32,4 @@ mod transport;
 
 pub(crate) use service::Service;
 pub use services::errors::is_change_error;
-pub(crate) use transport::{RequestBody, Settings};
+pub(crate) use transport::Settings;

@@ -56,7 +56,7 @@ impl Service {
             drop(request);
             Box::pin(self.page(method, uri)).await
         };
-        response.map(|body| body.charged_to(&self.0.client))
+        response.map(|body| self.0.client.carry_body(body))
     }
 
     async fn page(&self, method: Method, uri: Uri) -> Response<Body> {

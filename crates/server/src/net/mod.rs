@@ -10,7 +10,9 @@ pub(crate) use names::{Addresses, Names};
 use crate::admission::{Allowance, Slot};
 use crate::settings::Url;
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use std::error::Error;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
@@ -25,6 +27,17 @@ const PATIENCE: Duration = Duration::from_millis(250);
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// As HTTP/1 or HTTP/2 gives it.
+pub trait RequestBody:
+    http_body::Body<Data = Bytes, Error: Error + Send + Sync> + Send + Unpin + 'static
+{
+}
+
+impl<B: http_body::Body<Data = Bytes, Error: Error + Send + Sync> + Send + Unpin + 'static> RequestBody
+    for B
+{
+}
 
 /// Bound, but not yet part of any runtime.
 pub(crate) struct Port {

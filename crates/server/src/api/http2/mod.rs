@@ -6,13 +6,14 @@
 
 mod agenda;
 mod call_set;
+mod kept_room;
 mod stream;
 mod wire;
 
 pub(super) use stream::{Received, Responder};
 
-use super::deadlines::{Order, Orders};
-use crate::admission::TimeSlicer;
+use super::deadlines::{Counted, Order, Orders};
+use super::transport::{CALL_TABLE_BYTES, Client, FRAME_TABLE_BYTES};
 use crate::net::Stream;
 use agenda::{Agenda, Bell, Item};
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use call_set::CallSet;
 use futures_util::StreamExt;
 use h2::server::{Builder, Connection};
 use http::Request;
+use kept_room::KeptRoom;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -32,9 +34,9 @@ const TURN: Duration = Duration::from_micros(250);
 
 /// Until the client leaves, or `orders` end it. `begin` either returns the rest of a call, or gives that a task.
 pub(super) async fn serve<F: Future<Output = ()>>(
-    socket: impl Stream,
+    socket: Box<Counted>,
     settings: &Builder,
-    slicer: &TimeSlicer,
+    client: &Client,
     mut orders: Orders<'_>,
     mut begin: impl FnMut(Request<Received>, Responder) -> Option<F>,
 ) -> io::Result<()> {
@@ -44,30 +46,44 @@ pub(super) async fn serve<F: Future<Output = ()>>(
         Err(end) => return end,
     };
     let [socket_bell, orders_bell] = [Item::Socket, Item::Orders].map(|item| agenda.bell(item));
-    [&socket_bell, &orders_bell].into_iter().for_each(Bell::ring);
-    let mut calls = CallSet::new(&agenda, slicer);
+    let ring_both = || [&socket_bell, &orders_bell].into_iter().for_each(Bell::ring);
+    ring_both();
+    let (mut calls, mut kept_room) = (CallSet::new(&agenda, &client.account.slicer), KeptRoom::new(client));
     poll_fn(|context| {
         let began = Instant::now();
         while let Some(item) = agenda.next_or_sleep(context.waker()) {
+            let mut order = None;
             match item {
                 Item::Call(place) => calls.run(place),
                 Item::Socket => {
-                    let begin = |request, responder| begin(request, responder).map_or((), |it| calls.add(it));
+                    let (context, mut table_bytes) = (&mut socket_bell.answer(), client.table_bytes());
+                    let accept = |request, responder| {
+                        // Its body is counted below.
+                        table_bytes += CALL_TABLE_BYTES - FRAME_TABLE_BYTES;
+                        if let Some(call) = begin(request, responder) {
+                            calls.add(call);
+                        }
+                    };
                     // How a client leaves is its own business.
-                    if exchange(&mut http, &wire, &mut socket_bell.answer(), begin).is_ready() {
+                    if exchange(&mut http, &wire, context, accept).is_ready() {
                         return Poll::Ready(Ok(()));
                     }
+                    table_bytes += wire.with_socket(|socket| socket.take_frame_count()) * FRAME_TABLE_BYTES;
+                    order = kept_room.review(table_bytes, context);
                 }
                 Item::Orders => {
-                    let context = &mut orders_bell.answer();
-                    while let Poll::Ready(Some(order)) = orders.poll_next_unpin(context) {
-                        match order {
-                            Order::Leave => http.graceful_shutdown(),
-                            Order::End(end) => return Poll::Ready(end),
-                        }
-                        socket_bell.ring();
+                    if let Poll::Ready(next) = orders.poll_next_unpin(&mut orders_bell.answer()) {
+                        order = next;
                     }
                 }
+            }
+            match order {
+                Some(Order::End(end)) => return Poll::Ready(end),
+                Some(Order::Leave) => {
+                    http.graceful_shutdown();
+                    ring_both();
+                }
+                None => {}
             }
             if began.elapsed() >= TURN {
                 context.waker().wake_by_ref();

@@ -44,6 +44,10 @@ impl<S: Stream> Wire<S> {
         }))
     }
 
+    pub fn with_socket<T>(&self, look: impl FnOnce(&mut S) -> T) -> T {
+        look(&mut self.0.lock().socket)
+    }
+
     pub fn begin_exchange(&self) {
         self.0.lock().stage = Stage::Reading;
     }

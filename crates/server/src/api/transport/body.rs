@@ -1,27 +1,13 @@
-//! The body of every request and response of the port.
+//! The body of every response of the port.
 
-use super::Client;
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use http_body::{Frame, SizeHint};
 use std::convert::Infallible;
-use std::error::Error;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
-
-/// As HTTP/1 or HTTP/2 gives it.
-pub trait RequestBody:
-    http_body::Body<Data = Bytes, Error: Error + Send + Sync> + Send + Unpin + 'static
-{
-}
-
-impl<B: http_body::Body<Data = Bytes, Error: Error + Send + Sync> + Send + Unpin + 'static> RequestBody
-    for B
-{
-}
 
 #[derive(Default)]
 pub enum Body {
@@ -34,11 +20,6 @@ pub enum Body {
 }
 
 impl Body {
-    /// Counts a whole body as unread, until it has gone to the socket.
-    pub fn charged_to(self, client: &Arc<Client>) -> Body {
-        if let Body::Whole(data) = self { Body::Whole(client.carry(data)) } else { self }
-    }
-
     pub fn success() -> HeaderMap {
         let mut trailers = HeaderMap::with_capacity(1);
         trailers.insert(tonic::Status::GRPC_STATUS, const { HeaderValue::from_static("0") });

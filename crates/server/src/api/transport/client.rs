@@ -32,6 +32,9 @@ pub(super) const LARGE_BYTES: usize = 4 << 20;
 const READING_BYTES: usize = 4 << 20;
 /// What it costs to queue one message of a stream, besides its bytes.
 pub(super) const MESSAGE_OVERHEAD_BYTES: usize = 256;
+/// What a call or its answer takes in HTTP/2's tables: a stream, two frames that come, and three that go.
+pub const CALL_TABLE_BYTES: usize = 6 * FRAME_TABLE_BYTES;
+pub const FRAME_TABLE_BYTES: usize = 300;
 /// How often a read that waits looks whether it may pass the line, or should give up.
 const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
 /// A line that has stood for this long is reported as overload.
@@ -44,6 +47,8 @@ pub struct Client {
     pub(crate) account: Arc<Account>,
     open_calls: AtomicUsize,
     unread_bytes: AtomicUsize,
+    /// What those take in HTTP/2's tables besides.
+    unread_table_bytes: AtomicUsize,
     /// Rings whenever an answer has been read.
     has_read: Notify,
     /// It has had no unread answer at some moment since [`Client::is_behind`] was last asked.
@@ -65,6 +70,7 @@ pub struct Charge {
     client: Arc<Client>,
     /// Never zero.
     bytes: usize,
+    table_bytes: usize,
     _claim: Claim,
 }
 
@@ -79,13 +85,14 @@ impl Client {
         common_name: Option<String>,
         account: Arc<Account>,
     ) -> Arc<Client> {
-        let (open_calls, unread_bytes, has_read, places) = Default::default();
+        let (open_calls, unread_bytes, unread_table_bytes, has_read, places) = Default::default();
         Arc::new(Client {
             address,
             common_name,
             account,
             open_calls,
             unread_bytes,
+            unread_table_bytes,
             has_read,
             caught_up: true.into(),
             places,
@@ -94,6 +101,11 @@ impl Client {
 
     pub fn is_idle(&self) -> bool {
         self.open_calls.load(Relaxed) == 0 && self.unread_bytes.load(Relaxed) == 0
+    }
+
+    /// About what its open calls and unread answers take in HTTP/2's tables.
+    pub fn table_bytes(&self) -> usize {
+        self.open_calls.load(Relaxed) * CALL_TABLE_BYTES + self.unread_table_bytes.load(Relaxed)
     }
 
     /// Whether it has had answers to read all the time since this was last asked.
@@ -188,6 +200,11 @@ impl Client {
         value.set_sensitive(true);
     }
 
+    /// Counts a whole body as unread, until it has gone to the socket.
+    pub(crate) fn carry_body(self: &Arc<Self>, body: Body) -> Body {
+        if let Body::Whole(data) = body { Body::Whole(self.carry(data)) } else { body }
+    }
+
     /// Any response but one without a body is charged through that.
     pub(crate) fn carry_head(self: &Arc<Self>, mut response: Response<Body>) -> Response<Body> {
         if matches!(response.body(), Body::Empty) {
@@ -214,7 +231,10 @@ impl Client {
             if resource == Resource::Calls { bytes.div_ceil(SMALL_BYTES) } else { bytes },
         );
         self.unread_bytes.fetch_add(bytes, Relaxed);
-        Charge { client: self.clone(), bytes, _claim: claim }
+        let table_bytes =
+            if resource == Resource::StreamedBytes { FRAME_TABLE_BYTES } else { CALL_TABLE_BYTES };
+        self.unread_table_bytes.fetch_add(table_bytes, Relaxed);
+        Charge { client: self.clone(), bytes, table_bytes, _claim: claim }
     }
 }
 
@@ -263,6 +283,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        self.client.unread_table_bytes.fetch_sub(self.table_bytes, Relaxed);
         if self.client.unread_bytes.fetch_sub(self.bytes, Relaxed) == self.bytes {
             self.client.caught_up.store(true, Relaxed);
         }

@@ -16,9 +16,9 @@ mod ticket;
 mod timeout;
 mod to_json;
 
-pub use body::{Body, RequestBody, json, text};
+pub use body::{Body, json, text};
 pub use call::Call;
-pub use client::Client;
+pub use client::{CALL_TABLE_BYTES, Client, FRAME_TABLE_BYTES};
 pub use reader::STREAM_WINDOW_BYTES;
 #[cfg(test)]
 pub(super) use to_json::LARGEST_DECODED;
