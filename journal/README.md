@@ -31,6 +31,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Racks, and members that were already down](racks.md)
 - [Permits and away records, on metadata that has four copies](records-in-several-copies.md)
 - [Rosters in place of permits and away records](rosters.md)
+- [Keepers: quick writes on a bare majority](keepers.md)
 - [The consensus core, in parts that own their state](core-in-parts.md)
 - [The replica in parts](replica-in-parts.md)
 
