@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fmt, fs};
 
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
@@ -73,10 +73,8 @@ pub struct Busiest(BTreeMap<String, f64>);
 
 impl ThreadTimes {
     pub fn of(pids: Vec<u32>) -> ThreadTimes {
-        let threads =
-            pids.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task"))).flatten().flatten();
         // Threads come and go.
-        let seconds = threads.filter_map(|thread| {
+        let seconds = threads(&pids).filter_map(|thread| {
             let read = |file| fs::read_to_string(thread.path().join(file)).ok();
             Some((thread.path(), (read("comm")?.trim().into(), cpu_seconds(&read("stat")?).ok()?)))
         });
@@ -100,6 +98,19 @@ impl fmt::Display for Busiest {
         let shares: Vec<_> = working.map(|(name, share)| format!("{name} {:.0}%", share * 100.0)).collect();
         f.write_str(&shares.join(", "))
     }
+}
+
+/// For how long each thread of these processes has run. Unlike the other figures, it is not counted in ticks, so it suits idle ones.
+pub fn run_times(pids: &[u32]) -> BTreeMap<PathBuf, Duration> {
+    let nanos =
+        |thread: &Path| fs::read_to_string(thread.join("schedstat")).ok()?.split(' ').next()?.parse().ok();
+    threads(pids)
+        .filter_map(|thread| Some((thread.path(), Duration::from_nanos(nanos(&thread.path())?))))
+        .collect()
+}
+
+fn threads(pids: &[u32]) -> impl Iterator<Item = fs::DirEntry> {
+    pids.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task"))).flatten().flatten()
 }
 
 /// For how long this virtual machine's processors have wanted to run, and its host has not let them.

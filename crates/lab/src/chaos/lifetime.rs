@@ -1,7 +1,7 @@
 //! One cluster from start to end: its founding, round after round, the check of its record, and a catastrophe.
 
 use super::trial::{Failure, Round, Trial, pick};
-use super::{Report, hostility, racks, rounds};
+use super::{Args, Report, hostility, keepers, racks, rounds};
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use crate::disk::Rng;
@@ -13,22 +13,23 @@ use std::time::{Duration, Instant};
 
 const CLIENT_REST: Duration = Duration::from_millis(50);
 
-pub fn run(
-    seed: u64,
-    is_fleet: bool,
-    dir: &Path,
-    end: Instant,
-    report: &Mutex<Report>,
-) -> Result<(), Failure> {
+pub fn run(seed: u64, args: &Args, dir: &Path, end: Instant, report: &Mutex<Report>) -> Result<(), Failure> {
     let mut rng = Rng::with_seed(seed);
-    let window = Duration::from_millis(pick(&mut rng, &[0, 300, 300, 300, 2000, 2000]));
+    // With no window, keepers have nothing to do.
+    let (is_fleet, shortest) = (!args.no_labels, if args.keepers { 1000 } else { 0 });
+    let window = Duration::from_millis(pick(&mut rng, &[shortest, 300, 300, 300, 2000, 2000]));
     let options = options(&mut rng, window, dir);
-    let racks = if is_fleet { racks::draw_labels(&mut rng, options.nodes) } else { &[] };
-    let cluster = Cluster::found(&Options { racks, ..options })?;
+    let (racks, keeper_racks) = match () {
+        () if args.keepers => keepers::draw_labels(&mut rng, options.nodes),
+        () if is_fleet => (racks::draw_labels(&mut rng, options.nodes), &[][..]),
+        () => Default::default(),
+    };
+    let cluster = Cluster::found(&Options { racks, keepers: keeper_racks, ..options })?;
     let clients = Clients::idle(&cluster, CLIENT_REST)?;
     let _attacks = hostility::attack(&cluster, seed);
     let (backups, round) = Default::default();
-    let mut trial = Trial { cluster, rng, window, is_fleet, racks, backups, round, clients, report };
+    let mut trial =
+        Trial { cluster, rng, window, is_fleet, racks, keeper_racks, backups, round, clients, report };
     let result = trial.play_until(end);
 
     let (progress, mut report) = (trial.clients.progress(), report.lock());
@@ -105,12 +106,14 @@ impl Trial<'_> {
     /// Ends every fault, and demands that the cluster become whole. The next round can count on five good copies.
     fn settle(&mut self) -> Result<(), Failure> {
         self.cluster.heal();
+        self.bring_keepers_back()?;
         self.cluster.all().into_iter().try_for_each(|node| self.bring_back(node))?;
         self.require_writes("all were back")?;
         let unaware = Vec::from_iter(self.round.unaware.iter().copied());
         self.crash(&unaware)?;
         self.cluster.start(&unaware)?;
         self.cluster.wait_until_whole().map_err(Failure::NeedlessRefusal)?;
+        self.require_keepers().map_err(Failure::NeedlessRefusal)?;
         let losses_reported = self.clients.progress().losses_reported;
         let unprompted = self.round.losses_reported_at_fence.unwrap_or(losses_reported);
         if unprompted > self.round.losses_reported_before && self.round.excused.is_empty() {
@@ -125,9 +128,9 @@ impl Trial<'_> {
 
     /// A process that has ended by itself explains whatever else went wrong.
     fn explain(&mut self, failure: Failure) -> Failure {
-        let ended = self.cluster.all().into_iter().try_for_each(|node| self.cluster[node].check_alive());
+        let ended = self.cluster.everyone().into_iter().try_for_each(|node| self.cluster[node].check_alive());
         let (flags, nodes) = (self.cluster[0].args.join(" "), self.cluster.describe());
-        let racks = self.racks;
+        let racks = [self.racks, self.keeper_racks];
         let kept = self.cluster.keep().display();
         let explain = |error: anyhow::Error| {
             anyhow!("{error:#}\nflags: {flags}\nracks: {racks:?}\n{nodes}\nlogs and files: {kept}")

@@ -5,6 +5,7 @@
 
 mod faults;
 mod hostility;
+mod keepers;
 mod lifetime;
 mod members;
 mod racks;
@@ -45,6 +46,11 @@ pub struct Args {
     // Turn it on to repeat an older result. See journal/findings/changes-to-the-tests.md.
     #[arg(long)]
     pub no_labels: bool,
+    /// Give every cluster two keepers, and fail, wipe, roll back, mislabel, remove and add those too
+    // Tests another kind of cluster; there is no gain to measure. Off so that a seed keeps its meaning. Turn it on for
+    // half of a long run. See journal/a-keepers-disk-and-feed.md.
+    #[arg(long, conflicts_with = "no_labels")]
+    pub keepers: bool,
     /// Where their files go [default: the temporary directory]
     #[arg(long, value_name = "DIR")]
     pub dir: Option<PathBuf>,
@@ -77,7 +83,7 @@ pub fn run(args: Args) -> Result<Report> {
     caulk_server::process::raise_file_limit();
     let seed = args.seed.unwrap_or_else(|| fastrand::u32(..).into());
     let clusters = args.clusters.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
-    let dir = args.dir.unwrap_or_else(std::env::temp_dir);
+    let dir = args.dir.clone().unwrap_or_else(std::env::temp_dir);
     let end = Instant::now() + Duration::from_secs(args.seconds);
     eprintln!("{clusters} clusters at a time for {} s, from seed {seed}", args.seconds);
 
@@ -85,9 +91,7 @@ pub fn run(args: Args) -> Result<Report> {
     let next_seed = AtomicU64::new(seed);
     let work = || loop {
         let seed = next_seed.fetch_add(1, Ordering::Relaxed);
-        if let Err(failure) =
-            lifetime::run(seed, !args.no_labels, &dir, end.min(Instant::now() + LIFETIME), &report)
-        {
+        if let Err(failure) = lifetime::run(seed, &args, &dir, end.min(Instant::now() + LIFETIME), &report) {
             report.lock().count(seed, failure);
         }
         if Instant::now() >= end || report.lock().failures.len() >= MAX_FAILURES {

@@ -22,7 +22,10 @@ impl Trial<'_> {
     /// The loss must not be called certain, and must lie beyond the log of every node that was not harmed.
     /// Those are a majority, so no entry there was acknowledged.
     pub fn excuse(&mut self, loss: &Loss) -> Result<(), Failure> {
-        if self.round.excused.contains(&loss.first) || self.cannot_be_denied(loss) {
+        if self.round.excused.contains(&loss.first)
+            || self.cannot_be_denied(loss)
+            || self.is_the_price_of_keepers(loss)
+        {
             return Ok(());
         }
         let harmed = Vec::from_iter(self.round.harmed.iter().copied());
@@ -50,6 +53,12 @@ impl Trial<'_> {
             && !loss.certain
             && loss.reason.contains("finished writing further")
             && unharmed.iter().all(lacks_it)
+    }
+
+    /// Every disk that held the newest commits has lost power, so the cluster must say that it may have lost some. The report is
+    /// counted. `caulk recover` must then keep every acknowledged write.
+    pub fn is_the_price_of_keepers(&self, loss: &Loss) -> bool {
+        self.round.kept_majority_went_dark && !loss.certain
     }
 
     /// Puts the excuse to the test: without the harmed disks the cluster must go on, and in the end every

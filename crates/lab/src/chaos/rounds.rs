@@ -4,7 +4,7 @@
 
 use super::faults::Kept;
 use super::trial::{Failure, Trial, pick};
-use super::{members, racks};
+use super::{keepers, members, racks};
 use crate::cluster::Link;
 use crate::disk::damage::{Files, Harm, Spot};
 use anyhow::Result;
@@ -13,10 +13,16 @@ use std::time::Duration;
 
 type Play = fn(&mut Trial, &[usize]) -> Result<(), Failure>;
 
+const KEPT_MAJORITY: &str = "round: a kept majority forgets";
+const CHANGE_OF_KEEPERS: &str = "round: change of keepers";
+const FAILING_KEEPERS_THEMSELVES: [&str; 2] = [KEPT_MAJORITY, CHANGE_OF_KEEPERS];
+
 /// A round that is listed twice is twice as likely.
-fn playable(nodes: usize, is_fleet: bool, labels: &[&str]) -> Vec<(&'static str, Play)> {
-    let is_five = nodes == 5;
-    let rounds: [(&str, Play, bool); 12] = [
+fn playable(
+    Trial { cluster, is_fleet, racks: labels, keeper_racks, .. }: &Trial,
+) -> Vec<(&'static str, Play)> {
+    let (is_five, is_fleet, has_keepers) = (cluster.all().len() == 5, *is_fleet, !keeper_racks.is_empty());
+    let rounds: [(&str, Play, bool); 17] = [
         ("round: minority", minority, true),
         ("round: all crash", all_crash, true),
         ("round: blackout", blackout, true),
@@ -26,16 +32,22 @@ fn playable(nodes: usize, is_fleet: bool, labels: &[&str]) -> Vec<(&'static str,
         ("round: rack outage", rack_outage, is_five),
         ("round: damage in every log", damage_every_log, is_five),
         ("round: laggards", laggards, is_five),
-        ("round: change of members", members::remove_and_add_again, is_fleet),
+        ("round: change of members", members::remove_and_add_again, is_fleet && (is_five || !has_keepers)),
         ("round: long absence", racks::long_absence, is_five && is_fleet),
         ("round: labelled rack outage", racks::labelled_outage, is_five && !labels.is_empty()),
+        ("round: storm among keepers", keepers::storm, has_keepers),
+        ("round: storm among keepers", keepers::storm, has_keepers),
+        (KEPT_MAJORITY, keepers::kept_majority_forgets, has_keepers),
+        (KEPT_MAJORITY, keepers::kept_majority_forgets, has_keepers),
+        (CHANGE_OF_KEEPERS, keepers::remove_and_add_again, has_keepers),
     ];
     rounds.into_iter().filter_map(|(name, play, fits)| fits.then_some((name, play))).collect()
 }
 
 pub fn play_one(trial: &mut Trial) -> Result<(), Failure> {
     let mut order = trial.cluster.all();
-    let (name, round) = pick(&mut trial.rng, &playable(order.len(), trial.is_fleet, trial.racks));
+    let rounds = playable(trial);
+    let (name, round) = pick(&mut trial.rng, &rounds);
     trial.rng.shuffle(&mut order);
     // Each round does its worst to the first nodes of the order, and it matters most if that is the leader.
     if trial.rng.bool() {
@@ -52,6 +64,11 @@ pub fn play_one(trial: &mut Trial) -> Result<(), Failure> {
         "{name}, in the order {:?}",
         Vec::from_iter(order.iter().map(|node| node + 1))
     ));
+    let keepers = trial.cluster.keepers();
+    if !keepers.is_empty() && !FAILING_KEEPERS_THEMSELVES.contains(&name) && trial.rng.bool() {
+        let keeper = pick(&mut trial.rng, &keepers);
+        trial.fail_keeper(keeper)?;
+    }
     round(trial, &order)
 }
 

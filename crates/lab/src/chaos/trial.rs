@@ -32,6 +32,8 @@ pub struct Trial<'a> {
     pub is_fleet: bool,
     /// Each node's `--rack`, if they have any.
     pub racks: &'static [&'static str],
+    /// The same for the keepers, if there are any.
+    pub keeper_racks: &'static [&'static str],
     pub backups: BTreeMap<usize, Backup>,
     pub round: Round,
     pub clients: Clients,
@@ -53,6 +55,8 @@ pub struct Round {
     pub excused: Vec<u64>,
     /// Three that went on alone have all lost power, and may have forgotten.
     pub lone_trio_forgot: bool,
+    /// A bare majority that committed with the keepers has lost power, and so have both of those.
+    pub kept_majority_went_dark: bool,
     /// Whether one of them was ended with `caulk recover`.
     pub was_recovered: bool,
     pub losses_reported_before: u64,
@@ -99,6 +103,12 @@ impl Trial<'_> {
             Some(Answer::AwaitsDisks) => self.give_up_disks(),
             Some(Answer::Loss(loss)) if self.cannot_be_denied(&loss) => {
                 self.tally("three that ran alone cannot deny a loss");
+                self.round.excused.push(loss.first);
+                self.force_recovery()
+            }
+            Some(Answer::Loss(loss)) if self.is_the_price_of_keepers(&loss) => {
+                self.tally("a majority and its keepers cannot rule out a loss");
+                self.report.lock().correct_refusals += 1;
                 self.round.excused.push(loss.first);
                 self.force_recovery()
             }

@@ -3,7 +3,9 @@
 //! Each run has a fresh cluster of five, led by `n1`, under the checked load. A failure is *silent* if the peers get
 //! no reset and no refusal, as in a real power cut.
 
+mod cure;
 mod elections;
+mod keeper_cost;
 mod partition;
 mod report;
 mod scenario;
@@ -11,9 +13,10 @@ mod testbed;
 
 use crate::cluster::Program;
 use crate::load::Threads;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use caulk_server::units::parse_duration;
 use clap::ValueEnum;
+use cure::Cure;
 use parking_lot::Mutex;
 use partition::Partition;
 use report::Report;
@@ -27,6 +30,9 @@ pub struct Args {
     /// [default: all]
     #[arg(long, value_enum, value_delimiter = ',')]
     scenarios: Vec<Scenario>,
+    /// Run each scenario with each of these. `keepers` and `rack` put nodes that have no labels in racks of two, two and one
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "none")]
+    cures: Vec<Cure>,
     /// Of each scenario and each partition. `busy-machine` runs once
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
@@ -63,6 +69,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Report> {
+    let lacks_labels = args.no_labels && args.cures.iter().any(|cure| cure.needs_labels());
+    ensure!(!lacks_labels, "the cures `keepers` and `rack` need labels, so leave out --no-labels");
     caulk_server::process::raise_file_limit();
     let threads = Threads::new(Threads::usual_count())?;
     let report = Mutex::new(Report::new(!args.no_labels));
@@ -70,6 +78,10 @@ pub fn run(args: Args) -> Result<Report> {
         let (cases, jobs) = match scenario {
             Scenario::BusyMachine => {
                 report.lock().add_elections(elections::measure(&args, &threads));
+                continue;
+            }
+            Scenario::KeeperCost => {
+                (0..args.runs).for_each(|_| report.lock().add_cost(keeper_cost::measure(&args, &threads)));
                 continue;
             }
             Scenario::Partitions => {
@@ -82,7 +94,9 @@ pub fn run(args: Args) -> Result<Report> {
             }
             _ => (vec![Case::of(scenario)], 1),
         };
-        let queue = Mutex::new(cases.iter().flat_map(|case| (0..args.runs).map(move |_| case)));
+        let with_cures = |case: &Case| Vec::from_iter(args.cures.iter().map(|&cure| case.clone().with(cure)));
+        let cases = Vec::from_iter(cases.iter().flat_map(with_cures));
+        let queue = Mutex::new((0..args.runs).flat_map(|_| &cases));
         let work = || {
             while let Some(case) = { queue.lock().next() } {
                 let run = case.measure(&args, &threads);

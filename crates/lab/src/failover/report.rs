@@ -1,6 +1,7 @@
 //! The runs of each case, beside what is required of it. A case is judged by its worst run.
 
 use super::elections::{BusyCluster, Cores, Elections};
+use super::keeper_cost::KeeperCost;
 use super::scenario::{Case, Figure, Goal, Run};
 use crate::Findings;
 use crate::load::Checks;
@@ -17,6 +18,7 @@ pub struct Report {
     checks: Checks,
     cases: Vec<Row>,
     busy_machine: Option<Elections>,
+    keeper_costs: Vec<KeeperCost>,
     /// Runs that could not be completed.
     problems: Vec<String>,
 }
@@ -63,6 +65,12 @@ impl Report {
         clusters.for_each(|cluster| self.checks.add(&cluster.checks));
     }
 
+    pub fn add_cost(&mut self, cost: Result<KeeperCost>) {
+        let Some(cost) = self.or_problem("keeper-cost", cost) else { return };
+        self.checks.add(&cost.checks);
+        self.keeper_costs.push(cost);
+    }
+
     fn or_problem<T>(&mut self, name: &str, result: Result<T>) -> Option<T> {
         let problem = |error| {
             eprintln!("{name}: {error:#}");
@@ -76,18 +84,27 @@ impl Row {
     fn add(&mut self, run: Run) {
         self.worst_ms = self.worst_ms.max(run.figure_ms(self.goal.figure));
         self.failed_calls += run.failed_calls;
-        self.met =
-            self.worst_ms <= self.goal.required_ms && (self.goal.calls_may_fail || self.failed_calls == 0);
         self.runs.push(run);
+        let worst = |ms: fn(&Run) -> f64| self.runs.iter().map(ms).fold(0.0, f64::max);
+        let (before, later) =
+            (worst(|run| run.calm_p99_ms), worst(|run| run.later_p99_ms.unwrap_or_default()));
+        self.met = self.worst_ms <= self.goal.required_ms
+            && (self.goal.calls_may_fail || self.failed_calls == 0)
+            && self.goal.p99_factor.is_none_or(|factor| later <= factor * before);
     }
 
-    fn cells(&self) -> [String; 8] {
+    fn cells(&self) -> [String; 9] {
         let each = |cell: &dyn Fn(&Run) -> String| self.runs.iter().map(cell).collect::<Vec<_>>().join(", ");
-        let Goal { figure, required_ms, aim_ms, calls_may_fail } = self.goal;
+        let Goal { figure, required_ms, aim_ms, calls_may_fail, .. } = self.goal;
+        let p99 = |run: &Run| {
+            let later = run.later_p99_ms.map(|ms| format!(" to {}", rounded(ms)));
+            format!("{}{}", rounded(run.calm_p99_ms), later.unwrap_or_default())
+        };
         [
             self.name.clone(),
             figure.to_string(),
             each(&|run| rounded(run.figure_ms(figure)).to_string()),
+            each(&p99),
             each(&|run| run.failed_calls.to_string()),
             each(&|run| run.checks.wrong_answers.to_string()),
             format!("{required_ms}{}", if calls_may_fail { "" } else { ", no failed call" }),
@@ -107,6 +124,7 @@ impl Findings for Report {
         self.checks.held()
             && self.problems.is_empty()
             && self.cases.iter().all(|row| row.met)
+            && self.keeper_costs.iter().all(KeeperCost::is_met)
             && self.busy_machine.as_ref().is_none_or(calm)
     }
 }
@@ -117,6 +135,7 @@ impl fmt::Display for Figure {
             Figure::LongestGap => "longest gap",
             Figure::LaterP99 => "p99 after 5 s",
             Figure::FirstWrite => "first write",
+            Figure::SlowestWrite => "slowest write",
         })
     }
 }
@@ -165,6 +184,7 @@ impl fmt::Display for Report {
                 "failure",
                 "figure",
                 "each run, ms",
+                "p99 before and after, ms",
                 "failed calls",
                 "wrong answers",
                 "required, ms",
@@ -177,6 +197,7 @@ impl fmt::Display for Report {
             writeln!(f, "No node had a rack label.")?;
         }
         self.busy_machine.iter().try_for_each(|elections| writeln!(f, "{elections}"))?;
+        self.keeper_costs.iter().try_for_each(|cost| writeln!(f, "{cost}: {}", verdict(cost.is_met())))?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "{problem}"))?;
         self.checks.fmt(f)
     }

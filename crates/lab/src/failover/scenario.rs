@@ -1,9 +1,10 @@
 //! The failures, what is required of each, and how one run of it goes.
 
 use super::Args;
+use super::cure::{Cure, ONE_EACH, THREE_ONE_ONE, TWO_TWO_ONE};
 use super::partition::Partition;
 use super::testbed::{LEADER, Testbed};
-use crate::cluster::{Cluster, Link, Options, PROMISED_RECOVERY};
+use crate::cluster::{Cluster, Link, Options, PROMISED_RECOVERY, poll};
 use crate::disk::damage::{Files, Harm};
 use crate::load::{Checks, Load, State, Threads, Window};
 use anyhow::{Context, Result, ensure};
@@ -51,6 +52,10 @@ pub enum Scenario {
     LeaderReturnsDamaged,
     /// Without labels. One member is down already, and three others lose power and return whole
     OneDownThreeReturn,
+    /// Three voters in three racks. Each is stopped, is off for 5 s, and returns. The next follows once it is ready
+    ThreeRebootedInTurn,
+    /// Nothing fails: the CPU and memory of two keepers
+    KeeperCost,
     /// Without labels. Each shape of silent partition that leaves three nodes connected to each other
     Partitions,
     /// Counts elections among many busy nodes, of which some are starved of CPU or disk
@@ -72,6 +77,7 @@ pub enum Figure {
     LaterP99,
     /// From when the power came back.
     FirstWrite,
+    SlowestWrite,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -80,8 +86,11 @@ pub struct Goal {
     pub required_ms: f64,
     pub aim_ms: Option<f64>,
     pub calls_may_fail: bool,
+    /// How many times the healthy p99 the later one may be.
+    pub p99_factor: Option<f64>,
 }
 
+#[derive(Clone)]
 enum Failure {
     Killed(&'static [usize]),
     Silent(&'static [usize]),
@@ -91,12 +100,14 @@ enum Failure {
     /// [`ALREADY_DOWN`] goes silent first, and [`RACK`] loses power later.
     OneDownThreeReturn,
     Partition(Partition),
+    RebootedInTurn,
 }
 
 const RACK: [usize; 3] = [LEADER, 1, 2];
 const ALREADY_DOWN: usize = 4;
 
 /// One row of the results.
+#[derive(Clone)]
 pub struct Case {
     pub name: String,
     pub goal: Goal,
@@ -105,12 +116,15 @@ pub struct Case {
     /// Who is told to lead, if anyone.
     leader: Option<usize>,
     failure: Failure,
+    cure: Cure,
 }
 
 /// All is counted from the failure on.
 #[derive(Default, Serialize)]
 pub struct Run {
     pub longest_gap_ms: f64,
+    pub slowest_write_ms: f64,
+    /// If the failure lasts: of the second half of the time that it is watched.
     pub later_p99_ms: Option<f64>,
     /// If there was none, how long one was waited for.
     pub first_write_ms: Option<f64>,
@@ -118,6 +132,7 @@ pub struct Run {
     pub failures: BTreeMap<String, u64>,
     /// The longest gap just before the failure.
     pub calm_gap_ms: f64,
+    pub calm_p99_ms: f64,
     #[serde(flatten)]
     pub checks: Checks,
 }
@@ -125,13 +140,12 @@ pub struct Run {
 impl Case {
     pub fn of(scenario: Scenario) -> Case {
         const NONE: &[&str] = &[];
-        const TWO_TWO_ONE: &[&str] = &["a", "a", "b", "b", "c"];
-        const THREE_ONE_ONE: &[&str] = &["a", "a", "a", "b", "c"];
         let goal = |figure, required_ms, aim_ms| Goal {
             figure,
             required_ms,
             aim_ms,
             calls_may_fail: figure == Figure::FirstWrite,
+            p99_factor: None,
         };
         let gap = |required_ms, aim_ms| goal(Figure::LongestGap, required_ms, Some(aim_ms));
         let (racks, failure, goal) = match scenario {
@@ -153,10 +167,35 @@ impl Case {
             Scenario::OneDownThreeReturn => {
                 (NONE, Failure::OneDownThreeReturn, goal(Figure::FirstWrite, millis(PROMISED_RECOVERY), None))
             }
-            Scenario::Partitions | Scenario::BusyMachine => unreachable!("{scenario} is not one case"),
+            Scenario::ThreeRebootedInTurn => {
+                (ONE_EACH, Failure::RebootedInTurn, goal(Figure::SlowestWrite, 7000.0, None))
+            }
+            Scenario::Partitions | Scenario::BusyMachine | Scenario::KeeperCost => {
+                unreachable!("{scenario} is not one case")
+            }
         };
         let leader = (scenario != Scenario::OneReturnsDamaged).then_some(LEADER);
-        Case { name: scenario.to_string(), goal, racks, leader, failure }
+        Case { name: scenario.to_string(), goal, racks, leader, failure, cure: Cure::None }
+    }
+
+    /// With keepers, nothing waits to age, so the limits are lower.
+    pub fn with(mut self, cure: Cure) -> Case {
+        if cure == Cure::None {
+            return self;
+        }
+        let (required_ms, aim_ms, p99_factor) = match self.failure {
+            Failure::Silent([LEADER, _]) => (500.0, Some(200.0), Some(2.0)),
+            Failure::Silent([_, _]) => (300.0, Some(30.0), Some(2.0)),
+            Failure::OneReturnsDamaged => (500.0, Some(200.0), None),
+            Failure::RebootedInTurn => (1000.0, None, None),
+            _ => (self.goal.required_ms, self.goal.aim_ms, None),
+        };
+        // The others are measured for comparison, and keep the usual limits.
+        if cure == Cure::Keepers {
+            self.goal = Goal { required_ms, aim_ms, p99_factor, ..self.goal };
+        }
+        let racks = if self.racks.is_empty() && cure.needs_labels() { TWO_TWO_ONE } else { self.racks };
+        Case { name: format!("{}, {cure}", self.name), racks, cure, ..self }
     }
 
     pub fn partition(partition: Partition) -> Case {
@@ -167,20 +206,28 @@ impl Case {
                 required_ms: 4000.0,
                 aim_ms: Some(3100.0),
                 calls_may_fail: true,
+                p99_factor: None,
             },
             racks: &[],
             leader: Some(LEADER),
             failure: Failure::Partition(partition),
+            cure: Cure::None,
         }
     }
 
     #[tokio::main(flavor = "current_thread")]
     pub async fn measure(&self, args: &Args, threads: &Threads) -> Result<Run> {
         let cluster = Cluster::new(&Options {
+            nodes: if self.racks.is_empty() { 5 } else { self.racks.len() },
             program: args.program(),
+            args: self.cure.flags(),
+            keepers: self.cure.keepers(self.racks),
             racks: if args.no_labels { &[] } else { self.racks },
             // A proxy costs a little time, so only silence has them.
-            links: !matches!(self.failure, Failure::Killed(_) | Failure::ComeAndGo(_)),
+            links: !matches!(
+                self.failure,
+                Failure::Killed(_) | Failure::ComeAndGo(_) | Failure::RebootedInTurn
+            ),
             parent: args.dir.clone(),
             ..Options::default()
         })?;
@@ -195,12 +242,23 @@ impl Case {
         let mut load =
             testbed.start_load(&self.failure.survivors(&testbed.cluster), args.rate, threads).await;
         sleep(WARM_UP).await;
-        let mut run = Run { calm_gap_ms: load.measure(CALM).await.longest_gap_ms, ..Run::default() };
+        let calm = load.measure(CALM).await;
+        let mut run = Run { calm_gap_ms: calm.longest_gap_ms, calm_p99_ms: calm.p99_ms, ..Run::default() };
         let cluster = &mut testbed.cluster;
         ensure!(cluster.leader() == leader, "the leader changed with nothing wrong\n{}", cluster.describe());
 
         load.take_window();
         self.failure.inflict(cluster, &mut load, &mut run, args.watch).await?;
+        let mut watchers_behind = 0;
+        if let Failure::RebootedInTurn = self.failure {
+            for node in testbed.cluster.all_but(&[LEADER]) {
+                load.finish_calls().await;
+                run.count(&load.take_window());
+                watchers_behind += load.stop().await;
+                load = testbed.start_load(&testbed.cluster.all_but(&[node]), args.rate, threads).await;
+                reboot(&mut testbed.cluster, node).await?;
+            }
+        }
         let began = Instant::now();
         while load.since_last_write() > RECENTLY
             && load.since_last_write().max(began.elapsed()) < PROMISED_RECOVERY
@@ -210,11 +268,13 @@ impl Case {
         run.count(&load.take_window());
 
         // A call that the failure left hanging counts too, whenever it ends.
-        cluster.heal();
+        testbed.cluster.heal();
         load.finish_calls().await;
         run.count(&Window { longest_gap_ms: 0.0, ..load.take_window() });
         testbed.end_failures()?;
-        Ok(Run { checks: testbed.check(load).await?, ..run })
+        run.checks = testbed.check(load).await?;
+        run.checks.watchers_behind += watchers_behind;
+        Ok(run)
     }
 }
 
@@ -228,6 +288,7 @@ impl Failure {
             Failure::OneReturnsDamaged => cluster.all_but(&RACK),
             Failure::OneDownThreeReturn => cluster.all_but(&[&RACK[..], &[ALREADY_DOWN]].concat()),
             Failure::Partition(partition) => partition.survivors(),
+            Failure::RebootedInTurn => cluster.all_but(&[LEADER]),
         }
     }
 
@@ -240,6 +301,7 @@ impl Failure {
         watch: Duration,
     ) -> Result<()> {
         match self {
+            Failure::RebootedInTurn => return reboot(cluster, LEADER).await,
             Failure::Killed(nodes) => cluster.crash(nodes),
             Failure::Silent(nodes) => cluster.crash_silently(nodes),
             Failure::Partition(partition) => {
@@ -251,10 +313,7 @@ impl Failure {
                 come_and_go(cluster, nodes, TIME_TO_ADAPT).await;
                 run.count(&load.take_window());
                 come_and_go(cluster, nodes, watch).await;
-                let later = load.take_window();
-                // With no write at all there is no latency, and that must not pass for a low one.
-                run.later_p99_ms = Some(if later.writes > 0 { later.p99_ms } else { later.longest_gap_ms });
-                run.count(&later);
+                run.count_later(&load.take_window());
                 return Ok(());
             }
             Failure::OneReturnsDamaged => {
@@ -270,9 +329,22 @@ impl Failure {
                 return Ok(());
             }
         }
-        sleep(watch).await;
+        sleep(watch / 2).await;
+        run.count(&load.take_window());
+        sleep(watch / 2).await;
+        run.count_later(&load.take_window());
         Ok(())
     }
+}
+
+/// Returns when `node` is ready again.
+async fn reboot(cluster: &mut Cluster, node: usize) -> Result<()> {
+    cluster[node].stop().context("a node did not stop when asked to")?;
+    cluster.power_loss(&[node])?;
+    sleep(POWER_OFF).await;
+    cluster.start(&[node])?;
+    let ready = poll(PROMISED_RECOVERY, || cluster[node].is_ready().then_some(()));
+    ready.with_context(|| format!("a node is not ready after its reboot\n{}", cluster.describe()))
 }
 
 /// Whole cycles, for at least `length`.
@@ -321,7 +393,14 @@ impl Outage {
 }
 
 impl Run {
+    fn count_later(&mut self, later: &Window) {
+        // With no write at all there is no latency, and that must not pass for a low one.
+        self.later_p99_ms = Some(if later.writes > 0 { later.p99_ms } else { later.longest_gap_ms });
+        self.count(later);
+    }
+
     fn count(&mut self, window: &Window) {
+        self.slowest_write_ms = self.slowest_write_ms.max(window.max_ms);
         self.longest_gap_ms = self.longest_gap_ms.max(window.longest_gap_ms);
         self.failed_calls += window.failed_calls;
         for (kind, count) in &window.failures {
@@ -332,6 +411,7 @@ impl Run {
     pub fn figure_ms(&self, figure: Figure) -> f64 {
         match figure {
             Figure::LongestGap => self.longest_gap_ms,
+            Figure::SlowestWrite => self.slowest_write_ms,
             Figure::LaterP99 => self.later_p99_ms.expect("its failure measures it"),
             Figure::FirstWrite => self.first_write_ms.expect("its failure measures it"),
         }

@@ -22,8 +22,9 @@ impl Testbed {
     }
 
     pub async fn found(&mut self, leader: Option<usize>) -> Result<()> {
-        self.cluster.start(&self.cluster.all())?;
+        self.cluster.start(&self.cluster.everyone())?;
         self.cluster.init()?;
+        self.cluster.add_keepers(&self.cluster.keepers())?;
         load::populate(&self.endpoints, &self.keys).await?;
         let Some(leader) = leader else { return Ok(()) };
         // It blocks on the lab's own runtime, which no thread of another runtime may do.
