@@ -157,3 +157,32 @@ impl TryFrom<Encoded> for Configuration {
         Configuration { version, members, voters, other_voters, step, removed, secrets, keepers }.checked()
     }
 }
+
+#[test]
+fn a_keeper_is_added_only_where_it_can_help_and_is_no_learner() {
+    let founded = |size| (*crate::tests::founded(size).newest().unwrap().configuration).clone();
+    let ready = |size| {
+        let mut configuration = founded(size).at_least_at(Version::SECOND);
+        configuration.members.iter_mut().for_each(|info| info.rack = Some("a".into()));
+        configuration
+    };
+    let add = |to: &Configuration, name: &str, address: &str| to.with_keeper(name.into(), address.into());
+    let one = add(&ready(3), "k1", "k1").unwrap();
+    let two = add(&one, "k2", "k2").unwrap();
+    let refusals = [
+        (add(&founded(3), "k1", "k1"), ChangeError::NotFinalized),
+        (add(&founded(3).at_least_at(Version::SECOND), "k1", "k1"), ChangeError::Unlabelled(one.voters)),
+        (add(&ready(2), "k1", "k1"), ChangeError::TooFewVoters),
+        (add(&two, "k3", "k3"), ChangeError::TooManyKeepers),
+        (add(&one, "n1", "k2"), ChangeError::NameTaken),
+        (add(&one, "k2", "n1"), ChangeError::Exists),
+        (add(&one, "k2", "k1"), ChangeError::Exists),
+        (one.with_learner("k1".into(), false), ChangeError::Exists),
+        (one.announce(one.voters.without(Member::at("n1"))), ChangeError::TooFewVoters),
+    ];
+    refusals.into_iter().for_each(|(result, error)| assert_eq!(result, Err(error)));
+    assert!(two.learners().is_empty() && two.without_member(Member::at("k2")).was_removed(Member::at("k2")));
+    assert_eq!(ready(5).replacing(&two).keepers, two.keepers);
+    assert!(ready(1).replacing(&two).was_removed(Member::at("k1")));
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&two).unwrap()), Ok(two));
+}

@@ -4,6 +4,8 @@
 //! different leaders lie side by side, so none is ever overwritten. The caller stores them, and syncs before it sends a reply.
 
 mod state;
+#[cfg(test)]
+mod tests;
 
 pub use state::{KeeperState, KeptBatch};
 

@@ -24,7 +24,7 @@ pub struct KeeperState {
     /// The highest that is known to be committed.
     pub commit: EntryId,
     /// Whatever ranks no higher has aged on a majority, or can never be committed.
-    released: TermIndex,
+    pub released: TermIndex,
     /// As a voter last told them. They only say whom to talk to.
     pub configurations: Configurations,
     forced_recovery: Option<ForcedRecovery>,

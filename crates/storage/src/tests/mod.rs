@@ -9,6 +9,7 @@ mod flips;
 mod glance;
 mod identify;
 mod index;
+mod keeper;
 mod many_holes;
 mod members;
 mod recycling;

@@ -1,0 +1,151 @@
+//! A keeper by itself, with a test in the voters' place. The keeper is n1.
+
+use super::*;
+use crate::nonces::{RecoveryId, RequestNonce};
+use crate::tests::{chain, config, e, founded, n};
+use crate::{EntryRange, ForcedRecovery, TermIndex};
+
+struct Rig {
+    keeper: Keeper,
+    held: Vec<KeptBatch>,
+    era: LeaderId,
+}
+
+fn keep(commit: u64, after: u64, last: u64) -> Keep {
+    let entries = EntryRange::between(e(after), e(last));
+    Keep {
+        leader_id: e(1).leader_id,
+        commit: e(commit),
+        after: e(after),
+        entries: entries.map(|range| Batch { range, bytes: Default::default(), configurations: Vec::new() }),
+        release: TermIndex::default(),
+        attempt: 7,
+        known_run: None,
+        counts: false,
+    }
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let state = KeeperState::default();
+        let keeper = Keeper::boot(Config { seeds: vec!["n2".into()], ..config() }, 1, state);
+        Rig { keeper, held: Vec::new(), era: LeaderId::default() }
+    }
+
+    fn send(&mut self, term: u32, body: Body) -> Option<Message> {
+        let message = Message { era: self.era, term: Term(term), body };
+        if let Some(KeeperWork::Put(_, batch)) =
+            self.keeper.handle_message(Time::ZERO, n(2), message, self.held.iter())
+        {
+            self.held.push(KeptBatch { range: batch.range, configurations: batch.configurations });
+        }
+        self.keeper.take_messages().pop().map(|(_, reply)| reply)
+    }
+
+    fn ask(&mut self, term: u32, request: Request) -> Option<Message> {
+        self.send(
+            term,
+            Body::Request { round: RequestNonce::default(), receiver: self.keeper.nonces.own(), request },
+        )
+    }
+
+    fn keep(&mut self, keep: Keep) -> Kept {
+        match self.ask(1, Request::Keep(Box::new(keep))).unwrap().body {
+            Body::Reply { reply: Reply::Kept(kept), .. } => *kept,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Its end, and its entries.
+    fn tail(&self) -> (u64, Vec<(u64, u64)>) {
+        let Tail { end, entries, .. } = self.keeper.tail(self.held.iter());
+        (end.index.0, entries.ranges().iter().map(|it| (it.after.index.0, it.last.index.0)).collect())
+    }
+}
+
+#[test]
+fn it_acknowledges_only_what_it_has_from_a_commit_on() {
+    let mut rig = Rig::new();
+    let mut reply = |commit, after, last| {
+        let kept = rig.keep(keep(commit, after, last));
+        (kept.upto.unwrap().index.0, kept.gap)
+    };
+    assert_eq!([reply(2, 2, 4), reply(2, 5, 6), reply(2, 4, 5)], [(4, None), (4, Some(7)), (5, None)]);
+    assert_eq!([reply(2, 2, 4), reply(8, 8, 9)], [(5, None), (9, None)]);
+    assert_eq!((rig.tail(), rig.held.len()), ((9, vec![(2, 5), (8, 9)]), 3));
+}
+
+#[test]
+fn a_commit_raises_the_end_and_only_a_release_takes_entries_away() {
+    let mut rig = Rig::new();
+    rig.keep(keep(2, 2, 4));
+    rig.keep(keep(2, 4, 6));
+    rig.keep(keep(9, 9, 9));
+    assert_eq!(rig.tail(), (9, vec![(2, 6)]));
+    rig.keep(Keep { release: e(5).term_index(), ..keep(9, 9, 9) });
+    assert_eq!(rig.tail(), (9, vec![(4, 6)]));
+}
+
+#[test]
+fn a_candidates_term_is_saved_first_and_shuts_an_earlier_leader_out() {
+    let mut rig = Rig::new();
+    rig.keep(keep(2, 2, 2));
+    let saved = rig.keeper.state().clone();
+    rig.keep(keep(3, 3, 4));
+    assert!(!rig.keeper.state().must_replace(&saved));
+    assert_eq!(rig.ask(2, Request::KeepTerm).unwrap().term, Term(2));
+    assert!(rig.keeper.state().must_replace(&saved));
+    assert_eq!((rig.keep(keep(3, 4, 5)).upto, rig.tail()), (None, (4, vec![(3, 4)])));
+}
+
+#[test]
+fn what_was_sent_before_a_recovery_began_is_not_taken_after() {
+    let mut rig = Rig::new();
+    let (receiver, request) = (rig.keeper.nonces.own(), Request::Keep(Box::new(keep(2, 2, 4))));
+    rig.ask(1, Request::Survey { recovery: RecoveryId::draw(&mut Rng::new(5)), loss: None });
+    let reply = rig.send(1, Body::Request { round: RequestNonce::default(), receiver, request });
+    assert!(matches!(reply.unwrap().body, Body::Stale(_)));
+    assert_eq!(rig.tail(), (0, vec![]));
+}
+
+#[test]
+fn a_disk_that_is_full_or_failing_promises_nothing() {
+    for (disk, takes_terms) in [(KeeperDisk::Full, true), (KeeperDisk::Failed, false)] {
+        let mut rig = Rig::new();
+        rig.keeper.set_disk(disk);
+        let kept = rig.keep(keep(2, 2, 4));
+        assert_eq!((kept.upto, kept.takes_entries, rig.held.len()), (Some(e(2)), false, 0));
+        assert_eq!(rig.ask(2, Request::KeepTerm).is_some(), takes_terms);
+    }
+}
+
+#[test]
+fn a_new_run_claims_nothing_that_the_last_one_acknowledged() {
+    let mut rig = Rig::new();
+    let before = rig.keep(keep(2, 2, 4));
+    rig.keeper.begin_run();
+    let after = rig.keep(keep(2, 4, 5));
+    assert_ne!(after.run, before.run);
+    assert_eq!((after.upto, after.gap), (Some(e(2)), Some(7)));
+}
+
+#[test]
+fn what_a_forced_recovery_gave_up_shows_no_loss_in_the_next_era() {
+    let mut rig = Rig::new();
+    rig.keep(keep(2, 2, 6));
+    rig.era = LeaderId { term: Term(1 << 20), nonce: 1 };
+    assert!(matches!(rig.ask(1, Request::KeepTerm).unwrap().body, Body::Note(Note::ForcedRecovery(None))));
+    let forced = ForcedRecovery {
+        era: rig.era,
+        chain: chain(4),
+        trim: e(0),
+        gaps: Default::default(),
+        first_revision: 1,
+        configuration: founded(3).newest().unwrap().configuration.clone(),
+        is_by_administrator: true,
+    };
+    rig.send(1, Body::Note(Note::ForcedRecovery(Some(Box::new(forced)))));
+    assert_eq!(rig.tail(), (0, vec![(2, 4)]));
+    rig.era = LeaderId::default();
+    assert!(rig.ask(1, Request::KeepTerm).is_none());
+}
