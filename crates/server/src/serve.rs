@@ -76,7 +76,8 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let run_dir = RunDir::open(args.run_dir.as_deref())?;
     let directory = existing.map_or_else(|| open_data_dir(&data_dir), Ok)?;
 
-    let replaced = data_dir::watch(directory.clone(), open_data_dir).context("cannot start a thread")?;
+    let replaced =
+        data_dir::watch(directory.clone(), open_data_dir, args.keeper).context("cannot start a thread")?;
 
     let handle = Handle::new(&roster);
     let keeping_hints = hints.keep(directory.clone(), names.clone(), args.token_to_keep(), handle.clone());
@@ -263,8 +264,10 @@ fn run(
     runtime: &Arc<Runtime>,
     replaced: oneshot::Receiver<()>,
 ) -> Result<End> {
-    let (handle, standby) =
-        (node_thread.handle.clone(), Arc::new(StandbyThread::new(node_thread.naps.clone())));
+    let (handle, standby) = (
+        node_thread.handle.clone(),
+        Arc::new(StandbyThread::new(node_thread.naps.clone()).for_keeper(node_thread.config.is_keeper)),
+    );
     let signals = runtime.block_on(async { StopSignals::catch() })?;
     runtime.spawn(handle.clone().deliver());
     runtime.spawn(handle.clone().log_stalls());

@@ -12,6 +12,8 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A keeper has next to nothing else to wake for, and no client waits for it.
+const KEEPER_LOOKS_EVERY: Duration = Duration::from_secs(5);
 /// A path that leads nowhere may be between an unmount and a mount, or between two renames. So the directory is made only
 /// after so many looks in a row.
 const LOOKS_BEFORE_MAKING: u32 = 8;
@@ -21,12 +23,13 @@ const LOOKS_BEFORE_MAKING: u32 = 8;
 pub(crate) fn watch(
     directory: Arc<Directory>,
     open: fn(&Path) -> Result<Arc<Directory>>,
+    is_keeper: bool,
 ) -> io::Result<oneshot::Receiver<()>> {
     let (tell, told) = oneshot::channel();
     let watch = move || {
         let (path, mut looks, mut complaint) = (directory.path(), 0_u32, String::new());
         loop {
-            std::thread::sleep(LOOK_EVERY);
+            std::thread::sleep(if is_keeper && looks == 0 { KEEPER_LOOKS_EVERY } else { LOOK_EVERY });
             looks = if directory.is_displaced().unwrap_or(false) { looks.saturating_add(1) } else { 0 };
             if looks == 0 || looks < LOOKS_BEFORE_MAKING && !path.exists() {
                 continue;

@@ -114,6 +114,9 @@ async fn hear_answers(
 /// Returns if the peer's name turns out not to have the address `at`. A link that is in no doubt looks nothing up.
 async fn name_moves(links: &Links, peer: &Peer, at: IpAddr) {
     let (names, host) = (&links.names, &links.handshaker.roster.route(&peer.url).host);
+    if host.parse() == Ok(at) {
+        return pending().await;
+    }
     let mut is_confirmed = names.confirms(host, at);
     loop {
         while is_confirmed && names.trouble(host).is_none() && !peer.has_rival() {

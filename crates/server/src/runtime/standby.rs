@@ -20,6 +20,8 @@ const PATIENCE_IN_STEPS: u32 = 4;
 const STEPS_REMEMBERED: u32 = 16;
 /// It checks most rarely on a node that spends less than [`IDLE_SHARE`] of its time in steps.
 const IDLE_CHECK_EVERY: Duration = Duration::from_millis(500);
+/// On a keeper only probes wait for it, and its checks would be a third of all that the process does.
+const KEEPER_CHECKS_EVERY: Duration = Duration::from_secs(3);
 const IDLE_SHARE: f64 = 0.01;
 /// The shares of one thread's time, taken by steps and clients together, at which it starts and stops helping.
 const JOIN_SHARE: f64 = 0.85;
@@ -31,6 +33,7 @@ pub(crate) struct StandbyThread {
     thread: Thread,
     steps: Mutex<Steps>,
     naps: Arc<Naps>,
+    idle_check_every: Duration,
 }
 
 /// The time that the node's thread has spent in steps, during which it runs no client's task.
@@ -57,7 +60,19 @@ impl StandbyThread {
     /// The calling thread becomes the standby thread.
     pub fn new(naps: Arc<Naps>) -> StandbyThread {
         let steps = Steps { since: None, total: Duration::ZERO, patience: CHECK_EVERY, node_is_away: true };
-        StandbyThread { thread: std::thread::current(), steps: Mutex::new(steps), naps }
+        StandbyThread {
+            thread: std::thread::current(),
+            steps: Mutex::new(steps),
+            naps,
+            idle_check_every: IDLE_CHECK_EVERY,
+        }
+    }
+
+    pub fn for_keeper(self, is_keeper: bool) -> StandbyThread {
+        StandbyThread {
+            idle_check_every: if is_keeper { KEEPER_CHECKS_EVERY } else { IDLE_CHECK_EVERY },
+            ..self
+        }
     }
 
     /// For the node's thread: runs a step, which may block.
@@ -91,7 +106,7 @@ impl StandbyThread {
         loop {
             while !task.is_finished() && !self.is_needed(runtime, &mut sample) {
                 let patience = self.steps.lock().patience;
-                std::thread::park_timeout(if sample.idle { IDLE_CHECK_EVERY } else { patience });
+                std::thread::park_timeout(if sample.idle { self.idle_check_every } else { patience });
             }
             let ended = runtime.block_on(async {
                 loop {
