@@ -109,6 +109,11 @@ pub fn run_times(pids: &[u32]) -> BTreeMap<PathBuf, Duration> {
         .collect()
 }
 
+/// How much of a process's resident memory is pages of its program, which the processes of a machine share.
+pub fn program_bytes(pid: u32) -> Result<u64> {
+    Ok(field(&fs::read_to_string(format!("/proc/{pid}/status"))?, "RssFile:")? * 1024)
+}
+
 fn threads(pids: &[u32]) -> impl Iterator<Item = fs::DirEntry> {
     pids.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task"))).flatten().flatten()
 }

@@ -5,7 +5,7 @@ use super::cure::{Cure, TWO_TWO_ONE};
 use super::testbed::Testbed;
 use crate::cluster::{Cluster, Options};
 use crate::load::{Checks, State, Threads};
-use crate::usage::{Usage, run_times};
+use crate::usage::{Usage, program_bytes, run_times};
 use anyhow::{Context, Result};
 use caulk_server::units::format_size;
 use serde::Serialize;
@@ -24,6 +24,8 @@ pub struct KeeperCost {
     loaded: Cpu,
     /// Of the larger keeper. It includes the pages of the program, which the processes of a machine share.
     peak_memory_bytes: u64,
+    /// The same without those.
+    own_memory_bytes: u64,
     #[serde(skip)]
     pub checks: Checks,
 }
@@ -55,8 +57,11 @@ async fn run(testbed: &mut Testbed, args: &Args, threads: &Threads) -> Result<Ke
     let quiet = Cpu::during(args.watch, &voters, &keepers).await;
     let load = testbed.start_load(&cluster.all(), args.rate, threads).await;
     let loaded = Cpu::during(args.watch, &voters, &keepers).await;
+    let own = |&pid: &u32| Ok(Usage::of(pid)?.peak_memory_bytes.saturating_sub(program_bytes(pid)?));
+    let own_memory_bytes =
+        keepers.iter().map(own).try_fold(0, |most, bytes: Result<u64>| bytes.map(|it| it.max(most)))?;
     let peak_memory_bytes = Usage::of_all(keepers)?.peak_memory_bytes;
-    Ok(KeeperCost { quiet, loaded, peak_memory_bytes, checks: testbed.check(load).await? })
+    Ok(KeeperCost { quiet, loaded, peak_memory_bytes, own_memory_bytes, checks: testbed.check(load).await? })
 }
 
 impl Cpu {
@@ -80,7 +85,8 @@ impl Cpu {
 
 impl KeeperCost {
     pub fn is_met(&self) -> bool {
-        self.loaded.share() <= MOST_CPU_SHARE && self.peak_memory_bytes <= MOST_MEMORY_BYTES
+        self.loaded.share().max(self.quiet.share()) <= MOST_CPU_SHARE
+            && self.own_memory_bytes <= MOST_MEMORY_BYTES
     }
 }
 
@@ -93,7 +99,11 @@ impl fmt::Display for Cpu {
 
 impl fmt::Display for KeeperCost {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (KeeperCost { quiet, loaded, .. }, memory) = (self, format_size(self.peak_memory_bytes));
-        write!(f, "Keepers' share of the CPU: {loaded} under load, {quiet} with no client; {memory} each")
+        let KeeperCost { quiet, loaded, .. } = self;
+        let [own, all] = [self.own_memory_bytes, self.peak_memory_bytes].map(format_size);
+        write!(
+            f,
+            "Keepers' share of the CPU: {loaded} under load, {quiet} with no client; {own} each, or {all} with the program"
+        )
     }
 }

@@ -23,7 +23,6 @@ pub struct KeeperNode {
     life: Life,
     /// The last peer that turned out to be of another cluster, until a leader is heard.
     foreign_peer: Option<Member>,
-    stepped_at: Time,
 }
 
 struct Context {
@@ -46,12 +45,7 @@ impl KeeperNode {
         let (rng, roster, (output, counters)) =
             (Rng::new(!machine.seed), Roster::new(&config), Default::default());
         let context = Context { config, machine, roster, rng, output, counters };
-        let mut node = KeeperNode {
-            context,
-            life: Life::Blank(Blank::default(), None),
-            foreign_peer: None,
-            stepped_at: Time::ZERO,
-        };
+        let mut node = KeeperNode { context, life: Life::Blank(Blank::default(), None), foreign_peer: None };
         match node.open_disk(None) {
             Err(OpenError::Refused(refusal)) => Err(refusal),
             Ok(()) | Err(OpenError::Disk(_)) => Ok(node),
@@ -130,7 +124,6 @@ impl KeeperNode {
     }
 
     pub fn step(&mut self) {
-        self.stepped_at = self.context.now();
         self.step_blank();
         let context = &mut self.context;
         if let Life::Joined(joined) = &mut self.life {
@@ -153,10 +146,8 @@ impl KeeperNode {
         self.context.output.pop_front()
     }
 
-    /// A driver takes a node for hung if it makes no step for as long as a call may last.
     pub fn deadline(&self) -> Time {
-        let sign_of_life = self.stepped_at + self.context.config.call_timeout() * 4 / 5;
-        self.context.roster.deadline().min(sign_of_life).min(match &self.life {
+        self.context.roster.deadline().min(match &self.life {
             Life::Blank(blank, _) => blank.ask_at,
             Life::Joined(joined) => joined.deadline(),
         })
