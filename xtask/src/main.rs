@@ -123,13 +123,14 @@ fn build_and_pack() -> Result<PathBuf> {
 }
 
 /// The fault tests that make a disk fail or forget, which only `caulk-lab node` can do.
-const NEED_THE_FAULTY_DISK: [&str; 14] = [
+const NEED_THE_FAULTY_DISK: [&str; 15] = [
     "changes::",
     "damaged_outages::forgotten_syncs_never_tear_every_copy_of_the_metadata",
     "damaged_outages::torn_tails",
     "forgetting::three_that_are_left_alone_for_less_than_the_window_may_forget_it_all",
     "forgetting::three_that_forgot_their_newest_writes_do_not_elect_among_themselves",
     "forgetting::with_dropped_fsyncs_among_laggards",
+    "keepers::three_that_ran_on_keepers_and_forgot_their_newest_writes_get_them_back",
     "loss::only_a_receipt_reveals_a_write_that_all_five_forgot",
     "outages::a_single_member_trusts_its_disk",
     "revisions::revisions_that_all_five_disks_dropped_are_not_used_again",

@@ -32,8 +32,8 @@ impl Cure {
     /// The rack of each keeper, for voters in these `racks`.
     pub fn keepers(self, racks: &[&str]) -> &'static [&'static str] {
         match self {
-            Cure::Keepers if racks == TWO_TWO_ONE => &["c", "c"],
-            Cure::Keepers => &["b", "c"],
+            Cure::Keepers if racks == THREE_ONE_ONE => &["b", "c"],
+            Cure::Keepers => &["c", "c"],
             _ => &[],
         }
     }

@@ -10,6 +10,7 @@ mod damaged_outages;
 mod forced_recovery;
 mod forgetting;
 mod index;
+mod keepers;
 mod leader_loss;
 mod loss;
 mod moved_disks;

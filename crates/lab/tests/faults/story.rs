@@ -47,7 +47,12 @@ impl Story {
 
     /// With each node's `--rack`.
     pub fn begin_labelled(racks: &'static [&'static str]) -> Result<Story> {
-        Story::found(racks.len(), racks, &[])?.under_load()
+        Story::found(racks.len(), racks, &[], &[])?.under_load()
+    }
+
+    /// Racks of two, two and one, and both keepers in the last.
+    pub fn begin_with_keepers() -> Result<Story> {
+        Story::found(5, &["a", "a", "b", "b", "c"], &["c", "c"], &[])?.under_load()
     }
 
     fn under_load(mut self) -> Result<Story> {
@@ -58,16 +63,22 @@ impl Story {
 
     /// The disks drop every sync, which does no harm until a power loss is told to forget.
     pub fn begin_idle(nodes: usize, flags: &[&str]) -> Result<Story> {
-        Story::found(nodes, &[], flags)
+        Story::found(nodes, &[], &[], flags)
     }
 
-    fn found(nodes: usize, racks: &'static [&'static str], flags: &[&str]) -> Result<Story> {
+    fn found(
+        nodes: usize,
+        racks: &'static [&'static str],
+        keepers: &'static [&'static str],
+        flags: &[&str],
+    ) -> Result<Story> {
         let args = ["--segment-bytes", "524288"].iter().chain(flags).map(|&flag| flag.to_owned()).collect();
         let cluster = Cluster::found(&Options {
             nodes,
             program: program(),
             args,
             racks,
+            keepers,
             links: true,
             spare_machines: 5,
             ..Options::default()
