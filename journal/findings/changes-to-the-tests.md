@@ -457,3 +457,4 @@ The ceilings, the audit and the older programs in `bug-tests` are the same. A â€
 | The usual climate has a ceiling of 8 for a refusal over a write that was torn before its end, where an unlisted excuse has 3. Four other ceilings are lower | The fixed seeds met it 3 times at c49639e3, and then once and 4 times on two commits a few changes apart. Those four seeds were not traced | **Looser** for that refusal. Stricter for the others, among them a lost write |
 | In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | **Looser** by one case: users can still meet that cancellation on a wiped member of 0.1. The checks are the same |
 | H101's script is an ordinary one again, `regressions/scattered_flips_and_a_lost_leader` | H101 is fixed | Stricter. Its commands and limits are the same |
+| In `chaos --keepers`, after the forced recovery that follows the outage of a majority and both keepers, an append may be refused because its receipt is trimmed and may have been given up | Seed 114. That refusal is documented, and the simulator allows it, but the lab took it for a contradiction | **Looser** by that one answer, in that new round only. Not checked yet |

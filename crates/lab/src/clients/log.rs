@@ -4,6 +4,7 @@ use super::{CALL_TIMEOUT, SHORT_TIMEOUT, Shared, keys, outcome_of};
 use crate::grpc::{Failure, Pool};
 use crate::history::{Append, Id, Outcome, Page, Receipt};
 use anyhow::{Context, Result, ensure};
+use caulk_node::Error;
 use caulk_server::proto::caulk::check_response::Verdict;
 use caulk_server::proto::caulk::{self as wire, AppendRequest, CheckRequest, ReadRequest};
 use std::sync::Arc;
@@ -25,7 +26,11 @@ pub async fn append(shared: Arc<Shared>) {
                 receipt.map_or(Outcome::Unknown, |answer| Outcome::Answered { at: shared.now(), answer })
             }
             Err(Failure::Status { code: Code::FailedPrecondition, message }) => {
-                shared.complain(format!("receipt {:?} is contradicted: {message}", after.take()));
+                let (receipt, is_trimmed) =
+                    (after.take(), message.ends_with(&Error::MayBeGivenUp.to_string()));
+                if !(is_trimmed && shared.progress.lock().was_recovered) {
+                    shared.complain(format!("receipt {receipt:?} is contradicted: {message}"));
+                }
                 Outcome::Refused
             }
             Err(failure) => outcome_of(&failure),

@@ -65,6 +65,8 @@ pub struct Progress {
     last_written: Revision,
     /// The watcher that follows the writes has seen all before this.
     watched: Revision,
+    /// A recovery has been forced on purpose, so an append may be refused for naming a receipt that is trimmed.
+    was_recovered: bool,
 }
 
 impl Clients {
@@ -73,7 +75,12 @@ impl Clients {
         Clients::idle_at(cluster.endpoints(), rest)
     }
 
-    /// The same, for a cluster that someone else runs.
+    /// Call it before `caulk recover`, if the load is to go on for long afterwards.
+    pub fn expect_a_forced_recovery(&self) {
+        self.shared.progress.lock().was_recovered = true;
+    }
+
+    /// As [`Clients::idle`], for a cluster that someone else runs.
     pub fn idle_at(endpoints: Vec<String>, rest: Duration) -> Result<Clients> {
         Clients::idle_with(plain(&endpoints)?, rest)
     }

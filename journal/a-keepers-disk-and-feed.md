@@ -1,0 +1,49 @@
+# A keeper's disk, and how a leader feeds it
+
+## Problem
+
+A keeper must sync every write while voters are missing, as quickly as a voter does. For the rest of its life, which is nearly all of it, it should cost nothing:
+at most 3% of its cluster's CPU for both, and 20 MB each. [The model](../crates/model/RULES.md#keepers) says what it must remember, and nothing of files, timers or messages' sizes.
+
+## Options
+
+Only the timers were measured both ways. The rest was chosen by argument.
+
+| Where a keeper is listed | |
+|---|---|
+| Among the members, with a role | Some 200 uses of the list of members would each have to leave it out, and any that was missed would teach it as a learner |
+| **In a list of its own** | Only admission, secrets and `finalize` ask for both. Without keepers the bytes are version 1's |
+
+| Its entries | |
+|---|---|
+| A voter's log with a high trim point | It needs segments in stock, four copies of the metadata, repair and cuts. A keeper's entries have gaps as a rule |
+| One place for each index, as in the model | A leader's backlog takes many messages. Either a prefix overwrites what an earlier leader committed, or all of it waits in memory |
+| **Records that are only appended** | Branches lie side by side, and a survey picks the highest. So a prefix may be stored at once. It raises the end only when it reaches the sender's own term |
+
+Files are filled again once released, so after the first few seconds a sync changes no length. A record takes whole blocks, so a tear harms no other.
+A failed write or a damaged record begins a new run, which is all the repair there is.
+
+| When entries are sent | |
+|---|---|
+| Always | Two more syncs of every batch, on top of five |
+| When a commit is 10 ms late | On a slow disk that is always, and keepers cannot help before a majority has the entry |
+| For as long as commits use keepers | Keepers that beat the fourth voter would be fed for ever |
+| **10 ms after a majority has what the voters alone cannot commit at once, and until they could** | While voters are missing that never ends, so nothing waits. It stops by itself when they return |
+
+## What failed
+
+The protocol was quiet from the start: a message each half second under load, and one in 10 s without. But two idle keepers still took 8.4% of an idle cluster's CPU,
+all of it in timers that every `caulk` process has. These are one keeper's wakings and CPU, on a busy machine:
+
+| Timer | A second | µs a second | Now |
+|---|---|---|---|
+| Each link looks whether its peer's name has moved | 5 | about 350 | Not for an IP address. Voters gain that too |
+| Has the data directory been replaced? | 4 | 180 | Each 5 s on a keeper |
+| Is the node's thread stuck? | 2 | 85 | Each 3 s on an idle keeper |
+| Has the memo been deleted? | 1 | 30 | A keeper has none |
+
+Together the two keepers went from 1.60 to 0.47 ms a second. Where peers have host names, the first row remains.
+
+## Decision
+
+The bold rows. [The results](../docs/results/failover.md) have the figures.
