@@ -56,6 +56,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Commands that the simulator can run](commands-without-io.md)
 - [Eras: putting two forced recoveries in order](eras.md)
 - [Restoring members apart](restore.md)
+- [Restoring to a point in time](point-in-time.md)
 - [Restoring from etcd's own snapshots](etcds-snapshots.md)
 
 ## Designs that we gave up

@@ -3,11 +3,12 @@
 use prost::Message;
 use std::path::PathBuf;
 
-const FILES: [&str; 7] = [
+const FILES: [&str; 8] = [
     "etcd/rpc.proto",
     "etcd/v3election.proto",
     "etcd/v3lock.proto",
     "grpc/health.proto",
+    "caulk/backup.proto",
     "caulk/keepers.proto",
     "caulk/log.proto",
     "caulk/upgrade.proto",

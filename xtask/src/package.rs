@@ -11,10 +11,11 @@ use std::process::Command;
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// Files of the repository, and where each goes under `/usr`.
-const COPIED: [(&str, &str); 10] = [
+const COPIED: [(&str, &str); 11] = [
     ("deploy/caulk@.service", "lib/systemd/system/caulk@.service"),
     ("deploy/caulk-backup@.service", "lib/systemd/system/caulk-backup@.service"),
     ("deploy/caulk-backup@.timer", "lib/systemd/system/caulk-backup@.timer"),
+    ("deploy/caulk-follow@.service", "lib/systemd/system/caulk-follow@.service"),
     ("deploy/node.env", "share/doc/caulk/examples/node.env"),
     ("deploy/keeper.env", "share/doc/caulk/examples/keeper.env"),
     ("deploy/backup.env", "share/doc/caulk/examples/backup.env"),

@@ -187,8 +187,10 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Aside(aside) => return aside.run(),
         Command::Restore(args) => {
             let restored = caulk_server::restore(&args)?;
+            let unknown = "The file does not say which cluster it is of, nor when it was taken.";
+            let origin = restored.stamp.as_ref().map_or(unknown.into(), |stamp| format!("It is {stamp}."));
             let next = "Restore every member alike, then start them all. Do not run `caulk init`.";
-            writeln!(std::io::stdout(), "Restored {}.\n{next}", contents(&restored.store))?;
+            writeln!(std::io::stdout(), "Restored {}.\n{origin}\n{next}", contents(&restored.store))?;
             restored.warning.iter().try_for_each(|warning| writeln!(std::io::stdout(), "{warning}"))?;
             // Writers may be waiting, and the end of the process frees it faster.
             std::mem::forget(restored);

@@ -2,8 +2,10 @@
 
 use crate::job::Job;
 use crate::packet::Outgoing;
+pub use crate::receipt::{Receipt, Verdict};
+use crate::redo::RedoPage;
 use bytes::Bytes;
-use caulk_consensus::{Change, ChangeError, Configuration, Hash, Index, Member, Version};
+use caulk_consensus::{Change, ChangeError, Configuration, Index, Member, Version};
 use caulk_kv as kv;
 use caulk_storage::{ClusterId, Unsupported};
 use serde::{Deserialize, Serialize};
@@ -84,6 +86,11 @@ pub enum Request {
     ChangeMembers(Change),
     /// The committed configuration, as of a linearizable read.
     ListMembers,
+    /// One page of what committed entries do to the store, as of a linearizable read. It is never forwarded.
+    ReadRedo {
+        /// The entry before the first. Without it the page is empty, and says only where the log ends.
+        after: Option<Receipt>,
+    },
 }
 
 impl Request {
@@ -111,7 +118,10 @@ impl Request {
             Request::ReadLog { .. } => grants().require_log_read(),
             // An append that brings a receipt begins as a check.
             Request::Check(_) => grants().require_log_read().or_else(|_| grants().require_log_append()),
-            Request::Snapshot | Request::MoveLeader(_) | Request::ChangeMembers(_) => grants().require_root(),
+            Request::Snapshot
+            | Request::ReadRedo { .. }
+            | Request::MoveLeader(_)
+            | Request::ChangeMembers(_) => grants().require_root(),
             Request::ListMembers => Ok(()),
         };
         verdict.map_err(|why| Error::Kv(why.into()))
@@ -172,6 +182,8 @@ pub enum Reply {
     Checked(Verdict),
     /// To [`Request::Snapshot`].
     Snapshot(Snapshot),
+    /// To [`Request::ReadRedo`].
+    RedoPage(Box<RedoPage>),
     /// To [`Request::MoveLeader`].
     LeaderMoved,
     /// To [`Request::ChangeMembers`] and [`Request::ListMembers`].
@@ -187,6 +199,8 @@ pub struct Snapshot {
     pub version: Version,
     /// The revision.
     pub revision: kv::Revision,
+    /// The last entry that it has.
+    pub entry: Receipt,
     /// The chunks.
     pub chunks: Chunks,
 }
@@ -195,32 +209,6 @@ impl std::fmt::Debug for Snapshot {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(f, "Snapshot at {:?}", self.revision)
     }
-}
-
-/// A client's proof that an entry was committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The entry's index.
-    pub index: Index,
-    /// A digest of its hash, which covers every entry before it too.
-    pub hash: Hash,
-}
-
-impl From<caulk_consensus::EntryId> for Receipt {
-    fn from(entry: caulk_consensus::EntryId) -> Receipt {
-        Receipt { index: entry.index, hash: Hash(crate::veil::veil(entry.hash.0)) }
-    }
-}
-
-/// What the history says of a [`Receipt`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    /// The entry is there.
-    InHistory,
-    /// That part of the log is gone, so nobody can tell.
-    Trimmed,
-    /// The history has another entry there, or ends before it.
-    Contradicted,
 }
 
 /// Why a request failed. Most texts are etcd's, and etcd's clients conclude from the text whether a write took

@@ -17,6 +17,8 @@ mod keeper;
 mod log;
 mod node;
 mod packet;
+mod receipt;
+mod redo;
 mod service;
 mod status;
 mod veil;
@@ -39,4 +41,5 @@ pub use log::{
 };
 pub use node::Node;
 pub use packet::{Outgoing, describe_message, message_checksum};
+pub use redo::{Redo, RedoPage};
 pub use status::*;

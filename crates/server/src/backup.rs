@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! "caulk backup\n"      version: u8      revision: i64
+//! length: u32, then 00 and a `Stamp`     from version 2, in postcard's format, unless the state is an etcd's
 //! length: u32, then that many bytes      for each chunk of the state
 //! 00 00 00 00                            from `caulk import` only, and then
 //! length: u32, then ids: i64             the leases that ended while it wrote the state, which go with their keys
@@ -16,7 +17,8 @@
 use crate::pipeline;
 use caulk_node::kv::{Decoded, LeaseId, Loader, Revision, Store};
 use caulk_node::storage::Unsupported;
-use caulk_node::{Snapshot, Version, Versions};
+use caulk_node::{Chunks, Receipt, Snapshot, Version, Versions};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
@@ -24,6 +26,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
+use std::time::SystemTime;
 
 pub(crate) const MAGIC: &[u8; 13] = b"caulk backup\n";
 const HEAD_BYTES: usize = MAGIC.len() + size_of::<Version>() + size_of::<Revision>();
@@ -34,10 +37,57 @@ const CHUNK_BYTES: u64 = 1 << 20;
 /// How far one thread may be ahead of the next.
 const CHUNKS_AHEAD: usize = 8;
 
+/// No chunk of a state begins with this.
+const STAMP: u8 = 0;
+const MOST_STAMP_BYTES: u64 = 16 << 10;
+
+/// Where and when a backup was taken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub cluster: u64,
+    /// The name and the address of the member that gave it.
+    pub member: String,
+    pub at: SystemTime,
+    /// The last entry that it has.
+    pub entry: Receipt,
+}
+
+impl Stamp {
+    fn to_chunk(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![STAMP]).expect("no clock is before 1970")
+    }
+
+    fn from_chunk(chunk: &[u8]) -> Option<Stamp> {
+        postcard::from_bytes(chunk.strip_prefix(&[STAMP])?).ok()
+    }
+}
+
+impl std::fmt::Display for Stamp {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let at = humantime::format_rfc3339_seconds(self.at);
+        write!(f, "cluster {:x} ({}) as of {at}", self.cluster, self.member.escape_debug())
+    }
+}
+
 /// The file, piece by piece, so that it need never be in memory whole.
-pub(crate) fn write(snapshot: Snapshot) -> impl Iterator<Item = Vec<u8>> + Send {
-    let head = [&MAGIC[..], &[snapshot.version.0], &snapshot.revision.0.to_le_bytes()].concat();
-    let chunks = snapshot.chunks.map(|chunk| {
+pub(crate) fn write_snapshot(
+    snapshot: Snapshot,
+    cluster: u64,
+    member: String,
+) -> impl Iterator<Item = Vec<u8>> + Send {
+    let Snapshot { version, revision, entry, chunks } = snapshot;
+    let stamp = (version > Version::FIRST)
+        .then(|| Stamp { cluster, member, at: SystemTime::now(), entry }.to_chunk());
+    write(version, revision, Box::new(stamp.into_iter().chain(chunks)))
+}
+
+pub(crate) fn write(
+    version: Version,
+    revision: Revision,
+    chunks: Chunks,
+) -> impl Iterator<Item = Vec<u8>> + Send {
+    let head = [&MAGIC[..], &[version.0], &revision.0.to_le_bytes()].concat();
+    let chunks = chunks.map(|chunk| {
         let length = u32::try_from(chunk.len()).expect("a chunk is far smaller than 4 GiB");
         [&length.to_le_bytes()[..], &chunk].concat()
     });
@@ -59,10 +109,11 @@ pub(crate) fn write(snapshot: Snapshot) -> impl Iterator<Item = Vec<u8>> + Send 
 }
 
 /// Writes a backup of `store`, at the newest version. The same store gives the same bytes.
-pub(crate) fn write_store(store: &Store, file: &mut File) -> io::Result<()> {
-    let chunks = Box::new(made_ahead(store.chunks(CHUNK_BYTES)));
-    let snapshot = Snapshot { version: Versions::SUPPORTED.newest, revision: store.revision(), chunks };
-    made_ahead(write(snapshot)).try_for_each(|piece| file.write_all(&piece))
+pub fn write_store(store: &Store, stamp: Option<&Stamp>, file: &mut File) -> io::Result<()> {
+    let chunks =
+        Box::new(stamp.map(Stamp::to_chunk).into_iter().chain(made_ahead(store.chunks(CHUNK_BYTES))));
+    made_ahead(write(Versions::SUPPORTED.newest, store.revision(), chunks))
+        .try_for_each(|piece| file.write_all(&piece))
 }
 
 /// A file that has the whole state, and lacks only its end and its name. It is for its owner alone.
@@ -87,8 +138,7 @@ impl Draft {
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(part)?;
         let (last_chunk, later) = mpsc::channel();
         let chunks = Box::new(made_ahead(store.chunks(CHUNK_BYTES)).chain([Vec::new()]).chain(later));
-        let snapshot = Snapshot { version: Versions::SUPPORTED.newest, revision: store.revision(), chunks };
-        let mut rest = Box::new(made_ahead(write(snapshot)));
+        let mut rest = Box::new(made_ahead(write(Versions::SUPPORTED.newest, store.revision(), chunks)));
         for piece in &mut rest {
             file.write_all(&piece)?;
             if piece == 0_u32.to_le_bytes() {
@@ -189,6 +239,22 @@ pub struct Backup {
     pub store: Store,
     pub version: Version,
     pub digest: Vec<u8>,
+    pub stamp: Option<Stamp>,
+}
+
+/// Its revision and its stamp, if it has one. Nothing is verified.
+pub(crate) fn peek(path: &Path) -> Result<Option<(Revision, Stamp)>, BackupError> {
+    let mut start = Vec::new();
+    File::open(path)?.take(MOST_STAMP_BYTES).read_to_end(&mut start)?;
+    let rest = start.strip_prefix(MAGIC).ok_or(BackupError::Foreign)?;
+    let (revision, rest) = rest.get(1..).and_then(<[u8]>::split_first_chunk).ok_or(BackupError::Damaged)?;
+    match rest.get(size_of::<u32>()..).ok_or(BackupError::Damaged)? {
+        chunk @ ([] | [STAMP, ..]) => Ok(Some((
+            Revision(i64::from_le_bytes(*revision)),
+            Stamp::from_chunk(chunk).ok_or(BackupError::Damaged)?,
+        ))),
+        _ => Ok(None),
+    }
 }
 
 /// Verifies the file and loads it. One thread reads and hashes while others load.
@@ -196,7 +262,8 @@ pub fn load(path: &Path) -> Result<Backup, BackupError> {
     let file = File::open(path)?;
     let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
     let reader = thread::spawn(move || read(file, |chunk| _ = sender.send(chunk)));
-    let (mut loader, mut chunks) = (Loader::default(), chunks.into_iter());
+    let (mut loader, mut chunks) = (Loader::default(), chunks.into_iter().peekable());
+    let stamp = chunks.next_if_map(|chunk: Vec<u8>| Stamp::from_chunk(&chunk).ok_or(chunk));
     let (state, mut loaded) = (chunks.by_ref().take_while(|chunk| !chunk.is_empty()), Ok(()));
     pipeline::run(
         state,
@@ -213,7 +280,7 @@ pub fn load(path: &Path) -> Result<Backup, BackupError> {
     let mut store = loaded.and_then(|()| loader.finish()).map_err(|_| BackupError::Malformed)?;
     let (ended, []) = ended.as_chunks() else { return Err(BackupError::Malformed) };
     ended.iter().for_each(|&id| store.forget_lease(LeaseId(i64::from_le_bytes(id))));
-    store.has_room_to_count().then_some(Backup { store, version, digest }).ok_or(BackupError::TooHigh)
+    store.has_room_to_count().then_some(Backup { store, version, digest, stamp }).ok_or(BackupError::TooHigh)
 }
 
 /// Returns the version and the digest. The chunks are not to be trusted until it has.
@@ -250,13 +317,7 @@ mod tests {
     use caulk_node::kv::KeyValue;
 
     fn file(chunks: Vec<Vec<u8>>) -> Vec<u8> {
-        write(Snapshot {
-            version: Version::FIRST,
-            revision: Revision(7),
-            chunks: Box::new(chunks.into_iter()),
-        })
-        .flatten()
-        .collect()
+        write(Version::FIRST, Revision(7), Box::new(chunks.into_iter())).flatten().collect()
     }
 
     #[test]

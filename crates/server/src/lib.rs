@@ -15,6 +15,7 @@ mod about;
 pub mod admin;
 mod admission;
 mod api;
+pub mod archive;
 mod auto_compaction;
 pub mod backup;
 pub mod dial;

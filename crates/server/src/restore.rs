@@ -1,6 +1,7 @@
 //! `caulk restore`: puts a backup into one member's data directory. `restoring` has the rest, which its first start does.
 
-use crate::backup;
+use crate::archive::{Archive, Moment};
+use crate::backup::{self, Stamp};
 use crate::etcd_snapshot::{self, EtcdState};
 use crate::restoring::Note;
 use crate::serve::open_data_dir;
@@ -18,8 +19,11 @@ use std::path::{Path, PathBuf};
 /// etcdutl's flags.
 #[derive(Debug, clap::Args)]
 pub struct RestoreArgs {
-    /// What `etcdctl snapshot save` wrote, of caulk or of etcd 3.4 to 3.7, or what `caulk import` did
+    /// What `etcdctl snapshot save` wrote, of caulk or of etcd 3.4 to 3.7, or what `caulk import` did. With --at, the folder of `caulk backup follow`
     file: PathBuf,
+    /// The moment to restore from that folder: a revision, a time in UTC such as 2027-01-05T06:15:00Z, or `latest`
+    #[arg(long, value_name = "MOMENT")]
+    at: Option<Moment>,
     /// The member's new data directory. It must be empty, or not exist
     #[arg(long, env = "CAULK_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
@@ -66,6 +70,7 @@ pub struct RestoreArgs {
 /// What `caulk restore` has put into the directory.
 pub struct Restored {
     pub store: Store,
+    pub stamp: Option<Stamp>,
     /// What the operator must be told besides.
     pub warning: Option<String>,
 }
@@ -82,7 +87,7 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
             "--name {name} is not in --initial-cluster"
         );
     }
-    let (store, origin) = load(args)
+    let (store, stamp, origin) = load(args)
         .with_context(|| format!("nothing was changed, for {} cannot be used", args.file.display()))?;
     let bump = args.bump_revision.unwrap_or(0);
     ensure!(
@@ -107,7 +112,7 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
         let mut copy = File::create_new(args.data_dir.join(PACKED_BACKUP))?;
         match origin {
             Origin::Caulk { .. } => _ = io::copy(&mut File::open(&args.file)?, &mut copy)?,
-            Origin::Etcd { .. } => backup::write_store(&store, &mut copy)?,
+            Origin::Etcd { .. } | Origin::Archive => backup::write_store(&store, stamp.as_ref(), &mut copy)?,
         }
         copy.sync_all()?;
         let (_, digest) = backup::read(File::open(args.data_dir.join(PACKED_BACKUP))?, drop)?;
@@ -119,24 +124,33 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
     };
     write().context("cannot copy the backup; empty the data directory and restore again")?;
     let is_short = store.revision().0.saturating_add(bump) < LONG_REVISION.cast_signed();
-    Ok(Restored { store, warning: origin.warning(is_short) })
+    Ok(Restored { store, stamp, warning: origin.warning(is_short) })
 }
 
 /// Which program wrote the file.
 enum Origin {
     Caulk { version: Version, digest: Vec<u8> },
     Etcd { orphans: Vec<Bytes> },
+    Archive,
 }
 
-fn load(args: &RestoreArgs) -> Result<(Store, Origin)> {
+fn load(args: &RestoreArgs) -> Result<(Store, Option<Stamp>, Origin)> {
+    if let Some(moment) = args.at {
+        ensure!(!args.file.is_file(), "with --at, name the folder of `caulk backup follow`");
+        let (store, stamp) = Archive::open(&args.file)?.state_at(moment)?;
+        return Ok((store, Some(stamp), Origin::Archive));
+    }
     let file = File::open(&args.file)?;
-    ensure!(!file.metadata()?.is_dir(), "it is a directory; in etcd's, the file is member/snap/db");
+    ensure!(
+        !file.metadata()?.is_dir(),
+        "it is a directory; in etcd's, the file is member/snap/db, and one of backups needs --at"
+    );
     if etcd_snapshot::is_bolt(&file) {
         let EtcdState { store, orphans } = etcd_snapshot::load(&file, args.skip_hash_check)?;
-        return Ok((store, Origin::Etcd { orphans }));
+        return Ok((store, None, Origin::Etcd { orphans }));
     }
-    let backup::Backup { store, version, digest } = backup::load(&args.file)?;
-    Ok((store, Origin::Caulk { version, digest }))
+    let backup::Backup { store, version, digest, stamp } = backup::load(&args.file)?;
+    Ok((store, stamp, Origin::Caulk { version, digest }))
 }
 
 impl Origin {

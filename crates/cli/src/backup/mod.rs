@@ -1,22 +1,51 @@
-//! `caulk backup`: takes, verifies and rotates backups. The timer in deploy/ runs `take`.
+//! `caulk backup`: takes, verifies and rotates backups, and keeps the changes between them. The timer in deploy/ runs `take`.
 //!
 //! A backup is verified by loading it as `caulk restore` would, so one that passes can be restored.
 
 pub mod folder;
+mod follow;
+mod full;
+mod list;
+mod source;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use caulk_server::archive::{Archive, Moment};
 use caulk_server::backup;
 use caulk_server::dial::DialArgs;
+use caulk_server::units::parse_duration;
 use folder::Folder;
+use std::fs::{self, File};
 use std::io::{Write, stdout};
-use std::path::PathBuf;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 #[derive(clap::Subcommand)]
 pub enum Backup {
     /// Save a backup in a folder, verify it, and only then delete the oldest ones
     Take(Take),
-    /// Check that backups are whole and can be restored. Exits 0 only if all are
+    /// Save every change as it is made, and a backup now and then, so that any moment can be restored. Runs until it is stopped
+    Follow {
+        #[command(flatten)]
+        take: Take,
+        /// How often to take a full backup. A restore goes through the changes since the last
+        #[arg(long, env = "CAULK_BACKUP_EVERY", value_name = "TIME", value_parser = parse_duration, default_value = "1h")]
+        every: Duration,
+    },
+    /// Show what a folder can restore, or find when keys were deleted
+    List(list::List),
+    /// Make a backup of one moment from the folder of `follow`, to copy to each member's machine
+    Extract {
+        #[arg(long, env = "CAULK_BACKUP_DIR", value_name = "DIR")]
+        dir: PathBuf,
+        /// A revision, a time in UTC such as 2027-01-05T06:15:00Z, or `latest`
+        #[arg(long, value_name = "MOMENT")]
+        at: Moment,
+        /// The file to write. It must not exist
+        file: PathBuf,
+    },
+    /// Check that backups, or all the backups and changes in a folder, are whole and can be restored. Exits 0 only if all are
     Verify {
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
@@ -43,18 +72,59 @@ impl Backup {
                 let folder = Folder { dir, keep: keep as usize, keep_since: None };
                 folder.take(dial, &mut stdout()).await.map(|()| ExitCode::SUCCESS)
             }
-            Backup::Verify { files } => verify(&files),
+            Backup::Follow { take: Take { dir, keep, dial }, every } => {
+                ensure!(every >= Duration::from_secs(1), "--every must be at least 1s");
+                let folder = Folder { dir, keep: keep as usize, keep_since: None };
+                follow::follow(folder, every, dial).await.map(|()| ExitCode::SUCCESS)
+            }
+            Backup::List(list) => list.run().map(crate::exit_code),
+            Backup::Extract { dir, at, file } => extract(&dir, at, &file).map(|()| ExitCode::SUCCESS),
+            Backup::Verify { files } => verify(&files).map(crate::exit_code),
         }
     }
 }
 
-fn verify(files: &[PathBuf]) -> Result<ExitCode> {
+fn extract(dir: &Path, at: Moment, path: &Path) -> Result<()> {
+    let state = Archive::open(dir)?.state_at(at);
+    let (store, stamp) =
+        state.with_context(|| format!("nothing was written, for {} cannot be used", dir.display()))?;
+    let cannot = || format!("cannot write {}", path.display());
+    let mut file =
+        File::options().write(true).create_new(true).mode(0o600).open(path).with_context(cannot)?;
+    let written = backup::write_store(&store, Some(&stamp), &mut file).and_then(|()| file.sync_all());
+    written.inspect_err(|_| drop(fs::remove_file(path))).with_context(cannot)?;
+    Ok(writeln!(stdout(), "Wrote {}: {}.\nIt is {stamp}.", path.display(), crate::contents(&store))?)
+}
+
+/// Returns whether all are whole.
+fn verify(files: &[PathBuf]) -> Result<bool> {
     let mut all_are_whole = true;
     for file in files {
-        let verdict =
-            backup::load(file).map(|backup| format!("whole, with {}", crate::contents(&backup.store)));
-        all_are_whole &= verdict.is_ok();
-        writeln!(stdout(), "{}: {}", file.display(), verdict.unwrap_or_else(|error| error.to_string()))?;
+        all_are_whole &= if file.is_dir() { verify_folder(file)? } else { verify_file(file)? };
     }
-    Ok(crate::exit_code(all_are_whole))
+    Ok(all_are_whole)
+}
+
+fn verify_file(file: &Path) -> Result<bool> {
+    let verdict = backup::load(file).map(|backup| {
+        let stamp = backup.stamp.map(|stamp| format!("{stamp}; ")).unwrap_or_default();
+        format!("{stamp}whole, with {}", crate::contents(&backup.store))
+    });
+    let is_whole = verdict.is_ok();
+    writeln!(stdout(), "{}: {}", file.display(), verdict.unwrap_or_else(|error| error.to_string()))?;
+    Ok(is_whole)
+}
+
+fn verify_folder(dir: &Path) -> Result<bool> {
+    let Archive { runs, lone_backups: mut backups, unreadable: mut failures, .. } = Archive::open(dir)?;
+    for run in runs {
+        match run.verify() {
+            Ok(()) => writeln!(stdout(), "The changes after {}: whole", run.files[0].head.after)?,
+            Err(error) => failures.push(error),
+        }
+        backups.extend(run.backups.into_iter().map(|backup| backup.path));
+    }
+    failures.iter().try_for_each(|error| writeln!(stdout(), "{error:#}"))?;
+    ensure!(!backups.is_empty(), "{} has no backups", dir.display());
+    Ok(verify(&backups)? && failures.is_empty())
 }

@@ -15,6 +15,7 @@ mod leader_loss;
 mod loss;
 mod moved_disks;
 mod outages;
+mod point_in_time;
 mod recorded;
 mod recycling;
 mod replacement;

@@ -80,6 +80,7 @@ pub(super) enum WireReply {
     },
     Checked(Verdict),
     Members(Arc<Configuration>),
+    RedoPage(Box<crate::redo::RedoPage>),
 }
 
 impl From<WireReply> for Reply {
@@ -92,6 +93,7 @@ impl From<WireReply> for Reply {
             }
             WireReply::Checked(verdict) => Reply::Checked(verdict),
             WireReply::Members(configuration) => Reply::Members(configuration),
+            WireReply::RedoPage(page) => Reply::RedoPage(page),
         }
     }
 }

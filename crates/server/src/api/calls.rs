@@ -1,8 +1,8 @@
 //! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
 
 use super::services::{
-    auth, cluster, election, health, keepers, kv, lease, log, maintenance, members, outline, range_stream,
-    upgrade, watch,
+    auth, changes, cluster, election, health, keepers, kv, lease, log, maintenance, members, outline,
+    range_stream, upgrade, watch,
 };
 use super::transport::Call;
 
@@ -72,6 +72,8 @@ pub fn all() -> Vec<Call> {
         Call::read("caulk.v1.Log/Read", &["log/read"], log::read),
         Call::stream("caulk.v1.Log/Tail", &["log/tail"], log::tail),
         Call::unary("caulk.v1.Log/Check", &["log/check"], log::check),
+
+        Call::read("caulk.v1.Backup/Changes", &["backup/changes"], changes::changes),
 
         Call::unary("caulk.v1.Keepers/Add", &["keeper/add"], keepers::add).blocking(),
         Call::unary("caulk.v1.Keepers/Remove", &["keeper/remove"], keepers::remove).blocking(),

@@ -333,6 +333,9 @@ async fn one_stream_has_hundreds_of_renewals_under_way_while_none_is_answered() 
 }
 
 /// The change that a put of so many bytes makes.
+const SOME_ENTRY: caulk_node::Receipt =
+    caulk_node::Receipt { index: caulk_node::Index(1), hash: caulk_node::Hash([0; 16]) };
+
 pub(crate) fn put_of(bytes: usize) -> std::sync::Arc<caulk_node::kv::Change> {
     use caulk_node::kv::{Change, Command, ExecContext, Op, Put, Store};
     let put = Put { key: "k".into(), value: vec![0; bytes].into(), ..Put::default() };
@@ -464,7 +467,8 @@ async fn a_backup_counts_even_before_its_stream_has_come_for_it() {
         }
         let Some(Input::Request(.., reply_to, _)) = inputs.pop() else { panic!("it asks the node") };
         let ((version, revision), chunks) = (Default::default(), [state.clone()].into_iter().map(|_| vec![]));
-        let snapshot = caulk_node::Snapshot { version, revision, chunks: Box::new(chunks) };
+        let snapshot =
+            caulk_node::Snapshot { version, revision, entry: SOME_ENTRY, chunks: Box::new(chunks) };
         reply_to.send(Ok(caulk_node::Reply::Snapshot(snapshot))).unwrap();
         streams.push(stream);
     }
@@ -559,7 +563,12 @@ async fn a_source_may_leave_only_two_backups_unread() {
             }
             let Some(Input::Request(.., reply_to, _)) = inputs.pop() else { panic!("it asks the node") };
             let (version, revision) = Default::default();
-            let snapshot = caulk_node::Snapshot { version, revision, chunks: Box::new(std::iter::empty()) };
+            let snapshot = caulk_node::Snapshot {
+                version,
+                revision,
+                entry: SOME_ENTRY,
+                chunks: Box::new(std::iter::empty()),
+            };
             reply_to.send(Ok(caulk_node::Reply::Snapshot(snapshot))).unwrap();
         };
         tokio::join!(stream.frame(), node).0.unwrap().unwrap().is_data().then_some(stream)

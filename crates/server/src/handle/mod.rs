@@ -307,6 +307,11 @@ impl Handle {
         self.0.published.lock().header_info
     }
 
+    pub(crate) fn name_and_address(&self) -> String {
+        let Status { name, address, .. } = &self.0.published.lock().status;
+        format!("{name} at {address}")
+    }
+
     /// Empty until this process has reached the member.
     pub(crate) fn client_urls(&self, member: Member) -> Vec<String> {
         self.0.client_urls.lock().get(&member).cloned().unwrap_or_default()

@@ -65,6 +65,7 @@ impl Call {
             | Request::ReadLog { .. }
             | Request::Check(_)
             | Request::Snapshot
+            | Request::ReadRedo { .. }
             | Request::ListMembers => Kind::Read(Box::new(Read::new(cx.out.shown))),
             Request::ChangeMembers(_) => Kind::Members(Box::default()),
             Request::MoveLeader(_) => Kind::MoveLeader,

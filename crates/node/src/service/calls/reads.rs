@@ -20,6 +20,7 @@ use super::kind::Read;
 use super::{Call, Caller, Calls, Stage};
 use crate::api::{Error, Origin, Reply, Request, Snapshot};
 use crate::job::Priority;
+use crate::redo::RedoPage;
 use caulk_consensus::{Index, Time};
 use caulk_kv::{Absent, AuthQuery, Command, Cost, Meter};
 use caulk_storage::ReadError;
@@ -117,12 +118,13 @@ impl Call {
         applier.is_cold() && (needs_all || self.read().awaits.as_ref().is_some_and(|it| !it.is_filled()))
     }
 
-    /// A snapshot is too large to travel, and a hash is asked of one node to compare it with others.
+    /// A backup is too large to travel, and a hash is asked of one node to compare it with others.
     /// Whoever asks whether keys may be read is about to watch them here.
     fn is_only_for_here(&self) -> bool {
         matches!(
             *self.request,
             Request::Snapshot
+                | Request::ReadRedo { .. }
                 | Request::Kv {
                     command: Command::Hash(_) | Command::AuthQuery(AuthQuery::RequireRead(_)),
                     ..
@@ -314,8 +316,20 @@ impl Calls {
             }
             Request::Snapshot => {
                 let chunks = Box::new(state.store.chunks(cx.config.chunk_bytes));
-                let (version, revision) = (cx.replica.version(), state.store.revision());
-                self.reply(number, Reply::Snapshot(Snapshot { version, revision, chunks }), cx);
+                let (version, revision, entry) =
+                    (cx.replica.version(), state.store.revision(), state.at.into());
+                self.reply(number, Reply::Snapshot(Snapshot { version, revision, entry, chunks }), cx);
+            }
+            Request::ReadRedo { after: Some(after) } if after != state.at.into() => {
+                let version = cx.replica.version();
+                let reply = |page| WireReply::RedoPage(Box::new(page));
+                self.read_history(number, move |log| Ok(log.redo_page(after, version)?.map(reply)), cx);
+            }
+            Request::ReadRedo { .. } => {
+                let (version, revision) = (cx.replica.version(), Some(state.store.revision()));
+                let end =
+                    RedoPage { version, entries: Vec::new(), last: state.at.into(), revision, more: false };
+                self.finish(number, Ok(WireReply::RedoPage(Box::new(end))), cx);
             }
             Request::ReadLog { from, after: None, .. }
                 if from > cx.replica.trim().index && state.store.era() > 0 =>

@@ -5,6 +5,7 @@
 mod changes;
 mod left_in_log;
 mod link_cache;
+mod redo;
 mod rewind;
 mod writes;
 

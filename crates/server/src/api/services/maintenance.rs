@@ -36,7 +36,8 @@ pub fn snapshot(
             return Err(mismatch());
         };
         let header = backend.header(snapshot.revision);
-        Ok(stream::iter(backup::write(snapshot)).then(move |piece| async move {
+        let (cluster, member) = (backend.handle.header_info().cluster_id, backend.handle.name_and_address());
+        Ok(stream::iter(backup::write_snapshot(snapshot, cluster, member)).then(move |piece| async move {
             // Encoding and hashing never wait, and other clients share this thread.
             tokio::task::yield_now().await;
             let version = ETCD_MINOR_VERSION.to_owned();

@@ -3,6 +3,7 @@
 pub mod auth;
 mod backlog;
 mod caller;
+pub mod changes;
 pub mod cluster;
 pub mod election;
 pub mod errors;

@@ -1,0 +1,134 @@
+//! `caulk backup follow`: saves every change as it is committed, and a full backup now and then.
+//!
+//! It keeps nothing but its files. After any kind of stop, it goes on from the last page that can be read.
+
+use super::folder::Folder;
+use super::full::FullBackups;
+use super::source::{Fetched, Source};
+use anyhow::{Context, Result, anyhow, ensure};
+use caulk_node::{Redo, RedoPage};
+use caulk_server::archive::{Archive, Gap, Page, Place, Writer};
+use caulk_server::dial::DialArgs;
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+/// This is how finely a time can be told.
+const ASK_EVERY: Duration = Duration::from_millis(250);
+/// So often it notes that nothing has changed.
+const NOTE_EVERY: Duration = Duration::from_secs(4);
+/// A start, and the search for a moment, each read one file.
+const FILE_BYTES: u64 = 128 << 20;
+
+struct Follower {
+    dir: PathBuf,
+    source: Source,
+    full: FullBackups,
+    /// The file that is being written, and where it ends.
+    writer: Option<(Writer, Place)>,
+}
+
+/// It returns only with an error.
+pub async fn follow(folder: Folder, every: Duration, dial: DialArgs) -> Result<()> {
+    let (dir, source) = (folder.dir.clone(), Source::new(dial)?);
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(&dir);
+    let lock = made.and_then(|()| File::create(dir.join("follow.lock")));
+    let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
+    lock.try_lock().with_context(|| format!("another `caulk backup follow` writes to {}", dir.display()))?;
+
+    let mut follower = Follower { dir, source, full: FullBackups::new(folder, every), writer: None };
+    let (mut cluster, mut place) = follower.resume().await?;
+    loop {
+        let Fetched { cluster: theirs, page, asked_at } = follower.source.after(Some(place.entry)).await?;
+        match if theirs == cluster { page } else { Err(Gap::AnotherCluster) } {
+            Ok(page) => {
+                let pause = if page.more { Duration::ZERO } else { ASK_EVERY };
+                place = follower.save(cluster, place, page, asked_at)?;
+                if follower.full.attend(&follower.source.dial).await? {
+                    // Changes are deleted by whole files.
+                    follower.writer = None;
+                }
+                tokio::time::sleep(pause).await;
+            }
+            Err(gap) => (cluster, place) = follower.begin_run(Some(gap), Some(place)).await?,
+        }
+    }
+}
+
+impl Follower {
+    async fn resume(&mut self) -> Result<(u64, Place)> {
+        let archive = Archive::open(&self.dir)?;
+        archive.unreadable.iter().for_each(|error| eprintln!("Warning: {error:#}"));
+        match archive.last_file() {
+            Ok(Some(file)) => {
+                let (end, read) = file.end();
+                read.unwrap_or_else(|error| eprintln!("Warning: {error:#}. The rest is fetched again."));
+                println!("Going on from {end}.");
+                Ok((file.head.cluster, end))
+            }
+            other => {
+                self.begin_run(other.err(), archive.runs.last().map(|run| run.last_file().end().0)).await
+            }
+        }
+    }
+
+    async fn begin_run(&mut self, gap: Option<Gap>, before: Option<Place>) -> Result<(u64, Place)> {
+        let Fetched { cluster, page, asked_at } = self.source.after(None).await?;
+        let RedoPage { version, last: entry, revision, .. } = page.map_err(|gap| anyhow!(gap))?;
+        let revision = revision.context("the cluster does not say its revision")?;
+        let after = Place { entry, revision, complete_at: asked_at, read_at: SystemTime::now() };
+        if let Some(before) = before {
+            ensure!(
+                before.revision <= revision,
+                "the cluster is at revision {}, but {} has changes up to {before}. Was the cluster emptied, or is it \
+                 another one? Nothing was deleted; if all is well, follow it into another folder",
+                revision.0,
+                self.dir.display()
+            );
+        }
+        match gap {
+            Some(gap) => eprintln!(
+                "Warning: there is a gap before {after}, because {gap}. No moment in it can be restored."
+            ),
+            None => println!("Following cluster {cluster:x} from {after}."),
+        }
+        self.writer = Some((Archive::open(&self.dir)?.begin_file(version, cluster, after, gap)?, after));
+        self.full.look_again();
+        Ok((cluster, after))
+    }
+
+    fn save(&mut self, cluster: u64, after: Place, page: RedoPage, asked_at: SystemTime) -> Result<Place> {
+        let RedoPage { version, entries, last: entry, revision, more } = page;
+        let complete_at = if more { after.complete_at } else { asked_at };
+        let end = Place {
+            entry,
+            revision: revision.unwrap_or(after.revision),
+            complete_at,
+            read_at: SystemTime::now(),
+        };
+        if entries.iter().any(|(_, redo)| matches!(redo, Redo::Opening { leaps_in_doubt: 1.. })) {
+            eprintln!(
+                "Warning: the cluster may have lost writes in a blackout after {after}. It skips their revisions."
+            );
+        }
+        let open =
+            self.writer.take().filter(|(writer, _)| writer.version == version && writer.bytes < FILE_BYTES);
+        let (mut writer, mut written) = match open {
+            Some(open) => open,
+            None => (Archive::open(&self.dir)?.begin_file(version, cluster, after, None)?, after),
+        };
+        let is_noted = end.read_at.duration_since(written.read_at).is_ok_and(|age| age < NOTE_EVERY);
+        if !entries.is_empty() || !is_noted {
+            let cannot = || format!("cannot write to {}", self.dir.display());
+            // The last moment before these changes is the one that somebody will ask for.
+            if !entries.is_empty() && written != after {
+                writer.append(&Page { entries: Vec::new(), end: after }).with_context(cannot)?;
+            }
+            writer.append(&Page { entries, end }).with_context(cannot)?;
+            written = end;
+        }
+        self.writer = Some((writer, written));
+        Ok(end)
+    }
+}

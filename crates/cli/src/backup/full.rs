@@ -1,0 +1,69 @@
+//! The full backups of `caulk backup follow`. They are taken in the background, so that the changes do not wait.
+
+use super::folder::Folder;
+use anyhow::{Context, Result};
+use caulk_server::archive::Archive;
+use caulk_server::dial::DialArgs;
+use std::io::stdout;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::task::JoinHandle;
+
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+
+pub struct FullBackups {
+    folder: Arc<Folder>,
+    every: Duration,
+    /// `None` until the folder has been looked at.
+    due: Option<Instant>,
+    running: Option<JoinHandle<Result<()>>>,
+}
+
+impl FullBackups {
+    pub fn new(folder: Folder, every: Duration) -> FullBackups {
+        FullBackups { folder: folder.into(), every, due: None, running: None }
+    }
+
+    /// After a gap, no earlier backup leads to the changes that follow.
+    pub fn look_again(&mut self) {
+        self.due = None;
+    }
+
+    /// Returns whether it has begun one.
+    pub async fn attend(&mut self, dial: &DialArgs) -> Result<bool> {
+        if let Some(ended) = self.running.take_if(|running| running.is_finished()) {
+            let pause = match ended.await?.and_then(|()| self.delete_needless_changes()) {
+                Ok(()) => Duration::ZERO,
+                Err(error) => {
+                    eprintln!("Warning: {error:#}");
+                    RETRY_AFTER
+                }
+            };
+            self.due = Some(Instant::now() + pause.max(self.time_left()?));
+        }
+        if self.due.is_none() {
+            self.due = Some(Instant::now() + self.time_left()?);
+        }
+        let begins = self.running.is_none() && self.due <= Some(Instant::now());
+        if begins {
+            let (folder, dial) = (self.folder.clone(), dial.clone());
+            self.running = Some(tokio::spawn(async move { folder.take(dial, &mut stdout()).await }));
+        }
+        Ok(begins)
+    }
+
+    /// By the times in the files' names, which are by this machine's clock.
+    fn time_left(&self) -> Result<Duration> {
+        let has_one = Archive::open(&self.folder.dir)?.runs.last().is_some_and(|run| !run.backups.is_empty());
+        let age =
+            super::folder::newest(&self.folder.dir).filter(|_| has_one).and_then(|at| at.elapsed().ok());
+        Ok(age.map_or(Duration::ZERO, |age| self.every.saturating_sub(age)))
+    }
+
+    fn delete_needless_changes(&self) -> Result<()> {
+        for path in Archive::open(&self.folder.dir)?.needless_files() {
+            std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        Ok(())
+    }
+}

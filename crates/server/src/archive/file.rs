@@ -1,0 +1,164 @@
+//! One file of changes. It is only ever appended to, and only by the process that made it.
+//!
+//! ```text
+//! "caulk changes\n"   version: u8
+//! length: u32   xxh3 of the length: u32   xxh3 of the body: u64   body      the first is a `Head`, and each other a `Page`
+//! ```
+//!
+//! Numbers are little-endian, and bodies are in postcard's format.
+
+use anyhow::{Context, Result, ensure};
+use caulk_node::kv::Revision;
+use caulk_node::storage::Unsupported;
+use caulk_node::{Receipt, Redo, RedoPage, Version, Versions};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::SystemTime;
+use xxhash_rust::xxh3::xxh3_64;
+
+const MAGIC: &[u8; 14] = b"caulk changes\n";
+const FRAME_BYTES: usize = 16;
+
+/// How far the changes have come. Entries carry no time, so both times are by the clock of whoever fetched them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub entry: Receipt,
+    pub revision: Revision,
+    /// Every write that was acknowledged before this lies at or before `entry`,
+    pub complete_at: SystemTime,
+    /// and none that was sent after this does.
+    pub read_at: SystemTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub cluster: u64,
+    /// The file begins after this.
+    pub after: Place,
+    /// The number of the first file since the last gap, and what caused that. Each file says both, since the first is deleted first.
+    pub run: u64,
+    pub gap: Option<Gap>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Gap {
+    Trimmed,
+    Contradicted,
+    AnotherCluster,
+    Unreadable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub entries: Vec<(Receipt, Redo)>,
+    pub end: Place,
+}
+
+pub struct Writer {
+    file: File,
+    pub version: Version,
+    pub bytes: u64,
+}
+
+impl Writer {
+    /// No file ever has the name without its head.
+    pub(super) fn create(path: &Path, version: Version, head: &Head) -> io::Result<Writer> {
+        let part = path.with_file_name("changes.part");
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
+        file.write_all(&[&MAGIC[..], &[version.0]].concat())?;
+        let mut writer = Writer { file, version, bytes: 0 };
+        writer.write(head)?;
+        fs::rename(part, path)?;
+        File::open(path.with_file_name("."))?.sync_all()?;
+        Ok(writer)
+    }
+
+    /// It is synced. After an error, nothing more may be appended.
+    pub fn append(&mut self, page: &Page) -> io::Result<()> {
+        self.write(page)
+    }
+
+    fn write(&mut self, body: &impl Serialize) -> io::Result<()> {
+        let mut bytes = postcard::to_extend(body, vec![0; FRAME_BYTES]).map_err(io::Error::other)?;
+        let length = u32::try_from(bytes.len() - FRAME_BYTES).map_err(io::Error::other)?.to_le_bytes();
+        let sum = xxh3_64(&bytes[FRAME_BYTES..]).to_le_bytes();
+        bytes[..FRAME_BYTES].copy_from_slice(&[&length[..], &sum_of_length(&length), &sum].concat());
+        self.file.write_all(&bytes)?;
+        self.bytes += bytes.len() as u64;
+        self.file.sync_data()
+    }
+}
+
+/// A page as a member gives it.
+pub fn decode_page(bytes: &[u8]) -> Result<RedoPage> {
+    Unsupported::check("the cluster", postcard::from_bytes(bytes)?, Versions::SUPPORTED)?;
+    Ok(postcard::from_bytes(bytes)?)
+}
+
+/// So that a damaged length does not pass for a page that was never finished.
+fn sum_of_length(length: &[u8]) -> [u8; 4] {
+    (xxh3_64(length) as u32).to_le_bytes()
+}
+
+/// Yields the pages, and nothing after an error. One that its writer had not finished is not there.
+pub struct Reader {
+    file: Option<BufReader<File>>,
+}
+
+impl Reader {
+    pub(super) fn open(path: &Path) -> Result<(Head, Reader)> {
+        let mut file = BufReader::new(File::open(path)?);
+        let start = take(&mut file, MAGIC.len() + 1)?.unwrap_or_default();
+        let version = start.strip_prefix(MAGIC).context("it is damaged, or is no file of changes")?[0];
+        Unsupported::check("it", Version(version), Versions::SUPPORTED)?;
+        let head = read_frame(&mut file)?.context("it is cut short")?;
+        Ok((head, Reader { file: Some(file) }))
+    }
+}
+
+impl Iterator for Reader {
+    type Item = Result<Page>;
+
+    fn next(&mut self) -> Option<Result<Page>> {
+        let page = read_frame(self.file.as_mut()?).transpose();
+        self.file.take_if(|_| !matches!(page, Some(Ok(_))));
+        page
+    }
+}
+
+fn read_frame<T: DeserializeOwned>(file: &mut impl Read) -> Result<Option<T>> {
+    let Some(frame) = take(file, FRAME_BYTES)? else { return Ok(None) };
+    let (length, sums) = frame.split_first_chunk::<4>().expect("it is longer");
+    ensure!(sums[..4] == sum_of_length(length), "it is damaged");
+    let Some(body) = take(file, u32::from_le_bytes(*length) as usize)? else { return Ok(None) };
+    ensure!(sums[4..] == xxh3_64(&body).to_le_bytes(), "it is damaged");
+    postcard::from_bytes(&body).map(Some).context("its checksum is right, but it cannot be read")
+}
+
+/// `None` if the file ends first.
+fn take(file: &mut impl Read, length: usize) -> io::Result<Option<Vec<u8>>> {
+    let mut bytes = Vec::new();
+    Ok((file.take(length as u64).read_to_end(&mut bytes)? == length).then_some(bytes))
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "revision {} ({})", self.revision.0, humantime::format_rfc3339_millis(self.complete_at))
+    }
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Gap::Trimmed => "the cluster trimmed the next changes before they were fetched",
+            Gap::Contradicted => "`caulk recover` was run, or a blackout lost writes",
+            Gap::AnotherCluster => "the endpoints are of another cluster now, as after a restore",
+            Gap::Unreadable => "a file of changes is missing or cannot be read",
+        })
+    }
+}
