@@ -270,7 +270,7 @@ impl KeeperStatus {
 
 impl From<&KeeperInfo> for KeeperStatus {
     fn from(info: &KeeperInfo) -> KeeperStatus {
-        let KeeperInfo { name, address, rack, is_leaving: leaving } = info.clone();
+        let KeeperInfo { name, address, rack, is_leaving: leaving, .. } = info.clone();
         KeeperStatus { name, address, rack, leaving, ..KeeperStatus::default() }
     }
 }

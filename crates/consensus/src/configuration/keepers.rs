@@ -21,12 +21,15 @@ pub struct KeeperInfo {
     pub rack: Option<String>,
     /// It is being removed: no leader names it any more, but a survey still asks it.
     pub is_leaving: bool,
+    /// Follows from `address`. A leader asks for it many times in each step.
+    #[serde(skip)]
+    member: Member,
 }
 
 impl KeeperInfo {
     /// The keeper that this is of.
     pub fn member(&self) -> Member {
-        Member::at(&self.address)
+        self.member
     }
 }
 
@@ -61,7 +64,13 @@ impl Configuration {
         let is_taken =
             self.members.iter().any(|it| it.name == name) || self.keepers.iter().any(|it| it.name == name);
         let mut next = self.clone();
-        next.keepers.push(KeeperInfo { name, address, rack: None, is_leaving: false });
+        next.keepers.push(KeeperInfo {
+            member: Member::at(&address),
+            name,
+            address,
+            rack: None,
+            is_leaving: false,
+        });
         let next = next.checked()?;
         match () {
             () if is_taken => Err(ChangeError::NameTaken),
@@ -148,12 +157,13 @@ impl TryFrom<Encoded> for Configuration {
 
     fn try_from(encoded: Encoded) -> Result<Configuration, ChangeError> {
         let Encoded { version, members, voters, other_voters, step, removed, secrets } = encoded;
-        let (step, keepers) = match step {
+        let (step, mut keepers) = match step {
             EncodedStep::Announce => (Step::Announce, Vec::new()),
             EncodedStep::Switch => (Step::Switch, Vec::new()),
             EncodedStep::Finish => (Step::Finish, Vec::new()),
             EncodedStep::WithKeepers(step, keepers) => (step, keepers),
         };
+        keepers.iter_mut().for_each(|info| info.member = Member::at(&info.address));
         Configuration { version, members, voters, other_voters, step, removed, secrets, keepers }.checked()
     }
 }
