@@ -8,7 +8,7 @@ mod report;
 
 use crate::api::{Level, Output};
 use crate::config::{Config, Machine};
-use crate::log::{Blank, Caller, Roster, SealedCard};
+use crate::log::{Blank, Caller, Contacts, SealedCard};
 use crate::packet::{Outgoing, Packet, Stamp};
 use crate::status::Counters;
 use bytes::Bytes;
@@ -28,7 +28,7 @@ pub struct KeeperNode {
 struct Context {
     config: Config,
     machine: Machine,
-    roster: Roster,
+    contacts: Contacts,
     rng: Rng,
     output: VecDeque<Output>,
     counters: Counters,
@@ -42,9 +42,9 @@ enum Life {
 
 impl KeeperNode {
     pub fn open(config: Config, machine: Machine) -> Result<KeeperNode, Refusal> {
-        let (rng, roster, (output, counters)) =
-            (Rng::new(!machine.seed), Roster::new(&config), Default::default());
-        let context = Context { config, machine, roster, rng, output, counters };
+        let (rng, contacts, (output, counters)) =
+            (Rng::new(!machine.seed), Contacts::new(&config), Default::default());
+        let context = Context { config, machine, contacts, rng, output, counters };
         let mut node = KeeperNode { context, life: Life::Blank(Blank::default(), None), foreign_peer: None };
         match node.open_disk(None) {
             Err(OpenError::Refused(refusal)) => Err(refusal),
@@ -53,7 +53,7 @@ impl KeeperNode {
     }
 
     pub fn handle_message(&mut self, from: Member, message: Bytes) {
-        let Some((stamp, packet)) = Stamp::split(&message).filter(|_| self.context.roster.is_peer(from))
+        let Some((stamp, packet)) = Stamp::split(&message).filter(|_| self.context.contacts.is_peer(from))
         else {
             return;
         };
@@ -81,7 +81,7 @@ impl KeeperNode {
 
     pub fn handle_link(&mut self, peer: Member, link: Link) {
         match &mut self.life {
-            _ if !self.context.roster.is_peer(peer) => {}
+            _ if !self.context.contacts.is_peer(peer) => {}
             Life::Blank(blank, _) if link == Link::Up => blank.ask_soon(self.context.now()),
             Life::Blank(..) => {}
             Life::Joined(joined) => joined.keeper.handle_link(peer, link),
@@ -93,7 +93,7 @@ impl KeeperNode {
         if let Life::Blank(blank, _) = &mut self.life
             && is_credible
             && !blank.has_heard_of_a_cluster()
-            && self.context.roster.add_peer(Member::at(&address), &address)
+            && self.context.contacts.add_peer(Member::at(&address), &address)
         {
             blank.callers.push(address);
             self.context.output.push_back(Output::PeersChanged);
@@ -131,7 +131,7 @@ impl KeeperNode {
             context.follow_members(&joined.keeper);
             self.foreign_peer.take_if(|_| joined.keeper.leader(context.now()).is_some());
         }
-        if context.roster.let_go(context.now()) {
+        if context.contacts.let_go(context.now()) {
             context.output.push_back(Output::PeersChanged);
         }
     }
@@ -147,7 +147,7 @@ impl KeeperNode {
     }
 
     pub fn deadline(&self) -> Time {
-        self.context.roster.deadline().min(match &self.life {
+        self.context.contacts.deadline().min(match &self.life {
             Life::Blank(blank, _) => blank.ask_at,
             Life::Joined(joined) => joined.deadline(),
         })
@@ -162,11 +162,11 @@ impl KeeperNode {
     }
 
     pub fn peers(&self) -> Vec<(Member, String)> {
-        self.context.roster.addresses()
+        self.context.contacts.addresses()
     }
 
     pub fn configuration(&self) -> Option<Arc<Configuration>> {
-        self.context.roster.configuration().cloned()
+        self.context.contacts.configuration().cloned()
     }
 
     fn joined(&self) -> Option<&Joined> {
@@ -174,7 +174,7 @@ impl KeeperNode {
     }
 
     fn step_blank(&mut self) {
-        let (now, peers) = (self.context.now(), self.context.roster.peers());
+        let (now, peers) = (self.context.now(), self.context.contacts.peers());
         let Life::Blank(blank, error) = &mut self.life else { return };
         if error.is_some() && now < blank.ask_at {
             return;
@@ -224,9 +224,9 @@ impl Context {
 
     fn follow_members(&mut self, keeper: &Keeper) {
         if let Some(newest) = keeper.state().configurations.newest() {
-            self.roster.set_configuration(&newest.configuration);
+            self.contacts.set_configuration(&newest.configuration);
         }
-        if self.roster.set_peers(keeper.peers(), self.now()) {
+        if self.contacts.set_peers(keeper.peers(), self.now()) {
             self.output.push_back(Output::PeersChanged);
         }
     }

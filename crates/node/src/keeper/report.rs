@@ -13,15 +13,15 @@ impl KeeperNode {
     }
 
     pub fn status(&self) -> Status {
-        let Context { config, roster, counters, .. } = &self.context;
+        let Context { config, contacts, counters, .. } = &self.context;
         let Headline { cluster_id, term, .. } = self.headline();
         let mut status = Status {
             name: config.name.clone(),
             role: Role::Keeper,
             cluster_id,
             term,
-            members: crate::log::describe_members(config, roster, None),
-            keepers: roster
+            members: crate::log::describe_members(config, contacts, None),
+            keepers: contacts
                 .configuration()
                 .iter()
                 .flat_map(|it| it.keepers())
@@ -46,10 +46,10 @@ impl KeeperNode {
     }
 
     fn describe(&self, joined @ Joined { keeper, store, failure, .. }: &Joined, status: &mut Status) {
-        let (now, roster, state) = (self.context.now(), &self.context.roster, keeper.state());
+        let (now, contacts, state) = (self.context.now(), &self.context.contacts, keeper.state());
         status.cluster_version = Some(store.version());
         if let Some((leader, heard_at)) = keeper.leader(now) {
-            status.leader = Some(roster.name(leader));
+            status.leader = Some(contacts.name(leader));
             status.leader_silent_ms = now.saturating_sub(heard_at).as_millis() as u64;
         }
         status.counts = keeper.counts(now);
@@ -57,10 +57,10 @@ impl KeeperNode {
         (status.commit_index, status.commit_term) = (state.commit.index.0, state.commit.leader_id.term.0);
         status.first_index = store.held().next().map_or(state.end, |oldest| oldest.range.after).index.0 + 1;
         (status.log_bytes, status.disk_full) = (store.held_bytes(), joined.is_full());
-        status.removed =
-            status.leader.is_none() && roster.configuration().is_some_and(|it| it.was_removed(roster.me()));
+        status.removed = status.leader.is_none()
+            && contacts.configuration().is_some_and(|it| it.was_removed(contacts.me()));
 
-        let is_listed = roster.configuration().is_some_and(|it| it.keeper(roster.me()).is_some());
+        let is_listed = contacts.configuration().is_some_and(|it| it.keeper(contacts.me()).is_some());
         let (state, detail) = match () {
             () if status.removed => {
                 (State::Waiting, "it has been removed from the cluster, and can be stopped")
@@ -76,7 +76,7 @@ impl KeeperNode {
             report_failure(failure.to_string(), status);
         } else if let Some(peer) = self.foreign_peer {
             status.state = State::Waiting;
-            status.detail = format!("its directory is of another cluster than {}", roster.name(peer));
+            status.detail = format!("its directory is of another cluster than {}", contacts.name(peer));
             status.misplaced = Some(format!(
                 "If the cluster has been restored or founded anew, start {} on an empty directory, and run `caulk keeper add`.",
                 status.name

@@ -67,7 +67,7 @@ impl Replica {
         let Life::Blank(blank) = &mut self.life else { return };
         let (context, member) = (&mut self.context, Member::at(address));
         let has_nobody_else = is_cut_off && !blank.has_heard_of_a_cluster();
-        if *is_credible && has_nobody_else && context.roster.add_peer(member, address) {
+        if *is_credible && has_nobody_else && context.contacts.add_peer(member, address) {
             blank.callers.push(address.clone());
             context.output.push_back(Output::PeersChanged);
             context.notice(
@@ -84,7 +84,7 @@ impl Replica {
 
     pub fn handle_card(&mut self, caller: &str, could_pose: bool, sealed: &[u8]) {
         // It may have become a peer since it was refused, by a configuration that is not yet known to be committed.
-        if self.context.roster.is_peer(Member::at(caller)) {
+        if self.context.contacts.is_peer(Member::at(caller)) {
             return;
         }
         let is_cut_off = self.is_cut_off();

@@ -194,7 +194,7 @@ impl Replica {
     }
 
     pub(super) fn step_blank(&mut self) {
-        let (now, peers) = (self.now(), self.context.roster.peers());
+        let (now, peers) = (self.now(), self.context.contacts.peers());
         let Life::Blank(blank) = &mut self.life else { return };
         let config = &self.context.config;
         // An `init` that has founded the others is about to found this node too.

@@ -68,7 +68,7 @@ impl Replica {
         let (now, patience) = (self.now(), self.context.config.election_timeout * PATIENCE);
         let absent = self.unguarded().filter(|peer| self.peers.heard_at(peer).max(since) + patience <= now);
         if !absent.is_empty() {
-            return Err(self.context.roster.names(absent));
+            return Err(self.context.contacts.names(absent));
         }
         self.context.guard = self.context.guard.max(Guard::Once);
         Ok(())
@@ -76,7 +76,7 @@ impl Replica {
 
     /// A member with no directory is told along with the cluster's id, before it is given any data.
     fn unguarded(&self) -> Members {
-        let members = self.context.roster.configuration().into_iter().flat_map(|it| it.members());
+        let members = self.context.contacts.configuration().into_iter().flat_map(|it| it.members());
         let with_data = members.filter(|info| info.directory.is_some()).map(|info| info.member());
         with_data
             .filter(|&member| member != self.me() && self.peer_guards.0[member] != PeerGuard::Aged)

@@ -49,25 +49,25 @@ impl Replica {
 
     /// The member that this node is.
     pub fn me(&self) -> Member {
-        self.context.roster.me()
+        self.context.contacts.me()
     }
 
     /// Its removal has been announced, which is the last that a leader tells it. A call that it took from now on might wait for a
     /// leader, or be in doubt, until it timed out.
     pub fn is_departing(&self) -> bool {
-        let Some(known) = self.context.roster.configuration() else { return false };
+        let Some(known) = self.context.contacts.configuration() else { return false };
         let is_left_out = || known.voters().except(known.other_voters()).contains(self.me());
         known.step() == Step::Announce && is_left_out() || known.was_removed(self.me())
     }
 
     /// Everyone to keep a connection to.
     pub fn peers(&self) -> Vec<(Member, String)> {
-        self.context.roster.addresses()
+        self.context.contacts.addresses()
     }
 
     /// The one at the end of the log, as last known.
     pub fn configuration(&self) -> Option<Arc<Configuration>> {
-        self.context.roster.configuration().cloned()
+        self.context.contacts.configuration().cloned()
     }
 
     /// The one that is in force at `commit`, or a later one that is committed too.
@@ -87,7 +87,7 @@ impl Replica {
             return;
         }
         if let Life::Open(open) = &mut self.life
-            && self.context.roster.is_peer(to)
+            && self.context.contacts.is_peer(to)
             && let Some(news) = open.consensus.commit_news(to)
         {
             self.context.send(to, Packet::Consensus(Box::new(news)));

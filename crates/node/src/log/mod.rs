@@ -8,6 +8,7 @@
 //! all that it knew, and opens the disk again as it would after a crash.
 
 mod capacities;
+mod contacts;
 mod door;
 mod failed;
 mod founding;
@@ -23,7 +24,6 @@ mod recover;
 mod remembered;
 mod report;
 mod restore;
-mod roster;
 mod scrub;
 mod second_look;
 mod successor;
@@ -34,13 +34,13 @@ mod words;
 mod work;
 
 pub use capacities::Capacity;
+pub(crate) use contacts::Contacts;
 pub use door::{Caller, SealedCard};
 pub(crate) use founding::Blank;
 pub use given_up::Preview;
 pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};
 pub(crate) use report::describe_members;
 pub use restore::{Beginning, RestoreError, restore};
-pub(crate) use roster::Roster;
 
 use crate::api::{Level, Output};
 use crate::config::{Config, Machine};
@@ -92,7 +92,7 @@ pub struct Replica {
 struct Context {
     config: Config,
     machine: Machine,
-    roster: Roster,
+    contacts: Contacts,
     /// The callers through whom this node joined its cluster. They count as if they were in `--initial-cluster`.
     sponsors: Vec<String>,
     rng: Rng,
@@ -175,7 +175,7 @@ enum Occasion<'a> {
 
 impl Replica {
     pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Replica, Refusal> {
-        let (rng, roster) = (Rng::new(!machine.seed), Roster::new(&config));
+        let (rng, contacts) = (Rng::new(!machine.seed), Contacts::new(&config));
         let (output, counters, loaded, term, era, commit) = Default::default();
         let context = Context {
             cluster: None,
@@ -185,7 +185,7 @@ impl Replica {
             version: config.versions.oldest,
             config,
             machine,
-            roster,
+            contacts,
             sponsors: Vec::new(),
             rng,
             output,
@@ -229,7 +229,7 @@ impl Replica {
     /// Returns the message's forward batch, if it is one for the service.
     pub fn handle_message(&mut self, from: Member, message: Bytes) -> Option<Bytes> {
         let (is_peer, is_departing) =
-            (self.context.roster.is_peer(from), self.context.roster.is_departing(from));
+            (self.context.contacts.is_peer(from), self.context.contacts.is_departing(from));
         let (stamp, packet) = Stamp::split(&message).filter(|_| is_peer || is_departing)?;
         if !self.accept_stamp(from, &stamp) {
             return None;
@@ -269,7 +269,7 @@ impl Replica {
     }
 
     pub fn handle_link(&mut self, peer: Member, link: Link) {
-        if !self.context.roster.is_peer(peer) {
+        if !self.context.contacts.is_peer(peer) {
             return;
         }
         let now = self.now();
@@ -298,9 +298,9 @@ impl Replica {
         self.save_guard();
         self.take_metadata_back();
         self.look_again();
-        if self.context.roster.let_go(self.now()) {
-            self.peers.retain_links(self.context.roster.peers());
-            self.peer_guards.retain(self.context.roster.peers());
+        if self.context.contacts.let_go(self.now()) {
+            self.peers.retain_links(self.context.contacts.peers());
+            self.peer_guards.retain(self.context.contacts.peers());
             self.context.output.push_back(Output::PeersChanged);
         }
     }
@@ -325,7 +325,7 @@ impl Replica {
     }
 
     pub fn deadline(&self) -> Time {
-        self.disk_deadline().min(self.context.roster.deadline())
+        self.disk_deadline().min(self.context.contacts.deadline())
     }
 
     fn disk_deadline(&self) -> Time {
@@ -388,8 +388,8 @@ impl Context {
 
     /// Takes the peers and the configuration from consensus.
     fn follow_members(&mut self, consensus: &Consensus) {
-        self.roster.set_configuration(consensus.configuration());
-        if self.roster.set_peers(consensus.peers(), self.now() + self.config.election_timeout) {
+        self.contacts.set_configuration(consensus.configuration());
+        if self.contacts.set_peers(consensus.peers(), self.now() + self.config.election_timeout) {
             self.output.push_back(Output::PeersChanged);
         }
     }

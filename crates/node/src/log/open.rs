@@ -21,7 +21,8 @@ impl Open {
         let mut consensus = Consensus::boot(config, now, context.rng.draw(), boot.found);
         consensus.set_wall_clock(context.now(), context.machine.clock.wall_clock());
         context.follow_members(&consensus);
-        for (peer, link) in context.roster.peers().iter().filter_map(|peer| Some((peer, peers.link(peer)?))) {
+        for (peer, link) in context.contacts.peers().iter().filter_map(|peer| Some((peer, peers.link(peer)?)))
+        {
             consensus.handle_link(now, peer, link);
         }
         Open {

@@ -117,7 +117,7 @@ impl Context {
             // A lone voter may have been moved to another address.
             let others = storage.remembered_voters().iter().filter(|it| it.0 != *name && it.1 != *address);
             initial_cluster.extend(others.cloned());
-            self.roster.note_names(initial_cluster);
+            self.contacts.note_names(initial_cluster);
         }
     }
 }

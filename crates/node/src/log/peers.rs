@@ -51,7 +51,7 @@ impl Replica {
     /// For a leader: when a member that serves clients may last have been cut off, or have stopped.
     pub fn missed_a_member_at(&self) -> Time {
         let (now, patience) = (self.now(), self.context.config.election_timeout);
-        let members = self.context.roster.configuration().into_iter().flat_map(|it| it.members());
+        let members = self.context.contacts.configuration().into_iter().flat_map(|it| it.members());
         let mut others = members.filter(|it| it.directory.is_some() && it.member() != self.me());
         if others.any(|it| self.peers.replied_at[it.member()] + patience <= now) {
             now
@@ -62,7 +62,7 @@ impl Replica {
 
     /// For a leader, how long it is since it had heard from a majority of the voters. Zero if no leader is known.
     pub(super) fn leader_silence(&self) -> Duration {
-        let (now, me, voters) = (self.now(), self.me(), self.context.roster.voters());
+        let (now, me, voters) = (self.now(), self.me(), self.context.contacts.voters());
         let heard_at = match self.leader() {
             None => now,
             Some((leader, _)) if leader != me => self.peers.heard_at[leader],

@@ -1,7 +1,7 @@
 //! Puts the replica into words: its part of `/status`, and a line in the operator's log for each decision.
 
 use super::words::{LEARNING, report_loss, unmounted, waiting, with_next_step, words};
-use super::{Caller, Context, Life, Open, Replica, Roster};
+use super::{Caller, Contacts, Context, Life, Open, Replica};
 use crate::api::Level;
 use crate::config::Config;
 use crate::status::{
@@ -23,17 +23,17 @@ impl Replica {
             cluster_id: self.context.cluster.unwrap_or(0),
             term: self.context.term.0,
             leader_silence: self.leader().map(|_| self.leader_silence()),
-            has_lone_voter: self.context.roster.voters().len() == 1,
+            has_lone_voter: self.context.contacts.voters().len() == 1,
             is_guarded: self.is_guarded(),
             ..Headline::default()
         }
     }
 
     pub fn status(&self) -> Status {
-        let Context { config, roster, counters, term, .. } = &self.context;
+        let Context { config, contacts, counters, term, .. } = &self.context;
         let mut status = Status {
             name: config.name.clone(),
-            members: describe_members(config, roster, self.consensus()),
+            members: describe_members(config, contacts, self.consensus()),
             keepers: self.keepers(),
             address: config.address.clone(),
             rack: config.rack.clone(),
@@ -72,9 +72,9 @@ impl Replica {
                 status.detail = format!("the disk cannot be used ({error}); the node keeps trying it");
                 status.damage.push(Damage::Disk { error: error.into() });
             }
-            Life::Blank(blank) => match blank.waiting_for(roster.peers()) {
+            Life::Blank(blank) => match blank.waiting_for(contacts.peers()) {
                 Some(silent) => {
-                    (status.state, status.waiting_for) = (State::Waiting, roster.names(silent));
+                    (status.state, status.waiting_for) = (State::Waiting, contacts.names(silent));
                     status.detail =
                         "the disk is empty; it waits for its peers to agree on which cluster this is".into();
                 }
@@ -103,16 +103,16 @@ impl Replica {
             supported_versions: self.consensus().and_then(|consensus| consensus.versions_of(info.member())),
             ..info.into()
         };
-        self.context.roster.configuration().iter().flat_map(|it| it.keepers()).map(describe).collect()
+        self.context.contacts.configuration().iter().flat_map(|it| it.keepers()).map(describe).collect()
     }
 }
 
 pub fn describe_members(
     config: &Config,
-    roster: &Roster,
+    contacts: &Contacts,
     consensus: Option<&Consensus>,
 ) -> Vec<MemberStatus> {
-    let Some(configuration) = roster.configuration() else {
+    let Some(configuration) = contacts.configuration() else {
         let seed = |(name, address)| MemberStatus { name, address, ..MemberStatus::default() };
         return config.initial_cluster.iter().cloned().map(seed).collect();
     };
@@ -160,14 +160,14 @@ fn expected_address(status: &Status) -> Option<String> {
 
 impl Open {
     fn describe(&self, context: &Context, status: &mut Status) {
-        let (consensus, log, roster) = (&self.consensus, self.consensus.log(), &context.roster);
+        let (consensus, log, contacts) = (&self.consensus, self.consensus.log(), &context.contacts);
         status.role = match consensus.role() {
             RoleName::Follower => Role::Follower,
             RoleName::Candidate => Role::Candidate,
             RoleName::Leader => Role::Leader,
         };
         status.cluster_id = self.storage.cluster().public();
-        status.leader = consensus.leader().map(|(leader, _)| roster.name(leader));
+        status.leader = consensus.leader().map(|(leader, _)| contacts.name(leader));
         status.takes_writes = consensus.takes_writes() && !consensus.is_full();
         status.slow_writes = consensus.exposure().map(|exposure| SlowWrites {
             delay_ms: context.config.fsync_window.as_millis() as u64,
@@ -184,19 +184,19 @@ impl Open {
             Step::Finish => None,
         };
         status.counts = consensus.counts();
-        status.removed = consensus.was_removed(roster.me());
+        status.removed = consensus.was_removed(contacts.me());
         let records = consensus.records();
         let describe = |it: &caulk_consensus::Roster| crate::RosterStatus {
-            away: roster.names(it.away),
-            trio: roster.names(it.trio.unwrap_or_default()),
-            keepers: roster.names(it.keepers.keepers()),
+            away: contacts.names(it.away),
+            trio: contacts.names(it.trio.unwrap_or_default()),
+            keepers: contacts.names(it.keepers.keepers()),
         };
         status.on_keepers = records.is_on_keepers();
         status.rosters = records.rosters().iter().map(describe).collect();
         status.roster_floor = (records.floor().term.0, records.floor().index.0);
-        status.away = records.away().iter().next().map(|member| roster.name(member));
+        status.away = records.away().iter().next().map(|member| contacts.name(member));
         status.proven = consensus.is_proven();
-        status.permits = consensus.undeniable_trios().into_iter().map(|trio| roster.names(trio)).collect();
+        status.permits = consensus.undeniable_trios().into_iter().map(|trio| contacts.names(trio)).collect();
         status.disk_full = self.is_disk_full(context);
         (status.first_index, status.last_index) = (log.trim().index.0 + 1, log.end().index.0);
         status.commit_index = log.commit().index.0;
@@ -220,8 +220,8 @@ impl Open {
             }
             Condition::Serving if status.leader.is_some() => (State::Serving, "in service".into()),
             Condition::Serving => {
-                let absent = roster.voters().without(roster.me()).except(consensus.reachable());
-                status.waiting_for = roster.names(absent);
+                let absent = contacts.voters().without(contacts.me()).except(consensus.reachable());
+                status.waiting_for = contacts.names(absent);
                 (State::Serving, "healthy, but it hears no leader".into())
             }
             Condition::Repairing if status.damage.is_empty() => {
@@ -234,15 +234,15 @@ impl Open {
                 (State::Recovering, LEARNING.into())
             }
             Condition::Waiting(silent) => {
-                status.waiting_for = roster.names(silent);
-                (State::Waiting, waiting(roster, silent))
+                status.waiting_for = contacts.names(silent);
+                (State::Waiting, waiting(contacts, silent))
             }
             Condition::Unmounted(voters) => {
-                status.waiting_for = roster.names(voters);
-                (State::Waiting, unmounted(roster, voters))
+                status.waiting_for = contacts.names(voters);
+                (State::Waiting, unmounted(contacts, voters))
             }
             Condition::Lost(loss) => {
-                let loss = report_loss(roster, &loss);
+                let loss = report_loss(contacts, &loss);
                 let detail = with_next_step(&loss);
                 status.loss = Some(loss);
                 (State::Lost, detail)
@@ -332,7 +332,7 @@ impl Context {
             }
             _ => {}
         }
-        if let Some((level, text)) = words(&self.roster, event) {
+        if let Some((level, text)) = words(&self.contacts, event) {
             self.notice(level, text);
         }
     }

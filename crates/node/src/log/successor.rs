@@ -24,7 +24,7 @@ impl ForeignPeers {
 impl Replica {
     pub fn handle_foreign_peer(&mut self, peer: Member, cluster: u64) {
         let (Life::Open(open), Some(foreign)) = (&self.life, &mut self.foreign_peers) else { return };
-        let peers = self.context.roster.peers();
+        let peers = self.context.contacts.peers();
         if !peers.contains(peer) || self.context.cluster == Some(cluster) {
             return;
         }

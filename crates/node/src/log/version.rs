@@ -35,7 +35,7 @@ impl Replica {
             (_, Some(cluster)) => self.is_of(cluster) && stamp.version > self.version(),
         };
         if is_news {
-            let source = format!("the cluster, according to {},", self.context.roster.name(from));
+            let source = format!("the cluster, according to {},", self.context.contacts.name(from));
             self.learn_version(&source, stamp.version);
         }
         is_supported

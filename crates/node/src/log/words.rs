@@ -1,6 +1,6 @@
 //! The sentences in which the operator's log and `/status` tell of consensus's decisions.
 
-use super::roster::Roster;
+use super::contacts::Contacts;
 use crate::api::Level;
 use crate::status::{self, Loss};
 use caulk_consensus::{self as consensus, Configuration, Event, Grounds, LossCause, Members, Step};
@@ -9,9 +9,9 @@ pub const LEARNING: &str =
     "follows as a learner: it is no voter, or the cluster has yet to admit its directory";
 
 /// `None` if the event is not worth a line.
-pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
+pub fn words(contacts: &Contacts, event: Event) -> Option<(Level, String)> {
     use Level::{Error, Info, Warning};
-    let list = |members| roster.list(members);
+    let list = |members| contacts.list(members);
     Some(match event {
         Event::Booted { proven: true, why } => (Info, format!("starts proven: {why}")),
         Event::Booted { proven: false, why } => {
@@ -19,7 +19,7 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
         }
         Event::Campaigns(term) => (Info, format!("campaigns for term {}", term.0)),
         Event::Voted { term, candidate } => {
-            (Info, format!("votes for {} in term {}", roster.name(candidate), term.0))
+            (Info, format!("votes for {} in term {}", contacts.name(candidate), term.0))
         }
         Event::Elected { term, voters } => {
             (Info, format!("leads in term {}, elected by {}", term.0, list(voters)))
@@ -28,10 +28,10 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
             (Info, format!("leads in term {} again, now that {} are there", term.0, list(voters)))
         }
         Event::Follows { term, leader } => {
-            (Info, format!("follows {} in term {}", roster.name(leader), term.0))
+            (Info, format!("follows {} in term {}", contacts.name(leader), term.0))
         }
         Event::LeavesRack { to } => {
-            (Info, format!("passes the leadership to {}: its own rack holds a majority", roster.name(to)))
+            (Info, format!("passes the leadership to {}: its own rack holds a majority", contacts.name(to)))
         }
         Event::SteppedDown { why } => (Info, format!("steps down: {why}")),
         Event::TrioChanged(Some(trio)) => (Warning, format!("only {} keep up: they go on alone", list(trio))),
@@ -44,13 +44,13 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
         }
         Event::Repaired => (Info, "repaired: no known damage is left".into()),
         Event::Surveying => (Warning, "no peer in reach has what this node lacks: surveying".into()),
-        Event::Waiting(silent) => (Warning, waiting(roster, silent)),
-        Event::Unmounted(voters) => (Warning, unmounted(roster, voters)),
+        Event::Waiting(silent) => (Warning, waiting(contacts, silent)),
+        Event::Unmounted(voters) => (Warning, unmounted(contacts, voters)),
         Event::OldImage { known_to } => (
             Warning,
             format!(
                 "this disk has gone back by more than --fsync-window, as {} can tell: it is an old image, or the window is too short. It vouches for nothing until it has recovered",
-                roster.list(Members::default().with(known_to))
+                contacts.list(Members::default().with(known_to))
             ),
         ),
         // No leader wrote the place where a restored log begins.
@@ -64,7 +64,7 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
                 after.index.0
             ),
         ),
-        Event::Lost(loss) => (Error, with_next_step(&report_loss(roster, &loss))),
+        Event::Lost(loss) => (Error, with_next_step(&report_loss(contacts, &loss))),
         Event::Decided { target, grounds } => {
             let evidence = match grounds {
                 Grounds::Witnesses(witnesses) => {
@@ -94,7 +94,7 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
         ),
         Event::SlowsWrites(member) => (
             Warning,
-            format!("slows writes: the log is trimmed faster than {} can fetch it", roster.name(member)),
+            format!("slows writes: the log is trimmed faster than {} can fetch it", contacts.name(member)),
         ),
         Event::Transferring(at) => (Info, format!("fetching checkpoint {}", at.index.0)),
         Event::ServesWithoutState => (
@@ -102,21 +102,21 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
             "votes before it has fetched the state, since there is no leader and nothing is damaged".into(),
         ),
         Event::PeersChanged => return None,
-        Event::Configured(configuration) => (Info, describe(roster, &configuration)),
-        Event::Suspects(leader) => (Info, format!("suspects that {} has failed", roster.name(leader))),
+        Event::Configured(configuration) => (Info, describe(contacts, &configuration)),
+        Event::Suspects(leader) => (Info, format!("suspects that {} has failed", contacts.name(leader))),
         Event::MakesWay { to, delay } => (
             Warning,
             format!(
                 "makes way for {}: this node is short of CPU or its disk is slow, and messages wait {} ms for it",
-                roster.name(to),
+                contacts.name(to),
                 delay.as_millis()
             ),
         ),
         Event::Away(member) => (
             Warning,
-            format!("records that {} is away, and no longer counts together with it", roster.name(member)),
+            format!("records that {} is away, and no longer counts together with it", contacts.name(member)),
         ),
-        Event::Back(member) => (Info, format!("records that {} is back", roster.name(member))),
+        Event::Back(member) => (Info, format!("records that {} is back", contacts.name(member))),
         Event::Learning => (Info, LEARNING.into()),
         Event::EnteredEra { kept } => (
             Warning,
@@ -134,12 +134,12 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
     })
 }
 
-fn describe(roster: &Roster, configuration: &Configuration) -> String {
+fn describe(contacts: &Contacts, configuration: &Configuration) -> String {
     let (voters, others) = (configuration.voters(), configuration.other_voters());
-    let mut text = format!("the voters are {}", roster.list(voters));
+    let mut text = format!("the voters are {}", contacts.list(voters));
     match configuration.step() {
-        Step::Announce => text += &format!(", and are to become {}", roster.list(others)),
-        Step::Switch => text += &format!(", and were {}", roster.list(others)),
+        Step::Announce => text += &format!(", and are to become {}", contacts.list(others)),
+        Step::Switch => text += &format!(", and were {}", contacts.list(others)),
         Step::Finish => {}
     }
     let vacant = voters.filter(|voter| configuration.get(voter).is_some_and(|info| info.directory.is_none()));
@@ -147,7 +147,7 @@ fn describe(roster: &Roster, configuration: &Configuration) -> String {
         [("the learners are", configuration.learners()), ("no directory counts for", vacant)]
     {
         if !members.is_empty() {
-            text += &format!("; {words} {}", roster.list(members));
+            text += &format!("; {words} {}", contacts.list(members));
         }
     }
     text
@@ -157,23 +157,23 @@ fn entries(first: u64, last: u64) -> String {
     if first == last { format!("entry {first} is") } else { format!("entries {first} to {last} are") }
 }
 
-pub fn waiting(roster: &Roster, silent: Members) -> String {
+pub fn waiting(contacts: &Contacts, silent: Members) -> String {
     // A node is never silent to itself, so all have answered, and these may yet find more.
-    if silent.contains(roster.me()) {
-        return format!("waiting for {} to finish searching and repairing", roster.list(silent));
+    if silent.contains(contacts.me()) {
+        return format!("waiting for {} to finish searching and repairing", contacts.list(silent));
     }
-    format!("waiting for {}, who may hold writes that no one in reach can vouch for", roster.list(silent))
+    format!("waiting for {}, who may hold writes that no one in reach can vouch for", contacts.list(silent))
 }
 
-pub fn unmounted(roster: &Roster, voters: Members) -> String {
+pub fn unmounted(contacts: &Contacts, voters: Members) -> String {
     format!(
         "waiting for the disks on record for {}, which may hold the only copy of a write; mount them, or see `caulk \
          recover` if they are gone or their files were put back from a copy",
-        roster.list(voters)
+        contacts.list(voters)
     )
 }
 
-pub fn report_loss(roster: &Roster, loss: &consensus::Loss) -> Loss {
+pub fn report_loss(contacts: &Contacts, loss: &consensus::Loss) -> Loss {
     let (first, last) = (loss.first.0, loss.last.map(|last| last.0));
     let no_copy = |evidence: String| {
         let which = last.map_or(format!("entry {first}, and any after it, is"), |last| entries(first, last));
@@ -184,8 +184,8 @@ pub fn report_loss(roster: &Roster, loss: &consensus::Loss) -> Loss {
         )
     };
     let (cause, reason) = match loss.cause {
-        LossCause::Written(who) => no_copy(format!("{} finished writing further", roster.list(who))),
-        LossCause::MayBeAcked(who) => no_copy(format!("{} may have acknowledged more", roster.list(who))),
+        LossCause::Written(who) => no_copy(format!("{} finished writing further", contacts.list(who))),
+        LossCause::MayBeAcked(who) => no_copy(format!("{} may have acknowledged more", contacts.list(who))),
         LossCause::Checkpoints => {
             no_copy("they are trimmed, and no checkpoint can be pieced together".into())
         }
@@ -193,7 +193,7 @@ pub fn report_loss(roster: &Roster, loss: &consensus::Loss) -> Loss {
             status::LossCause::OtherDirectories,
             format!(
                 "{} run on other directories than the ones on record, and the rest are no majority",
-                roster.list(who)
+                contacts.list(who)
             ),
         ),
         LossCause::Diverged if !loss.certain => (
@@ -212,7 +212,7 @@ pub fn report_loss(roster: &Roster, loss: &consensus::Loss) -> Loss {
             status::LossCause::KeepersRestarted,
             format!(
                 "entry {first}, and any after it, is perhaps lost: {} lost power, and their keepers have restarted too, so nobody can say whether they had acknowledged more",
-                roster.list(who)
+                contacts.list(who)
             ),
         ),
         LossCause::Fenced => (status::LossCause::ForcedRecovery, "halted by `caulk recover`".into()),

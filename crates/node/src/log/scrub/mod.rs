@@ -168,7 +168,7 @@ impl Open {
         }
         // The whole cluster waits for a leader that has yet to load its state. But if the disk is damaged, the loading
         // waits for the scrubber: by itself it would stop at each damaged entry in turn.
-        let leads = self.consensus.leader().is_some_and(|(leader, _)| leader == context.roster.me());
+        let leads = self.consensus.leader().is_some_and(|(leader, _)| leader == context.contacts.me());
         if !context.loaded.holds_whole_state()
             && !pacing.has_met_damage()
             && (leads || now < pacing.calm_since() + WAIT_FOR_STATE)

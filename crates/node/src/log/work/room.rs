@@ -207,8 +207,8 @@ impl Open {
     pub(super) fn on_measured(&mut self, context: &mut Context, asker: Member, bytes: Option<u64>) {
         self.room.is_measuring = false;
         match bytes {
-            Some(bytes) if asker == context.roster.me() => context.capacities.on_answer(asker, bytes),
-            Some(bytes) if context.roster.is_peer(asker) => context.send(asker, Packet::Capacity(bytes)),
+            Some(bytes) if asker == context.contacts.me() => context.capacities.on_answer(asker, bytes),
+            Some(bytes) if context.contacts.is_peer(asker) => context.send(asker, Packet::Capacity(bytes)),
             _ => {}
         }
     }

@@ -141,7 +141,7 @@ impl Open {
         let held = self.consensus.log().checkpoints().iter().find(|held| held.at == at);
         if first > 0 && held.and_then(Checkpoint::lacking).is_some_and(|lacking| !lacking.lacks_manifest()) {
             let stored = self.storage.checkpoints().store(at, first, &bytes, &[], &mut |_| {});
-            self.consensus.handle_stored(context.now(), context.roster.me(), at, stored.ok());
+            self.consensus.handle_stored(context.now(), context.contacts.me(), at, stored.ok());
         }
     }
 }

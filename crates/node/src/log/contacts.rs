@@ -7,7 +7,7 @@ use crate::config::Config;
 use caulk_consensus::{Configuration, MAX_PEERS, Member, Members, Time};
 use std::sync::Arc;
 
-pub struct Roster {
+pub struct Contacts {
     me: Member,
     /// Without this node, in the order of the members.
     peers: Vec<(Member, String)>,
@@ -22,8 +22,8 @@ pub struct Roster {
     known_names: Vec<(Member, String)>,
 }
 
-impl Roster {
-    pub fn new(config: &Config) -> Roster {
+impl Contacts {
+    pub fn new(config: &Config) -> Contacts {
         let mut peers = Vec::from_iter(config.seeds().map(|address| (Member::at(address), address.clone())));
         peers.retain(|(member, _)| *member != config.me());
         peers.sort();
@@ -31,7 +31,7 @@ impl Roster {
         peers.truncate(MAX_PEERS - 1);
         let known_names =
             config.initial_cluster.iter().map(|(name, at)| (Member::at(at), name.clone())).collect();
-        Roster {
+        Contacts {
             me: config.me(),
             peers,
             departing: Vec::new(),
@@ -149,8 +149,8 @@ impl Roster {
 #[test]
 fn a_caller_that_is_of_another_cluster_than_the_one_joined_is_dropped_at_once() {
     let seeds = ["a", "b"].map(|name| (name.to_owned(), name.to_owned()));
-    let mut roster = Roster::new(&Config::new("a".into(), "a".into(), seeds.into()));
-    assert!(roster.add_peer(Member::at("caller"), "caller"));
-    roster.set_peers(&[], Time::MAX);
-    assert_eq!(roster.addresses(), [(Member::at("b"), "b".into())]);
+    let mut contacts = Contacts::new(&Config::new("a".into(), "a".into(), seeds.into()));
+    assert!(contacts.add_peer(Member::at("caller"), "caller"));
+    contacts.set_peers(&[], Time::MAX);
+    assert_eq!(contacts.addresses(), [(Member::at("b"), "b".into())]);
 }
