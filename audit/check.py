@@ -308,7 +308,7 @@ def check_nodes(record, judge):
         if sample.damaged:
             # A disk that fails does not add to the count, so a node may have been whole between damaged files and a failed disk.
             same = before and before.damaged & sample.damaged and (before.run, before.found) == (sample.run, sample.found)
-            judge("P4", sample.role == "follower" and not (same and sample.votes > before.votes), sample.time,
+            judge("P4", sample.role in ("follower", "keeper") and not (same and sample.votes > before.votes), sample.time,
                   f"n{sample.node + 1} reports damage, and leads, campaigns or votes")
     for promises, began, ended, nodes, serve in record["windows"]:
         for op in record["ops"]:

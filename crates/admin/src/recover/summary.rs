@@ -42,6 +42,9 @@ pub struct Summary {
     pub absent: Vec<String>,
     /// The learners that did not.
     pub absent_learners: Vec<String>,
+    /// The keepers with whom a majority may have committed more, unless one has run ever since and answers the voters.
+    #[serde(default)]
+    pub keepers_relied_on: Vec<String>,
     /// The voters that answered from another address or directory than the one on record.
     pub moved: Vec<String>,
     /// The nodes that answered, and will not vote.
@@ -83,6 +86,7 @@ impl Summary {
             open_ended: sorted(&recovery.open_ended),
             absent: sorted(&recovery.absent),
             absent_learners: sorted(&recovery.absent_learners),
+            keepers_relied_on: sorted(&recovery.keepers_relied_on),
             moved: sorted(&recovery.moved),
             strangers: sorted(&recovery.strangers),
             members: sorted(&Vec::from_iter(members)),
@@ -103,7 +107,7 @@ impl Summary {
         self.gives_up_writes()
             || self.members_may_be_outdated
             || !self.unreadable.is_empty()
-            || [&self.open_ended, &self.absent, &self.absent_learners].iter().any(|names| !names.is_empty())
+            || [&self.open_ended, &self.absent, &self.absent_learners, &self.keepers_relied_on].iter().any(|names| !names.is_empty())
     }
 
     /// Of all but the revision, which follows the clock.

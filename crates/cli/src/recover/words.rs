@@ -158,6 +158,11 @@ fn describe(plan: &Summary) -> String {
         let (who, text) = (list(&plan.absent_learners), "Start each learner, and give its endpoint too.");
         say("Maybe lost", format!("Later writes that only {who} may hold. {text}"));
     }
+    if !plan.keepers_relied_on.is_empty() {
+        let who = plan.keepers_relied_on.join(" or ");
+        let text = "has been running all along. Start any keeper that is down before you go on: it may hold them.";
+        say("Maybe lost", format!("Later writes that were acknowledged with the keepers' help, unless {who} {text}"));
+    }
     if plan.may_turn_auth_off {
         let text = "Authentication has been on, and may be off afterwards. Anybody could then read and write every key.";
         say("Maybe open", text.into());

@@ -226,7 +226,7 @@ impl fmt::Display for Advice {
             Advice::FinishRestore => {
                 write!(
                     f,
-                    "Restore and start every member, and stop the old cluster. Each says what it waits for. To do \
+                    "Restore and start every member, and stop the old cluster and its keepers. Each says what it waits for. To do \
                      without a member, empty the others and restore them with an --initial-cluster that lacks it."
                 )
             }

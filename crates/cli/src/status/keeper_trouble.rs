@@ -53,7 +53,7 @@ impl KeeperTrouble {
                 format!("is not on the cluster's record. Stop it, or run `caulk keeper add {name} --peer-urls {address}`.")
             }
             KeeperTrouble::OtherCluster => {
-                "is of another cluster. If this one was restored, start the keeper on an empty directory, and add it again.".into()
+                "is of another cluster than the voters. If they were restored, start the keeper on an empty directory, and add it again.".into()
             }
             KeeperTrouble::Needless { flag } => format!("never counts under {flag}. Run `caulk keeper remove {name}`."),
             KeeperTrouble::NoFlag => "was started without --keeper. Start it with that, on an empty directory.".into(),

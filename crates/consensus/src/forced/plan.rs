@@ -36,6 +36,9 @@ pub struct RecoveryPlan {
     pub absent: Vec<String>,
     /// The learners whose directories did not answer. One may have the last copy of a commit, which is given up too.
     pub absent_learners: Vec<String>,
+    /// The keepers, if a majority of the voters is unproven. It may have dropped commits that it made with them, and only a keeper
+    /// that has run ever since is sure to have those.
+    pub keepers_relied_on: Vec<String>,
     /// The voters that answered from another address or another directory than the one on record.
     pub moved: Vec<String>,
     /// The nodes that answered, and are no voters. If the voters alone would keep less, these become learners.
@@ -153,7 +156,10 @@ pub fn plan_recovery(
     // One that must be pieced together never counts as aged, but its chunks are older than the fences.
     let may_forget_fence = all().any(|report| report.may_forget_fence);
     let will_age = copies().any(|copy| copy.lacking().is_none()) || may_forget_fence;
+    let unproven = present.len() - all().filter(|report| report.answer.is_proven()).count();
+    let keepers = call.configuration.keepers().iter().filter(|_| unproven + call.absent.len() >= call.needed);
     RecoveryPlan {
+        keepers_relied_on: keepers.map(|info| info.name.clone()).collect(),
         discarded_to,
         supplanted: commits_supplanted_by(&chain, all()),
         branches: ends,

@@ -204,3 +204,15 @@ fn keepers_follow_the_voters_through_their_replacement() -> Result<()> {
         || put().filter(|_| cluster.leader().is_some_and(|i| cluster[i].status().is_ok_and(is_quick)));
     poll(PROMISED_RECOVERY, quick_write).map(drop).with_context(|| cluster.describe())
 }
+
+#[test]
+fn recover_admits_that_writes_may_be_gone_when_the_keepers_lost_power_too() -> Result<()> {
+    let mut cluster = Cluster::found(&options(&["a", "b", "c"], &["d", "e"]))?;
+    cluster.power_loss(&cluster.everyone())?;
+    cluster.start(&cluster.all())?;
+    let waits = |status: &caulk_node::Status| status.waiting_for == ["k1", "k2"];
+    cluster.wait_for(&cluster.all(), "a wait for the keepers", PROMISED_RECOVERY, waits)?;
+    let recover = format!("recover {}", endpoints(&cluster));
+    comes_to_say(&recover, |it| it.contains("Maybe lost") && it.contains("k1 or k2"))?;
+    comes_to_say(&format!("{recover} --json"), |it| it.contains(r#""may_give_up_writes":true"#))
+}
