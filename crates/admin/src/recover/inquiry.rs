@@ -119,7 +119,7 @@ impl<'a, D: Driver> Inquiry<'a, D> {
                 Err(error) => silences.push(error),
             }
         }
-        if replies.is_empty() && silences.is_empty() {
+        if replies.is_empty() && silences.is_empty() && !endpoints.is_empty() {
             bail!(Reason::TooFew.because("only keepers answer; give the voters' endpoints".to_owned()));
         }
         if let ([], [first, ..]) = (&replies[..], &silences[..]) {

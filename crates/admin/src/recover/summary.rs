@@ -107,7 +107,9 @@ impl Summary {
         self.gives_up_writes()
             || self.members_may_be_outdated
             || !self.unreadable.is_empty()
-            || [&self.open_ended, &self.absent, &self.absent_learners, &self.keepers_relied_on].iter().any(|names| !names.is_empty())
+            || [&self.open_ended, &self.absent, &self.absent_learners, &self.keepers_relied_on]
+                .iter()
+                .any(|names| !names.is_empty())
     }
 
     /// Of all but the revision, which follows the clock.

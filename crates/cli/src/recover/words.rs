@@ -160,8 +160,12 @@ fn describe(plan: &Summary) -> String {
     }
     if !plan.keepers_relied_on.is_empty() {
         let who = plan.keepers_relied_on.join(" or ");
-        let text = "has been running all along. Start any keeper that is down before you go on: it may hold them.";
-        say("Maybe lost", format!("Later writes that were acknowledged with the keepers' help, unless {who} {text}"));
+        let text =
+            "has been running all along. Start any keeper that is down before you go on: it may hold them.";
+        say(
+            "Maybe lost",
+            format!("Later writes that were acknowledged with the keepers' help, unless {who} {text}"),
+        );
     }
     if plan.may_turn_auth_off {
         let text = "Authentication has been on, and may be off afterwards. Anybody could then read and write every key.";

@@ -46,9 +46,7 @@ pub fn warnings(guide: &Status, answers: &[Answer]) -> Vec<Warning> {
 pub fn own_trouble(own: &Status, guide: &Status) -> Option<KeeperTrouble> {
     match () {
         () if own.role != Role::Keeper => Some(KeeperTrouble::NoFlag),
-        () if ![0, guide.cluster_id].contains(&own.cluster_id) => {
-            Some(KeeperTrouble::OtherCluster)
-        }
+        () if ![0, guide.cluster_id].contains(&own.cluster_id) => Some(KeeperTrouble::OtherCluster),
         () => (own.disk_full || !own.damage.is_empty()).then_some(KeeperTrouble::Disk),
     }
 }
