@@ -417,7 +417,7 @@ pub enum LossCause {
     OtherDirectories,
     /// `caulk recover` has halted the cluster, and has not finished.
     ForcedRecovery,
-    /// A majority of the voters lost power, and every keeper that they relied on has restarted too. So nobody can say whether they
+    /// A majority of the voters lost power, and no keeper that they relied on is known to have run ever since. So nobody can say whether they
     /// had acknowledged more.
     KeepersRestarted,
 }

@@ -29,11 +29,12 @@ pub fn missed(configuration: &Configuration, answers: &Answers) -> Members {
 
 /// The majorities that may have committed something beyond a chain with keepers, and may all have dropped it.
 pub struct KeptMajorities<'a> {
-    rules: Rules,
     configuration: &'a Configuration,
     end: EntryId,
     answers: &'a Answers,
     majorities: Vec<Members>,
+    /// Strict recovery lets no records stand in for a disk. Once all have answered it has no more to go by than any other.
+    awaits_all: bool,
 }
 
 impl<'a> KeptMajorities<'a> {
@@ -44,7 +45,7 @@ impl<'a> KeptMajorities<'a> {
         end: EntryId,
         answers: &'a Answers,
     ) -> Self {
-        let none = KeptMajorities { rules, configuration, end, answers, majorities: Vec::new() };
+        let none = KeptMajorities { configuration, end, answers, majorities: Vec::new(), awaits_all: false };
         if configuration.keepers().is_empty() || !rules.may_drop_what_was_kept() {
             return none;
         }
@@ -52,8 +53,13 @@ impl<'a> KeptMajorities<'a> {
         let among = |voters: Members| Voters::among(configuration, voters).majorities(voters.except(proven));
         let is_denied =
             |majority| none.on_record(majority, |runs| runs.iter().any(|it| vouches(it, end, answers)));
-        let all = configuration.voter_sets().into_iter().flat_map(among);
-        KeptMajorities { majorities: all.filter(|&majority| !is_denied(majority)).collect(), ..none }
+        let mut all = configuration.voter_sets().into_iter().flat_map(among).peekable();
+        let awaits_all = rules.is_strict() && all.peek().is_some();
+        KeptMajorities {
+            majorities: all.filter(|&majority| !is_denied(majority)).collect(),
+            awaits_all,
+            ..none
+        }
     }
 
     pub fn any(&self) -> Option<Members> {
@@ -78,14 +84,14 @@ impl<'a> KeptMajorities<'a> {
             let heard = |runs: Runs| runs.keepers().filter(|keeper| self.answers[keeper].is_some());
             self.on_record(majority, |runs| majority.union(heard(runs)).outlast_any_three())
         };
-        let are_heard = self.majorities.iter().all(is_heard);
+        let are_heard = !self.awaits_all && self.majorities.iter().all(is_heard);
         self.configuration.keeper_set().filter(|keeper| !are_heard && self.answers[keeper].is_none())
     }
 
     /// Whether one of `majority` has records by which it can have acted only with keepers that pass `test`.
     fn on_record(&self, majority: Members, test: impl Fn(Runs) -> bool + Copy) -> bool {
         let showing = self.those(|it| it.records.confine_keepers(majority, self.end.term_index(), test));
-        !self.rules.is_strict() && majority.iter().any(|voter| showing.contains(voter))
+        majority.iter().any(|voter| showing.contains(voter))
     }
 
     fn those(&self, test: impl Fn(&Answer) -> bool) -> Members {

@@ -206,6 +206,16 @@ fn a_majority_that_lost_power_with_its_keepers_may_have_dropped_a_commit() {
 }
 
 #[test]
+fn strict_recovery_waits_for_every_keeper_and_then_needs_only_one_that_survived() {
+    let survey = Survey::with(Records { is_on_keepers: true, ..of(both()) });
+    let survey = Survey { config: Config { strict_recovery: true, ..config() }, ..survey };
+    assert_eq!(survey.verdict(one_returns(), [tail(FIRST, 2), tail(FIRST, 2)]), waiting(&[4, 5]));
+    assert_eq!(survey.verdict(three_return(), [tail(FIRST, 2), None]), waiting(&[7]));
+    assert_eq!(survey.verdict(three_return(), [tail(FIRST, 2), tail(SECOND, 1)]), by_everyone(chain(2)));
+    assert_eq!(survey.verdict(three_return(), [tail(SECOND, 2), tail(SECOND, 1)]), perhaps_lost(&[1, 4, 5]));
+}
+
+#[test]
 fn the_last_three_to_recover_from_a_blackout_report_nothing() {
     let term = e(2).leader_id.term.leap();
     let answers = three_return().map(|it| if it.serving.is_some() { Answer { term, ..it } } else { it });

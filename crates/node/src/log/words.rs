@@ -211,7 +211,7 @@ pub fn report_loss(contacts: &Contacts, loss: &consensus::Loss) -> Loss {
         LossCause::Kept(who) => (
             status::LossCause::KeepersRestarted,
             format!(
-                "entry {first}, and any after it, is perhaps lost: {} lost power, and their keepers have restarted too, so nobody can say whether they had acknowledged more",
+                "entry {first}, and any after it, is perhaps lost: {} lost power, and no keeper is known to have run ever since, so nobody can say whether they had acknowledged more",
                 contacts.list(who)
             ),
         ),
