@@ -50,6 +50,8 @@ The last looks odd, and follows from refusing to guess: a blackout could always 
 - **One voter is called away, not both,** as with a trio. The other counts as soon as it is back.
 - **A silent keeper is struck off after about 1.2 s, not 3 s.** Until that has aged, a rack's outage may wait for it. If it was only slow, little is lost: a list that has it and then lacks it still commits with both.
   It is not struck off sooner, because the voters that fell silent with it must be known first. Otherwise a leader that is cut off with its rack would raise the floors beyond the survivors' logs.
+- **A keeper that keeps commits waiting stays out for 10 s, and only if the other is enough.** If each late answer had it named again, every write would wait for it. And with three voters, a hiccup
+  of 150 ms would cost W.
 - **A proven voter is as good as a witness in rows 3 and 4,** even if it is damaged. So crashes never wait for a keeper.
 - **Each voter's own runs must make four machines.** The model lets the quorum's runs add up, which nothing needs.
 - **A keeper's answer is weighed as a learner's.** So the best chain, row 4 and repair needed no code of their own.

@@ -5,7 +5,18 @@
 use super::Leader;
 use crate::context::Context;
 use crate::records::Conditions;
-use crate::{Member, Members, Run, Runs};
+use crate::{Member, Members, Run, Runs, Time};
+
+/// For how many election timeouts a keeper that has kept commits waiting must answer promptly, before they depend on it again.
+const LAGGARD_TIMEOUTS: u32 = 10;
+
+/// A spell in which the voters are too few to commit at once by themselves.
+#[derive(Clone, Copy)]
+pub struct Shortage {
+    since: Time,
+    /// The keeper that is left out, and until when.
+    laggard: Option<(Member, Time)>,
+}
 
 impl Leader {
     /// Whether any majority of the live voters could commit together with `keeper`, and have it vouch for them.
@@ -73,17 +84,29 @@ impl Leader {
         }
     }
 
-    /// A keeper for which commits are waiting, while another has gone on answering.
+    /// A keeper that has lately kept commits waiting, while the others went on answering, and are enough.
     fn find_laggard(&mut self, prompt: Members, cx: &Context) -> Option<Member> {
-        let is_short = cx.voters().wide_quorum_among(prompt, |voter| self.conditions_of(voter, cx)).is_none()
-            || cx.rules.exposure(cx.voters(), prompt).is_some();
-        self.short_since = self.short_since.or(Some(cx.now)).filter(|_| is_short);
-        let (short_since, named) = (self.short_since?, self.attendance.roster.keepers.keepers());
-        let stalls_at = |keeper| Some((self.feed.silent_since(keeper, cx)? + cx.suspicion_time(), keeper));
-        let (at, laggard) = named.iter().filter_map(stalls_at).min().filter(|&(at, _)| at <= cx.now)?;
-        let others = named.without(laggard);
-        self.feed.ask_again(others.filter(|other| self.feed.answers(other, cx)), cx);
-        others.iter().any(|other| cx.peers.heard_at(other) > Some(at.max(short_since))).then_some(laggard)
+        let (voters, named) = (cx.voters(), self.attendance.roster.keepers.keepers());
+        let is_short = voters.wide_quorum_among(prompt, |voter| self.conditions_of(voter, cx)).is_none()
+            || cx.rules.exposure(voters, prompt).is_some();
+        self.shortage = is_short.then(|| self.shortage.unwrap_or(Shortage { since: cx.now, laggard: None }));
+        let (shortage, feed) = (self.shortage.as_mut()?, &mut self.feed);
+        let stalls_at = |keeper| Some((feed.silent_since(keeper, cx)? + cx.suspicion_time(), keeper));
+        let watched = shortage.laggard.map_or(named, |(keeper, _)| Members::default().with(keeper));
+        let stall = watched.iter().filter_map(stalls_at).min().filter(|&(at, _)| at <= cx.now);
+        let answering = named.filter(|keeper| feed.answers(keeper, cx));
+        if let Some((at, keeper)) = stall {
+            let others = answering.without(keeper);
+            feed.ask_again(others.filter(|_| shortage.laggard.is_none()), cx);
+            if others.iter().any(|other| cx.peers.heard_at(other) > Some(at.max(shortage.since))) {
+                shortage.laggard = Some((keeper, cx.now + cx.config.election_timeout * LAGGARD_TIMEOUTS));
+            }
+        }
+        let stays_out = |&(keeper, until): &(Member, Time)| {
+            cx.now < until && voters.are_enough_keepers(answering.without(keeper))
+        };
+        shortage.laggard = shortage.laggard.filter(stays_out);
+        shortage.laggard.map(|(keeper, _)| keeper)
     }
 
     /// Until `voter` has replied in this round, it is taken to have the rosters of this node.

@@ -30,6 +30,7 @@ use brake::Brake;
 pub use brake::{Backlog, MOST_HELD_BYTES};
 use feed::Feed;
 use keeper_changes::Unnamed;
+use keepers::Shortage;
 pub use kept_term::KeptTerm;
 use placement::Placement;
 pub(super) use progress::Learner;
@@ -63,8 +64,7 @@ pub struct Leader {
     /// The one voter that is silent, and since when.
     absentee: Option<(Member, Time)>,
     rack_stalls: RackStalls,
-    /// Since when the voters have been too few to commit at once by themselves.
-    short_since: Option<Time>,
+    shortage: Option<Shortage>,
     /// The voters that some live voter has on record as away, as of the last heartbeat.
     shunned: Members,
     releases: Releases,
@@ -130,7 +130,7 @@ impl Leader {
             attendance: cx.first_attendance(trio, cx.voters().all().except(voters)),
             attendance_changes: 0,
             absentee: None,
-            short_since: None,
+            shortage: None,
             rack_stalls: RackStalls::default(),
             shunned: Members::default(),
             releases: Releases::default(),
