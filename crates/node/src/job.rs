@@ -42,7 +42,7 @@ pub trait Pace {
     /// disk busy with it. A job loses a few seconds that way, and more only as it moves more bytes.
     fn make_way(&mut self);
 
-    /// Once `flag` is set, the rest of the work has `priority`, even if it is waiting for its turn then.
+    /// Once `flag` is set, the rest of the work has `priority`, even if it is waiting for its turn then. Of several, the highest holds.
     fn raise_when(&mut self, _flag: Arc<AtomicBool>, _priority: Priority) {}
 
     /// For work that is optional: whether `bytes` could be moved before the claim runs out.

@@ -111,7 +111,7 @@ impl Budget {
         Claim {
             budget: self,
             priority,
-            raise: None,
+            raises: Vec::new(),
             give_up: None,
             working_since: Instant::now(),
             pauses_left: PAUSES_PER_JOB,
@@ -206,7 +206,7 @@ fn lock(file: &File, attempts: u32) -> bool {
 pub(crate) struct Claim<'a> {
     budget: &'a Budget,
     priority: Priority,
-    raise: Option<(Arc<AtomicBool>, Priority)>,
+    raises: Vec<(Arc<AtomicBool>, Priority)>,
     give_up: Option<Instant>,
     working_since: Instant,
     pauses_left: Duration,
@@ -215,8 +215,9 @@ pub(crate) struct Claim<'a> {
 impl Claim<'_> {
     /// The priority that it has yet to change to.
     fn raised(&self) -> Option<Priority> {
-        let (flag, priority) = self.raise.as_ref()?;
-        (*priority < self.priority && flag.load(Relaxed)).then_some(*priority)
+        let due =
+            self.raises.iter().filter(|(flag, priority)| *priority < self.priority && flag.load(Relaxed));
+        due.map(|&(_, priority)| priority).min()
     }
 
     fn pay(&mut self, bytes: u64, is_disk_roomy: bool) {
@@ -252,7 +253,7 @@ impl Pace for Claim<'_> {
     }
 
     fn raise_when(&mut self, flag: Arc<AtomicBool>, priority: Priority) {
-        self.raise = Some((flag, priority));
+        self.raises.push((flag, priority));
     }
 
     fn allows(&mut self, bytes: u64) -> bool {
@@ -325,6 +326,7 @@ mod tests {
         let budget = budget(&folder, 1000);
         let mut claim = budget.claim(Priority::Checkpoint);
         claim.raise_when(Arc::new(true.into()), Priority::Repair);
+        claim.raise_when(Arc::new(false.into()), Priority::Client);
         claim.spend(60_000);
         let repair = class_of(Priority::Repair).unwrap();
         let wait = budget.with_schedule(|schedule| schedule.wait(schedule.next_position(repair)));

@@ -147,9 +147,9 @@ impl Schedule {
     }
 
     /// For a loading on a disk that can do far more than the budget. It gets back what the clients have taken, and so has the whole
-    /// budget at most.
+    /// budget at most. More urgent work has that first, or a repair would be slower than the loading beside it.
     pub fn refund(&mut self, class: usize) {
-        self.refundable -= self.serve(class, self.refundable);
+        (0..=class).for_each(|class| self.refundable -= self.serve(class, self.refundable));
     }
 
     /// About how long until this position's turn, if nothing more urgent arrives. Zero means now.
@@ -247,6 +247,19 @@ mod tests {
     fn a_burst_of_the_clients_stops_a_loading_but_not_for_ever() {
         assert_eq!(loading_beside([110, 110, 110, 110, 110, 110]), [0, 0, 0, 0, 25, 25]);
         assert_eq!(loading_beside([110, 110, 110, 110, 110, 0, 0, 110])[7], 0, "it comes back");
+    }
+
+    /// H252.
+    #[test]
+    fn a_repair_has_a_refund_before_the_loading_that_earned_it() {
+        let mut schedule = Schedule::default();
+        let (loading, cost) = (REPAIR + 1, Duration::from_millis(200));
+        [REPAIR, loading].into_iter().for_each(|class| schedule.enqueue(class, cost));
+        schedule.charge_clients(cost);
+        schedule.advance(cost * 5 / 4);
+        assert!(schedule.backlog(REPAIR) > 0);
+        schedule.refund(loading);
+        assert!(schedule.backlog(REPAIR) == 0 && schedule.backlog(loading) > 0);
     }
 
     /// H100.

@@ -16,6 +16,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 const AWAITED: Priority = Priority::Quorum { lacking_bytes: 0 };
 /// A large state's checkpoint makes way for the log until that has grown by this part of the state.
 const STATE_PER_OLD_VERSIONS: u64 = 16;
+/// An overdue checkpoint spares a start this many times its own size of log. So writing it and reading it back is the lesser work.
+const LOG_PER_OVERDUE_BYTE: u64 = 8;
 
 /// Writes one checkpoint at a time.
 #[derive(Default)]
@@ -32,6 +34,8 @@ pub struct Checkpointer {
     state_bytes: u64,
     /// For the job to see: an election waits for this checkpoint, or for the next.
     is_awaited: Arc<AtomicBool>,
+    /// For the job to see: checkpoints have fallen behind the log, so that each start would replay more than the last.
+    is_overdue: Arc<AtomicBool>,
 }
 
 impl Checkpointer {
@@ -59,6 +63,7 @@ impl Open {
             self.checkpointer.is_urgent.store(self.is_checkpoint_urgent(at, context), Relaxed);
         }
         self.checkpointer.is_awaited.store(self.consensus.is_checkpoint_awaited(commit, bytes), Relaxed);
+        self.checkpointer.is_overdue.store(self.is_checkpoint_overdue(context), Relaxed);
         let Some((at, chunks)) = self.checkpointer.next.take_if(|_| self.checkpointer.writing.is_none())
         else {
             return;
@@ -74,13 +79,25 @@ impl Open {
         is_urgent.store(self.is_checkpoint_urgent(at, context), Relaxed);
         let (checkpoints, temporary) = (self.storage.checkpoints().clone(), self.storage.temporary_name());
         let is_awaited = self.checkpointer.is_awaited.clone();
-        let priority = if is_awaited.load(Relaxed) { AWAITED } else { self.checkpoint_priority() };
+        let raises =
+            [(is_awaited.clone(), AWAITED), (self.checkpointer.is_overdue.clone(), Priority::Repair)];
+        let raised = raises.iter().filter(|(flag, _)| flag.load(Relaxed)).map(|&(_, priority)| priority);
+        let priority = raised.fold(self.checkpoint_priority(), Priority::min);
         self.start_checkpoint_job(context, "checkpoint", priority, move |pace| {
-            pace.raise_when(is_awaited.clone(), AWAITED);
+            raises.into_iter().for_each(|(flag, priority)| pace.raise_when(flag, priority));
             let spend = &mut |bytes| pay(pace, bytes, is_urgent.load(Relaxed) || is_awaited.load(Relaxed));
             let written = checkpoints.write(at, &temporary, chunks, spend);
             Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
         });
+    }
+
+    /// Whether the newest that is asked for lies over two intervals past the last that is whole, and is worth hurrying.
+    fn is_checkpoint_overdue(&self, context: &Context) -> bool {
+        let Checkpointer { next, writing, state_bytes, .. } = &self.checkpointer;
+        let interval = context.config.longest_replay_bytes().max(context.config.trim_unit_bytes());
+        let most = (2 * interval).max(LOG_PER_OVERDUE_BYTE * state_bytes);
+        let newest = next.as_ref().map(|(at, _)| *at).or(*writing);
+        newest.zip(self.consensus.log().rebuild_from()).is_some_and(|(at, base)| at.end > base.end + most)
     }
 
     /// Whether something waits for the checkpoint `at`, or its snapshot may keep too many old versions alive.
