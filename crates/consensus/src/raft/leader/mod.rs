@@ -7,6 +7,7 @@
 
 mod attendance;
 mod brake;
+mod chase;
 mod feed;
 mod keeper_changes;
 mod keepers;

@@ -1,5 +1,6 @@
 //! What a leader knows of one follower.
 
+use super::chase::Chase;
 use crate::fetch_window::FetchWindow;
 use crate::message::{Ack, Fitness};
 use crate::{Config, EntryId, Index, Introduction, Offset, Time};
@@ -42,6 +43,7 @@ pub struct Progress {
     /// When the last of those reads ended.
     read_at: Time,
     window: FetchWindow,
+    pub chase: Chase,
     /// It is owed an append even if there are no entries for it.
     is_due: bool,
     sent_at: Time,

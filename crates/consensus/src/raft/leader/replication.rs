@@ -25,6 +25,7 @@ impl Leader {
         }
         let follower = &mut self.followers[peer];
         follower.end_read(cx.now);
+        follower.chase.end_read(cx.now);
         match batch {
             Some(batch)
                 if batch.range.after == follower.sent() && cx.log.chain().contains(batch.range.last) =>
@@ -94,7 +95,7 @@ impl Leader {
                 // Heartbeats queue behind what is read from disk, so less of that is let out at once.
                 None if follower.is_reading() || in_flight >= window / 2 || !cx.heard_lately(peer) => return,
                 None if cx.log.holdings().after(after).is_none() => return self.send_jump(peer, cx),
-                None if self.holds_up_commits(peer, cx) => return self.send_jump(peer, cx),
+                None if self.needs_a_jump(peer, cx) => return self.send_jump(peer, cx),
                 None => return self.begin_read(peer, cx),
             }
         }
@@ -128,15 +129,17 @@ impl Leader {
         cx.request(peer, Request::Append(Box::new(append)));
     }
 
-    /// R9: whether `peer` is far behind, and no majority keeps up without it. Otherwise it is sent the log in order, which
-    /// lets it go on voting meanwhile.
-    fn holds_up_commits(&self, peer: Member, cx: &Context) -> bool {
+    /// R9: whether `peer` is far behind, and no majority keeps up without it or the reads for it gain too little. Otherwise it is
+    /// sent the log in order, which lets it go on voting meanwhile.
+    fn needs_a_jump(&mut self, peer: Member, cx: &Context) -> bool {
+        let (sent, commit) = (self.followers[peer].sent().end, cx.log.commit().end);
+        let is_chase_lost = self.followers[peer].chase.poll_is_lost(sent, commit, cx.now, &cx.config);
         let follower = &self.followers[peer];
         let keeping_up =
             self.alive(cx).filter(|peer| self.followers[peer].lags_less_than(cx.patience(), cx.now));
-        cx.log.commit().end.saturating_sub(follower.sent().end) > cx.config.far_bytes
+        commit.saturating_sub(sent) > cx.config.far_bytes
             && follower.fitness().has_room
-            && !cx.has_majority_with(keeping_up)
+            && (is_chase_lost || !cx.has_majority_with(keeping_up))
     }
 
     fn begin_read(&mut self, peer: Member, cx: &mut Context) {
@@ -146,6 +149,7 @@ impl Leader {
             None => !cx.voters().are_a_wide_quorum(self.alive(cx)),
         };
         let follower = &mut self.followers[peer];
+        follower.chase.begin_read(follower.sent().end, cx.log.commit().end, cx.now);
         let bytes = follower.begin_read(cx.now, &cx.config);
         cx.out.start(Task::CatchUp { peer, after: follower.sent(), bytes, urgent });
     }
