@@ -15,6 +15,9 @@ By arithmetic, three such followers would do it at a node's usual share: they ne
 | Jump whenever a follower is far behind | Not built. It would stop voting even where the reads soon bring it back |
 | **Jump if, over five election timeouts, the reads took most of the time and brought under one and a half times what the log grew by** | The gap is then a fixed amount, and four peers share the reading |
 
+With this and [H252](h252-each-start-replayed-more.md)'s fix, `storm-laggards` held in three runs of three, two of them with the seed that had broken it seven times. The machine was far busier than in most of those,
+so the clients made only a quarter to a half of the writes a second. That makes the case easier.
+
 **Cost.** Until it has the gap or a checkpoint, that follower votes only after an election has waited 5 s for it.
 
 **Test.** Script `catching_up/a_follower_that_the_leaders_reads_cannot_bring_back`. Planted bug `a-chase-is-never-lost`.
