@@ -2,7 +2,7 @@
 
 use super::{Oracle, Written};
 use crate::nodes::{NodeId, NodeSet};
-use crate::outcome::Excuse;
+use crate::outcome::{Excuse, Stop};
 use caulk_consensus::Outage;
 use std::time::Duration;
 
@@ -24,7 +24,9 @@ impl Oracle {
     /// Whether a cluster in which only these are `proven` must wait for a directory that is not mounted.
     pub fn may_await_disks(&self, proven: NodeSet) -> bool {
         let mut sets = self.unnamed_voters().into_iter();
-        sets.any(|(voters, unnamed)| !unnamed.is_empty() && self.is_blackout(voters, proven.except(unnamed)))
+        // A majority whose keepers have stopped too may have dropped a commit just as well.
+        let is_unvouched = self.why_refuse() == Some(Stop::Excused(Excuse::NoKeeperVouches));
+        sets.any(|(voters, unnamed)| !unnamed.is_empty() && (is_unvouched || self.is_blackout(voters, proven.except(unnamed))))
     }
 
     /// Whether `entry` is intact after a blackout, and so shows that those before it were written.
