@@ -146,6 +146,7 @@ The entries assume that you know Raft and etcd, and these six things.
 
 - [The simulator judges by reading the disks](simulator.md)
 - [Which losses and refusals the simulator excuses](excuses.md)
+- [Keepers only take excuses for a lost write away](simulating-keepers.md)
 - [Judging what the clients of real processes saw](checking-real-clusters.md)
 - [A real etcd as the judge of compatibility](comparing-with-etcd.md)
 - [A benchmark that checks every answer](checked-load.md)

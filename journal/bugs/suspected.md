@@ -24,10 +24,12 @@ and a file of its own.
 - By reading: a second look can make a short segment's file sparse, after which a full disk cannot [split](h99-a-full-disk-cannot-mend-a-short-segment.md) it. And damage that is found just before padding fails to be restored is not
   [remembered](w75-found-damage-was-forgotten.md) for the next opening.
 
-## Two seeds of c49639e3, traced
+## A needless gap in the revisions
 
-- **Harsh 911003709.** Two of three are wiped, and the third crashes as `recover` begins. The operator accepts a plan that keeps nothing. The third then returns, halts with "two histories", and keeps its data. That is right, and the oracle calls it a needless refusal.
-- **Rack 911004804.** Three lose power, and both survivors have damaged checkpoints. One of the three decides last, and leaps the term, which leaves a needless gap in the revisions. Probably the survivors had taken targets, and no longer counted as proven. Nothing is lost or used twice.
+Rack seed 911004804 replays at c49639e3. Three lose power, and both survivors lack a checkpoint, so they survey too. Each takes a target, and is unproven until it has that. One of the three
+decides 0.3 ms after the second of them, finds no proven voter, and leaps the term. Nothing is lost or used twice, and no person is needed.
+
+The cause is that an answer says whether a node is proven, and not whether it has kept its power. To mend that takes a new field, and a rule that could suppress a leap which is needed. So it was left.
 
 ## Two more leads, not traced
 

@@ -460,3 +460,5 @@ The ceilings, the audit and the older programs in `bug-tests` are the same. A â€
 | In `chaos --keepers`, after the forced recovery that follows the outage of a majority and both keepers, an append may be refused because its receipt is trimmed and may have been given up | Seed 114. That refusal is documented, and the simulator allows it, but the lab took it for a contradiction | **Looser** by that one answer, in that new round only. Not checked yet |
 | The audit's P4 lets a node with damage have the role `keeper`, beside `follower` | A keeper on a full disk reports damage, and never votes or leads | As strict for voters. A keeper's votes are still counted |
 | The fleet's tests load only the voters among the scrape targets. Retiring a machine may change a cluster that has only a keeper there. A fleet file's `backups` is no unknown field. The first cure for slow writes is keepers | Fleets have keepers and backups | As strict, with more assertions on keepers |
+| The simulator's operator gives an empty directory to a member that reports two histories, if it missed a `recover` that kept nothing and counted other voters | Harsh seed 911003709 at c49639e3. Two of three were wiped, all had new addresses, and the third was down. It rightly halted and kept its data, and the run called that a needless refusal. `the_only_whole_member_misses_a_recovery_at_new_addresses` tells it | **Looser,** narrowly. Any other report of two histories still fails the seed |
+| The test of replays and the fuzz targets have keepers in a third of their seeds | Keepers | Sound. No assertion changed |

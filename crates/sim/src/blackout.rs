@@ -8,6 +8,7 @@ use super::outcome::{Check, Excuse, Stop};
 use super::trace::note;
 use super::world::World;
 use crate::disk::Remains;
+use caulk_node::Loss;
 use std::time::Duration;
 
 impl World {
@@ -23,11 +24,24 @@ impl World {
                     self.tally.add("blackouts so slow that the last voters ran on keepers", 1);
                     return self.recover_from_false_loss();
                 }
+                // Of three voters, two tears that look like damage are a majority's. Keepers have no part in that.
+                Err(Stop::Excused(Excuse::FinishedEntryGone))
+                    if self.setup.size() == 3 && !self.blames_a_keeper() =>
+                {
+                    self.tally.add("blackouts of three in which two tears looked like damage", 1);
+                    return self.recover_from_false_loss();
+                }
                 result => result?,
             }
             self.everything_is_repaired()?;
         }
         self.audit()
+    }
+
+    fn blames_a_keeper(&self) -> bool {
+        let names_one =
+            |loss: &Loss| self.setup.keepers.iter().any(|keeper| loss.reason.contains(&keeper.name()));
+        !self.those(|status| status.loss.as_ref().is_some_and(names_one)).is_empty()
     }
 
     /// Each node dies between its next write to the log and the sync. Half of the time, the leader lasts until the others are dead.

@@ -2,7 +2,7 @@
 //!
 //! A file in `crates/sim/ceilings` has a line for each excuse that was met: its ceiling, and its text.
 
-use super::Report;
+use super::{Report, WithKeepers};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::{env, fs};
@@ -13,7 +13,8 @@ const UPDATE: &str = "UPDATE_CEILINGS";
 type Counts<'a> = BTreeMap<&'a str, u64>;
 
 pub fn check(report: &Report) {
-    let name = format!("ceilings/{:?}", report.climate).to_lowercase();
+    let suffix = if report.keepers == WithKeepers::Always { "-with-keepers" } else { "" };
+    let name = format!("ceilings/{:?}{suffix}", report.climate).to_lowercase();
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(&name);
     let counts = Counts::from_iter(report.excuses.iter().map(|(&excuse, cases)| (excuse, cases.count)));
     if env::var_os(UPDATE).is_some() {

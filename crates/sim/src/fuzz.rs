@@ -86,6 +86,7 @@ fn in_world(input: &[u8], forge: impl FnOnce(&mut World, usize, &[u8]) -> Check)
             Detail::Off,
         );
         world.found()?;
+        world.add_first_keepers()?;
         world.suffer_episodes(3)?;
         forge(&mut world, choice.into(), edits)?;
         world.run_for(world.setup.config.election_timeout)

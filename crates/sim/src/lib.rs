@@ -166,9 +166,7 @@ fn play(
     note!(world, Story, "seed {seed}: {:?}", world.setup);
     let result = panics::capture(|| {
         world.found()?;
-        if world.setup.program == setup::NEW_PROGRAM {
-            world.add_first_keepers()?;
-        }
+        world.add_first_keepers()?;
         let episodes = world.rng.pick(climate.episodes());
         let result = match climate {
             Climate::Usual | Climate::Harsh => world.suffer_mixed_faults(seed, episodes),

@@ -13,7 +13,7 @@ use crate::disk::Remains;
 use crate::nodes::{MAX_NODES, NodeId, NodeSet};
 use caulk_admin::recover::{Branch, Consent, News, Options, Outcome, Reason, name_of};
 use caulk_consensus::{EntryId, LeaderId};
-use caulk_node::{LossCause, Plan, RequestId, State};
+use caulk_node::{LossCause, Node, Plan, RequestId, State};
 use std::time::Duration;
 
 /// For all the forced recoveries that hidden damage may call for, one after another.
@@ -125,6 +125,8 @@ impl World {
         let options = self.draw_options();
         self.recover(present, Fate::KilledAfter(steps), options)?;
         self.tally.add("recovers interrupted", 1);
+        // Its plan may count on entries that only they hold. They do not come back.
+        self.attack_keepers()?;
         let time = self.patience() / self.rng.pick(&[1, 10, 1000]);
         self.run_and_ask(time, present)?;
         victims
@@ -148,6 +150,7 @@ impl World {
                 return Ok(true);
             }
             self.refill_stale_fences(present)?;
+            self.refill_bypassed(present)?;
             self.return_misplaced(present)?;
             let options = self.draw_options();
             let fate = self.rng.pick(&[Fate::Finishes, Fate::Applies(present)]);
@@ -203,12 +206,35 @@ impl World {
         for node in fenced.filter(|node| present.contains(node)).iter() {
             if self.eras().of_member.get(&node).copied() == self.eras().of_member.get(&leader).copied() {
                 self.tally.add("members refilled after an interrupted recover", 1);
-                self.kill(node, Kill::Crash)?;
-                self.damage_disk(node, DiskDamage::Wipe);
-                self.start_all(NodeSet::default().with(node))?;
+                self.refill(node)?;
             }
         }
         Ok(())
+    }
+
+    /// If no disk in reach names the members, `recover` keeps nothing, and goes by the flags. A member that missed that, and knows the voters
+    /// at other addresses, rightly reports two histories. The operator has accepted the loss, and gives it an empty directory.
+    fn refill_bypassed(&mut self, present: NodeSet) -> Check {
+        let Some(new) = self.configuration().filter(|_| self.eras().kept.contains(&EntryId::GENESIS)) else {
+            return Ok(());
+        };
+        let halted =
+            self.those(|status| status.loss.as_ref().is_some_and(|it| it.cause == LossCause::TwoHistories));
+        let is_bypassed = |node: &Node| {
+            node.era() == LeaderId::default()
+                && node.configuration().is_some_and(|old| old.voters() != new.voters())
+        };
+        let bypassed = halted.filter(|node| {
+            present.contains(node) && self[node].process.iter().any(|it| is_bypassed(&it.node))
+        });
+        self.tally.add("members refilled after a recover that knew of no voters", bypassed.len() as u64);
+        bypassed.iter().try_for_each(|node| self.refill(node))
+    }
+
+    fn refill(&mut self, node: NodeId) -> Check {
+        self.kill(node, Kill::Crash)?;
+        self.damage_disk(node, DiskDamage::Wipe);
+        self.start_all(NodeSet::default().with(node))
     }
 
     /// Where `recover` asks, the operator knows what clients were told: the branch with the most commits and nothing in their

@@ -118,6 +118,58 @@ fn three_healthy_members_serve_whatever_the_other_two_do() {
     }
 }
 
+fn simulate_with_keepers(climate: Climate, seeds: u64, kinds: &[&str]) -> super::Report {
+    let report = simulate_with(WithKeepers::Always, climate, 0, seeds);
+    for kind in kinds {
+        assert!(report.tally.contains_key(kind), "there were no {kind}");
+    }
+    report
+}
+
+#[test]
+fn fixed_seeds_with_keepers_keep_the_promises() {
+    let kinds = [
+        "additions of a keeper asked for in an upgrade",
+        "checks that dead keepers cost nothing but speed",
+        "deposed leaders that still reached the keepers",
+        "forced recoveries",
+        "keepers damaged",
+        "keepers moved to another rack",
+        "keepers wiped",
+        "outages of a majority that ran on keepers, and of no keeper",
+        "outages of a majority that ran on keepers, and of one of two keepers",
+        "recoveries behind the back of a leader that then reached the keepers",
+        "removals of a keeper asked for",
+        "runs that ended with other voters",
+    ];
+    ceilings::check(&simulate_with_keepers(Climate::Usual, 100, &kinds));
+}
+
+#[test]
+fn fixed_seeds_with_keepers_lose_no_write_to_a_rack_outage() {
+    let report =
+        simulate_with_keepers(Climate::Rack, 40, &["entries committed with keepers", "keepers wiped"]);
+    ceilings::check(&report);
+    assert_eq!(report.excused_lost_writes, 0);
+}
+
+#[test]
+fn the_drills_outage_needs_no_person_when_keepers_die_too() {
+    let kinds = [
+        "checks that a bare majority is quick with keepers",
+        "checks that dead keepers cost nothing but speed",
+        "rack outages that took one of two keepers too",
+    ];
+    let report = simulate_with_keepers(Climate::Drill, 40, &kinds);
+    assert_eq!(report.tally["drills after which all five were whole"], 40);
+}
+
+#[test]
+fn keepers_hold_up_no_cluster_after_a_blackout_or_by_misbehaving() {
+    simulate_with_keepers(Climate::Blackout, 20, &["power losses of a keeper"]);
+    simulate_with_keepers(Climate::Unruly, 20, &["entries committed with keepers"]);
+}
+
 /// They are new with each change of the code that they run, and the same wherever it runs. One that fails becomes a script.
 #[test]
 fn fresh_seeds_keep_the_promises() {
@@ -131,11 +183,11 @@ fn fresh_seeds_keep_the_promises() {
 #[test]
 fn a_seed_replays_exactly_and_tracing_changes_nothing() {
     for seed in 0..8 {
-        let traced = run_seed(seed, Climate::Usual, WithKeepers::default(), Detail::All);
+        let traced = run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Detail::All);
         assert!(
-            traced == run_seed(seed, Climate::Usual, WithKeepers::default(), Detail::All),
+            traced == run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Detail::All),
             "seed {seed} went another way"
         );
-        assert_eq!(traced.tally, run_seed(seed, Climate::Usual, WithKeepers::default(), Detail::Off).tally);
+        assert_eq!(traced.tally, run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Detail::Off).tally);
     }
 }

@@ -10,9 +10,9 @@ use crate::upgrades::is_upgraded;
 #[serde(rename_all = "lowercase")]
 pub enum WithKeepers {
     /// In no seed
-    #[default]
     Never,
     /// In a third of the seeds
+    #[default]
     Sometimes,
     /// In every seed
     Always,

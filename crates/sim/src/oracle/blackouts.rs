@@ -26,7 +26,9 @@ impl Oracle {
         let mut sets = self.unnamed_voters().into_iter();
         // A majority whose keepers have stopped too may have dropped a commit just as well.
         let is_unvouched = self.why_refuse() == Some(Stop::Excused(Excuse::NoKeeperVouches));
-        sets.any(|(voters, unnamed)| !unnamed.is_empty() && (is_unvouched || self.is_blackout(voters, proven.except(unnamed))))
+        sets.any(|(voters, unnamed)| {
+            !unnamed.is_empty() && (is_unvouched || self.is_blackout(voters, proven.except(unnamed)))
+        })
     }
 
     /// Whether `entry` is intact after a blackout, and so shows that those before it were written.

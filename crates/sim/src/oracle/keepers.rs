@@ -107,11 +107,12 @@ impl Oracle {
         self.keepers_at_hand_since(self.now.saturating_sub(self.setup.config.election_timeout * 3))
     }
 
-    /// Whether every record that `voter`'s disk could show names a run that still answers.
+    /// Whether every record that `voter`'s disk could show is to be believed, and names a run that still answers.
     pub(super) fn has_a_keeper_to_vouch(&self, voter: NodeId) -> bool {
         let aged = self.setup.config.fsync_window * 5 / 4 + self.setup.config.election_timeout;
         let is_named = |known: &KeeperHistory| known.named[voter].is_some_and(|(from, to)| from + aged <= to);
         self.can_deny(voter)
+            && !self.setup.config.strict_recovery
             && self.keepers_long_at_hand().iter().any(|keeper| is_named(&self.keepers[&keeper]))
     }
 

@@ -32,9 +32,14 @@ impl Story {
         Ok(format!("{} {keeper:?}: {}", args.0.name, answer.as_ref().map_or_else(refusal, |_| "done".into())))
     }
 
-    /// The keeper has that `rack` from its next start on.
-    pub fn relabel(&mut self, keeper: NodeId, args: &Args) -> Result<()> {
-        self.world.setup.keeper_racks.insert(keeper, args.get("rack").ok_or("in which rack?")?.parse()?);
+    /// The node has that `rack` from its next start on.
+    pub fn relabel(&mut self, node: NodeId, args: &Args) -> Result<()> {
+        let (setup, rack) = (&mut self.world.setup, args.get("rack").ok_or("in which rack?")?);
+        if node.is_keeper() {
+            setup.keeper_racks.insert(node, rack.parse()?);
+        } else {
+            setup.racks.replace_range(node.position()..=node.position(), rack);
+        }
         Ok(())
     }
 
