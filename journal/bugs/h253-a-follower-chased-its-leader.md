@@ -16,7 +16,7 @@ By arithmetic, three such followers would do it at a node's usual share: they ne
 | **Jump if, over five election timeouts, the reads took most of the time and brought under one and a half times what the log grew by** | The gap is then a fixed amount, and four peers share the reading |
 
 With this and [H252](h252-each-start-replayed-more.md)'s fix, `storm-laggards` held in three runs of three, two of them with the seed that had broken it seven times. The machine was far busier than in most of those,
-so the clients made only a quarter to a half of the writes a second. That makes the case easier.
+so the clients made only a quarter to a half of the writes a second. That makes the case easier. A fourth run held at 1,400 writes a second, a rate at which it had broken before.
 
 **Cost.** Until it has the gap or a checkpoint, that follower votes only after an election has waited 5 s for it.
 
