@@ -14,7 +14,6 @@ use caulk_consensus::{Configuration, EntryId, Introduction, LeaderId, Link, Memb
 use caulk_kv::{Credential, Store, WatchRequest};
 use caulk_storage::Refusal;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// One voter, learner or keeper of a cluster.
 pub struct Node(Kind);
@@ -230,12 +229,21 @@ impl Node {
         }
     }
 
-    /// The gap that the leader leaves between batches. It is zero unless the machines are crowded. A write waits for the
-    /// next batch anyway, so there is then no hurry to hand it in.
-    pub fn leaders_gap(&self, now: Time) -> Duration {
+    /// While the cluster runs on a beat, a request waits until then anyway, so there is no hurry to hand it in.
+    pub fn clients_wait_until(&self) -> Time {
         match &self.0 {
-            Kind::Full(_, service) => service.leaders_gap(now),
-            Kind::Keeper(_) => Duration::ZERO,
+            Kind::Full(_, service) => service.clients_wait_until(),
+            Kind::Keeper(_) => Time::ZERO,
+        }
+    }
+
+    /// If this node leads, it asks `crowding` how much others want its machine's processors, from 0 to 1. The more they do,
+    /// the longer is its beat.
+    pub fn set_crowding(&mut self, crowding: impl FnOnce() -> f64) {
+        if let Kind::Full(_, service) = &mut self.0
+            && service.is_leading()
+        {
+            service.crowding = crowding();
         }
     }
 

@@ -77,6 +77,8 @@ pub struct Timing {
     pub job: Duration,
     /// How much later jobs start that have the priority of a checkpoint, as on a machine whose budget is used up.
     pub crowding: Duration,
+    /// Others want the processors, so that leaders keep a beat.
+    pub has_busy_processors: bool,
     /// How far each clock's rate may be off.
     pub drift_percent: u32,
     /// Whether nodes hear of connections that are made and broken.
@@ -177,6 +179,7 @@ impl Setup {
             sync: rng.pick(&[Duration::ZERO, millis(1), millis(1), beat / 8]),
             job: rng.pick(&[millis(1), millis(5), beat]),
             crowding: Duration::ZERO,
+            has_busy_processors: config.far_units == 1,
             drift_percent: rng.pick(&[0, 0, 1, 10]),
             link_hints: rng.percent(70),
         };
@@ -212,6 +215,7 @@ impl Setup {
             sync: millis(1),
             job: millis(1),
             crowding: Duration::ZERO,
+            has_busy_processors: false,
             drift_percent: 0,
             link_hints: true,
         };

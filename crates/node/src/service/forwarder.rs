@@ -7,10 +7,11 @@
 //!
 //! A leader's own clients take the same route, less the encoding.
 
+use super::pacer::{Intake, log_bytes};
 use super::write_request::WriteRequest;
 use crate::api::{ClientAddress, Error, Receipt, Reply, Request, Verdict};
 use bytes::Bytes;
-use caulk_consensus::{Configuration, Index, LeaderId, Member, PerMember, Time};
+use caulk_consensus::{Configuration, Index, LeaderId, Member, Members, PerMember, Time, Version};
 use caulk_kv as kv;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -19,9 +20,6 @@ use std::time::Duration;
 
 /// No batch is in transit for this long, so a process that has been silent for longer can be forgotten.
 const REMEMBER_SENDER: Duration = Duration::from_secs(24 * 3600);
-
-/// A leader announces its gap with the answers of each batch. One that has not been repeated for this long is over.
-const REMEMBER_GAP: Duration = Duration::from_millis(50);
 
 /// A larger response would hold up the heartbeats behind it. In its place goes `TooLargeToForward`.
 pub(super) const MAX_ANSWER_BYTES: usize = kv::Cost::WRITE_LIMIT.answer_bytes;
@@ -109,8 +107,8 @@ pub(super) enum ForwardMessage {
 struct BatchHeader {
     process: u64,
     number: u64,
-    /// The gap that the sender leaves between batches of the log, if it announces one.
-    gap_micros: u16,
+    /// The time until the sender's next beat, or zero if it announces none. In version 1, the time between its batches.
+    beat_micros: u16,
 }
 
 pub(super) struct Forwarder {
@@ -121,10 +119,9 @@ pub(super) struct Forwarder {
     outgoing: PerMember<Vec<ForwardMessage>>,
     batches_sent: PerMember<u64>,
     seen: BTreeMap<(Member, u64), ReplayWindow>,
-    /// This node's own gap, which goes out with this step's batches.
-    gap_to_announce: Duration,
-    /// The last gap that a leader announced, and when.
-    gap: (Duration, Time),
+    /// Goes out with this step's batches, and to these followers even if there is nothing else for them.
+    beat_to_announce: (Duration, Members),
+    pub intake: Intake,
 }
 
 /// Which of one process's newest batches have been seen, as in IPsec.
@@ -152,18 +149,20 @@ impl ReplayWindow {
 
 impl Forwarder {
     pub fn new(me: Member, process: u64) -> Forwarder {
-        let (own, outgoing, batches_sent, seen, gap_to_announce, gap) = Default::default();
-        Forwarder { me, process, own, outgoing, batches_sent, seen, gap_to_announce, gap }
+        let (own, outgoing, batches_sent, seen, beat_to_announce, intake) = Default::default();
+        Forwarder { me, process, own, outgoing, batches_sent, seen, beat_to_announce, intake }
     }
 
-    /// Tells this node, and those who get an answer from it in this step, what gap it leaves between batches of the log.
-    pub fn announce_gap(&mut self, gap: Duration, now: Time) {
-        (self.gap_to_announce, self.gap) = (gap, (gap, now));
+    /// Tells this node, these `followers`, and all who get an answer in this step, how long is `left` until the next beat.
+    pub fn announce_beat(&mut self, left: Duration, followers: Members, now: Time) {
+        self.beat_to_announce = (left.max(Duration::from_micros(1)), followers);
+        self.intake.hear_of_beat(self.me, now + left);
     }
 
-    pub fn leaders_gap(&self, now: Time) -> Duration {
-        let (gap, announced) = self.gap;
-        if now < announced + REMEMBER_GAP { gap } else { Duration::ZERO }
+    /// What takes the place of that in version 1.
+    pub fn announce_period(&mut self, period: Duration, now: Time) {
+        self.beat_to_announce = (period, Members::default());
+        self.intake.hear_of_period(now, period);
     }
 
     pub fn process(&self) -> u64 {
@@ -178,10 +177,19 @@ impl Forwarder {
         request: ForwardRequest,
     ) {
         let id = CallId { member: self.me, process: self.process, number, attempt };
+        match &request {
+            ForwardRequest::Write(write) => self.intake.ask(leader, log_bytes(1, write.weight())),
+            ForwardRequest::ReadIndex => self.intake.ask(leader, log_bytes(1, 0)),
+            // No batch of the log waits for these.
+            ForwardRequest::Read(..) | ForwardRequest::InheritedChange(..) => self.intake.hurry(),
+        }
         self.send(leader, ForwardMessage::Request { id, leader_id, request });
     }
 
     pub fn respond(&mut self, id: CallId, response: ForwardResponse) {
+        if id.member != self.me {
+            self.intake.hurry();
+        }
         self.send(id.member, ForwardMessage::Response { id, response });
     }
 
@@ -194,8 +202,8 @@ impl Forwarder {
     }
 
     /// The messages of a batch that are new, and meant for this process.
-    pub fn open(&mut self, from: Member, batch: &Bytes, now: Time) -> Vec<ForwardMessage> {
-        let Ok((BatchHeader { process, number, gap_micros }, mut rest)) = postcard::take_from_bytes(batch)
+    pub fn open(&mut self, from: Member, batch: &Bytes, version: Version, now: Time) -> Vec<ForwardMessage> {
+        let Ok((BatchHeader { process, number, beat_micros }, mut rest)) = postcard::take_from_bytes(batch)
         else {
             return Vec::new();
         };
@@ -207,8 +215,10 @@ impl Forwarder {
         if !seen.admit(number) {
             return Vec::new();
         }
-        if gap_micros > 0 {
-            self.gap = (Duration::from_micros(gap_micros.into()), now);
+        match Duration::from_micros(beat_micros.into()) {
+            Duration::ZERO => {}
+            period if version < Version::SECOND => self.intake.hear_of_period(now, period),
+            left => self.intake.hear_of_beat(from, now + left),
         }
         let messages = std::iter::from_fn(|| {
             let mut message;
@@ -227,15 +237,17 @@ impl Forwarder {
 
     /// Gives `send` all that waits, in batches of about `batch_bytes`.
     pub fn flush(&mut self, batch_bytes: u64, mut send: impl FnMut(Member, Bytes)) {
-        let gap_micros = std::mem::take(&mut self.gap_to_announce).as_micros().try_into().unwrap_or(u16::MAX);
-        let waiting = self.outgoing.iter().filter(|(_, messages)| !messages.is_empty());
+        let (beat, followers) = std::mem::take(&mut self.beat_to_announce);
+        let beat_micros = beat.as_micros().try_into().unwrap_or(u16::MAX);
+        let waiting =
+            self.outgoing.iter().filter(|&(to, messages)| !messages.is_empty() || followers.contains(to));
         for to in Vec::from_iter(waiting.map(|(to, _)| to)) {
-            let mut messages = self.outgoing[to].drain(..).peekable();
-            while messages.peek().is_some() {
+            let (mut messages, mut is_first) = (self.outgoing[to].drain(..).peekable(), true);
+            while std::mem::take(&mut is_first) || messages.peek().is_some() {
                 self.batches_sent[to] += 1;
                 let mut batch = Vec::with_capacity(1024);
                 encode(
-                    &BatchHeader { process: self.process, number: self.batches_sent[to], gap_micros },
+                    &BatchHeader { process: self.process, number: self.batches_sent[to], beat_micros },
                     &mut batch,
                 );
                 for message in messages.by_ref() {

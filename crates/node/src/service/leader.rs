@@ -53,7 +53,7 @@ impl Leader {
     pub fn handle_read_index_request(&mut self, id: CallId, cx: &mut Context) {
         self.follow_leadership(cx);
         if let Some(proposer) = &mut self.proposer {
-            proposer.admit_read_index_request(id);
+            proposer.admit_read_index_request(id, cx);
         }
     }
 
@@ -96,6 +96,10 @@ impl Leader {
         for former in &mut self.former {
             former.settle(cx);
         }
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.proposer.is_some()
     }
 
     pub fn deadline(&self) -> Time {

@@ -24,6 +24,7 @@ mod lent_watchers;
 mod load_meter;
 mod lost_revisions;
 mod outbox;
+mod pacer;
 mod proposer;
 mod spill;
 mod state;
@@ -70,6 +71,7 @@ pub struct Service {
     watches: Watches,
     views: ViewCache,
     pub shares: Option<MemoryShares>,
+    pub crowding: f64,
     forwarder: Forwarder,
     out: Outbox,
 }
@@ -82,6 +84,7 @@ struct Context<'a> {
     applier: &'a Applier,
     views: &'a mut ViewCache,
     shares: Option<&'a MemoryShares>,
+    crowding: f64,
     forwarder: &'a mut Forwarder,
     out: &'a mut Outbox,
 }
@@ -119,6 +122,7 @@ impl Service {
             watches: Watches::new(&config),
             views: ViewCache::default(),
             shares: None,
+            crowding: 0.0,
             forwarder: Forwarder::new(config.me(), seed),
             out: Outbox::default(),
             config,
@@ -128,7 +132,7 @@ impl Service {
     pub fn handle_forward_batch(&mut self, from: Member, batch: Bytes, replica: &mut Replica) {
         let (mut handlers, mut cx) = self.enter(replica);
         handlers.calls.handle_heard(from);
-        for message in cx.forwarder.open(from, &batch, cx.now) {
+        for message in cx.forwarder.open(from, &batch, cx.replica.version(), cx.now) {
             handlers.deliver(message, &mut cx);
         }
     }
@@ -246,7 +250,10 @@ impl Service {
         handlers.watches.step(handlers.calls, &mut cx);
         cx.views.forget_unused(cx.applier.state(), cx.out, cx.now);
 
-        self.forwarder.flush(self.config.io_unit_bytes, |to, batch| replica.send_forward_batch(to, batch));
+        if cx.forwarder.intake.sends(cx.now, cx.config.batch_interval, cx.replica.has_output()) {
+            self.forwarder
+                .flush(self.config.io_unit_bytes, |to, batch| replica.send_forward_batch(to, batch));
+        }
         self.applier.warm(&self.config, replica, &mut self.out);
         self.applier.shrink_recent(&self.config, &mut self.out);
         self.out.has_replied = false;
@@ -273,14 +280,18 @@ impl Service {
         self.out.poll().or_else(|| self.watches.poll_output())
     }
 
-    pub fn leaders_gap(&self, now: Time) -> Duration {
-        self.forwarder.leaders_gap(now)
+    pub fn clients_wait_until(&self) -> Time {
+        self.forwarder.intake.clients_wait_until()
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_leading()
     }
 
     pub fn deadline(&self) -> Time {
         let parts =
             [self.applier.deadline(), self.calls.deadline(), self.leader.deadline(), self.watches.deadline()];
-        parts.into_iter().fold(self.views.deadline(), Time::min)
+        parts.into_iter().fold(self.views.deadline().min(self.forwarder.intake.deadline()), Time::min)
     }
 
     /// The last entry applied to the state in memory, unless that is cold.
@@ -354,6 +365,7 @@ impl Service {
                 applier,
                 views,
                 shares: shares.as_ref(),
+                crowding: self.crowding,
                 forwarder,
                 out,
             },

@@ -2,6 +2,7 @@
 //! nodes share.
 
 mod budget;
+mod crowding;
 pub(crate) mod data_dir;
 mod homes;
 mod jobs;
@@ -16,9 +17,10 @@ mod time;
 mod watched_memo;
 
 pub(crate) use budget::Budget;
+pub(crate) use crowding::Crowding;
 pub(crate) use jobs::Jobs;
 pub(crate) use metered::MeteredDisk;
-pub(crate) use nap::{NapLength, Naps};
+pub(crate) use nap::Naps;
 pub(crate) use no_memo::NoMemo;
 pub(crate) use run_dir::RunDir;
 pub(crate) use time::{Monotonic, Timer, wall_clock};

@@ -1,10 +1,8 @@
-//! On a crowded machine, the node's thread reads its clients at intervals, and not at each request.
+//! While its cluster runs on a beat, the node's thread does not wake for its clients.
 //!
-//! To wake for a request and forward it alone costs more than all else that is done for it. That is worth paying while
-//! writes are quick. But on a crowded machine a leader leaves many milliseconds between batches, and a write that is
-//! forwarded at once only waits there. So the thread naps: it ignores its clients' sockets for half of the gap that the
-//! leader announces. A peer's message, the node's timer or the end of a job ends the nap, so neither commits nor
-//! elections are delayed. Clients are read then too.
+//! To wake for a request costs more than all else that is done for it, and it would only wait for the beat. So the thread
+//! naps: it ignores its clients' sockets. A peer's message, the node's timer or the end of a job ends the nap, so neither
+//! commits nor elections are delayed. Clients are read then too.
 
 use super::Monotonic;
 use caulk_node::{Clock, Time};
@@ -16,12 +14,6 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::thread::ThreadId;
 use std::time::Duration;
-
-/// No nap is longer.
-const LONGEST: Duration = Duration::from_millis(8);
-/// A nap ends with a wake-up of its own, so it pays only if it gathers this many requests.
-const REQUESTS_WORTH_A_NAP: u32 = 2;
-const SAMPLES_AVERAGED: u32 = 128;
 
 /// Shared by the node's driver, which plans naps, and the runtime, which takes them when it has no task to run.
 pub(crate) struct Naps {
@@ -82,53 +74,10 @@ impl Naps {
     }
 }
 
-/// Decides how long naps are, from the leader's gap and from how often this node's clients call.
-pub(crate) struct NapLength {
-    last_request: Time,
-    /// The usual time from one request to the next.
-    spacing: Duration,
-}
-
-impl NapLength {
-    pub fn new() -> NapLength {
-        NapLength { last_request: Time::ZERO, spacing: LONGEST }
-    }
-
-    pub fn note_request(&mut self, now: Time) {
-        let since_last = (now - std::mem::replace(&mut self.last_request, now)).min(4 * LONGEST);
-        self.spacing = (self.spacing * (SAMPLES_AVERAGED - 1) + since_last) / SAMPLES_AVERAGED;
-    }
-
-    /// Until when clients may be ignored. It runs from the last request, so one that comes after a pause is read at once.
-    pub fn until(&self, now: Time, leaders_gap: Duration) -> Option<Time> {
-        let length = (leaders_gap / 2).min(LONGEST);
-        Some(self.last_request + length)
-            .filter(|&until| until > now && length >= self.spacing * REQUESTS_WORTH_A_NAP)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use std::os::unix::net::UnixDatagram;
-
-    /// The nap after a thousand requests, which come every `spacing`. All are in µs.
-    fn nap_after(spacing: u64, leaders_gap: u64) -> Option<u128> {
-        let (mut length, mut now) = (NapLength::new(), Duration::from_secs(1));
-        for _ in 0..1000 {
-            now += Duration::from_micros(spacing);
-            length.note_request(now);
-        }
-        length.until(now, Duration::from_micros(leaders_gap)).map(|until| (until - now).as_micros())
-    }
-
-    #[test]
-    fn only_many_requests_that_wait_for_a_gap_anyway_lead_to_naps() {
-        assert_eq!(nap_after(500, 10_000), Some(5000));
-        assert_eq!(nap_after(500, 60_000), Some(LONGEST.as_micros()));
-        assert_eq!(nap_after(500, 0), None, "an empty machine");
-        assert_eq!(nap_after(9000, 20_000), None, "few requests");
-    }
 
     #[test]
     fn a_peer_or_a_job_ends_a_nap_and_no_other_thread_takes_one() {

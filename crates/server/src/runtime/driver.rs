@@ -5,14 +5,14 @@
 
 use crate::admission::ConnectionLimits;
 use crate::handle::{Delivery, Handle, Input, ReplySender, Watcher};
-use crate::host::{Budget, Jobs, Monotonic, NapLength, Naps, Timer};
+use crate::host::{Budget, Crowding, Jobs, Monotonic, Naps, Timer};
 use crate::net::{Names, Port};
 use crate::peer::{Event, Handshaker, Links};
 use crate::restoring::Restoring;
 use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
 use caulk_node::storage::Unsupported;
-use caulk_node::{Clock, Config, Error, Level, Machine, Node, Output, RequestId, StreamId, Time};
+use caulk_node::{Clock, Config, Error, Level, Machine, Node, Output, RequestId, StreamId};
 use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -81,7 +81,7 @@ impl NodeThread {
             jobs: Jobs::new(budget),
             timer,
             naps,
-            nap_length: NapLength::new(),
+            crowding: Crowding::new(),
             handle,
             reply_senders: HashMap::new(),
             watchers: BTreeMap::new(),
@@ -115,7 +115,7 @@ struct Driver {
     jobs: Jobs,
     timer: Timer,
     naps: Arc<Naps>,
-    nap_length: NapLength,
+    crowding: Crowding,
     handle: Handle,
     reply_senders: HashMap<RequestId, ReplySender>,
     watchers: BTreeMap<StreamId, Watcher>,
@@ -155,17 +155,17 @@ impl Driver {
                 }
             }
         }
-        let arrived = Monotonic.now();
         for input in inputs.drain(..) {
             if matches!(input, Input::Stop) {
                 self.node.stop();
                 return ControlFlow::Break(());
             }
-            self.take_in(input, arrived);
+            self.take_in(input);
         }
         self.inputs = inputs;
         // Jobs are started before the step, so that a large batch is built on another thread while this one syncs.
         let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
+        self.node.set_crowding(|| self.crowding.level(began));
         self.node.step();
         has_sent |= self.carry_out_all();
         // A new batch is synced at once, unless the sockets need a turn first.
@@ -209,10 +209,9 @@ impl Driver {
         self.status_lasts = self.status_lasts.min(STATUS_AFTER_NEWS);
     }
 
-    fn take_in(&mut self, input: Input, now: Time) {
+    fn take_in(&mut self, input: Input) {
         match input {
             Input::Request(id, credential, origin, request, reply_to, _permit) => {
-                self.nap_length.note_request(now);
                 self.reply_senders.insert(id, reply_to);
                 self.node.handle_request(id, credential, origin, request);
             }
@@ -298,7 +297,8 @@ impl Driver {
     async fn rest(&mut self) {
         let now = Monotonic.now();
         let deadline = self.node.deadline().min(now + LONGEST_SLEEP);
-        self.naps.allow_until(self.nap_length.until(now, self.node.leaders_gap(now)));
+        let naps_until = Some(self.node.clients_wait_until()).filter(|&until| until > now);
+        self.naps.allow_until(naps_until);
         let mut work = pin!(async {
             tokio::select! {
                 biased;
@@ -309,7 +309,13 @@ impl Driver {
         });
         match poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
             Poll::Ready(()) => yield_now().await,
-            Poll::Pending => work.await,
+            Poll::Pending => {
+                work.await;
+                // What the clients have sent during a nap must be in this step, or it would miss the beat.
+                if naps_until.is_some() {
+                    yield_now().await;
+                }
+            }
         }
     }
 }

@@ -13,6 +13,7 @@ mod harm;
 mod keepers;
 mod leases;
 mod open_bugs;
+mod pace;
 mod records;
 mod shares;
 mod story;
@@ -98,6 +99,8 @@ impl Story {
             }
             "status" => return Ok(self.status()),
             "leader" => return Ok(self.leader(args)),
+            "stream" => return self.stream(args),
+            "busy-processors" => world.setup.timing.has_busy_processors = true,
             "time-put" => return self.time_put(args, nodes),
             "rosters" => return Ok(self.rosters(nodes)),
             "leads" => return Ok(format!("somebody leads: {}", world.leader().is_some())),

@@ -168,6 +168,11 @@ impl World {
         if self.trace.detail == Detail::All {
             self.note_inbox(member);
         }
+        let crowding = f64::from(self.setup.timing.has_busy_processors);
+        let first = |node: &mut Node| {
+            node.set_crowding(|| crowding);
+            first(node)
+        };
         let entered = self.enter(member, |process| process.expect("only a process has turns").step(first))?;
         let Some(((outputs, mut observed, heard), activity)) = entered else { return Ok(Vec::new()) };
         let site = &mut self.sites[member.position()];

@@ -211,7 +211,9 @@ impl Calls {
             self.reads.asked_at.is_some_and(|asked_at| cx.now < asked_at + cx.config.heartbeat_interval);
         let wanted =
             !self.reads.asking.is_empty() || self.reads.is_wanted || self.reads.first_index.is_none();
-        if let Some(leader) = self.reachable_leader(cx).filter(|_| wanted && !awaited) {
+        // Asked for now, it would come no sooner, and would not do for the reads that arrive until the beat.
+        let is_early = cx.forwarder.intake.is_between_beats(cx.now);
+        if let Some(leader) = self.reachable_leader(cx).filter(|_| wanted && !awaited && !is_early) {
             self.reads.last_seq += 1;
             (self.reads.asked_at, self.reads.is_wanted) = (Some(cx.now), false);
             cx.forwarder.ask(leader, self.reads.last_seq, 0, ForwardRequest::ReadIndex);

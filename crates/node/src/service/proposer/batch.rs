@@ -6,10 +6,10 @@
 
 use super::super::forwarder::{ForwardResponse, WireReply};
 use super::super::lost_revisions::announce_gap;
+use super::super::pacer::log_bytes;
 use super::super::views;
 use super::super::{Context, Finished};
 use super::lanes::Kind;
-use super::timer::{SMALL_BYTES, log_bytes};
 use super::{BatchBuilder, PendingReply, Proposer, QueuedWrite};
 use crate::api::Error;
 use crate::job::Priority;
@@ -44,7 +44,7 @@ impl Proposer {
         let ends_before = |drafted, work: &QueuedWrite| {
             let next = log_bytes(1, work.write.weight());
             rest -= next;
-            self.timer.can_leave(now, work.arrived) && self.timer.ends_before(drafted, next, rest + next)
+            self.pacer.ends_before(now, work.arrived, drafted, next, rest + next)
         };
         builder.fill(ends_before, |keys, revision, work| find_view(keys, revision, work, cx));
         self.propose(builder, cx);
@@ -115,20 +115,21 @@ impl Proposer {
         self.queue.ready = ready;
         self.queue.parked.append(&mut parked);
         self.queue.bytes -= weight;
-        self.lone_client = results.len() <= 1 && self.queue.ready.is_empty() && self.pending.is_empty();
+        self.pacer.executed(results.len() <= 1 && self.queue.ready.is_empty() && self.pending.is_empty());
 
         let (mut batch, mut confirmation) = (None, None);
         let mut barrier = Index(cx.replica.end().index.0 + 1);
         if draft.is_empty() {
             confirmation = results.first().and_then(|_| cx.replica.request_confirmation());
         } else if let Some(proposed) = cx.replica.propose(draft) {
-            self.timer.proposed(began);
-            self.gap.proposed(began, results.len(), proposed.range.bytes());
             (self.proposed, barrier) = (proposed.range.last.index, proposed.range.last.index);
-            // A large batch is slow at any distance.
-            if proposed.range.bytes() < SMALL_BYTES as u64 {
-                self.distance.proposed(cx.replica.now(), self.proposed);
-            }
+            self.pacer.proposed(
+                began,
+                cx.replica.now(),
+                self.proposed,
+                results.len(),
+                proposed.range.bytes(),
+            );
             effects
                 .first()
                 .and_then(|(_, first)| announce_gap(first))
@@ -142,7 +143,7 @@ impl Proposer {
         } else {
             // The speculative store now holds changes that the log never will. A new one is cloned once all
             // before them is committed.
-            self.timer.rest_until(cx.now + cx.config.heartbeat_interval);
+            self.pacer.rest_until(cx.now + cx.config.heartbeat_interval);
             let deposed = cx.replica.leader().is_none();
             for (id, ..) in results {
                 cx.forwarder.respond(

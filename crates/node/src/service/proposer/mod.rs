@@ -1,5 +1,4 @@
-//! The write path of one leadership: the queue of writes, the pace of batches, and the replies that wait for
-//! commits.
+//! The write path of one leadership: the queue of writes, their batches, and the replies that wait for commits.
 //!
 //! Entries hold effects, so a command must be executed before it is proposed, and must see the commands before
 //! it, committed or not. It is therefore executed against the *speculative store*: a second store that runs
@@ -8,13 +7,9 @@
 
 mod batch;
 mod builder;
-mod distance;
-mod gap;
 mod inheritance;
 mod lanes;
 mod promises;
-mod queueing;
-mod timer;
 
 pub(super) use builder::BatchBuilder;
 pub(super) use inheritance::Inheritance;
@@ -23,17 +18,15 @@ use super::Context;
 use super::calls::{MAX_BYTES, MAX_CALLS};
 use super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::lease_clock::LeaseClock;
+use super::pacer::{Pacer, SMALL_BYTES, log_bytes};
 use super::write_request::WriteRequest;
 use crate::api::Error;
-use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time};
+use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time, Version};
 use caulk_kv::{Absent, Effects, HistoricalView, Keys, Revision, Store};
-use distance::FollowerDistance;
-use gap::BatchGap;
 use lanes::{Kind, Lanes};
 use promises::Promises;
 use std::collections::VecDeque;
 use std::mem::take;
-use timer::{BatchTimer, SMALL_BYTES, log_bytes};
 
 const IO_UNITS_PER_BATCH: u64 = 2;
 
@@ -61,14 +54,9 @@ pub(super) struct Proposer {
     effects: VecDeque<(Index, Effects)>,
     /// Each with the confirmation of leadership that it waits for, once that has been requested.
     read_index_requests: VecDeque<(CallId, Option<u64>)>,
-    timer: BatchTimer,
-    gap: BatchGap,
-    distance: FollowerDistance,
+    pacer: Pacer,
     /// An earlier batch would take the revision ahead of the clock, which a restore or a forced recovery goes on from.
     behind_the_clock_at: Time,
-    /// The last batch was for one request, and none came while it was under way. That suggests one client that
-    /// waits for each reply, and holding its next request back to fill a batch would gain nothing.
-    lone_client: bool,
     wake: Time,
 }
 
@@ -139,16 +127,14 @@ impl Proposer {
             pending: VecDeque::new(),
             effects: VecDeque::new(),
             read_index_requests: VecDeque::new(),
-            timer: BatchTimer::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
-            gap: BatchGap::new(cx.config.batch_interval),
-            distance: FollowerDistance::new(cx.config.batch_interval),
+            pacer: Pacer::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
             behind_the_clock_at: Time::ZERO,
-            lone_client: true,
             wake: Time::ZERO,
         }
     }
 
     pub fn admit(&mut self, id: CallId, write: WriteRequest, cx: &mut Context) {
+        self.hear(id, cx);
         if write.may_grow && cx.replica.is_full() {
             return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::NoSpace)));
         }
@@ -162,12 +148,18 @@ impl Proposer {
         if kind == Kind::Large { self.lanes.push(work) } else { self.enqueue(work, cx) }
     }
 
+    fn hear(&mut self, id: CallId, cx: &Context) {
+        if id.member != cx.replica.me() {
+            self.pacer.heard(cx.now, id.member);
+        }
+    }
+
     fn enqueue(&mut self, work: QueuedWrite, cx: &Context) {
-        self.lone_client &= self.pending.is_empty() && self.queue.ready.is_empty();
+        let is_alone = self.pending.is_empty() && self.queue.ready.is_empty();
         let queued = self.queue.log_bytes();
         self.queue.bytes += work.write.weight();
         self.queue.ready.push_back(work);
-        self.timer.queue_grew(cx.now, queued, self.queue.log_bytes());
+        self.pacer.queue_grew(cx.now, queued, self.queue.log_bytes(), is_alone);
     }
 
     fn feed_from_lanes(&mut self, cx: &Context) {
@@ -184,7 +176,8 @@ impl Proposer {
         }
     }
 
-    pub fn admit_read_index_request(&mut self, id: CallId) {
+    pub fn admit_read_index_request(&mut self, id: CallId, cx: &Context) {
+        self.hear(id, cx);
         if self.read_index_requests.len() < MAX_CALLS {
             self.read_index_requests.push_back((id, None));
         }
@@ -222,13 +215,7 @@ impl Proposer {
         // that way, too.
         let has_answered = self.release(cx);
         let gives_way = has_answered && self.queue.log_bytes() < SMALL_BYTES;
-        if let Some(took) = self.distance.committed(cx.now, cx.replica.commit().index, cx.replica.sync_time())
-        {
-            self.gap.committed(cx.now, took, self.queue.ready.len());
-        }
-        if has_answered {
-            cx.forwarder.announce_gap(self.gap.length(), cx.now);
-        }
+        self.keep_pace(has_answered, cx);
         self.follow_state(cx);
         if cx.now >= self.queue.retry_at {
             self.queue.retry_at = cx.now + cx.config.heartbeat_interval / 4;
@@ -260,11 +247,30 @@ impl Proposer {
         }
         // A batch's acknowledgements confirm the leadership anyway, so reads wait for one that is about to go
         // out.
-        if !(held_back && self.wake <= cx.now + self.timer.longest_wait().max(self.gap.length())) {
+        if !(held_back && self.wake <= cx.now + self.pacer.longest_wait()) {
             let unasked = self.read_index_requests.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
             unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());
         }
-        self.wake = self.wake.min(self.promises.confirm(cx));
+        self.wake =
+            self.wake.min(self.promises.confirm(cx)).min(self.reads_wait_until(cx).unwrap_or(Time::MAX));
+    }
+
+    /// Followers of version 1 keep no beat. They are told only how far apart batches are, and crowding does not add to that.
+    fn keep_pace(&mut self, has_answered: bool, cx: &mut Context) {
+        let has_beat = cx.replica.version() >= Version::SECOND;
+        let (commit, crowding) = (cx.replica.commit().index, if has_beat { cx.crowding } else { 0.0 });
+        self.pacer.committed(cx.now, commit, cx.replica.sync_time(), self.queue.ready.len(), crowding);
+        if has_answered && !has_beat {
+            cx.forwarder.announce_period(self.pacer.period(), cx.now);
+        } else if has_answered && let Some((left, followers)) = self.pacer.announce(cx.now) {
+            cx.forwarder.announce_beat(left, followers, cx.now);
+        }
+    }
+
+    /// Until when read indexes are kept for the answers of the batch that is under way, if they are.
+    fn reads_wait_until(&self, cx: &Context) -> Option<Time> {
+        Some(self.pacer.reads_wait_until())
+            .filter(|&until| !self.read_index_requests.is_empty() && cx.now < until)
     }
 
     /// Takes the place of `step` while this leadership has no majority.
@@ -321,10 +327,14 @@ impl Proposer {
             };
             cx.forwarder.respond(pending.id, response);
         }
+        let has_answered = self.pending.len() < pending_before;
+        if !has_answered && self.reads_wait_until(cx).is_some() {
+            return false;
+        }
         while let Some((id, _)) = self.read_index_requests.pop_front_if(|(_, asked)| is_confirmed(*asked)) {
             cx.forwarder.respond(id, ForwardResponse::ReadIndex(commit.index));
         }
-        self.pending.len() < pending_before
+        has_answered
     }
 
     fn follow_state(&mut self, cx: &mut Context) {
@@ -364,9 +374,10 @@ impl Proposer {
             return Time::ZERO;
         }
         let (congestion, longest) = (cx.replica.congestion(), cx.config.election_timeout / 2);
-        let spared_until = self.timer.spares_disk_until(self.queue.ready.len(), congestion, longest);
-        if has_writes && (self.lone_client || cx.now < spared_until) {
-            return spared_until;
+        if has_writes
+            && let Some(due) = self.pacer.due_for_few(cx.now, self.queue.ready.len(), congestion, longest)
+        {
+            return due;
         }
         let has_housekeeping = cx.replica.era().is_news_to(speculative)
             || speculative.leaps_in_doubt() > 0
@@ -377,11 +388,6 @@ impl Proposer {
         } else {
             clock.due(speculative).max(self.expiry_at)
         };
-        let under_way = self.proposed > cx.replica.commit().index;
-        wanted.max(self.gap.ends(self.queue.log_bytes())).max(if under_way {
-            self.timer.due_behind_another(self.queue.log_bytes(), self.distance.is_far())
-        } else {
-            self.timer.due()
-        })
+        wanted.max(self.pacer.due(self.queue.log_bytes(), self.proposed > cx.replica.commit().index))
     }
 }

@@ -1,0 +1,54 @@
+//! The commands that show how a leader paces its batches.
+
+use super::args::{Args, Result};
+use super::story::Story;
+use crate::clients::{linearizable, signed};
+use crate::nodes::NodeId;
+use caulk_node::RequestId;
+use caulk_node::kv::{Op, Put};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_micros(250);
+
+impl Story {
+    /// `stream`: a `count` of puts through all nodes in turn. They come one `every` so often, or from so many `clients` that
+    /// each wait for an answer. Says whether they took at most so many `batches`, and a `mean` time under so much.
+    pub fn stream(&mut self, args: &Args) -> Result {
+        let count = args.number("count")?.ok_or("how many?")? as usize;
+        let (every, clients) = (args.time("every")?.unwrap_or_default(), args.number("clients")?);
+        let mut servers = Vec::from_iter(self.world.running().iter()).into_iter().cycle().take(count);
+        let (mut under_way, mut times, mut ends) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let (mut due, give_up_at) = (self.world.now, self.world.now + Duration::from_secs(60));
+        while times.len() < count && self.world.now < give_up_at {
+            while self.world.now >= due
+                && clients.is_none_or(|clients| (under_way.len() as u64) < clients)
+                && let Some(server) = servers.next()
+            {
+                due += every;
+                under_way.push((self.stream_one(server), self.world.now));
+            }
+            self.world.run_for(TICK)?;
+            ends.insert(self.leaders_end()?);
+            let is_done =
+                |(id, _): &mut (RequestId, _)| matches!(self.world.clients.answer(*id), Some(Ok(_)));
+            times.extend(under_way.extract_if(.., is_done).map(|(_, sent)| self.world.now - sent));
+        }
+        let mean = times.iter().sum::<Duration>() / count as u32;
+        let is_within = times.len() == count
+            && args.number("batches")?.is_none_or(|most| ends.len() as u64 <= most)
+            && args.time("mean")?.is_none_or(|most| mean < most);
+        let found = format!("{} puts in {} batches, with a mean of {mean:?}", times.len(), ends.len());
+        Ok(if is_within { "within bounds".into() } else { found })
+    }
+
+    pub fn leaders_end(&self) -> Result<u64> {
+        let leader = self.world.leader().and_then(|leader| self.world[leader].process.as_ref());
+        Ok(leader.ok_or("no leader")?.node.end().index.0)
+    }
+
+    fn stream_one(&mut self, server: NodeId) -> RequestId {
+        let value = signed(self.world.clients.next_id(), b"v");
+        self.send(server, linearizable(Op::Put(Put { key: "streamed".into(), value, ..Put::default() })))
+    }
+}
