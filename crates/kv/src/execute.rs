@@ -79,6 +79,13 @@ impl Store {
         Ok((Response { revision: self.revision, outcome }, effects))
     }
 
+    /// Renews a lease in this store alone, if the next change of leader will restart it in all others.
+    pub fn renew_without_entry(&mut self, lease: LeaseId, lease_clock: Duration) -> Option<Response> {
+        let ttl_seconds = self.leases.get(lease).filter(|found| found.fresh.is_some())?.ttl_seconds;
+        self.leases.renew(lease, Margin::NONE, self.clock.max(lease_clock.as_millis() as u64));
+        Some(Response { revision: self.revision, outcome: Outcome::Renewed { ttl_seconds } })
+    }
+
     /// An entry that only moves the lease clock on.
     pub fn tick(&mut self, context: ExecContext) -> Effects {
         self.note(Action::None, context)

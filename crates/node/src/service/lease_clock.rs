@@ -31,6 +31,8 @@ pub(super) struct LeaseClock {
     asked: Option<(u64, Duration)>,
     /// A lease whose countdown began at this reading or later does not end, since it may have to begin again.
     pub spares_from: Option<Duration>,
+    /// No lease ends before this, whatever the log says, since some have been renewed without an entry.
+    pub renewed_until: Option<Duration>,
     /// The reading when a member was last missed. Before this leadership, any may have been.
     missed_at: Duration,
 }
@@ -50,6 +52,7 @@ impl LeaseClock {
             confirmed_tick: Duration::ZERO,
             asked: None,
             spares_from: None,
+            renewed_until: None,
             missed_at: reading,
         }
     }
@@ -134,7 +137,10 @@ impl LeaseClock {
     /// before.
     fn tick_after(&self, store: &Store) -> Duration {
         let logged = store.lease_clock();
-        let left = store.next_deadline().map_or(Duration::ZERO, |deadline| deadline.saturating_sub(logged));
+        let left = store
+            .next_deadline()
+            .max(self.renewed_until)
+            .map_or(Duration::ZERO, |deadline| deadline.saturating_sub(logged));
         logged + (left.min(logged.saturating_sub(self.began)) / 4).min(LONGEST_TICK).max(self.slack)
     }
 }

@@ -27,6 +27,24 @@ impl Story {
         self.reply(args)
     }
 
+    /// `keep-alive`: a `count` of renewals, one `every` so often, which may add so many `entries` to the log.
+    pub fn keep_alive(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let (before, most) = (self.leaders_end()?, args.number("entries")?.ok_or("in how many entries?")?);
+        for _ in 0..args.number("count")?.ok_or("how many?")? {
+            self.world.run_for(args.time("every")?.ok_or("how often?")?)?;
+            let answer = self.promise(args, nodes)?;
+            if !answer.ends_with(" s") || answer.ends_with(" 0 s") {
+                return Ok(answer);
+            }
+        }
+        let entries = self.leaders_end()? - before;
+        Ok(if entries <= most {
+            "it was kept alive, with few entries".into()
+        } else {
+            format!("it took {entries} entries")
+        })
+    }
+
     fn ask_for_promise(&mut self, args: &Args, nodes: NodeSet) -> Result<()> {
         let (lease, command) = match (args.time("ttl")?, self.lease) {
             (Some(ttl), _) => {

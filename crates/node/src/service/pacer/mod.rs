@@ -145,6 +145,11 @@ impl Pacer {
         self.period = if is_wanted { period } else { Duration::ZERO };
     }
 
+    /// Whether the last commit took less than this, and the batch that is under way has so far.
+    pub fn commits_within(&self, time: Duration, now: Time) -> bool {
+        self.commits.latest() < time && self.commits.began().is_none_or(|began| now < began + time)
+    }
+
     pub fn period(&self) -> Duration {
         self.period
     }

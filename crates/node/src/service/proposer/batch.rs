@@ -10,6 +10,7 @@ use super::super::pacer::log_bytes;
 use super::super::views;
 use super::super::{Context, Finished};
 use super::lanes::Kind;
+use super::promises::Promise;
 use super::{BatchBuilder, PendingReply, Proposer, QueuedWrite};
 use crate::api::Error;
 use crate::job::Priority;
@@ -30,6 +31,11 @@ impl Proposer {
         let mut rest = self.queue.log_bytes();
         let mut builder = BatchBuilder::new(draft, speculative, clock, take(&mut self.queue.ready), cx);
         builder.renew(self.promises.due());
+        // A reply that leaves late needs an entry anyway (see `promises`).
+        let promptly = cx.config.lease_grace() / 4;
+        if self.pacer.commits_within(promptly, cx.now) {
+            builder.logs_renewals_until = cx.now.saturating_sub(promptly);
+        }
         let is_costly = self.has_costly_expiry || builder.ready.iter().any(|work| work.kind == Kind::Costly);
         if is_costly || builder.ready.len() >= cx.config.background_batch_commands {
             self.queue.in_background =
@@ -107,7 +113,8 @@ impl Proposer {
             effects,
             results,
             renewed,
-            promises,
+            mut promises,
+            unlogged,
             weight,
             ..
         } = builder;
@@ -157,7 +164,11 @@ impl Proposer {
             }
             return cx.out.discard(speculative);
         }
+        self.unlogged.remember(&unlogged, &speculative);
         self.speculative = Some(speculative);
+        // Their replies wait for all that has been proposed, which may yet make them late.
+        promises
+            .extend(unlogged.into_iter().map(|promise| Promise { index: cx.replica.end().index, ..promise }));
         self.promises.proposed(renewed, promises);
         if let Some(clock) = &mut self.clock {
             clock.spares_from = self.promises.oldest();

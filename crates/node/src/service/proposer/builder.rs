@@ -21,6 +21,7 @@ use caulk_kv::{
 };
 use caulk_storage::Draft;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// Bounds the time spent on a batch whose commands write little or nothing.
 const MAX_COMMANDS: usize = 4096;
@@ -54,6 +55,9 @@ pub(in crate::service) struct BatchBuilder {
     /// How many leases it renews because their replies left late, and the grants and renewals of clients.
     pub(super) renewed: usize,
     pub(super) promises: Vec<Promise>,
+    /// The renewals that it makes without an entry. Only one that arrived after `logs_renewals_until` can be.
+    pub(super) unlogged: Vec<Promise>,
+    pub(super) logs_renewals_until: Time,
     /// Of the writes that have a result.
     pub(super) weight: usize,
     /// The followers have been warned of it, if it is huge.
@@ -95,6 +99,8 @@ impl BatchBuilder {
             ready,
             renewed: 0,
             promises: Vec::new(),
+            unlogged: Vec::new(),
+            logs_renewals_until: Time::MAX,
             weight: 0,
             has_warned: false,
             clock,
@@ -314,6 +320,22 @@ impl BatchBuilder {
             };
             if !self.may_enable_auth && self.would_enable_auth(command) {
                 break (Err(Error::Unguarded(Vec::new())), None);
+            }
+            if let Command::Renew(lease, margin @ Margin::NONE) = *command
+                && work.arrived > self.logs_renewals_until
+                && let Some(response) = self.speculative.renew_without_entry(lease, self.clock.reading)
+            {
+                let (index, began) =
+                    (self.after.index, Duration::from_millis(self.clock.reading.as_millis() as u64));
+                self.unlogged.push(Promise {
+                    index,
+                    lease,
+                    margin,
+                    began,
+                    arrived: work.arrived,
+                    drafted: self.began,
+                });
+                break (Ok(WireReply::Kv(response)), None);
             }
             let mut context = self.exec_context();
             if matches!(command, Command::Grant { .. }) {

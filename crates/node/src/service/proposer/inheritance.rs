@@ -51,7 +51,7 @@ impl Proposer {
                     && state.at.index >= self.proposed =>
             {
                 self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
-                self.speculative = Some(state.store);
+                self.speculative = Some(self.unlogged.add_to(state.store));
             }
             state => cx.out.discard(state),
         }

@@ -10,6 +10,7 @@ mod builder;
 mod inheritance;
 mod lanes;
 mod promises;
+mod unlogged;
 
 pub(super) use builder::BatchBuilder;
 pub(super) use inheritance::Inheritance;
@@ -22,11 +23,13 @@ use super::pacer::{Pacer, SMALL_BYTES, log_bytes};
 use super::write_request::WriteRequest;
 use crate::api::Error;
 use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time, Version};
-use caulk_kv::{Absent, Effects, HistoricalView, Keys, Revision, Store};
+use caulk_kv::{Absent, Effects, HistoricalView, Keys, Outcome, Revision, Store};
 use lanes::{Kind, Lanes};
 use promises::Promises;
 use std::collections::VecDeque;
 use std::mem::take;
+use std::time::Duration;
+use unlogged::UnloggedRenewals;
 
 const IO_UNITS_PER_BATCH: u64 = 2;
 
@@ -40,6 +43,7 @@ pub(super) struct Proposer {
     has_inherited: bool,
     clock: Option<LeaseClock>,
     promises: Promises,
+    unlogged: UnloggedRenewals,
     /// The last entry that the speculative store includes.
     proposed: Index,
     queue: Queue,
@@ -119,6 +123,7 @@ impl Proposer {
             has_inherited: false,
             clock: None,
             promises: Promises::default(),
+            unlogged: UnloggedRenewals::default(),
             proposed: cx.replica.end().index,
             queue: Queue::default(),
             lanes: Lanes::default(),
@@ -319,11 +324,21 @@ impl Proposer {
             pending.index <= commit.index
                 || pending.index.0 == commit.index.0 + 1 && is_confirmed(pending.confirmation)
         }) {
-            let response = match (pending.result, self.promises.led_for(pending.index)) {
-                (Ok(WireReply::Kv(response)), Some(led_for)) if pending.wrote => {
+            let response = match pending.result {
+                Ok(WireReply::Kv(response))
+                    if matches!(
+                        response.outcome,
+                        Outcome::Granted { .. } | Outcome::Renewed { ttl_seconds: 1.. }
+                    ) =>
+                {
+                    let led_for = self
+                        .promises
+                        .led_for(pending.index)
+                        .filter(|_| pending.wrote)
+                        .unwrap_or(Duration::ZERO);
                     ForwardResponse::Promised { response, led_for }
                 }
-                (result, _) => ForwardResponse::Done(result),
+                result => ForwardResponse::Done(result),
             };
             cx.forwarder.respond(pending.id, response);
         }
@@ -348,9 +363,12 @@ impl Proposer {
         }
         while self.effects.pop_front_if(|(index, _)| *index <= state.at.index).is_some() {}
         if self.lacks_store() && state.at.index >= self.proposed {
-            self.speculative = Some(state.store.clone());
+            self.speculative = Some(self.unlogged.add_to(state.store.clone()));
         }
         let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
+        if let Some(speculative) = &self.speculative {
+            clock.renewed_until = speculative.next_deadline().filter(|_| !self.unlogged.is_empty());
+        }
         clock.advance(&state.store, cx.replica.confirmed(), cx.replica.missed_a_member_at(), cx.now);
         self.promises.committed(cx.replica.commit().index, |began| clock.is_prompt(began));
         clock.spares_from = self.promises.oldest();

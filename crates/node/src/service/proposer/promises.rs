@@ -18,6 +18,7 @@ const RENEWALS_PER_BATCH: usize = 1024;
 
 /// A client's grant or renewal.
 pub(super) struct Promise {
+    /// Its entry. One that has none names the last that its reply waits for, and comes after any promise in that.
     pub index: Index,
     pub lease: LeaseId,
     pub margin: Margin,
@@ -76,10 +77,10 @@ impl Promises {
         oldest.drafted.max(self.asked_at) + interval
     }
 
-    /// If this entry, just committed, is a promise: for how long after its request came this node is known to have led.
+    /// This entry, just committed, is a promise. Returns for how long after its request came this node is known to have led.
     pub fn led_for(&self, index: Index) -> Option<Duration> {
-        let at = self.uncommitted.binary_search_by_key(&index, |promise| promise.index).ok()?;
-        let Promise { arrived, drafted, .. } = self.uncommitted[at];
+        let at = self.uncommitted.partition_point(|promise| promise.index < index);
+        let &Promise { arrived, drafted, .. } = self.uncommitted.get(at).filter(|it| it.index == index)?;
         Some(drafted.max(self.led_at).saturating_sub(arrived))
     }
 
