@@ -55,9 +55,9 @@ impl CommitTimes {
         self.timed.get_or_insert((last, now));
     }
 
-    /// If the batch that was being timed is now committed, this returns how long that took.
-    pub fn end(&mut self, now: Time, commit: Index, sync: Duration) -> Option<Duration> {
-        let took = now.saturating_sub(self.timed.take_if(|(last, _)| *last <= commit)?.1);
+    pub fn end(&mut self, now: Time, commit: Index, sync: Duration) {
+        let Some((_, began)) = self.timed.take_if(|(last, _)| *last <= commit) else { return };
+        let took = now.saturating_sub(began);
         if self.is_forgotten(now) {
             *self = CommitTimes::default();
         }
@@ -70,7 +70,6 @@ impl CommitTimes {
         let sample = took.min(self.usual * 2 + MOST_RISE);
         self.usual = (self.usual * (SAMPLES_AVERAGED - 1) + sample) / SAMPLES_AVERAGED;
         (self.latest, self.samples) = (took, self.samples.saturating_add(1));
-        Some(took)
     }
 
     /// When the batch that is being timed was proposed.

@@ -61,6 +61,8 @@ pub(super) struct Pacer {
     latest: Time,
     /// The queue has grown into a new block since `earliest`.
     has_spilled: bool,
+    /// The machine calls for a beat, whatever the clients do.
+    is_crowded: bool,
     /// From one beat to the next. Zero if there is no beat.
     period: Duration,
     /// The beat that has been announced since the last batch.
@@ -120,19 +122,19 @@ impl Pacer {
             self.beat.take().map_or(began, |beat| beat.at.clamp(began.saturating_sub(self.grace()), began));
         let gathered_for = began.saturating_sub(self.last.began);
         self.last = LastBatch { began, beat, gathered_for, requests, bytes };
+        if self.is_crowded {
+            self.clients.gathered(now, requests, gathered_for);
+        }
         // A large batch is slow on any machine, and at any distance.
         if bytes < SMALL_BYTES as u64 {
             self.commits.begin(now, last);
         }
     }
 
-    /// The log is committed that far, and so many writes are `waiting` for the next batch. `sync` is how long the leader's own
-    /// syncs take just now, and `crowding` is as in [`crate::Node::set_crowding`].
-    pub fn committed(&mut self, now: Time, commit: Index, sync: Duration, waiting: usize, crowding: f64) {
-        if let Some(took) = self.commits.end(now, commit, sync).filter(|&took| took < self.period) {
-            let share = took.div_duration_f64(self.last.gathered_for).min(1.0);
-            self.clients.committed(now, self.last.requests as f64 * share, waiting);
-        }
+    /// The log is committed that far. `sync` is how long the leader's own syncs take just now, and `crowding` is as in
+    /// [`crate::Node::set_crowding`].
+    pub fn committed(&mut self, now: Time, commit: Index, sync: Duration, crowding: f64) {
+        self.commits.end(now, commit, sync);
         let queueing = self.commits.queueing(now).saturating_sub(self.interval);
         let called_for = (queueing * BEAT_PER_QUEUEING)
             .min(self.commits.usual() * LONGEST_BEAT_IN_COMMITS)
@@ -141,8 +143,9 @@ impl Pacer {
         let large_one =
             self.last.gathered_for.as_micros() * SMALL_BYTES as u128 / self.last.bytes.max(1) as u128;
         let period = Duration::from_micros(called_for.as_micros().min(large_one) as u64);
-        let is_wanted = period > self.interval && !self.clients.wait_for_answers(now);
-        self.period = if is_wanted { period } else { Duration::ZERO };
+        self.is_crowded = period > self.interval;
+        self.period =
+            if self.is_crowded && !self.clients.wait_for_answers() { period } else { Duration::ZERO };
     }
 
     /// Whether the last commit took less than this, and the batch that is under way has so far.
@@ -235,8 +238,8 @@ impl Pacer {
         self.last.began + self.period + self.interval * PATIENCE
     }
 
-    /// How long after the beat a follower is waited for. That takes a round trip, as does a commit besides its two syncs.
+    /// How long after the beat a follower is waited for. That takes a round trip, as does a commit.
     fn grace(&self) -> Duration {
-        self.commits.usual().min(self.period) / 2
+        self.commits.usual().min(self.period / 2)
     }
 }

@@ -20,20 +20,19 @@ fn after_a_batch() -> Pacer {
 struct Second {
     commit_micros: u64,
     bytes: u64,
-    waiting: usize,
     crowding: f64,
 }
 
-const EMPTY: Second = Second { commit_micros: 1400, bytes: 8000, waiting: 30, crowding: 0.0 };
+const EMPTY: Second = Second { commit_micros: 1400, bytes: 8000, crowding: 0.0 };
 const CROWDED: Second = Second { commit_micros: 2000, crowding: 1.0, ..EMPTY };
 
 impl Pacer {
     /// In whole ms.
-    fn period_after(&mut self, Second { commit_micros, bytes, waiting, crowding }: Second) -> u128 {
+    fn period_after(&mut self, Second { commit_micros, bytes, crowding }: Second) -> u128 {
         for batch in 0..100 {
             let (now, took) = (self.last.began + 10 * MS, if batch == 0 { MS } else { at(commit_micros) });
             self.proposed(now, now, Index(1), 80, bytes);
-            self.committed(now + took, Index(1), MS, waiting, crowding);
+            self.committed(now + took, Index(1), MS, crowding);
         }
         self.period.as_millis()
     }
@@ -71,7 +70,7 @@ fn only_a_small_batch_waits_for_the_one_before_and_not_for_ever() {
     let mut pacer = after_a_batch();
     assert_eq!([5000, SMALL_BYTES].map(|bytes| pacer.due(bytes, true)), [19_500, 11_500].map(at));
     for now in (2..100).map(|batch| batch * 10 * MS) {
-        pacer.committed(now, Index(1), MS, 20, 0.0);
+        pacer.committed(now, Index(1), MS, 0.0);
         pacer.proposed(now, now, Index(1), 20, 4096);
     }
     assert_eq!(pacer.due(5000, true), at(992_500), "the followers are far");
@@ -115,13 +114,6 @@ fn a_large_batch_is_not_held_back() {
 }
 
 #[test]
-fn clients_that_all_wait_for_their_answers_get_no_beat_until_it_is_tried_again() {
-    let mut pacer = after_a_batch();
-    assert_eq!(pacer.period_after(Second { waiting: 1, ..CROWDED }), 0);
-    assert_eq!([(); 5].map(|()| pacer.period_after(CROWDED) > 0), [false, false, false, false, true]);
-}
-
-#[test]
 fn the_leader_waits_for_its_followers_after_the_beat_but_not_for_long() {
     let (mut pacer, followers) = (after_a_batch(), ["a:1", "b:1"].map(Member::at));
     pacer.period_after(CROWDED);
@@ -132,7 +124,7 @@ fn the_leader_waits_for_its_followers_after_the_beat_but_not_for_long() {
     let beat = now + left;
     pacer.heard(now, followers[0]);
     pacer.heard(beat, followers[1]);
-    assert!((beat + MS / 2..beat + 2 * MS).contains(&pacer.due(5000, false)));
+    assert!((beat + MS..beat + 3 * MS).contains(&pacer.due(5000, false)));
     pacer.heard(beat, followers[0]);
     assert_eq!(pacer.due(5000, false), beat);
 }

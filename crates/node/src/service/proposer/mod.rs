@@ -264,7 +264,7 @@ impl Proposer {
     fn keep_pace(&mut self, has_answered: bool, cx: &mut Context) {
         let has_beat = cx.replica.version() >= Version::SECOND;
         let (commit, crowding) = (cx.replica.commit().index, if has_beat { cx.crowding } else { 0.0 });
-        self.pacer.committed(cx.now, commit, cx.replica.sync_time(), self.queue.ready.len(), crowding);
+        self.pacer.committed(cx.now, commit, cx.replica.sync_time(), crowding);
         if has_answered && !has_beat {
             cx.forwarder.announce_period(self.pacer.period(), cx.now);
         } else if has_answered && let Some((left, followers)) = self.pacer.announce(cx.now) {
