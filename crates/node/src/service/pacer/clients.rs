@@ -15,11 +15,13 @@ const SETTLING_BATCHES: u32 = 2;
 /// Two rates differ if they are apart by this share, and by this many standard deviations.
 const LEAST_DIFFERENCE: f64 = 0.15;
 const DEVIATIONS: f64 = 2.5;
-/// A new verdict lasts this long, or as long as its trial took. That doubles with each that agrees, up to so many times.
+/// A new verdict lasts this long, or as long as its sample on the beat. That doubles with each that agrees, up to so many times.
 const VERDICT_LASTS: Duration = Duration::from_millis(250);
 const MOST_DOUBLINGS: u32 = 5;
-/// It ends early if the rate changes by this factor, since the clients may then be others.
-const NEW_CLIENTS: f64 = 2.0;
+/// One that chance cannot explain starts with this many.
+const CLEAR_DOUBLINGS: u32 = 4;
+/// Chance changes no rate by this factor. A verdict ends early if its own does, since the clients may then be others.
+const BEYOND_CHANCE: f64 = 2.0;
 /// A trickle has many batches of one write too, so only this many in a row stop the beat.
 const LONE_BATCHES: u32 = 4;
 
@@ -106,16 +108,17 @@ impl Clients {
 
 impl Verdict {
     fn is_over(&self, now: Time, sample: &Sample) -> bool {
-        now >= self.until || !(self.rate / NEW_CLIENTS..self.rate * NEW_CLIENTS).contains(&sample.rate())
+        now >= self.until || !(self.rate / BEYOND_CHANCE..self.rate * BEYOND_CHANCE).contains(&sample.rate())
     }
 
     fn review(&mut self, now: Time, before: &Sample, trial: &Sample) {
         let (on_beat, off_beat) = if self.is_closed_loop { (trial, before) } else { (before, trial) };
         let is_closed_loop = off_beat.is_faster_than(on_beat);
+        let least = if off_beat.rate() > BEYOND_CHANCE * on_beat.rate() { CLEAR_DOUBLINGS } else { 0 };
         let doublings =
             if is_closed_loop == self.is_closed_loop { MOST_DOUBLINGS.min(self.doublings + 1) } else { 0 };
         let rate = if is_closed_loop { off_beat.rate() } else { on_beat.rate() };
-        let until = now + trial.time.max(VERDICT_LASTS) * (1 << doublings);
+        let until = now + on_beat.time.max(VERDICT_LASTS) * (1 << doublings.max(least));
         *self = Verdict { is_closed_loop, doublings, rate, until };
     }
 }

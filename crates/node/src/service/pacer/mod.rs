@@ -33,8 +33,9 @@ const PATIENCE: u32 = 8;
 const WORTH_A_SYNC: usize = 16;
 /// The time between smaller ones, as a multiple of the time that a sync spends in the disk's queue.
 const REST_PER_WAIT: u32 = 5;
-/// The beat on a machine whose processors are all wanted, in batch intervals.
-const CROWDED_BEAT: u32 = 10;
+/// Where all processors are wanted, a beat lasts until this many requests share its cost, but between these many batch intervals.
+const WORTH_A_BEAT: u32 = 64;
+const CROWDED_BEAT: (u32, u32) = (8, 16);
 /// The beat, as a multiple of the time that a commit spends in queues. The first batch interval of that time does not
 /// count, since a cluster that has a machine to itself sees as much.
 const BEAT_PER_QUEUEING: u32 = 20;
@@ -136,10 +137,12 @@ impl Pacer {
     pub fn committed(&mut self, now: Time, commit: Index, sync: Duration, crowding: f64) {
         self.commits.end(now, commit, sync);
         let queueing = self.commits.queueing(now).saturating_sub(self.interval);
+        let crowded = (self.last.gathered_for * WORTH_A_BEAT / self.last.requests.max(1) as u32)
+            .clamp(self.interval * CROWDED_BEAT.0, self.interval * CROWDED_BEAT.1);
         let called_for = (queueing * BEAT_PER_QUEUEING)
             .min(self.commits.usual() * LONGEST_BEAT_IN_COMMITS)
             .min(self.interval * LONGEST_BEAT)
-            .max((self.interval * CROWDED_BEAT).mul_f64(crowding));
+            .max(crowded.mul_f64(crowding));
         let large_one =
             self.last.gathered_for.as_micros() * SMALL_BYTES as u128 / self.last.bytes.max(1) as u128;
         let period = Duration::from_micros(called_for.as_micros().min(large_one) as u64);

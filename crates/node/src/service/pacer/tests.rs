@@ -27,9 +27,12 @@ const EMPTY: Second = Second { commit_micros: 1400, bytes: 8000, crowding: 0.0 }
 const CROWDED: Second = Second { commit_micros: 2000, crowding: 1.0, ..EMPTY };
 
 impl Pacer {
-    /// In whole ms.
+    /// In whole ms. A trial without the beat is passed over.
     fn period_after(&mut self, Second { commit_micros, bytes, crowding }: Second) -> u128 {
-        for batch in 0..100 {
+        for batch in 0.. {
+            if batch >= 100 && !self.clients.wait_for_answers() {
+                break;
+            }
             let (now, took) = (self.last.began + 10 * MS, if batch == 0 { MS } else { at(commit_micros) });
             self.proposed(now, now, Index(1), 80, bytes);
             self.committed(now + took, Index(1), MS, crowding);
@@ -103,7 +106,7 @@ fn the_beat_stretches_while_commits_queue_but_to_no_more_than_two_of_them() {
 #[test]
 fn the_beat_follows_the_crowding_of_the_processors() {
     let mut pacer = after_a_batch();
-    assert_eq!([0.5, 1.0, 0.0].map(|crowding| pacer.period_after(Second { crowding, ..EMPTY })), [5, 10, 0]);
+    assert_eq!([0.5, 1.0, 0.0].map(|crowding| pacer.period_after(Second { crowding, ..EMPTY })), [4, 8, 0]);
 }
 
 #[test]
