@@ -105,6 +105,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Reading an old revision without reading all that was written since](reading-old-revisions.md)
 - [Many lists in pages, each at an old revision](pages-at-old-revisions.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
+- [Most renewals of leases need no entry](renewals-without-entries.md)
 - [A write outlives its leader](writes-in-flight.md)
 - [A token is a random number, and the log says whose it is](tokens.md)
 - [A request is checked against the state that it runs on](where-permissions-are-checked.md)
@@ -135,6 +136,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Writing fewer bytes to disk](disk-bytes.md)
 - [A quicker replay, and how often to write a checkpoint](replaying-at-a-start.md)
 - [Batches and wake-ups on a crowded machine](crowded-machine.md)
+- [One pacer, and a beat where others want the machine](the-beat.md)
 - [One thread for a node, to save CPU](cpu-per-write.md)
 - [One task for a connection, and none for a call](one-task-for-a-connection.md)
 - [Profile-guided optimisation](profile-guided-optimisation.md)

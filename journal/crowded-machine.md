@@ -150,3 +150,5 @@ is copying and allocating. Our reading is that 45 processes keep emptying each o
 Nor does it help on a disk with a cap on its operations, where waiting for the commit before already sizes the batches. With five
 nodes sharing 3,000 operations a second, at 2,000 writes a second, the p50 was 16.9 ms (16.8 to 18.6) at 92ae161 and 18.8 (16.8 to 19.2)
 at 0785927. The p99s were 67 and 69 ms.
+
+[The beat](the-beat.md) has since taken the place of gaps.

@@ -39,3 +39,5 @@ The lease clock, with three more rules.
   be committed later. So its clock may run only half an election timeout past the next reading that is due to commit.
 - An idle leader logs the clock only while leases exist. It does so more rarely the longer it has led and the further
   off the next expiry is: at most every half election timeout, and at least every 30 s.
+
+Since then, [most renewals have no entry](renewals-without-entries.md).

@@ -450,6 +450,7 @@ The ceilings, the audit and the older programs in `bug-tests` are the same. A �
 | In the store's test of watches, the stand-in for the log serves a catch-up that begins at the very revision of a compaction | It took that for trimmed, which the real log does not. Only a cold store sent a watcher there | Sound. No assertion changed |
 | The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble | Sound. No assertion changed |
 | Version 1's shape of `Skipped` names `Spans`, a transparent wrapper of the same list. † Version 2's shapes have changed | The set is now used elsewhere too. Version 2 has rosters and indexes | Sound for version 1, whose pinned bytes are the same. Sound for version 2 only because no release has it |
+| `away/a_slow_leader_that_nobody_can_replace_stays` names other voters for the same leader and term | The beat changed when messages are sent, and so which votes come first | Not yet read a second time |
 | † The tests of a fleet, and of a response too large to forward, each have one more assertion | | Stricter |
 | A node may skip a ruined entry that it was writing as it crashed, and that its memo does not have | Usual seed 5: the node crashed between the write and its memo, the block went bad, and the next start cleared it as lying past its log. It later served from a checkpoint that stands for the entry | **Looser,** narrowly. It infers the memo and does not read it. Lost copies are recorded as before, so it hides no lost write |
 | H101's script is an expected failure again, and its ordinary form runs at version 1 | With rosters the first write comes after 31 s, and the limit is 30. H101 is open again | **Looser:** a real regression at version 2 is now an expected failure. The limit and the load are the same |
