@@ -248,8 +248,15 @@ impl Lock {
         self.url(self.machine_of(member).address(), member.peer_port)
     }
 
-    pub(crate) fn url(&self, host: &str, port: u16) -> String {
+    pub fn url(&self, host: &str, port: u16) -> String {
         format!("{}://{host}:{port}", if self.tls.is_some() { "https" } else { "http" })
+    }
+}
+
+impl Backups {
+    /// How many of a cluster's are kept at least.
+    pub fn how_many(&self) -> usize {
+        self.keep_s.div_ceil(self.every_s.max(1)).max(1) as usize
     }
 }
 

@@ -115,7 +115,7 @@ async fn take(work: &Work<'_>, lock: &Lock, backups: &Backups, name: &String) ->
     // By number as well as by age, so that neither a long outage nor a clock that jumps leaves only one.
     let folder = Folder {
         dir: folder(backups, name),
-        keep: backups.keep_s.div_ceil(backups.every_s.max(1)).max(1) as usize,
+        keep: backups.how_many(),
         keep_since: SystemTime::now().checked_sub(Duration::from_secs(backups.keep_s)).or(Some(UNIX_EPOCH)),
     };
     let mut said = Vec::new();

@@ -1,5 +1,6 @@
 //! `caulk fleet render`: the lock, in the forms that other systems read.
 
+mod kubernetes;
 mod systemd;
 
 use super::scope::Scope;
@@ -12,6 +13,8 @@ use std::collections::BTreeSet;
 pub enum Render {
     /// One machine's units, and a target that wants them. It replaces and deletes only what it wrote itself
     Systemd(systemd::Systemd),
+    /// Manifests for `kubectl apply`. The scheduler then places the members, so the other fleet commands do not reach them
+    Kubernetes(kubernetes::Kubernetes),
     /// Targets for Prometheus's file_sd_configs, labelled with cluster, machine, rack and role
     Prometheus,
     /// Each cluster's client URLs, as JSON. During a move they are those of the old members and the new
@@ -26,6 +29,7 @@ impl Render {
         let print = |json: Value| scope.print(&format!("{json:#}"), &json);
         match self {
             Render::Systemd(systemd) => systemd.run(lock, scope),
+            Render::Kubernetes(kubernetes) => print(kubernetes.manifests(lock, selection)?),
             Render::Prometheus => print(targets(lock, selection)),
             Render::Endpoints => {
                 let urls = |cluster: &Cluster| {

@@ -3,6 +3,7 @@
 mod backups;
 mod consent;
 mod keepers;
+mod kubernetes;
 mod trial;
 
 use crate::Running;

@@ -1,0 +1,57 @@
+//! The command lines in the manifests for Kubernetes, run as processes. Each pod's name becomes an address on loopback.
+
+use super::trial::Trial;
+use crate::Running;
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::Subnet;
+use serde_json::Value;
+use std::process::Stdio;
+
+const FILE: &str = "\
+racks: {r1: m1, r2: m2, r3: m3, r4: m4, r5: m5}
+settings: {segment-bytes: 1MB, fsync-window: 200ms, allow-plain-text: true}
+backups: {to: /backups}
+clusters: {c: {voters: 3}}
+";
+const PODS: [(&str, u8); 5] =
+    [("caulk-member-c", 0), ("caulk-member-c", 1), ("caulk-member-c", 2), ("caulk-keeper-c", 0), ("caulk-keeper-c", 1)];
+
+/// Of each container in the pods of the object with this name.
+fn lines(manifests: &Value, name: &str) -> Vec<String> {
+    let objects = manifests["items"].as_array().into_iter().flatten().filter(|it| it["metadata"]["name"] == name);
+    let containers = objects.filter_map(|it| it["spec"]["template"]["spec"]["containers"].as_array()).flatten();
+    let words = containers.filter_map(|it| it["args"].as_array());
+    words.map(|words| Vec::from_iter(words.iter().filter_map(Value::as_str)).join(" ")).collect()
+}
+
+#[test]
+fn the_manifests_found_a_cluster_with_keepers_only_when_asked_to() -> Result<()> {
+    let (trial, mut subnet) = (Trial::without_members()?, Subnet::claim()?);
+    trial.plan(FILE, "place    1")?;
+    ensure!(lines(&trial.json("fleet render kubernetes")?, "caulk-found-c").is_empty());
+    let manifests = trial.json("fleet render kubernetes --found")?;
+
+    let hosts = PODS.iter().map(|_| subnet.next_host()).collect::<Result<Vec<_>>>()?;
+    let resolved = |line: &String| {
+        let line = PODS.iter().zip(&hosts).fold(line.clone(), |line, ((set, number), host)| {
+            let (name, peer) = (format!("{set}-{number}.{set}"), format!("{}:{}", host.ip(), host.port() + 1));
+            line.replace(&format!("{name}:2379"), &host.to_string()).replace(&format!("{name}:2380"), &peer)
+        });
+        line.replace("dir=/", "dir=")
+    };
+    let start = |line: &String| {
+        anyhow::Ok(Running(trial.command(&resolved(line))?.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
+    };
+    let mut running = Vec::new();
+    for (set, number) in PODS {
+        let (line, pod) = (lines(&manifests, set).pop().context(set)?, format!("{set}-{number}"));
+        let line = line.replace("--listen-metrics-urls=http://0.0.0.0:2381", "").replace("0.0.0.0", &format!("{pod}.{set}"));
+        running.push(start(&line.replace("$(POD)", &pod).replace("$(ZONE)", &pod).replace("$(NAMESPACE)", "default"))?);
+    }
+    for line in ["caulk-found-c", "caulk-add-c"].iter().flat_map(|job| lines(&manifests, job)) {
+        trial.comes_to_say(0, &resolved(&line), "")?;
+    }
+    trial.comes_to_say(0, &format!("status --endpoints {}", hosts[0]), "Keepers keep writes quick")?;
+    running.push(start(&lines(&manifests, "caulk-backup-c")[0])?);
+    trial.comes_to_say(0, "backup list --dir backups/caulk", "revision").map(drop)
+}
