@@ -55,3 +55,10 @@ Branches, full disks and authentication that would go off are left to the comman
 ## What is left out
 
 The file has no keys for what no command acts on. A first draft accepted `backups` with a note, and a note is easily missed.
+
+## Backups and Kubernetes
+
+`fleet backup` keeps no record but the backups' own names, so it can be killed and divided. It deletes by age and by number together: by age alone, a week's
+outage or a wrong clock would leave one. With `changes` it runs `backup follow` for each cluster in one process, since 1,200 processes could not take turns to load their backups.
+
+`render kubernetes` leaves the founding Job out unless asked. Manifests are applied again and again, and with it they would found an empty cluster on volumes that were lost.

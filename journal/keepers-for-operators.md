@@ -17,3 +17,11 @@ the voter would have no place but the keeper's. They are placed after all the vo
 
 A keeper goes in a rack whose loss leaves four voters, or all three, and the second in another such rack if there is one. Three voters in three racks have none. Apart, the
 keepers would then be missing in two racks' outages of three, and together in one, so they go together. A voter that moves keeps out of the keepers' racks, so that retiring a machine still moves only its own members.
+
+**Under Kubernetes.** A real API server, controller manager and scheduler (1.34.3) ran on `caulk dev`, and the leader and one more voter were killed for a minute. Each rollout
+bound 100 pods to a machine that was only an object. This was one run of each, on a busy machine and in memory, so only the ratio says anything.
+
+| | Three rollouts before | Three meanwhile | Elections lost |
+|---|---|---|---|
+| No keepers | 1.0, 1.2, 0.9 s | 23.8, 21.7, 21.4 s | 0 |
+| Two | 0.8, 0.9, 0.7 s | 0.9, 0.7, 0.9 s | 0 |

@@ -195,10 +195,6 @@ fn backups(
     WrittenBackups { to, full, changes, keep }: WrittenBackups,
     server: &dyn Server,
 ) -> Result<Backups, Refusal> {
-    if let Some(changes) = changes {
-        let cause = "this caulk takes only full backups, and cannot keep the changes between them; leave `changes` out";
-        return Err(Refusal::at(line(&changes), cause));
-    }
     if !to.value.starts_with('/') {
         return Err(Refusal::at(line(&to), "`to` must be an absolute path"));
     }
@@ -206,7 +202,8 @@ fn backups(
         Some(server.seconds(text)?).filter(|&it| it > 0).ok_or("expected a second or more".to_owned())
     };
     let time = |word: Option<Word>, default| word.map_or(Ok(default), |word| read(&word, seconds));
-    Ok(Backups { to: to.value, every_s: time(full, HOUR)?, keep_s: time(keep, 24 * HOUR)? })
+    let changes_s = changes.map(|word| read(&word, seconds)).transpose()?;
+    Ok(Backups { to: to.value, every_s: time(full, HOUR)?, keep_s: time(keep, 24 * HOUR)?, changes_s })
 }
 
 fn line<T>(spanned: &Spanned<T>) -> u64 {

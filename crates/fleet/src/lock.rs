@@ -40,6 +40,9 @@ pub struct Backups {
     /// How often each is backed up, and for how long a backup is kept, in seconds.
     pub every_s: u64,
     pub keep_s: u64,
+    /// If the changes between backups are saved too, how far behind they may be.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changes_s: Option<u64>,
 }
 
 /// The whole fleet runs on one computer, under `caulk dev`.

@@ -281,7 +281,7 @@ fn a_wrong_file_gets_its_line_and_its_cause() {
         (new, "retain-bytes: 1", "retain-bytes: x", "line 7: --retain-bytes is wrong"),
         (new, "retain-bytes: 1", "init-if-blank: true", "line 7: init-if-blank cannot be set"),
         (new, "tls:", "backups: {to: b}\ntls:", "line 6: `to` must be an absolute path"),
-        (new, "tls:", "backups: {to: /b, changes: 9}\ntls:", "line 6: this caulk takes only full backups"),
+        (new, "tls:", "backups: {to: /b, changes: often}\ntls:", "line 6: expected a time"),
         (new, "tls:", "backups: {to: /b, full: 0}\ntls:", "line 6: expected a second or more"),
         (new, "c[1-6]:", "c1: {keepers: 3}", "line 9: five voters have 0, 1 or 2 keepers"),
         (new, "c[1-6]:", "c1: {keepers: 1, voters: 3}", "and three have 0 or 2"),

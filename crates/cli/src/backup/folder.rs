@@ -21,8 +21,8 @@ pub struct Folder {
     pub dir: PathBuf,
     /// At least one.
     pub keep: usize,
-    /// Those that were taken after this are kept too.
-    pub keep_since: Option<SystemTime>,
+    /// Those that are no older than this are kept too.
+    pub keep_for: Option<Duration>,
 }
 
 impl Folder {
@@ -89,8 +89,9 @@ impl Folder {
             let words = "from another cluster, or from before a recover, until you delete them";
             writeln!(out, "Keeping the backups that are {words}: {} of them.", foreign.len())?;
         }
+        let age = |path: &Path| taken_at(path)?.elapsed().ok();
         let spare = own[..own.len().saturating_sub(self.keep - 1)].iter().map(|(_, path, _)| path);
-        for path in spare.filter(|path| self.keep_since.is_none_or(|since| taken_at(path) < Some(since))) {
+        for path in spare.filter(|path| self.keep_for.is_none() || age(path) > self.keep_for) {
             fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
             writeln!(out, "Deleted {}.", path.display())?;
         }

@@ -4,6 +4,7 @@
 
 use super::folder::Folder;
 use super::full::FullBackups;
+use super::manner::Manner;
 use super::source::{Fetched, Source};
 use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::{Redo, RedoPage};
@@ -14,8 +15,6 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-/// This is how finely a time can be told.
-const ASK_EVERY: Duration = Duration::from_millis(250);
 /// So often it notes that nothing has changed.
 const NOTE_EVERY: Duration = Duration::from_secs(4);
 /// A start, and the search for a moment, each read one file.
@@ -23,6 +22,7 @@ const FILE_BYTES: u64 = 128 << 20;
 
 struct Follower {
     dir: PathBuf,
+    label: String,
     source: Source,
     full: FullBackups,
     /// The file that is being written, and where it ends.
@@ -30,20 +30,26 @@ struct Follower {
 }
 
 /// It returns only with an error.
-pub async fn follow(folder: Folder, every: Duration, dial: DialArgs) -> Result<()> {
-    let (dir, source) = (folder.dir.clone(), Source::new(dial)?);
+pub async fn follow(folder: Folder, manner: Manner, dial: DialArgs) -> Result<()> {
+    let (dir, source) = (folder.dir.clone(), Source::new(dial, manner.label.clone())?);
     let made = DirBuilder::new().recursive(true).mode(0o700).create(&dir);
     let lock = made.and_then(|()| File::create(dir.join("follow.lock")));
     let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
     lock.try_lock().with_context(|| format!("another `caulk backup follow` writes to {}", dir.display()))?;
 
-    let mut follower = Follower { dir, source, full: FullBackups::new(folder, every), writer: None };
+    let mut follower = Follower {
+        dir,
+        label: manner.label.clone(),
+        source,
+        full: FullBackups::new(folder, manner.clone()),
+        writer: None,
+    };
     let (mut cluster, mut place) = follower.resume().await?;
     loop {
         let Fetched { cluster: theirs, page, asked_at } = follower.source.after(Some(place.entry)).await?;
         match if theirs == cluster { page } else { Err(Gap::AnotherCluster) } {
             Ok(page) => {
-                let pause = if page.more { Duration::ZERO } else { ASK_EVERY };
+                let pause = if page.more { Duration::ZERO } else { manner.ask_every };
                 place = follower.save(cluster, place, page, asked_at)?;
                 if follower.full.attend(&follower.source.dial).await? {
                     // Changes are deleted by whole files.
@@ -58,13 +64,15 @@ pub async fn follow(folder: Folder, every: Duration, dial: DialArgs) -> Result<(
 
 impl Follower {
     async fn resume(&mut self) -> Result<(u64, Place)> {
-        let archive = Archive::open(&self.dir)?;
-        archive.unreadable.iter().for_each(|error| eprintln!("Warning: {error:#}"));
+        let (archive, label) = (Archive::open(&self.dir)?, &self.label);
+        archive.unreadable.iter().for_each(|error| eprintln!("{label}Warning: {error:#}"));
         match archive.last_file() {
             Ok(Some(file)) => {
                 let (end, read) = file.end();
-                read.unwrap_or_else(|error| eprintln!("Warning: {error:#}. The rest is fetched again."));
-                println!("Going on from {end}.");
+                read.unwrap_or_else(|error| {
+                    eprintln!("{label}Warning: {error:#}. The rest is fetched again.")
+                });
+                println!("{label}Going on from {end}.");
                 Ok((file.head.cluster, end))
             }
             other => {
@@ -87,11 +95,12 @@ impl Follower {
                 self.dir.display()
             );
         }
+        let label = &self.label;
         match gap {
             Some(gap) => eprintln!(
-                "Warning: there is a gap before {after}, because {gap}. No moment in it can be restored."
+                "{label}Warning: there is a gap before {after}, because {gap}. No moment in it can be restored."
             ),
-            None => println!("Following cluster {cluster:x} from {after}."),
+            None => println!("{label}Following cluster {cluster:x} from {after}."),
         }
         self.writer = Some((Archive::open(&self.dir)?.begin_file(version, cluster, after, gap)?, after));
         self.full.look_again();
@@ -108,8 +117,9 @@ impl Follower {
             read_at: SystemTime::now(),
         };
         if entries.iter().any(|(_, redo)| matches!(redo, Redo::Opening { leaps_in_doubt: 1.. })) {
+            let label = &self.label;
             eprintln!(
-                "Warning: the cluster may have lost writes in a blackout after {after}. It skips their revisions."
+                "{label}Warning: the cluster may have lost writes in a blackout after {after}. It skips their revisions."
             );
         }
         let open =

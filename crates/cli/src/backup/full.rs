@@ -1,6 +1,7 @@
 //! The full backups of `caulk backup follow`. They are taken in the background, so that the changes do not wait.
 
 use super::folder::Folder;
+use super::manner::Manner;
 use anyhow::{Context, Result};
 use caulk_server::archive::Archive;
 use caulk_server::dial::DialArgs;
@@ -13,15 +14,15 @@ const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 pub struct FullBackups {
     folder: Arc<Folder>,
-    every: Duration,
+    manner: Manner,
     /// `None` until the folder has been looked at.
     due: Option<Instant>,
     running: Option<JoinHandle<Result<()>>>,
 }
 
 impl FullBackups {
-    pub fn new(folder: Folder, every: Duration) -> FullBackups {
-        FullBackups { folder: folder.into(), every, due: None, running: None }
+    pub fn new(folder: Folder, manner: Manner) -> FullBackups {
+        FullBackups { folder: folder.into(), manner, due: None, running: None }
     }
 
     /// After a gap, no earlier backup leads to the changes that follow.
@@ -35,7 +36,7 @@ impl FullBackups {
             let pause = match ended.await?.and_then(|()| self.delete_needless_changes()) {
                 Ok(()) => Duration::ZERO,
                 Err(error) => {
-                    eprintln!("Warning: {error:#}");
+                    eprintln!("{}Warning: {error:#}", self.manner.label);
                     RETRY_AFTER
                 }
             };
@@ -46,8 +47,11 @@ impl FullBackups {
         }
         let begins = self.running.is_none() && self.due <= Some(Instant::now());
         if begins {
-            let (folder, dial) = (self.folder.clone(), dial.clone());
-            self.running = Some(tokio::spawn(async move { folder.take(dial, &mut stdout()).await }));
+            let (folder, dial, turns) = (self.folder.clone(), dial.clone(), self.manner.turns.clone());
+            self.running = Some(tokio::spawn(async move {
+                let _turn = turns.acquire().await?;
+                folder.take(dial, &mut stdout()).await
+            }));
         }
         Ok(begins)
     }
@@ -57,7 +61,7 @@ impl FullBackups {
         let has_one = Archive::open(&self.folder.dir)?.runs.last().is_some_and(|run| !run.backups.is_empty());
         let age =
             super::folder::newest(&self.folder.dir).filter(|_| has_one).and_then(|at| at.elapsed().ok());
-        Ok(age.map_or(Duration::ZERO, |age| self.every.saturating_sub(age)))
+        Ok(age.map_or(Duration::ZERO, |age| self.manner.every.saturating_sub(age)))
     }
 
     fn delete_needless_changes(&self) -> Result<()> {

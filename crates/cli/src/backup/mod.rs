@@ -3,9 +3,10 @@
 //! A backup is verified by loading it as `caulk restore` would, so one that passes can be restored.
 
 pub mod folder;
-mod follow;
+pub mod follow;
 mod full;
 mod list;
+pub mod manner;
 mod source;
 
 use anyhow::{Context, Result, ensure};
@@ -69,13 +70,13 @@ impl Backup {
     pub async fn run(self) -> Result<ExitCode> {
         match self {
             Backup::Take(Take { dir, keep, dial }) => {
-                let folder = Folder { dir, keep: keep as usize, keep_since: None };
+                let folder = Folder { dir, keep: keep as usize, keep_for: None };
                 folder.take(dial, &mut stdout()).await.map(|()| ExitCode::SUCCESS)
             }
             Backup::Follow { take: Take { dir, keep, dial }, every } => {
                 ensure!(every >= Duration::from_secs(1), "--every must be at least 1s");
-                let folder = Folder { dir, keep: keep as usize, keep_since: None };
-                follow::follow(folder, every, dial).await.map(|()| ExitCode::SUCCESS)
+                let folder = Folder { dir, keep: keep as usize, keep_for: None };
+                follow::follow(folder, manner::Manner::alone(every), dial).await.map(|()| ExitCode::SUCCESS)
             }
             Backup::List(list) => list.run().map(crate::exit_code),
             Backup::Extract { dir, at, file } => extract(&dir, at, &file).map(|()| ExitCode::SUCCESS),

@@ -22,6 +22,7 @@ pub struct Source {
     /// The first endpoint is the one in use.
     pub dial: DialArgs,
     client: Option<BackupClient<Session>>,
+    label: String,
 }
 
 pub struct Fetched {
@@ -31,9 +32,9 @@ pub struct Fetched {
 }
 
 impl Source {
-    pub fn new(dial: DialArgs) -> Result<Source> {
+    pub fn new(dial: DialArgs, label: String) -> Result<Source> {
         dial.dialer_offering(&["h2"])?;
-        Ok(Source { dial, client: None })
+        Ok(Source { dial, client: None, label })
     }
 
     /// It fails only if waiting cannot help.
@@ -59,7 +60,8 @@ impl Source {
             ensure!(!all_refuse, "no member gives its changes\n{}", failures.join("\n"));
             if began.elapsed() >= warn_after {
                 eprintln!(
-                    "No changes for {} s. Still trying.\n{}",
+                    "{}No changes for {} s. Still trying.\n{}",
+                    self.label,
                     began.elapsed().as_secs(),
                     failures.join("\n")
                 );

@@ -32,10 +32,13 @@ impl Kubernetes {
     pub fn manifests(&self, lock: &Lock, selection: Selection) -> Result<Value> {
         let mut items = Vec::new();
         for (name, cluster) in lock.clusters.iter().filter(|(name, _)| selection.takes(lock, name)) {
-            let is_plain = name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '-')) && !name.ends_with('-');
+            let is_plain =
+                name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '-')) && !name.ends_with('-');
             ensure!(
                 is_plain && name.len() <= MAX_NAME_BYTES,
-                Misuse(format!("for Kubernetes, a name has up to {MAX_NAME_BYTES} small letters, digits and dashes, unlike {name}"))
+                Misuse(format!(
+                    "for Kubernetes, a name has up to {MAX_NAME_BYTES} small letters, digits and dashes, unlike {name}"
+                ))
             );
             let one = Manifests { image: &self.image, backup_bytes: self.backup_bytes, lock, name, cluster };
             items.extend(one.set(&one.voters()).into_iter().chain([one.budget()]));
@@ -94,7 +97,8 @@ impl Manifests<'_> {
 
     fn flags(&self, group: &Group) -> Settings {
         let (voters, mut flags) = (self.voters(), self.cluster.settings.clone());
-        let mut seeds = Vec::from_iter(voters.pods().map(|pod| format!("{pod}={}", self.url(&voters, &pod, 2380))));
+        let mut seeds =
+            Vec::from_iter(voters.pods().map(|pod| format!("{pod}={}", self.url(&voters, &pod, 2380))));
         let mut set = |name: &str, value: &str| flags.insert(name.into(), value.into());
         if group.are_keepers {
             seeds.push(format!("$(POD)={}", self.url(group, "$(POD)", 2380)));
@@ -124,7 +128,8 @@ impl Manifests<'_> {
     /// A Service and a StatefulSet.
     fn set(&self, group: &Group) -> [Value; 2] {
         let labels = json!({"app": group.name, "caulk-cluster": self.name});
-        let ports = [("client", 2379), ("peer", 2380), ("metrics", 2381)].map(|(name, port)| json!({"name": name, "port": port}));
+        let ports = [("client", 2379), ("peer", 2380), ("metrics", 2381)]
+            .map(|(name, port)| json!({"name": name, "port": port}));
         // Members must find each other in order to become ready.
         let service = json!({"clusterIP": "None", "publishNotReadyAddresses": true, "selector": labels, "ports": ports});
         let set = json!({
@@ -137,10 +142,14 @@ impl Manifests<'_> {
     }
 
     fn member_pod(&self, group: &Group) -> Value {
-        let mut pod = self.pod("tls", vec![self.member_container(group)], vec![
-            json!({"name": "run", "hostPath": {"path": "/run/caulk", "type": "DirectoryOrCreate"}}),
-            json!({"name": "machine-id", "hostPath": {"path": "/etc/machine-id", "type": "File"}}),
-        ]);
+        let mut pod = self.pod(
+            "tls",
+            vec![self.member_container(group)],
+            vec![
+                json!({"name": "run", "hostPath": {"path": "/run/caulk", "type": "DirectoryOrCreate"}}),
+                json!({"name": "machine-id", "hostPath": {"path": "/etc/machine-id", "type": "File"}}),
+            ],
+        );
         // fsGroup does not apply to a folder of the host's.
         pod["initContainers"] = json!([{
             "name": "run-dir", "image": self.image, "securityContext": {"runAsUser": 0},
@@ -155,17 +164,21 @@ impl Manifests<'_> {
             pod["affinity"]["podAntiAffinity"]["preferredDuringSchedulingIgnoredDuringExecution"] =
                 json!([{"weight": 100, "podAffinityTerm": {"topologyKey": ZONE, "labelSelector": voters}}]);
         } else {
-            pod["topologySpreadConstraints"] =
-                json!([{"topologyKey": ZONE, "maxSkew": 1, "whenUnsatisfiable": "DoNotSchedule", "labelSelector": voters}]);
+            pod["topologySpreadConstraints"] = json!([{"topologyKey": ZONE, "maxSkew": 1, "whenUnsatisfiable": "DoNotSchedule", "labelSelector": voters}]);
         }
         pod
     }
 
     fn member_container(&self, group: &Group) -> Value {
         let flags = self.flags(group).into_iter().map(|(name, value)| format!("--{name}={value}"));
-        let fields = [("POD", "name".into()), ("NAMESPACE", "namespace".into()), ("ZONE", format!("labels['{ZONE}']"))];
+        let fields = [
+            ("POD", "name".into()),
+            ("NAMESPACE", "namespace".into()),
+            ("ZONE", format!("labels['{ZONE}']")),
+        ];
         let variable = |(name, field)| json!({"name": name, "valueFrom": {"fieldRef": {"fieldPath": format!("metadata.{field}")}}});
-        let (ready, memory) = (if group.are_keepers { "/readyz/keeper" } else { "/readyz" }, group.needs.memory);
+        let (ready, memory) =
+            (if group.are_keepers { "/readyz/keeper" } else { "/readyz" }, group.needs.memory);
         json!({
             "name": "caulk", "env": fields.map(variable), "args": Vec::from_iter(["serve".into()].into_iter().chain(flags)),
             "resources": {"requests": {"memory": memory.to_string()}, "limits": {"memory": memory.saturating_mul(2).to_string()}},
@@ -185,10 +198,10 @@ impl Manifests<'_> {
         volumes.extend(tls.map(|_| json!({"name": "tls", "secret": {"secretName": self.named(secret)}})));
         for container in &mut containers {
             let mounts = container["volumeMounts"].as_array().cloned().unwrap_or_default().into_iter();
-            container["volumeMounts"] = mounts.chain(tls.map(|_| json!({"name": "tls", "mountPath": "/etc/caulk"}))).collect();
+            container["volumeMounts"] =
+                mounts.chain(tls.map(|_| json!({"name": "tls", "mountPath": "/etc/caulk"}))).collect();
             container["image"] = self.image.into();
-            container["securityContext"] =
-                json!({"allowPrivilegeEscalation": false, "readOnlyRootFilesystem": true, "capabilities": {"drop": ["ALL"]}});
+            container["securityContext"] = json!({"allowPrivilegeEscalation": false, "readOnlyRootFilesystem": true, "capabilities": {"drop": ["ALL"]}});
         }
         json!({
             "containers": containers, "volumes": volumes,
@@ -207,7 +220,10 @@ impl Manifests<'_> {
     /// A container that runs an administrator's command on the cluster.
     fn command(&self, name: &str, mut args: Vec<String>) -> Value {
         let voters = self.voters();
-        args.push(format!("--endpoints={}", Vec::from_iter(voters.pods().map(|pod| self.url(&voters, &pod, 2379))).join(",")));
+        args.push(format!(
+            "--endpoints={}",
+            Vec::from_iter(voters.pods().map(|pod| self.url(&voters, &pod, 2379))).join(",")
+        ));
         let files = ["--cacert=/etc/caulk/ca.crt", "--cert=/etc/caulk/tls.crt", "--key=/etc/caulk/tls.key"];
         args.extend(self.lock.tls.iter().flat_map(|_| files.map(String::from)));
         json!({"name": name, "args": args})
@@ -215,7 +231,8 @@ impl Manifests<'_> {
 
     /// It tries for about an hour, since volumes and images may be slow to come.
     fn job(&self, part: &str, commands: Vec<Vec<String>>) -> Value {
-        let containers = (0..).zip(commands).map(|(number, args)| self.command(&format!("{part}-{number}"), args));
+        let containers =
+            (0..).zip(commands).map(|(number, args)| self.command(&format!("{part}-{number}"), args));
         let mut pod = self.pod("admin", containers.collect(), Vec::new());
         pod["restartPolicy"] = "Never".into();
         let spec = json!({"backoffLimit": 15, "ttlSecondsAfterFinished": 600, "template": {"spec": pod}});
@@ -224,23 +241,38 @@ impl Manifests<'_> {
 
     fn addition_of_keepers(&self) -> Value {
         let keepers = self.keepers();
-        let add = |pod: String| ["keeper", "add", &pod, "--peer-urls", &self.url(&keepers, &pod, 2380)].map(String::from).into();
+        let add = |pod: String| {
+            ["keeper", "add", &pod, "--peer-urls", &self.url(&keepers, &pod, 2380)].map(String::from).into()
+        };
         self.job("add", keepers.pods().map(add).collect())
     }
 
     /// A volume, and a Deployment that writes to it.
     fn backups(&self, backups: &Backups) -> [Value; 2] {
         let (name, keep) = (self.named("backup"), backups.how_many());
-        let args = ["backup", "follow", "--dir=/backups/caulk", &format!("--every={}s", backups.every_s), &format!("--keep={keep}")];
+        let args = [
+            "backup",
+            "follow",
+            "--dir=/backups/caulk",
+            &format!("--every={}s", backups.every_s),
+            &format!("--keep={keep}"),
+        ];
         let mut container = self.command("backup", args.map(String::from).into());
         container["volumeMounts"] = json!([{"name": "backups", "mountPath": "/backups"}]);
         container["resources"] = json!({"requests": {"memory": self.cluster.memory.to_string()}});
-        let pod = self.pod("admin", vec![container], vec![json!({"name": "backups", "persistentVolumeClaim": {"claimName": name}})]);
+        let pod = self.pod(
+            "admin",
+            vec![container],
+            vec![json!({"name": "backups", "persistentVolumeClaim": {"claimName": name}})],
+        );
         let spec = json!({
             "strategy": {"type": "Recreate"}, "selector": {"matchLabels": {"app": name}},
             "template": {"metadata": {"labels": {"app": name}}, "spec": pod},
         });
-        [object("v1", "PersistentVolumeClaim", &name, claim(self.backup_bytes)), object("apps/v1", "Deployment", &name, spec)]
+        [
+            object("v1", "PersistentVolumeClaim", &name, claim(self.backup_bytes)),
+            object("apps/v1", "Deployment", &name, spec),
+        ]
     }
 }
 

@@ -1,8 +1,9 @@
 //! `caulk fleet backup`, by a timer and as a service.
 
 use super::trial::{FILE, Trial, WAIT};
-use crate::{Running, wait_for_words};
-use anyhow::{Result, ensure};
+use crate::{Running, post, wait_for_words};
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::{PROMISED_RECOVERY, poll};
 use std::fs;
 
 #[test]
@@ -39,4 +40,29 @@ fn every_cluster_is_backed_up_by_one_shard_and_old_backups_expire() -> Result<()
     trial.says(1, "fleet backup --once", "other, small: taking no writes")?;
     ensure!(kept >= 2 && files("small")? == kept && files("other")? >= 1);
     Ok(())
+}
+
+#[test]
+fn the_changes_are_followed_from_one_set_of_members_to_the_next() -> Result<()> {
+    let file = FILE.replace("  cell", "#").replace("voters: 3", "voters: 3, keepers: 0").replace("tls:", "#")
+        + "backups: {to: /mnt/backups, changes: 1s}\n";
+    let trial = &Trial::found(&file)?;
+    let log = trial.path("backup.log");
+    let _service = Running(trial.command("fleet backup")?.stdout(fs::File::create(&log)?).spawn()?);
+    wait_for_words(&log, "small: Following cluster")?;
+    trial.comes_to_say(0, "backup extract --dir backups/small --at latest empty", "0 keys")?;
+
+    let retired = trial.members()?["small"]
+        .iter()
+        .map(|(machine, _)| format!("  {machine}: drain\n"))
+        .collect::<String>();
+    trial.plan(&format!("{file}retire:\n{retired}"), "3 members to move")?;
+    trial.caulk(0, &format!("fleet apply {WAIT}"))?;
+    let url = &trial.members()?["small"][0].1.replace("https", "http");
+    let write = || {
+        post(url, "/v3/kv/put", r#"{"key": "YQ=="}"#)
+            .and_then(|_| post(url, "/v3/kv/deleterange", r#"{"key": "YQ=="}"#))
+    };
+    poll(PROMISED_RECOVERY, || write().ok()).context("it takes no write")?;
+    trial.comes_to_say(0, "backup extract --dir backups/small --at 2 moment", "1 key").map(drop)
 }

@@ -13,13 +13,20 @@ settings: {segment-bytes: 1MB, fsync-window: 200ms, allow-plain-text: true}
 backups: {to: /backups}
 clusters: {c: {voters: 3}}
 ";
-const PODS: [(&str, u8); 5] =
-    [("caulk-member-c", 0), ("caulk-member-c", 1), ("caulk-member-c", 2), ("caulk-keeper-c", 0), ("caulk-keeper-c", 1)];
+const PODS: [(&str, u8); 5] = [
+    ("caulk-member-c", 0),
+    ("caulk-member-c", 1),
+    ("caulk-member-c", 2),
+    ("caulk-keeper-c", 0),
+    ("caulk-keeper-c", 1),
+];
 
 /// Of each container in the pods of the object with this name.
 fn lines(manifests: &Value, name: &str) -> Vec<String> {
-    let objects = manifests["items"].as_array().into_iter().flatten().filter(|it| it["metadata"]["name"] == name);
-    let containers = objects.filter_map(|it| it["spec"]["template"]["spec"]["containers"].as_array()).flatten();
+    let objects =
+        manifests["items"].as_array().into_iter().flatten().filter(|it| it["metadata"]["name"] == name);
+    let containers =
+        objects.filter_map(|it| it["spec"]["template"]["spec"]["containers"].as_array()).flatten();
     let words = containers.filter_map(|it| it["args"].as_array());
     words.map(|words| Vec::from_iter(words.iter().filter_map(Value::as_str)).join(" ")).collect()
 }
@@ -34,19 +41,26 @@ fn the_manifests_found_a_cluster_with_keepers_only_when_asked_to() -> Result<()>
     let hosts = PODS.iter().map(|_| subnet.next_host()).collect::<Result<Vec<_>>>()?;
     let resolved = |line: &String| {
         let line = PODS.iter().zip(&hosts).fold(line.clone(), |line, ((set, number), host)| {
-            let (name, peer) = (format!("{set}-{number}.{set}"), format!("{}:{}", host.ip(), host.port() + 1));
+            let (name, peer) =
+                (format!("{set}-{number}.{set}"), format!("{}:{}", host.ip(), host.port() + 1));
             line.replace(&format!("{name}:2379"), &host.to_string()).replace(&format!("{name}:2380"), &peer)
         });
         line.replace("dir=/", "dir=")
     };
     let start = |line: &String| {
-        anyhow::Ok(Running(trial.command(&resolved(line))?.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
+        anyhow::Ok(Running(
+            trial.command(&resolved(line))?.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?,
+        ))
     };
     let mut running = Vec::new();
     for (set, number) in PODS {
         let (line, pod) = (lines(&manifests, set).pop().context(set)?, format!("{set}-{number}"));
-        let line = line.replace("--listen-metrics-urls=http://0.0.0.0:2381", "").replace("0.0.0.0", &format!("{pod}.{set}"));
-        running.push(start(&line.replace("$(POD)", &pod).replace("$(ZONE)", &pod).replace("$(NAMESPACE)", "default"))?);
+        let line = line
+            .replace("--listen-metrics-urls=http://0.0.0.0:2381", "")
+            .replace("0.0.0.0", &format!("{pod}.{set}"));
+        running.push(start(
+            &line.replace("$(POD)", &pod).replace("$(ZONE)", &pod).replace("$(NAMESPACE)", "default"),
+        )?);
     }
     for line in ["caulk-found-c", "caulk-add-c"].iter().flat_map(|job| lines(&manifests, job)) {
         trial.comes_to_say(0, &resolved(&line), "")?;

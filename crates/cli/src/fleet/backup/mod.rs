@@ -1,19 +1,26 @@
-//! `caulk fleet backup`: does for every cluster what `caulk backup take` does for one.
+//! `caulk fleet backup`: does for every cluster what `caulk backup take` or `follow` does for one.
 //!
 //! It keeps no record but the backups, whose names have their times. So it can be killed, restarted, and divided among machines.
+
+mod folders;
+mod following;
+
+pub use folders::age;
 
 use super::census::{Identity, Reach, client_url, see};
 use super::files::{Misuse, write_whole};
 use super::scope::{Exit, Scope, count};
 use super::work::{Hindrance, Work};
-use crate::backup::folder::{Folder, newest};
+use crate::backup::folder::newest;
 use anyhow::{Context, Result};
 use caulk_fleet::{Backups, Founding, Lock};
+use folders::folder;
+use following::Followers;
 use futures_util::stream::{self, StreamExt};
 use serde_json::json;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A backup that has failed is tried again after this, or after a tenth of the time between two, if that is less.
@@ -58,6 +65,7 @@ impl FromStr for Shard {
 
 impl BackupArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
+        let mut followers = Followers::new(self.at_once.into());
         loop {
             // The lock and the certificates may both have been replaced.
             let lock = scope.read_lock()?;
@@ -68,25 +76,37 @@ impl BackupArgs {
                 )
             };
             let backups = lock.backups.as_ref().with_context(missing)?;
-            let exit = self.round(&lock, backups, scope).await?;
+            let exit = self.round(&lock, backups, scope, &mut followers).await?;
             if self.once {
                 return Ok(exit);
             }
-            tokio::time::sleep(LONGEST_PAUSE.min(Duration::from_secs(backups.every_s) / 10)).await;
+            // A follower must hear of new members before it falls behind.
+            let lag = backups.changes_s.map_or(Duration::MAX, Duration::from_secs);
+            tokio::time::sleep((Duration::from_secs(backups.every_s) / 10).min(lag).min(LONGEST_PAUSE)).await;
         }
     }
 
-    async fn round(&self, lock: &Lock, backups: &Backups, scope: &Scope) -> Result<Exit> {
+    async fn round(
+        &self,
+        lock: &Lock,
+        backups: &Backups,
+        scope: &Scope,
+        followers: &mut Followers,
+    ) -> Result<Exit> {
         let is_own = |name: &&String| {
             matches!(lock.clusters[*name].state, Founding::Founded(_))
                 && xxh3_64(name.as_bytes()) % self.shard.of + 1 == self.shard.number
                 && scope.selection().takes(lock, name)
         };
         let own = Vec::from_iter(lock.clusters.keys().filter(is_own));
-        let mut due = Vec::from_iter(own.iter().map(|&name| (age(backups, name), name)));
+        let work = Work::new(&self.reach, lock)?;
+        let has_failed = !self.once && followers.attend(&work, &self.reach, lock, &own).await;
+        let mut due = Vec::from_iter(
+            own.iter().filter(|name| !followers.covers(name)).map(|&name| (age(backups, name), name)),
+        );
         due.retain(|(age, _)| self.once || age.as_secs() >= backups.every_s);
         due.sort();
-        let (work, is_idle) = (Work::new(&self.reach, lock)?, due.is_empty() && !self.once);
+        let is_idle = due.is_empty() && !self.once && !has_failed;
         let longest_waiting_first = stream::iter(due.into_iter().rev());
         let taken = longest_waiting_first
             .map(async |(_, name)| work.note(name, take(&work, lock, backups, name).await));
@@ -112,24 +132,9 @@ async fn take(work: &Work<'_>, lock: &Lock, backups: &Backups, name: &String) ->
     sources.sort_by_key(|(_, status)| status.takes_writes);
     let mut dial = work.dial_args(&seen);
     dial.endpoints = sources.iter().map(|(member, _)| client_url(lock, member)).collect();
-    // By number as well as by age, so that neither a long outage nor a clock that jumps leaves only one.
-    let folder = Folder {
-        dir: folder(backups, name),
-        keep: backups.how_many(),
-        keep_since: SystemTime::now().checked_sub(Duration::from_secs(backups.keep_s)).or(Some(UNIX_EPOCH)),
-    };
     let mut said = Vec::new();
-    folder.take(dial, &mut said).await?;
+    folder(backups, name).take(dial, &mut said).await?;
     Ok(String::from_utf8_lossy(&said).into_owned())
-}
-
-fn folder(backups: &Backups, cluster: &str) -> PathBuf {
-    Path::new(&backups.to).join(cluster)
-}
-
-/// Of the cluster's newest backup. It is endless if there is none.
-pub fn age(backups: &Backups, cluster: &str) -> Duration {
-    newest(&folder(backups, cluster)).and_then(|at| at.elapsed().ok()).unwrap_or(Duration::MAX)
 }
 
 fn metrics(backups: &Backups, clusters: &[&String]) -> String {
@@ -138,7 +143,7 @@ fn metrics(backups: &Backups, clusters: &[&String]) -> String {
             clusters.iter().map(|cluster| format!("{name}{{cluster=\"{cluster}\"}} {}\n", value(cluster)));
         format!("# HELP {name} {help}\n# TYPE {name} gauge\n{}", String::from_iter(samples))
     };
-    let taken = |cluster: &str| newest(&folder(backups, cluster))?.duration_since(UNIX_EPOCH).ok();
+    let taken = |cluster: &str| newest(&folder(backups, cluster).dir)?.duration_since(UNIX_EPOCH).ok();
     family("caulk_backup_timestamp_seconds", "When the newest backup was taken, or 0.", &|it| {
         taken(it).unwrap_or_default().as_secs()
     }) + &family("caulk_backup_interval_seconds", "How often one is to be taken.", &|_| backups.every_s)

@@ -1,0 +1,28 @@
+//! How a follower goes about its work. A fleet runs one for each cluster in a single process.
+
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+
+#[derive(Clone)]
+pub struct Manner {
+    /// Between two full backups.
+    pub every: Duration,
+    /// This is how finely a time can be told.
+    pub ask_every: Duration,
+    /// A full backup takes one of these, since it is loaded into memory.
+    pub turns: Arc<Semaphore>,
+    /// It begins each message.
+    pub label: String,
+}
+
+impl Manner {
+    pub fn alone(every: Duration) -> Manner {
+        Manner {
+            every,
+            ask_every: Duration::from_millis(250),
+            turns: Semaphore::new(1).into(),
+            label: String::new(),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Keeps a `caulk backup follow` going for each cluster, in this process, and starts it afresh when the lock moves a member.
+
+use super::folders::folder;
+use crate::backup::follow::follow;
+use crate::backup::manner::Manner;
+use crate::fleet::census::{Identity, Reach, client_url, see};
+use crate::fleet::work::{Hindrance, Work};
+use anyhow::Result;
+use caulk_fleet::{Backups, Lock};
+use caulk_server::Url;
+use futures_util::future::join_all;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+
+/// So many questions fit into the time by which the changes may lag, which leaves room for a member that is silent.
+const ASKS_IN_LAG: u32 = 4;
+
+pub struct Followers {
+    running: BTreeMap<String, Follower>,
+    turns: Arc<Semaphore>,
+}
+
+struct Follower {
+    endpoints: Vec<Url>,
+    backups: Backups,
+    task: JoinHandle<Result<()>>,
+}
+
+impl Followers {
+    pub fn new(backups_at_once: usize) -> Followers {
+        Followers { running: BTreeMap::new(), turns: Semaphore::new(backups_at_once).into() }
+    }
+
+    /// A follower takes the full backups too.
+    pub fn covers(&self, cluster: &str) -> bool {
+        self.running.contains_key(cluster)
+    }
+
+    /// Returns whether any has failed. Such a cluster goes without one until the next call, and so still gets its full backups.
+    pub async fn attend(
+        &mut self,
+        work: &Work<'_>,
+        reach: &Reach,
+        lock: &Lock,
+        clusters: &[&String],
+    ) -> bool {
+        let endpoints =
+            |name: &String| Vec::from_iter(lock.clusters[name].members.iter().map(|it| client_url(lock, it)));
+        let mut new = Vec::from_iter(clusters.iter().copied().filter(|name| !self.covers(name)).cloned());
+        let is_over = |name: &String, it: &mut Follower| {
+            it.task.is_finished()
+                || !clusters.contains(&name)
+                || it.endpoints != endpoints(name)
+                || lock.backups.as_ref() != Some(&it.backups)
+        };
+        let mut has_failed = false;
+        for (name, Follower { task, .. }) in self.running.extract_if(.., is_over) {
+            task.abort();
+            match task.await {
+                Ok(ended) => has_failed |= work.note(&name, ended.map_err(Hindrance::from)).is_none(),
+                Err(_) => new.extend(clusters.contains(&&name).then_some(name)),
+            }
+        }
+        let Some((backups, lag)) = lock.backups.as_ref().and_then(|it| Some((it, it.changes_s?))) else {
+            return has_failed;
+        };
+        let seen = join_all(new.iter().map(|name| see(&work.asker, lock, name))).await;
+        for seen in
+            seen.iter().filter(|seen| seen.leader().is_some() && seen.identity() == Identity::AsRecorded)
+        {
+            let manner = Manner {
+                every: Duration::from_secs(backups.every_s),
+                ask_every: Duration::from_secs(lag) / ASKS_IN_LAG,
+                turns: self.turns.clone(),
+                label: format!("{}: ", seen.name),
+            };
+            let dial = reach.dial_args(lock.tls.as_ref(), endpoints(seen.name));
+            let task = tokio::spawn(follow(folder(backups, seen.name), manner, dial));
+            self.running.insert(
+                seen.name.clone(),
+                Follower { endpoints: endpoints(seen.name), backups: backups.clone(), task },
+            );
+        }
+        has_failed
+    }
+}
