@@ -7,7 +7,17 @@ from time import sleep
 from typing import Any
 
 from cluster import LONG_LOG, WINDOW, Cluster, Node, until
-from scenarios import DISKS, NETWORK, calm, deal, minority, rack_outage, reports_loss, scenario, some
+from scenarios import (
+    DISKS,
+    NETWORK,
+    calm,
+    deal,
+    minority,
+    rack_outage,
+    reports_loss,
+    scenario,
+    some,
+)
 from surroundings import small_disks
 
 Mend = Callable[[], object]
@@ -88,7 +98,7 @@ def roll_back(c: Cluster, hit: list[Node]) -> Mend:
 
 
 def mislabel(c: Cluster, hit: list[Node]) -> Mend:
-    def restart(racks: list[str]) -> None:
+    def restart(racks: list[Any]) -> None:
         c.kill(hit)
         for keeper, rack in zip(hit, racks):
             keeper.rack = rack
@@ -143,9 +153,9 @@ def exchange(c: Cluster) -> None:
 ROUNDS = [*map(on_keepers, (kill, pause, cut_off, wipe, fill, roll_back, mislabel)), majority_forgets, exchange]
 
 
-@scenario(quick=["221"], **{"221": dict(racks="aabbc", keeper_racks="cc", rounds=ROUNDS, users=True),
-                            "three": dict(racks="abc", keeper_racks="de", rounds=ROUNDS, tls=True),
-                            "outages": dict(racks="aaabc", keeper_racks="bc", rounds=NETWORK + DISKS)})
+@scenario(quick=["221"], **{"221": {"racks": "aabbc", "keeper_racks": "cc", "rounds": ROUNDS, "users": True},
+                            "three": {"racks": "abc", "keeper_racks": "de", "rounds": ROUNDS, "tls": True},
+                            "outages": {"racks": "aaabc", "keeper_racks": "bc", "rounds": NETWORK + DISKS}})
 def storm_keepers(c: Cluster, rounds: list[Callable[[Cluster], None]], **cluster: Any) -> None:
     found(c, **cluster)
     deal(c, rounds, each=True)
@@ -167,7 +177,7 @@ def keepers_stand_in(c: Cluster) -> None:
         c.heal()
 
 
-@scenario(one_with_it=dict(count=1, before=0), both_before=dict(count=2, before=20))
+@scenario(one_with_it={"count": 1, "before": 0}, both_before={"count": 2, "before": 20})
 def rack_outage_keepers(c: Cluster, count: int, before: int) -> None:
     """The brief's outage needs no person although keepers are dead."""
     found(c, "aaabc", "bc")
@@ -184,7 +194,7 @@ def rack_outage_keepers(c: Cluster, count: int, before: int) -> None:
     c.start(dead)
 
 
-@scenario(forgets=dict(images=False), gets_old_images=dict(images=True))
+@scenario(forgets={"images": False}, gets_old_images={"images": True})
 def loss_with_keepers(c: Cluster, images: bool) -> None:
     """Three run on the keepers, and all five machines forget. Or every voter gets an old image. Either must be reported."""
     nodes, c.vanishing, c.may_be_lost = found(c, "aabbc", "cd", flags=LONG_LOG), "P2", True
