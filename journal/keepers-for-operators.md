@@ -25,3 +25,6 @@ bound 100 pods to a machine that was only an object. This was one run of each, o
 |---|---|---|---|
 | No keepers | 1.0, 1.2, 0.9 s | 23.8, 21.7, 21.4 s | 0 |
 | Two | 0.8, 0.9, 0.7 s | 0.9, 0.7, 0.9 s | 0 |
+
+**Memory.** The aim was 20 MB. With `cargo build --release`, an idle keeper had 18.9 MB resident, of which 2.5 were its own. Standing in at 8,000 writes a second it had 27.7 MB, of which
+8.4 were its own, and five threads. The rest is the program's pages, which all nodes of a machine share.
