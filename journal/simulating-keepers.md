@@ -26,7 +26,7 @@ The oracle notes each commit that the voters alone could not yet have made, and 
 - No commit at all may vanish in silence if a keeper that stayed in reach had heard of it. That covers old images of every voter.
 
 Keepers excuse two refusals. One is new: a majority lost power, and no keeper can vouch for it. That is not excused if a run that one of their records has long named still answers, unless those records
-cannot be believed, as under `--strict-recovery`. The other is an old one with a new witness: a keeper knows of an entry that was never committed, and is gone.
+are damaged. The other is an old one with a new witness: a keeper knows of an entry that was never committed, and is gone.
 
 Which seeds have keepers, and their machines' dice, come from streams of their own. So the other seeds take the same course as before.
 
@@ -35,6 +35,8 @@ Which seeds have keepers, and their machines' dice, come from streams of their o
 - **The model's report came too late.** It went by two voters being recorded as away, which lasts only after 3 s and W. Before that, three voters and both keepers could drop a commit in silence while
   the other two kept their power. Writing down the oracle's rule showed that, before there was any code. The node now reports every such outage.
 - **A plain blackout ended in a report of a loss,** in 13 of 60 seeds of that climate. The first voter to recover was proven, so the rest no longer saw a blackout.
+- **`caulk recover` refused again and again** to keep what only keepers held, in usual seed 5002005 at e62a7995. That was H201.
+- **Under `--strict-recovery` a loss was reported although a keeper had survived,** in 3 of 1,000 usual and harsh seeds.
 
 ## What failed
 

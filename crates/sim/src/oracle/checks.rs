@@ -147,7 +147,10 @@ impl Oracle {
             && lacking.iter().any(|member| self.nodes[member].leads.is_some())
             && lacking.iter().any(|member| Some(from) <= first_lacked(member));
         let lost = lacking.iter().filter_map(first_lacked).max().filter(|_| has_gone_on);
-        lost.map_or(Ok(()), |index| Err(self.weigh_excuse(index, excuse)))
+        // If keepers leave no excuse, the run goes on, and fails at the first commit or answer that shows the loss.
+        lost.map(|index| self.weigh_excuse(index, excuse))
+            .filter(|stop| !stop.is_failure())
+            .map_or(Ok(()), Err)
     }
 
     pub(super) fn judge_rewrite(&self, index: Index, milestone: String) -> Stop {

@@ -112,7 +112,6 @@ impl Oracle {
         let aged = self.setup.config.fsync_window * 5 / 4 + self.setup.config.election_timeout;
         let is_named = |known: &KeeperHistory| known.named[voter].is_some_and(|(from, to)| from + aged <= to);
         self.can_deny(voter)
-            && !self.setup.config.strict_recovery
             && self.keepers_long_at_hand().iter().any(|keeper| is_named(&self.keepers[&keeper]))
     }
 
