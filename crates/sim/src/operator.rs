@@ -46,9 +46,9 @@ impl World {
         note!(self, Story, "== {moved:?} get new addresses");
         self.tally.add("forced recoveries at new addresses", 1);
         self.begin_judging_by_era();
-        everyone.iter().try_for_each(|node| self.kill(node, Kill::Crash))?;
+        self.setup.machines().iter().try_for_each(|node| self.kill(node, Kill::Crash))?;
         moved.iter().for_each(|node| self[node].address.push('0'));
-        Ok(())
+        self.start_keepers(self.setup.keepers)
     }
 
     /// The README's word on a loss that is none: with every member present, every acknowledged write is kept.
@@ -92,6 +92,7 @@ impl World {
             self.tally.add("refusals that recover brought back", 1);
             self.settle_members()?;
             self.audit_era()?;
+            self.keepers_count_again()?;
         }
         Ok(self.eras().kept.clone())
     }
@@ -125,11 +126,12 @@ impl World {
         let options = self.draw_options();
         self.recover(present, Fate::KilledAfter(steps), options)?;
         self.tally.add("recovers interrupted", 1);
-        // Its plan may count on entries that only they hold. They do not come back.
+        // Its plan may count on entries that only they hold. They come back only when it is all over.
         self.attack_keepers()?;
         let time = self.patience() / self.rng.pick(&[1, 10, 1000]);
         self.run_and_ask(time, present)?;
         victims
+            .union(self.setup.keepers)
             .iter()
             .try_for_each(|member| self.put_out_fuse(member).map_or(Ok(()), |kill| self.kill(member, kill)))
     }

@@ -1,6 +1,7 @@
 //! What keepers must gain, and what their deaths must not cost.
 
 use crate::dice::{Dice, millis};
+use crate::liveness::RESUME_WITHIN;
 use crate::nodes::NodeSet;
 use crate::outcome::{Check, require};
 use crate::trace::note;
@@ -28,6 +29,21 @@ impl World {
         dead.iter().try_for_each(|keeper| self.strike_keeper(keeper))?;
         self.setup.keepers = self.setup.keepers.except(dead);
         self.await_normal_operation()
+    }
+
+    /// After a forced recovery, which some of them may have missed.
+    pub fn keepers_count_again(&mut self) -> Check {
+        self.start_keepers(self.setup.keepers)?;
+        self.await_settled_keepers()
+    }
+
+    pub fn await_settled_keepers(&mut self) -> Check {
+        let until = self.now + RESUME_WITHIN;
+        while !self.are_keepers_settled() {
+            require!(self.now < until, "the keepers never settle: {}", self.describe(self.setup.everyone()));
+            self.run_for(millis(100))?;
+        }
+        Ok(())
     }
 
     /// Those that lose power together with the voters of `rack`, if that is a labelled one.

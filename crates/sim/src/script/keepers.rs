@@ -3,8 +3,6 @@
 use super::args::{Args, Result};
 use super::calls::refusal;
 use super::story::Story;
-use crate::dice::millis;
-use crate::liveness::RESUME_WITHIN;
 use crate::nodes::{NodeId, NodeSet};
 use crate::oracle::named_by;
 use caulk_consensus::Change;
@@ -46,15 +44,7 @@ impl Story {
     /// Until the rosters name just the keepers that are of use, and no disk can forget that.
     pub fn settle_keepers(&mut self) -> Result<()> {
         let world = &mut self.world;
-        let end = world.now + RESUME_WITHIN;
-        while !world.are_keepers_settled() {
-            if world.now > end {
-                return Err(
-                    format!("the keepers never settle: {}", world.describe(world.setup.everyone())).into()
-                );
-            }
-            world.run_for(millis(100))?;
-        }
+        world.await_settled_keepers()?;
         Ok(world.run_for(world.setup.config.fsync_window * 10 / 9)?)
     }
 
