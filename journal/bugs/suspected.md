@@ -34,5 +34,5 @@ The cause is that an answer says whether a node is proven, and not whether it ha
 ## Two more leads, not traced
 
 - **`recover` may refuse again and again with "most members could not store the checkpoint".** In a usual seed on a draft, three of five were present, and each of two checkpoints had a zeroed chunk on the only member that held it. The copying never ended, and the words blame the disks' room. Nothing is given up, and the message names `--accept-few-copies`, which was not tried.
-  It did not come back in 576 staged variants of that story, nor in 600 seeds. A fence has each member read all its checkpoints, so older damage is known before the copying. By reading, a chunk that is ruined after that costs one such refusal, and the next run knows of it.
+  It did not come back in 576 staged variants of that story, nor in 600 seeds. A fence has each member read all its checkpoints, so older damage is known before the copying. By reading, a chunk that is ruined after that costs one such refusal, and the next run knows of it. It may have been [H203](h203-recover-gives-up-before-it-copies.md), which had the same words.
 - **The model lets a lone voter use a leap twice** (`caulk-model trace SkipsHistory 69756 strict` at b8465197). It leaps, commits, and loses power together with its metadata. The real node reports a loss when a lone voter has no metadata, so the model is probably too lenient.

@@ -192,10 +192,10 @@ impl<'a, D: Driver> Inquiry<'a, D> {
             self.plan = self.plan.revise(&replies, true)?;
             let Some(step) = self.plan.next_step() else { return Ok(true) };
             // Copying takes as long as it takes.
-            if let Some(left) = self.plan.chunks_to_copy().filter(|&left| left < least) {
+            if let Some(left) = self.plan.copying_left().filter(|&left| left < least) {
                 (retry, least) = (Retry::within(self.driver, timeout), left);
             } else if !retry.again().await {
-                let was_copying = self.plan.chunks_to_copy().is_some();
+                let was_copying = self.plan.copying_left().is_some();
                 self.plan = self.plan.revise(&replies, false)?;
                 let is_ready = self.plan.next_step().is_none();
                 ensure!(

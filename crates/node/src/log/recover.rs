@@ -433,9 +433,10 @@ impl Plan {
         self.search.clone().or(self.recovery.awaits_checkpoint.then_some(RecoverStep::Ask)).or_else(copy)
     }
 
-    /// How many chunks the members lack of the checkpoint that they must be given. `None` once a majority have it safe.
-    pub fn chunks_to_copy(&self) -> Option<u64> {
-        self.copy.as_ref().map(|(_, left)| *left)
+    /// How much is left to do to give the members their checkpoint. It falls with each step that gets anywhere, and when
+    /// a search ends. `None` once a majority have it safe.
+    pub fn copying_left(&self) -> Option<u64> {
+        self.copy.as_ref().map(|(_, left)| 2 * left + u64::from(self.search.is_some()))
     }
 
     /// The step that asks how much room the members have, if there is log before a gap that could be given up to make some.

@@ -93,7 +93,8 @@ pub enum CopyStep {
     Wait,
 }
 
-/// The next step towards an aged checkpoint of `kept` on `needed` of the `members`, and how many chunks they still lack.
+/// The next step towards an aged checkpoint of `kept` on `needed` of the `members`, and how much work is left: each chunk
+/// that they lack must be read, and then stored.
 pub fn next_copy(members: &[&Copies], kept: &Chain, needed: usize) -> Option<(CopyStep, u64)> {
     let has_aged =
         |member: &&&Copies| member.held.iter().any(|it| it.stage == Stage::Aged && kept.contains(it.at));
@@ -120,7 +121,8 @@ pub fn next_copy(members: &[&Copies], kept: &Chain, needed: usize) -> Option<(Co
         (Some(first), None) => CopyStep::Read(at, first),
     };
     let left = |chunks: &ChunkSet| if chunks.lacks_manifest() { u32::MAX.into() } else { chunks.count() };
-    Some((step, lacking.iter().map(left).sum()))
+    let is_unread = matches!(step, CopyStep::Read(..));
+    Some((step, 2 * lacking.iter().map(left).sum::<u64>() + u64::from(is_unread)))
 }
 
 impl Open {
@@ -144,4 +146,14 @@ impl Open {
             self.consensus.handle_stored(context.now(), context.contacts.me(), at, stored.ok());
         }
     }
+}
+
+#[test]
+fn a_read_is_progress() {
+    let at = EntryId::GENESIS;
+    let left = |read| {
+        let holder = Copies { held: vec![Checkpoint { at, stage: Stage::Aged }], read };
+        next_copy(&[&holder, &Copies::default()], &Chain::at(at), 2).unwrap().1
+    };
+    assert!(left(Some(ChunkRun { at, first: 0, bytes: vec![Bytes::new()] })) < left(None));
 }
