@@ -24,6 +24,8 @@ pub struct Cursor<'a> {
     read_ahead: u64,
     /// The caller expects to read up to here, and little beyond.
     wanted_to: Offset,
+    /// Nothing is read ahead beyond this.
+    pub horizon: Offset,
 }
 
 /// An entry that passed its checks.
@@ -52,6 +54,7 @@ impl<'a> Cursor<'a> {
             base: 0,
             read_ahead: FIRST_READ_BLOCKS * segments.block_bytes(),
             wanted_to: 0,
+            horizon: Offset::MAX,
         }
     }
 
@@ -80,7 +83,7 @@ impl<'a> Cursor<'a> {
             if wanted > 0 {
                 return self.segments.read(loaded.end..end.max(loaded.end + wanted), &mut self.window);
             }
-            loaded.end..end.max(loaded.end + self.read_ahead)
+            loaded.end..end.max((loaded.end + self.read_ahead).min(self.horizon / block * block))
         } else {
             let backwards = start < loaded.start;
             self.window.clear();

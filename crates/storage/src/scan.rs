@@ -262,6 +262,8 @@ impl Scan {
             at = at.max(segment.start);
             let mut blank_from = at;
             while at < segment.end.min(span.end) && at - blank_from < blank_bytes {
+                // The last block that is looked at may end in a header.
+                cursor.horizon = blank_from.saturating_add(blank_bytes).saturating_add(2 * block);
                 if at.is_multiple_of(block) && cursor.is_blank(at..at + block) {
                     at += block;
                     continue;

@@ -221,7 +221,11 @@ impl Storage {
         }
         let scan = storage.scan_log(&segments, &files, metadata, chains, term_may_be_old)?;
         if !storage.settings.only_reads {
-            storage.empty_old_spares(&files)?;
+            storage.retired.extend(storage.log.take_over_old_spares(&files));
+            // Writes wait for such a start, and the job that removes these files is usually done before they matter.
+            if storage.settings.effort != Effort::Glance {
+                storage.log.empty_old_spares()?;
+            }
         }
         let listed = metadata.map_or(&[][..], |metadata| &metadata.checkpoints);
         let (checkpoints, unnamed) = storage.find_checkpoints(&files, listed);
@@ -321,22 +325,6 @@ impl Storage {
         }
     }
 
-    /// A spare that an earlier run left has the same fill as a segment to come. If the disk misplaced a block of it
-    /// there, an entry would look as if it had never been written.
-    fn empty_old_spares(&mut self, files: &[(String, u64)]) -> Result<(), Failure> {
-        let sizes = 1..=self.settings.segment_bytes;
-        let mut spares = files.iter().filter(|(name, length)| is_temporary(name) && sizes.contains(length));
-        spares.try_for_each(|(name, _)| {
-            // It may be a checkpoint that a job is still writing, which must then fail to give it its name.
-            let other = format!("{name}-old");
-            if self.log.segments.disk.rename(name, &other).is_err() {
-                return self.log.empty(name);
-            }
-            self.retired.push(other.clone());
-            self.log.empty(&other)
-        })
-    }
-
     /// Whether a node that has lost power starts unproven, with peers to ask, and with the same bounds however many commits it reads.
     fn may_glance(&self, metadata: Option<&Metadata>) -> bool {
         let was_proven =
@@ -355,7 +343,7 @@ impl Storage {
     ) -> Result<Scan, Failure> {
         let is_patient = !self.settings.gives_up_unreadable;
         if !self.settings.only_reads {
-            self.log.open_for_repairs(files, is_patient)?;
+            self.log.open_for_repairs(files, is_patient, self.settings.effort == Effort::Glance)?;
         }
         self.restore_lengths(files, metadata)?;
         let io_unit = self.settings.io_unit_bytes;

@@ -53,3 +53,35 @@ fn a_node_that_may_need_no_peers_or_was_recovering_leaves_nothing() {
     node.save();
     assert_eq!(start(&node, Effort::Glance).found.unread, None);
 }
+
+#[test]
+fn it_leaves_an_old_spare_until_a_segment_is_made() {
+    let (mut node, _) = node();
+    let spare = node.storage.spare_wanted(2 * SEGMENT).expect("there is less room");
+    let span = spare.prepare(&mut |_| {}).unwrap().span;
+    let has_spare =
+        |node: &Node| node.disk.list().unwrap().iter().any(|it| it.0.starts_with("tmp-") && it.1 > 0);
+    node.storage = start(&node, Effort::Glance).storage;
+    node.write(Write::Cut(node.metadata.synced_to.end().end)).unwrap();
+    let late_job = node.storage.take_removals().unwrap();
+    assert!(has_spare(&node));
+    while node.segments().at(span.start).is_none() {
+        node.append(&[BLOCK as usize]);
+    }
+    assert!(!has_spare(&node));
+    late_job();
+    assert!(node.disk.list().unwrap().iter().all(|(name, _)| !name.starts_with("tmp-")));
+}
+
+#[test]
+fn it_reads_little_of_the_segments_in_stock() {
+    let (mut node, _) = node();
+    let mut bytes_with = |room| {
+        while let Some(spare) = node.storage.spare_wanted(room) {
+            node.storage.install(spare.prepare(&mut |_| {}).unwrap()).unwrap();
+        }
+        start(&node, Effort::Glance).bytes_read
+    };
+    let (with_one, with_three) = (bytes_with(SEGMENT), bytes_with(3 * SEGMENT));
+    assert!(with_three - with_one <= 2 * 3 * BLOCK, "{with_one} bytes, and then {with_three}");
+}

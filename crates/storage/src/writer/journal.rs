@@ -22,13 +22,20 @@ const RESERVE_BLOCKS: u64 = 3;
 
 impl Writer {
     /// Finishes a write through the repair journal that was interrupted, and makes the files for the next.
-    pub fn open_for_repairs(&mut self, files: &[(String, u64)], is_patient: bool) -> Result<(), Failure> {
+    pub fn open_for_repairs(
+        &mut self,
+        files: &[(String, u64)],
+        is_patient: bool,
+        has_lost_power: bool,
+    ) -> Result<(), Failure> {
         let disk = self.segments.disk.clone();
         // A disk that is full already must do without these files.
         let unless_full =
             |made: Result<(), Failure>| made.or_else(|it| if it.is_disk_full() { Ok(()) } else { Err(it) });
         let is_reserve = |name| file_length(files, name) >= Some(RESERVE_BLOCKS * disk.block_bytes());
         match file_length(files, REPAIR_JOURNAL) {
+            // Only a crashed process leaves its emptying to be synced. This shows whether the disk can be written to.
+            Some(0) if has_lost_power => disk.create(REPAIR_JOURNAL)?.set_len(0)?,
             Some(length) => {
                 let journal = self.replay_journal(is_patient && length > 0)?;
                 // Emptied, it would give up blocks that a full disk may not give back.

@@ -9,6 +9,7 @@
 
 mod ends;
 mod journal;
+mod old_spares;
 
 pub use journal::{REPAIR_JOURNAL, REPAIR_RESERVE};
 
@@ -64,6 +65,8 @@ pub struct Writer {
     ordered: Option<Spare>,
     /// Trimmed segments that wait to be recycled, oldest first: each one's temporary name, where it began, and its headers.
     recyclable: VecDeque<(String, Offset, Option<HeaderMap>)>,
+    /// Files of an earlier run that may be spares, and may not be empty yet.
+    old_spares: Vec<String>,
     pub headers: HeaderMaps,
     pub ends: ends::Ends,
     /// There is no reserve, and one is made with the next segment.
@@ -87,6 +90,7 @@ impl Writer {
             open,
             ordered: None,
             recyclable,
+            old_spares: Vec::new(),
             headers,
             ends,
             wants_reserve: false,
@@ -299,6 +303,7 @@ impl Writer {
             self.still_wants(&spare),
             "the spare would replace a segment, or lacks fill after the log's end"
         );
+        self.remove_old_spares()?;
         let Segments { cluster, directory, .. } = self.segments;
         self.headers.forget(spare.span.clone());
         let name = Name { span: spare.span, cluster, directory, recycled_from: spare.recycled_from };
