@@ -1,6 +1,7 @@
 //! R5: a witness reads its own copy of the commits that a recovering node lacks, so that the node may acknowledge without them.
 //!
 //! A whole rack asks for much the same at once. So there is one read at a time, and what it finds serves them all.
+//! The newest log comes first, since a node that has lost no older entry needs no more.
 
 use crate::context::Context;
 use crate::message::{Check, Note};
@@ -9,6 +10,13 @@ use crate::{Config, Member, Offset, PerMember, Spans, Task, Time};
 /// The most that one request may name, in I/O units and in spans. A node that lacks more first repairs some of it.
 const MOST_UNITS: u64 = 128;
 const MOST_SPANS: usize = 1024;
+/// What a start leaves unread, and a little for the commits that it has missed.
+const NEWEST_UNITS: u64 = 10;
+
+/// Where the part of the log begins that every returning node asks for.
+pub fn newest_from(cx: &Context) -> Offset {
+    cx.log.commit().end.saturating_sub(NEWEST_UNITS * cx.config.io_unit_bytes)
+}
 
 pub fn is_within_bounds(spans: &Spans, config: &Config) -> bool {
     spans.iter().count() <= MOST_SPANS && spans.bytes_in(0..Offset::MAX) <= MOST_UNITS * config.io_unit_bytes
@@ -47,7 +55,7 @@ impl Checker {
     }
 
     fn advance(&mut self, cx: &mut Context) {
-        let mut wanted = Spans::default();
+        let mut wanted = Vec::new();
         for peer in cx.book.members().iter() {
             let Some(check) = self.waiting[peer].take() else { continue };
             match self.unread(&check, cx) {
@@ -55,14 +63,18 @@ impl Checker {
                     cx.note(peer, Note::Checked(check.recovery, check.spans))
                 }
                 Some(unread) => {
-                    unread.iter().for_each(|span| wanted.insert(span));
+                    wanted.push(unread);
                     self.waiting[peer] = Some(check);
                 }
                 None => {}
             }
         }
-        if !wanted.is_empty() && !std::mem::replace(&mut self.is_reading, true) {
-            cx.out.start(Task::Check(wanted));
+        if let Some(least) = wanted.into_iter().min_by_key(|spans| spans.bytes_in(0..Offset::MAX))
+            && !std::mem::replace(&mut self.is_reading, true)
+        {
+            let mut newest = least.clone();
+            newest.remove(0..newest_from(cx));
+            cx.out.start(Task::Check(if newest.is_empty() { least } else { newest }));
         }
     }
 

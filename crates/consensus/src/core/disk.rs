@@ -155,6 +155,11 @@ impl Consensus {
         self.source.on_read(peer, response, sequels, &mut self.cx);
     }
 
+    /// R5: whether writes are probably waiting until a returning peer has been given the log from `offset` on, or word of it.
+    pub fn do_writes_await(&self, offset: Offset) -> bool {
+        self.cx.is_commit_overdue() && offset >= crate::checker::newest_from(&self.cx)
+    }
+
     /// Answers `Task::Check` with its spans, or with `None` if they are not all intact.
     pub fn handle_checked(&mut self, now: Time, intact: Option<Spans>) {
         self.cx.now = now;

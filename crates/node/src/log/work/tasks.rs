@@ -28,7 +28,13 @@ impl Open {
             }
             Task::Check(spans) => {
                 let (reader, io_unit) = (self.reader(), context.config.io_unit_bytes);
-                self.start(context, "check", priority_for_peer(true), move |pace| {
+                let priority = match spans.iter().all(|span| self.consensus.do_writes_await(span.start)) {
+                    true => Priority::Client,
+                    false => {
+                        Priority::Quorum { lacking_bytes: spans.iter().map(|it| it.end - it.start).sum() }
+                    }
+                };
+                self.start(context, "check", priority, move |pace| {
                     let checked = spans.iter().try_for_each(|span| verify(&reader, span, io_unit, pace));
                     Outcome::Checked(checked.map(|()| spans))
                 });
@@ -68,7 +74,10 @@ impl Open {
             }
             _ => self.reader(),
         };
-        self.start(context, "serve", priority_for_peer(urgent), move |pace| {
+        let is_awaited = matches!(&request, FetchRequest::Entries { span, .. }
+            if urgent && self.consensus.is_serving() && self.consensus.do_writes_await(span.start));
+        let priority = if is_awaited { Priority::Client } else { priority_for_peer(urgent) };
+        self.start(context, "serve", priority, move |pace| {
             let response = read_response(&reader, request, io_unit);
             let sequels = match &response {
                 Ok(FetchResponse::Entries(batch)) => read_sequels(&log, batch.range.last, until),
