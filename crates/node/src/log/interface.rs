@@ -213,6 +213,11 @@ impl Replica {
         self.consensus().map(Consensus::sync_time).unwrap_or_default()
     }
 
+    /// Whether the cluster's writes may be waiting for a few more calls to this disk.
+    pub fn is_about_to_acknowledge(&self) -> bool {
+        self.consensus().is_some_and(|it| it.log().is_anchored() && it.is_about_to_acknowledge())
+    }
+
     /// About how long syncs wait for their turn at the disk.
     pub fn congestion(&self) -> std::time::Duration {
         self.consensus().map(Consensus::congestion).unwrap_or_default()

@@ -236,6 +236,9 @@ impl Applier {
         // It would take the budget from the fetching of a newer checkpoint.
         self.loading.take_if(|it| replica.has_jumped_over(it.at)).into_iter().for_each(|it| out.discard(it));
         if self.state.is_none() && self.loading.is_none() {
+            if replica.is_about_to_acknowledge() {
+                return;
+            }
             self.try_index(config, replica, out);
             if !self.working && replica.rebuild_from() == Some(EntryId::GENESIS) {
                 self.adopt(State::new(Store::default(), EntryId::GENESIS, config.io_unit_bytes));

@@ -14,6 +14,8 @@ use caulk_consensus::{EntryId, EntryRange, Holdings, Offset, Time};
 use caulk_storage::{Failure, Suspect};
 use pacing::Pacing;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// How long `VerifyOnStart::Budget` may keep a node from starting.
@@ -47,8 +49,10 @@ pub struct Scrubber {
     holes_found: usize,
     /// Until then a vote waits for the whole first pass, if it has to wait for the newest log anyway.
     thorough_until: Time,
-    /// When the node was first seen to be proven with that still unread.
-    acknowledges_since: Option<Time>,
+    /// From when the node is first seen to be proven with that still unread.
+    resumption: Option<newest::Resumption>,
+    /// Tells the job that reads it to end early, as when a leader has turned up after all.
+    makes_way: Arc<AtomicBool>,
 }
 
 /// What a pass has still to read. Each part stops where it ended when the pass came to it, or it would chase the
@@ -98,7 +102,8 @@ impl Scrubber {
             jobs: 0,
             holes_found: 0,
             thorough_until: now,
-            acknowledges_since: None,
+            resumption: None,
+            makes_way: Arc::default(),
         }
     }
 
@@ -249,6 +254,7 @@ impl Open {
         let is_barred = !self.consensus.log().may_serve();
         // With no leader, no write waits for the node's thread while it reads the suspects again.
         let most = size * if self.consensus.leader().is_some() { UNITS_PER_BOUT } else { UNITS_PER_JOB };
+        let makes_way = self.consensus.log().unread().map(|_| self.scrubber.makes_way.clone());
         Box::new(move |pace| {
             let (mut bytes, mut limit, mut suspects) = (0, units * size, Holdings::default());
             while !rest.is_empty() && bytes < limit {
@@ -273,6 +279,9 @@ impl Open {
                 (0..(done.end - done.start - length) / size).for_each(|_| pace.spend(size));
                 bytes += done.end - done.start;
                 rest = if goes_forwards { done.end..rest.end } else { rest.start..done.start };
+                if makes_way.as_ref().is_some_and(|it| it.load(Relaxed)) {
+                    break;
+                }
             }
             Scrubbed { next: Place::Log(rest), bytes, suspicion: Some(Suspicion::Log(suspects)) }
         })

@@ -1,13 +1,45 @@
 //! The start of the first pass, for a node whose boot has left the newest commits unread. Its vote waits for this.
 
 use super::{Place, ScrubJob, UNITS_PER_BOUT};
+use crate::config::Config;
 use crate::log::{Context, Open};
-use caulk_consensus::Time;
+use caulk_consensus::{Offset, Time};
+use std::sync::atomic::Ordering::Relaxed;
 
-/// For how many election timeouts a node that acknowledges leaves a crowded disk to the machine's other starts.
+/// For how many election timeouts a node that acknowledges leaves a crowded disk to its clients and the machine's other starts.
 const TIMEOUTS_OF_COURTESY: u32 = 3;
 /// How many of its own syncs it waits for a leader that has kept its term.
 const SYNCS_FOR_A_LEADER: u32 = 4;
+/// A backlog begins to arrive within this many heartbeats.
+const HEARTBEATS_TO_BEGIN: u32 = 2;
+/// It is taken to be over this many heartbeats after the log has stopped growing, at most.
+const MOST_BUSY_HEARTBEATS: u32 = 4;
+
+/// The moments after a node is proven, in which its clients make up for the outage.
+#[derive(Clone, Copy)]
+pub(super) struct Resumption {
+    since: Time,
+    grown_to: Offset,
+    busy_until: Time,
+}
+
+impl Resumption {
+    fn new(now: Time, end: Offset, config: &Config) -> Resumption {
+        Resumption {
+            since: now,
+            grown_to: end,
+            busy_until: now + config.heartbeat_interval * HEARTBEATS_TO_BEGIN,
+        }
+    }
+
+    /// There is a backlog for as long as the log grows by an I/O unit in each heartbeat or so.
+    fn observe(&mut self, now: Time, end: Offset, config: &Config) {
+        let units = end.saturating_sub(self.grown_to) as f64 / config.io_unit_bytes as f64;
+        let earned = config.heartbeat_interval.mul_f64(units.min(MOST_BUSY_HEARTBEATS.into()));
+        let latest = now + config.heartbeat_interval * MOST_BUSY_HEARTBEATS;
+        (self.grown_to, self.busy_until) = (end, (self.busy_until + earned).min(latest));
+    }
+}
 
 impl Open {
     /// Whether the first pass, which goes backwards, has yet to get past the newest log.
@@ -34,10 +66,12 @@ impl Open {
 
     pub(super) fn job_before_a_vote(&mut self, context: &mut Context) -> Option<ScrubJob> {
         let now = context.now();
+        let makes_way = self.consensus.is_about_to_acknowledge() || now < self.makes_way_until(context);
+        self.scrubber.makes_way.store(makes_way, Relaxed);
         if now < self.scrubber.pacing.due_at() {
             return None;
         }
-        if self.consensus.is_about_to_acknowledge() || now < self.makes_way_until(context) {
+        if makes_way {
             self.scrubber.pacing.put_off_until(now + context.config.heartbeat_interval / 8);
             return None;
         }
@@ -52,10 +86,16 @@ impl Open {
         if !consensus.is_proven() {
             return Time::ZERO;
         }
-        let since = *self.scrubber.acknowledges_since.get_or_insert(context.now());
+        let (now, end) = (context.now(), consensus.log().end().end);
+        let resumption = self.scrubber.resumption.get_or_insert(Resumption::new(now, end, config));
+        match consensus.leader() {
+            Some(_) => resumption.observe(now, end, config),
+            None => *resumption = Resumption { since: resumption.since, ..Resumption::new(now, end, config) },
+        }
+        let Resumption { since, busy_until, .. } = *resumption;
         let longest = config.election_timeout * TIMEOUTS_OF_COURTESY;
         match consensus.leader() {
-            Some(_) if consensus.recent_congestion().is_zero() => since,
+            Some(_) if consensus.recent_congestion().is_zero() => busy_until.min(since + longest),
             Some(_) => since + longest,
             None => {
                 since
@@ -65,4 +105,17 @@ impl Open {
             }
         }
     }
+}
+
+#[test]
+fn a_backlog_lasts_while_the_log_grows_faster_than_any_usual_load() {
+    let config = Config::new("n1".into(), "N1".into(), Vec::new());
+    let ends_at = |megabytes_per_s: u64| {
+        let mut resumption = Resumption::new(Time::ZERO, 0, &config);
+        (0..).find(|&ms| {
+            resumption.observe(Time::from_millis(ms), ms.min(1500) * megabytes_per_s * 1000, &config);
+            resumption.busy_until <= Time::from_millis(ms)
+        })
+    };
+    assert_eq!([0, 5, 22].map(ends_at), [200, 383, 1900].map(Some));
 }
