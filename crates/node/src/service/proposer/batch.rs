@@ -30,6 +30,7 @@ impl Proposer {
             .expect("a batch is due only with a tip and a clock");
         let mut rest = self.queue.log_bytes();
         let mut builder = BatchBuilder::new(draft, speculative, clock, take(&mut self.queue.ready), cx);
+        builder.end_at(self.slow_start.begin_batch());
         builder.renew(self.promises.due());
         // A reply that leaves late needs an entry anyway (see `promises`).
         let promptly = cx.config.lease_grace() / 4;

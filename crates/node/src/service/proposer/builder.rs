@@ -120,6 +120,10 @@ impl BatchBuilder {
         builder
     }
 
+    pub(super) fn end_at(&mut self, bytes: usize) {
+        self.full_bytes = self.full_bytes.min(bytes);
+    }
+
     pub fn leader_id(&self) -> LeaderId {
         self.after.leader_id
     }

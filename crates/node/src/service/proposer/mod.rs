@@ -10,6 +10,7 @@ mod builder;
 mod inheritance;
 mod lanes;
 mod promises;
+mod slow_start;
 mod unlogged;
 
 pub(super) use builder::BatchBuilder;
@@ -26,6 +27,7 @@ use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time, Version};
 use caulk_kv::{Absent, Effects, HistoricalView, Keys, Outcome, Revision, Store};
 use lanes::{Kind, Lanes};
 use promises::Promises;
+use slow_start::SlowStart;
 use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
@@ -59,6 +61,7 @@ pub(super) struct Proposer {
     /// Each with the confirmation of leadership that it waits for, once that has been requested.
     read_index_requests: VecDeque<(CallId, Option<u64>)>,
     pacer: Pacer,
+    slow_start: SlowStart,
     /// An earlier batch would take the revision ahead of the clock, which a restore or a forced recovery goes on from.
     behind_the_clock_at: Time,
     wake: Time,
@@ -132,6 +135,7 @@ impl Proposer {
             pending: VecDeque::new(),
             effects: VecDeque::new(),
             read_index_requests: VecDeque::new(),
+            slow_start: SlowStart::default(),
             pacer: Pacer::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
             behind_the_clock_at: Time::ZERO,
             wake: Time::ZERO,
@@ -215,6 +219,7 @@ impl Proposer {
             self.clock.iter_mut().for_each(|clock| clock.stand_still(cx.now));
             // A batch that was under way may have taken the speculative store with it.
             (self.leads_since, self.has_inherited) = (cx.now, false);
+            self.slow_start = SlowStart::default();
         }
         // Replies leave only when the step ends, so a small batch waits for the next step. It takes in more
         // that way, too.
