@@ -8,6 +8,9 @@ use super::Leader;
 use crate::context::Context;
 use crate::{LeaderId, Members, Offset};
 
+/// A fourth voter that is recovering is waited for during this part of the usual patience.
+const WAITS_PER_PATIENCE: u32 = 5;
+
 /// What must go on from where it was. All else is as after an election.
 #[derive(Clone, Copy)]
 pub struct KeptTerm {
@@ -34,7 +37,7 @@ impl Leader {
         let is_all = ends_an_outage && cx.voters().has_trios() && !cx.voters().share_a_rack(voters);
         let is_all = is_all && !cx.hears_its_keepers();
         let trio = Some(voters).filter(|&trio| trio.is_trio() && (is_all || cx.hard.records().names(trio)));
-        Leader {
+        let mut leader = Leader {
             id: kept.id,
             // Its requests left only once all of it was synced.
             synced: cx.log.end(),
@@ -42,6 +45,20 @@ impl Leader {
             attendance_changes: kept.attendance_changes.saturating_add(1),
             resumed_from: kept.commit,
             ..Leader::new(voters, trio, cx)
+        };
+        if trio.is_some_and(|trio| !cx.hard.records().names(trio)) {
+            leader.await_a_fourth(voters, cx);
+        }
+        leader
+    }
+
+    /// A rack's nodes return together, so the next is usually a moment behind the first. Naming the `trio` meanwhile would cost each of
+    /// the three a save of every copy ahead of the first write, and another to strike it out.
+    fn await_a_fourth(&mut self, trio: Members, cx: &Context) {
+        let nearly_given_up = cx.now.saturating_sub(cx.patience() - cx.patience() / WAITS_PER_PATIENCE);
+        for peer in cx.fellow_voters().except(trio).filter(|peer| cx.heard_lately(peer)).iter() {
+            self.followers[peer].assume_alive(false, nearly_given_up);
+            self.attendance.roster.trio = None;
         }
     }
 }

@@ -247,6 +247,8 @@ impl Progress {
 
     /// It holds the log up to `holds`, and has been taught up to `taught`, if at all.
     pub fn on_learner(&mut self, learner: Learner, taught: Option<Offset>, now: Time) {
+        // A voter that was only assumed to be there has turned out to have another directory.
+        self.caught_up_to.take_if(|_| !self.has_answered && self.learner.is_none() && learner.holds == 0);
         let holds = self.learner.insert(learner).holds;
         if let Some(taught) = taught.filter(|_| holds > 0) {
             self.goal.0 = self.goal.0.min(taught);
