@@ -184,6 +184,10 @@ impl Consensus {
         if !self.cx.schedule.take_due(self.cx.now) {
             return;
         }
+        // The save that proves this node is about to follow, and writes are waiting for it.
+        if self.cx.log.is_anchored() && self.is_about_to_acknowledge() {
+            return self.cx.schedule.look_at(self.cx.now + self.cx.retry_interval());
+        }
         // A peer that needs more than is left here can use all of that, and may get the rest from another.
         let first = self.cx.log.chain().start();
         let clamp =
