@@ -22,7 +22,7 @@ pub struct SaveSchedule {
     /// When to look for chores.
     due_at: Time,
     is_stale: bool,
-    /// One lag after the last lazy save.
+    /// No save that a commit waits for comes before this.
     next_save_at: Time,
     /// How long the last two syncs took. One slow sync does not make a slow disk.
     syncs: [Duration; 2],
@@ -70,7 +70,7 @@ impl SaveSchedule {
             self.look_at(self.refresh_at);
         }
         if self.is_stale {
-            self.next_save_at = now + self.lag();
+            self.next_save_at = now + (SAVE_LAG / 2 + self.congestion() * 2).min(LONGEST_SAVE_LAG);
         }
         (std::mem::take(&mut self.is_stale) || refresh).then_some(refresh)
     }
@@ -81,7 +81,8 @@ impl SaveSchedule {
         self.look_at(now + self.lag());
     }
 
-    /// As `save_soon`, when a commit waits for the save. It comes at once after a pause, and so no more often.
+    /// As `save_soon`, when a commit waits for the save. It comes at once after a pause, and so no more often. A congested disk
+    /// puts it off only so far that the log has most of the syncs.
     pub fn save_early(&mut self, now: Time) {
         self.save_soon(now);
         self.look_at(self.next_save_at.max(now));
@@ -116,4 +117,18 @@ impl SaveSchedule {
         self.refresh_at = now + config.fsync_window * 5 / 4 + SAVE_LAG * 2;
         self.look_at(self.refresh_at);
     }
+}
+
+#[test]
+fn a_congested_disk_hardly_puts_off_a_save_that_a_commit_waits_for() {
+    let (config, ms) = (crate::tests::config(), Time::from_millis);
+    let due_at = |ask: fn(&mut SaveSchedule, Time)| {
+        let mut schedule = SaveSchedule::new(ms(0));
+        (0..2).for_each(|_| schedule.on_synced(ms(120)));
+        schedule.save_soon(ms(0));
+        assert!(schedule.take_due(ms(0)) && schedule.take_save(ms(0), &config).is_some());
+        ask(&mut schedule, ms(200));
+        schedule.deadline()
+    };
+    assert_eq!([SaveSchedule::save_soon, SaveSchedule::save_early].map(due_at), [ms(1100), ms(250)]);
 }

@@ -227,10 +227,12 @@ impl Leader {
     /// While a majority is stalled nothing can commit, and a longer log gains nothing. If those nodes have lost power, it
     /// does harm: each must fetch all of it before it may vote again (R5), and every write in it stays in doubt until then.
     fn backlog_limit(&self, cx: &Context) -> u64 {
-        let prompt = cx.fellow_voters().filter(|peer| !self.followers[peer].is_stalled());
-        let can_commit = cx.has_majority_with(prompt);
         let units = if self.exposure(cx).is_some() { AGEING_BACKLOG_UNITS } else { BACKLOG_UNITS };
-        if can_commit { units * cx.config.io_unit_bytes } else { cx.config.io_unit_bytes / 2 }
+        if self.can_commit(cx) { units * cx.config.io_unit_bytes } else { cx.config.io_unit_bytes / 2 }
+    }
+
+    fn can_commit(&self, cx: &Context) -> bool {
+        cx.has_majority_with(cx.fellow_voters().filter(|peer| !self.followers[peer].is_stalled()))
     }
 
     pub fn propose(&mut self, batch: Batch, cx: &mut Context) {
@@ -334,6 +336,9 @@ impl Leader {
         self.is_idle = self.busy_until <= now && self.has_nothing_to_do(cx);
         let interval =
             if self.is_idle { cx.config.election_timeout * 3 / 10 } else { cx.suspicion_time() / 3 };
+        // Only a reply shows that an entry has aged, so a crowded machine must not make those rare.
+        let is_ageing = self.trio().is_some() && cx.log.commit() != cx.log.end() && self.can_commit(cx);
+        let interval = if is_ageing { cx.config.shortest_silence() / 3 } else { interval };
         let interval = interval.min(cx.patience() * 3 / 10);
         self.heartbeat_at = now + interval;
         self.contact(
