@@ -186,6 +186,18 @@ fn after_a_silent_outage_of_a_labelled_rack_only_the_cluster_that_lost_an_entry_
     Ok(())
 }
 
+/// Only one member of each rack returns, but for the doomed cluster's.
+#[test]
+fn three_and_their_keepers_take_writes_unless_an_entry_is_lost() -> Result<()> {
+    if !can_stage(&[Need::SocketFilters]) {
+        return Ok(());
+    }
+    let report = fleet_outage("--clusters 3 --keepers 2 --worst-case --doomed 1")?;
+    assert_eq!([&report["keepers"], &report["correct_refusals"]], [2, 1]);
+    assert_eq!(report["with_three_running"]["recoveries"], 2);
+    Ok(())
+}
+
 /// Two of these clusters have only one survivor, and one of the two has only two members that return.
 #[test]
 fn members_that_were_down_already_leave_no_cluster_waiting() -> Result<()> {

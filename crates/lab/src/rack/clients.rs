@@ -2,12 +2,13 @@
 
 use super::full_rate::FullRate;
 use super::layout::Layout;
-use super::plan::Plan;
+use super::plan::{Plan, is_keeper, name};
 use super::progress::Progress;
 use super::record::{ClientRecord, Sequel};
+use crate::cluster::program;
 use crate::grpc::{self, Endpoint};
 use crate::load::{self, Checks, Keys, Load, Pace, Stretch, Threads};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use caulk_server::{Url, admin, dial::Dialer};
 use futures_util::future::{join, join_all};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -19,6 +20,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
 const CLUSTERS_AT_ONCE: usize = 16;
+/// Adding one mostly waits for rosters to age.
+const KEEPERS_AT_ONCE: usize = 100;
 /// How long the other machines may take to start their nodes.
 const GATHERING: Duration = Duration::from_secs(120);
 /// Long enough for a write that must age, behind a new leader's first entry that must too. No longer, so that calls stuck
@@ -82,6 +85,23 @@ impl<'a> Clients<'a> {
             prepare(client).await.with_context(|| format!("cluster {}", client.cluster))
         });
         each.buffer_unordered(CLUSTERS_AT_ONCE).try_collect().await
+    }
+
+    /// Returns once they all count.
+    pub async fn add_keepers(&self, layout: &Layout) -> Result<()> {
+        let add = async |(cluster, keeper)| {
+            let mut command = program("caulk")?;
+            let url = format!("http://{}", layout.ports(cluster, keeper).peer());
+            command.args(["keeper", "add", &name(keeper), "--peer-urls", &url]);
+            command.args(["--endpoints", &layout.endpoints(cluster).join(",")]);
+            let output = tokio::task::spawn_blocking(move || command.output()).await??;
+            let words = String::from_utf8_lossy(&output.stderr);
+            ensure!(output.status.success(), "cluster {cluster}: cannot add {}: {words}", name(keeper));
+            Ok(())
+        };
+        let keepers = self.plan.nodes().filter(|&node| is_keeper(node));
+        let all = keepers.flat_map(|keeper| self.clients.iter().map(move |client| (client.cluster, keeper)));
+        stream::iter(all).map(add).buffer_unordered(KEEPERS_AT_ONCE).try_collect().await
     }
 
     /// Returns once every entry that this outage will destroy has been acknowledged.

@@ -91,9 +91,9 @@ impl Damager<'_> {
 }
 
 /// Flips a bit in a value that was written lately, without reading the whole log to find it.
-pub fn ruin_recent(disk: &Folder, value: &[u8]) -> Result<Vec<String>> {
+pub fn ruin_recent(disk: &Folder, files: Files, value: &[u8]) -> Result<Vec<String>> {
     let (mut searched, mut dealt) = (0, Vec::new());
-    for (file, length) in Files::Segments.on(disk)?.into_iter().rev() {
+    for (file, length) in files.on(disk)?.into_iter().rev() {
         let mut bytes = vec![0; length as usize];
         disk.open(&file)?.read(0, &mut bytes)?;
         // Either half will do, because the value may lie across two segments.

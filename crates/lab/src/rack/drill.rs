@@ -52,6 +52,7 @@ pub fn run(
     let (clients, progress) = (&Clients::new(plan, layout)?, Progress::new());
     let hosts = Hosts::start(plan, layout, dirs, memory)?;
     runtime.block_on(clients.found_and_fill(&progress))?;
+    runtime.block_on(clients.add_keepers(layout))?;
     progress.begin("filled", 0);
     let first_cut = coordination.map(Coordination::first_cut).transpose()?;
 

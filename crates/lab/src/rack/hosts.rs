@@ -3,10 +3,11 @@
 use super::damage::{Damager, ruin_recent};
 use super::layout::Layout;
 use super::network::{Network, proxy_between};
-use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan};
+use super::plan::{NODES_PER_MACHINE, Plan, is_keeper, name};
 use super::record::{Metadata, NodeRecord, Stalled, Traffic};
 use crate::cap::{Cap, Rates};
 use crate::cluster::{Node, ProcessGroup, Program, empty, poll};
+use crate::disk::damage::Files;
 use crate::disk::{Faults, wall_clock};
 use crate::usage::evict;
 use anyhow::{Context, Result, bail, ensure};
@@ -55,10 +56,6 @@ pub struct Hosts<'a> {
     process_group: Arc<ProcessGroup>,
 }
 
-fn name(member: usize) -> String {
-    format!("n{}", member + 1)
-}
-
 fn new_node(plan: &Plan, layout: &Layout, dir: &Path, cluster: usize, member: usize) -> Result<Node> {
     let ports = layout.ports(cluster, member);
     let mut node =
@@ -70,9 +67,13 @@ fn new_node(plan: &Plan, layout: &Layout, dir: &Path, cluster: usize, member: us
     ];
     node.args.extend(plan.label(cluster, member).map(|rack| format!("--rack={rack}")));
     let address = |other| layout.ports(cluster, other).peer();
-    node.peers = (0..MEMBERS).map(|other| (name(other), address(other))).collect();
+    if is_keeper(member) {
+        node.args.extend(["--keeper", "--initial-cluster-state=existing"].map(String::from));
+    }
+    let listed = plan.nodes().filter(|&other| other == member || !is_keeper(other));
+    node.peers = listed.map(|other| (name(other), address(other))).collect();
     let route = |other| Some((address(other), proxy_between(plan, layout, cluster, member, other)?));
-    node.routes = (0..MEMBERS).filter_map(route).collect();
+    node.routes = plan.nodes().filter_map(route).collect();
     Ok(node)
 }
 
@@ -81,18 +82,21 @@ impl<'a> Hosts<'a> {
     pub fn start(plan: &'a Plan, layout: &Layout, dirs: &[&Path], memory: &Path) -> Result<Hosts<'a>> {
         let room = |&dir| rustix::fs::statvfs(dir).map(|disk| (disk.f_bavail * disk.f_frsize, 0, dir));
         let mut disks: Vec<(u64, u64, &Path)> = dirs.iter().map(room).collect::<Result<_, _>>()?;
-        let (mut hosts, mut in_rack, mut elsewhere) = (Vec::new(), 0.., 0..);
+        let (mut hosts, mut in_rack, mut elsewhere, mut keeping) = (Vec::new(), 0.., 0.., 0..);
         let next_group =
             |count: &mut std::ops::RangeFrom<usize>| count.next().unwrap_or(0) / NODES_PER_MACHINE;
         let cap_file = |group: usize| memory.join(format!("cap-{group}"));
         let members =
-            plan.all_clusters().flat_map(|cluster| (0..MEMBERS).map(move |member| (cluster, member)));
+            plan.all_clusters().flat_map(|cluster| plan.nodes().map(move |member| (cluster, member)));
         for (cluster, member) in members.filter(|&(cluster, member)| layout.hosts(cluster, member)) {
             let roomiest = disks.iter_mut().max_by_key(|(room, nodes, _)| room / (nodes + 1));
             let (_, nodes, dir) = roomiest.context("no --dir")?;
             *nodes += 1;
             let mut node = new_node(plan, layout, dir, cluster, member)?;
-            let (place, machine, group) = if !plan.in_rack(cluster).contains(&member) {
+            let (place, machine, group) = if is_keeper(member) {
+                // Beside the survivors, their shares would swell the budget of those.
+                (Place::Elsewhere, "keepers", next_group(&mut keeping))
+            } else if !plan.in_rack(cluster).contains(&member) {
                 (Place::Elsewhere, "elsewhere", next_group(&mut elsewhere))
             } else if plan.is_bystander(cluster) {
                 (Place::Beside, "beside", 0)
@@ -213,7 +217,7 @@ impl<'a> Hosts<'a> {
         standing.map(|()| cut)
     }
 
-    /// A doomed cluster's survivors crash as well, so that no copy of the entry is left in their memory.
+    /// A doomed cluster's survivors and keepers crash as well, so that no copy of the entry is left in their memory.
     pub fn deal_damage(&mut self, outage: u32, cut: Duration) -> Result<()> {
         let plan = self.plan;
         let dies = |host: &Host| host.loses_power() || plan.is_doomed(outage, host.record.cluster);
@@ -234,7 +238,8 @@ impl<'a> Hosts<'a> {
                 host.record.metadata = metadata;
             }
             if plan.is_doomed(outage, cluster) {
-                host.record.damage.extend(ruin_recent(&disk, plan.doomed_value(cluster).as_bytes())?);
+                let files = if is_keeper(member) { Files::Any } else { Files::Segments };
+                host.record.damage.extend(ruin_recent(&disk, files, plan.doomed_value(cluster).as_bytes())?);
             }
             host.node.note(format_args!("rack outage: {:?}", host.record.damage));
             evict(&host.node.data_dir)
@@ -275,7 +280,7 @@ impl<'a> Hosts<'a> {
             let status = host.node.status().map_err(|error| format!("{error:#}"));
             let well = |status: &Status| match &status.leader {
                 Some(leader) => is_serving(status) && (*leader != status.name || status.takes_writes),
-                None => false,
+                None => is_keeper(member) && is_serving(status),
             };
             if host.node.pid().is_some() && !status.as_ref().is_ok_and(well) {
                 host.node.note(format_args!("when the watch ended: {}", serde_json::to_string(&status)?));

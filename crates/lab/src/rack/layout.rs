@@ -7,14 +7,13 @@ use std::time::Duration;
 
 /// How far machines' clocks may differ.
 pub const SKEW: Duration = Duration::from_secs(1);
-/// Clients, peers, two proxies in front of that, and a proxy to each other member.
-const PORTS_PER_NODE: usize = 3 + MEMBERS;
 
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub machines: Vec<IpAddr>,
     pub here: usize,
     pub first_port: u16,
+    pub nodes_per_cluster: usize,
 }
 
 /// One node's addresses.
@@ -53,7 +52,8 @@ impl Ports {
 impl Layout {
     pub fn check(&self, plan: &Plan) -> Result<()> {
         ensure!(self.here < self.machines.len(), "--machine counts from 0, within --machines");
-        let ports = (plan.all_clusters().len() * MEMBERS).div_ceil(self.machines.len()) * PORTS_PER_NODE;
+        let ports = (plan.all_clusters().len() * self.nodes_per_cluster).div_ceil(self.machines.len())
+            * self.ports_per_node();
         ensure!(
             usize::from(self.first_port) + ports <= u16::MAX.into(),
             "{ports} ports do not fit after the first"
@@ -66,9 +66,14 @@ impl Layout {
         if self.machines.len() > 1 { SKEW } else { Duration::ZERO }
     }
 
-    /// Nodes are dealt round the machines, so with five or more no two of a cluster share one.
+    /// Clients, peers, two proxies in front of that, and a proxy to each other node.
+    fn ports_per_node(&self) -> usize {
+        3 + self.nodes_per_cluster
+    }
+
+    /// Nodes are dealt round the machines, so if there are enough, no two of a cluster share one.
     fn place(&self, cluster: usize, member: usize) -> (usize, usize) {
-        let number = cluster * MEMBERS + member;
+        let number = cluster * self.nodes_per_cluster + member;
         (number % self.machines.len(), number / self.machines.len())
     }
 
@@ -84,7 +89,10 @@ impl Layout {
     pub fn ports(&self, cluster: usize, member: usize) -> Ports {
         let (machine, slot) = self.place(cluster, member);
         Ports {
-            first: SocketAddr::new(self.machines[machine], self.first_port + (slot * PORTS_PER_NODE) as u16),
+            first: SocketAddr::new(
+                self.machines[machine],
+                self.first_port + (slot * self.ports_per_node()) as u16,
+            ),
             member,
         }
     }

@@ -69,7 +69,7 @@ pub struct ShareArgs {
     /// Which of them this is, counting from 0
     #[arg(long)]
     machine: usize,
-    /// Each node takes eight ports from here on
+    /// Each node takes eight ports from here on, and one more for each of its cluster's keepers
     #[arg(long, default_value_t = FIRST_PORT)]
     first_port: u16,
     #[command(flatten)]
@@ -88,7 +88,12 @@ pub struct MergeArgs {
 
 pub fn run_outage(args: OutageArgs) -> Result<Report> {
     let mut subnet = Subnet::claim()?;
-    let layout = Layout { machines: vec![subnet.next_host()?.ip()], here: 0, first_port: FIRST_PORT };
+    let layout = Layout {
+        machines: vec![subnet.next_host()?.ip()],
+        here: 0,
+        first_port: FIRST_PORT,
+        nodes_per_cluster: args.local.plan.nodes().len(),
+    };
     let (share, dirs) = args.local.run(&layout, None)?;
     let report = judge(vec![share], args.report.as_deref())?;
     if !report.held() {
@@ -99,7 +104,12 @@ pub fn run_outage(args: OutageArgs) -> Result<Report> {
 
 /// Whether anything went wrong shows only when the shares are merged, so the logs are always kept.
 pub fn run_share(args: ShareArgs) -> Result<()> {
-    let layout = Layout { machines: args.machines, here: args.machine, first_port: args.first_port };
+    let layout = Layout {
+        machines: args.machines,
+        here: args.machine,
+        first_port: args.first_port,
+        nodes_per_cluster: args.local.plan.nodes().len(),
+    };
     let (_, dirs) = args.local.run(&layout, Some(&args.coordination))?;
     eprintln!("{}", keep_logs(dirs));
     Ok(())

@@ -5,7 +5,7 @@
 //! cut off while its own nodes still reach each other. Clients connect directly.
 
 use super::layout::Layout;
-use super::plan::{MEMBERS, Plan};
+use super::plan::Plan;
 use super::switch::{Route, Switch};
 use crate::proxy::Link;
 use anyhow::Result;
@@ -93,7 +93,7 @@ impl Network {
             (FarEnd::RackCallers, inward(ports.proxy_from_rack())),
             (FarEnd::OutsideCallers, inward(ports.proxy_from_outside())),
         ];
-        for other in (0..MEMBERS).filter(|&other| other != member) {
+        for other in plan.nodes().filter(|&other| other != member) {
             let theirs = layout.ports(cluster, other);
             let target =
                 if has_proxies(plan, cluster, other) { theirs.proxy_from_rack() } else { theirs.peer() };

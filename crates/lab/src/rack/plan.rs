@@ -4,6 +4,7 @@ use crate::cap::Rates;
 use crate::disk::drill::PlannedDamage;
 use crate::load::{Shape, State};
 use crate::proxy::Link;
+use caulk_node::MAX_KEEPERS;
 use caulk_server::units::{parse_duration, parse_size};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,11 @@ pub struct Plan {
     // repeat an older result, or for a site with no labels. See journal/rack-drill.md and journal/silent-failures.md.
     #[arg(long)]
     pub no_labels: bool,
+    /// Keepers for each cluster, in the racks that are spared. The full rate then allows nothing for ageing
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "no_labels",
+        value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(0..=MAX_KEEPERS as u64))]
+    #[serde(default)]
+    pub keepers: usize,
     /// The chance that a member is down from before the outage until it has been judged, for at most two in a
     /// cluster
     // At 20, it found two needless refusals in eight clusters, in a build with no rules for absent members. Off because
@@ -161,8 +167,15 @@ impl Plan {
         [members[0], members[1], members[2]]
     }
 
-    /// A member's `--rack`.
-    pub fn label(&self, cluster: usize, member: usize) -> Option<String> {
+    /// The numbers of a cluster's nodes. Its keepers follow the members.
+    pub fn nodes(&self) -> std::ops::Range<usize> {
+        0..MEMBERS + self.keepers
+    }
+
+    /// A node's `--rack`. Each keeper stands beside one of the members that are spared.
+    pub fn label(&self, cluster: usize, node: usize) -> Option<String> {
+        let mut spared = (0..MEMBERS).filter(|member| !self.in_rack(cluster).contains(member));
+        let member = if is_keeper(node) { spared.nth(node - MEMBERS)? } else { node };
         let in_rack = self.in_rack(cluster).contains(&member);
         (!self.no_labels).then(|| if in_rack { "struck".into() } else { format!("spared-{}", member + 1) })
     }
@@ -208,10 +221,13 @@ impl Plan {
         })
     }
 
-    /// How long each write must age once the power is back, for want of a fourth member.
+    pub fn has_four_after(&self, outage: u32, cluster: usize) -> bool {
+        (0..MEMBERS).filter(|&member| self.runs_after(outage, cluster, member)).count() >= 4
+    }
+
+    /// How long each write must age once the power is back, for want of a fourth member or a keeper.
     pub fn ageing_after(&self, outage: u32, cluster: usize) -> Duration {
-        let running = (0..MEMBERS).filter(|&member| self.runs_after(outage, cluster, member)).count();
-        if running < 4 { FSYNC_WINDOW } else { Duration::ZERO }
+        if self.has_four_after(outage, cluster) || self.keepers > 0 { Duration::ZERO } else { FSYNC_WINDOW }
     }
 
     /// How long before the power is cut a cluster's three are cut off.
@@ -322,6 +338,14 @@ impl Plan {
     }
 }
 
+pub fn is_keeper(node: usize) -> bool {
+    node >= MEMBERS
+}
+
+pub fn name(node: usize) -> String {
+    if is_keeper(node) { format!("k{}", node - MEMBERS + 1) } else { format!("n{}", node + 1) }
+}
+
 fn parse_percent(text: &str) -> Result<f64, String> {
     let percent = text.trim_end_matches('%').parse().ok().filter(|percent| (0.0..=100.0).contains(percent));
     percent.ok_or_else(|| "expected a number from 0 to 100".into())
@@ -329,4 +353,14 @@ fn parse_percent(text: &str) -> Result<f64, String> {
 
 fn share(rate: u64, nodes: usize) -> u64 {
     rate * nodes.max(1) as u64 / NODES_PER_MACHINE as u64
+}
+
+#[test]
+fn keepers_are_in_two_spared_racks_and_excuse_no_ageing() {
+    let plan = Plan::parse("--clusters=9 --worst-case --keepers=2");
+    for cluster in plan.all_clusters() {
+        let [first, second] = [5, 6].map(|keeper| plan.label(cluster, keeper).unwrap());
+        assert!(first != second && first.starts_with("spared") && second.starts_with("spared"));
+        assert!(!plan.has_four_after(0, cluster) && plan.ageing_after(0, cluster).is_zero());
+    }
 }

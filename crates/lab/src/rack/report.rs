@@ -108,7 +108,7 @@ impl fmt::Display for FirstWrites {
     }
 }
 
-/// The times of the clusters in which at least four nodes run, or of those whose writes must age.
+/// The times of the clusters in which at least four nodes run, or of those that are left with three.
 #[derive(Serialize)]
 struct Recoveries {
     #[serde(flatten)]
@@ -119,8 +119,7 @@ struct Recoveries {
 impl Recoveries {
     fn by_nodes_running(plan: &Plan, verdicts: &[Verdict]) -> [Recoveries; 2] {
         [true, false].map(|four| {
-            let some =
-                verdicts.iter().filter(|one| plan.ageing_after(one.outage, one.cluster).is_zero() == four);
+            let some = verdicts.iter().filter(|one| plan.has_four_after(one.outage, one.cluster) == four);
             let full_rate_s = slowest(&times(plan, some.clone(), |verdict| verdict.full_rate_s));
             Recoveries { first_write: FirstWrites::of(plan, some), full_rate_s }
         })
@@ -140,6 +139,7 @@ pub struct Report {
     outages: usize,
     seed: u64,
     labels: bool,
+    keepers: usize,
     members_already_down: usize,
     slowest_first_write_s: f64,
     median_first_write_s: f64,
@@ -229,6 +229,7 @@ impl Report {
             outages: completed,
             seed: plan.seed,
             labels: !plan.no_labels,
+            keepers: plan.keepers,
             members_already_down: plan.all_clusters().map(|cluster| plan.already_down(cluster).len()).sum(),
             slowest_first_write_s: first_write.slowest_s,
             median_first_write_s: first_write.median_s,
