@@ -301,7 +301,10 @@ impl Context {
         if let Some(named) = named.filter(|_| is_proven) {
             self.ageing.metadata.on_synced(named, now, self.config.fsync_window);
         }
-        self.hard.on_synced(now + self.config.fsync_window);
+        // What a start has found ages only once it has saved that over the other copies.
+        if !self.out.is_save_owed() {
+            self.hard.on_synced(now + self.config.fsync_window);
+        }
         if let Some(retraction) = &mut self.retraction {
             retraction.aged_at.get_or_insert(now + self.config.fsync_window);
         }

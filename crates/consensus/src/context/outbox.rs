@@ -9,6 +9,8 @@ pub struct Outbox {
     /// The memo or the metadata is behind. However many changes there were, each is written once, after `writes`.
     memo_is_stale: bool,
     metadata_is_stale: bool,
+    /// The metadata becomes stale with the next write to the disk.
+    is_save_owed: bool,
     /// Writes were handed out, and are not yet known to be synced.
     is_unsynced: bool,
     /// One of those makes that sync wait for the disk. The memo is in memory, and deletions are left to a job.
@@ -20,6 +22,9 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn write(&mut self, write: Write) {
+        if !matches!(write, Write::Memo(_)) {
+            self.make_owed_save();
+        }
         self.writes.push_back(write);
     }
 
@@ -31,6 +36,19 @@ impl Outbox {
     /// Has the memo and the metadata written before the next message leaves.
     pub fn save(&mut self) {
         self.metadata_is_stale = true;
+    }
+
+    /// As `save`, but the metadata waits until anything else is written to the disk.
+    pub fn owe_save(&mut self) {
+        (self.memo_is_stale, self.is_save_owed) = (true, true);
+    }
+
+    pub(super) fn is_save_owed(&self) -> bool {
+        self.is_save_owed
+    }
+
+    pub fn make_owed_save(&mut self) {
+        self.metadata_is_stale |= self.is_save_owed;
     }
 
     pub fn send(&mut self, to: Member, message: Message) {
@@ -66,7 +84,7 @@ impl Outbox {
     }
 
     pub(super) fn on_save_queued(&mut self) {
-        (self.memo_is_stale, self.metadata_is_stale) = (false, false);
+        (self.memo_is_stale, self.metadata_is_stale, self.is_save_owed) = (false, false, false);
     }
 
     pub(super) fn pop_write(&mut self) -> Option<Write> {
@@ -110,4 +128,16 @@ fn a_write_of_the_memo_alone_says_nothing_of_the_disk() {
     };
     assert!(waits(vec![Write::Save(Box::new(crate::Metadata::blank())), memo()]));
     assert!(!waits(vec![memo()]));
+}
+
+#[test]
+fn a_save_that_is_owed_comes_with_the_first_write_to_the_disk() {
+    let mut out = Outbox::default();
+    out.owe_save();
+    assert!(out.take_stale_memo() && out.is_settled());
+    out.write(Write::Cut(0));
+    assert!(out.is_metadata_stale());
+    out.on_save_queued();
+    out.write(Write::Cut(0));
+    assert!(!out.is_metadata_stale());
 }

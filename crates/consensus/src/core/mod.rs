@@ -181,11 +181,15 @@ impl Consensus {
     }
 
     fn advance_retention(&mut self) {
+        // The saves of a target and a proof are about to follow, and writes are waiting for those.
+        let puts_off_saves = self.is_about_to_acknowledge();
+        if !puts_off_saves {
+            self.cx.out.make_owed_save();
+        }
         if !self.cx.schedule.take_due(self.cx.now) {
             return;
         }
-        // The save that proves this node is about to follow, and writes are waiting for it.
-        if self.cx.log.is_anchored() && self.is_about_to_acknowledge() {
+        if puts_off_saves {
             return self.cx.schedule.look_at(self.cx.now + self.cx.retry_interval());
         }
         // A peer that needs more than is left here can use all of that, and may get the rest from another.

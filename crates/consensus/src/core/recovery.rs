@@ -49,6 +49,11 @@ impl Consensus {
     pub fn boot(config: Config, now: Time, seed: u64, found: Found) -> Consensus {
         let start = boot::weigh(&config, &found);
         let was_retracting = found.metadata.as_ref().is_some_and(|metadata| metadata.is_retracting);
+        // R6: such a start has found nothing for the metadata, so it can ask and answer as a node with a read-only disk does.
+        let has_nothing_to_save = start.row == boot::Row::LostPower
+            && found.unread.is_some()
+            && !(found.moved || was_retracting)
+            && !(found.may_hide_a_copy || found.lacks_last_save || found.has_unread_metadata);
         let Found { holdings, unchained, checkpoints, searched_to, trim: proposed_trim, ruined_next, .. } =
             found;
         let mut log = Log::new(
@@ -107,6 +112,11 @@ impl Consensus {
         if let Some((chain, trim)) = start.proven {
             node.resume(chain, trim);
         }
+        if has_nothing_to_save {
+            node.cx.out.owe_save()
+        } else {
+            node.cx.out.save()
+        }
         node.begin_run();
         node
     }
@@ -148,7 +158,6 @@ impl Consensus {
             cx.out.start(Task::Verify(checkpoint.at));
         }
         cx.review_members();
-        cx.out.save();
         // R13: every member is there at the founding, so the first leader can be well placed.
         let is_ill_placed = cx.term().0 == 0 && cx.voters().majority_rack().contains(cx.config.me);
         if is_ill_placed
