@@ -1,4 +1,4 @@
-//! What a follower's loading and fetching get of its machine's budget, and what it takes, for the scripts that ask.
+//! What a node's loading, fetching and reading for peers get of its machine's budget, and what it takes, for the scripts that ask.
 //!
 //! Otherwise the simulator has no budget: it makes jobs late instead.
 
@@ -46,7 +46,7 @@ impl Budget {
                 self.read_bytes += read_bytes;
                 self.paid_bytes += paid_bytes;
             }
-            "fetch" => {}
+            "fetch" | "check" | "serve" => {}
             _ => return Duration::ZERO,
         }
         let cost = Duration::from_secs_f64(paid_bytes as f64 / self.bytes_per_second as f64);
