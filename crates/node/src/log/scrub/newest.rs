@@ -3,15 +3,19 @@
 use super::{Place, ScrubJob, UNITS_PER_BOUT};
 use crate::config::Config;
 use crate::log::{Context, Open};
-use caulk_consensus::{Offset, Time};
+use caulk_consensus::{Offset, Rng, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// For how many election timeouts a node that acknowledges leaves a crowded disk to its clients and the machine's other starts.
 const TIMEOUTS_OF_COURTESY: u32 = 3;
+/// If it is still crowded then, the node waits for up to so many more.
+const TIMEOUTS_OF_SPREAD: u32 = 5;
 /// How many of its own syncs it waits for a leader that has kept its term.
 const SYNCS_FOR_A_LEADER: u32 = 4;
 /// A backlog begins to arrive within this many heartbeats.
 const HEARTBEATS_TO_BEGIN: u32 = 2;
+/// It lasts while the log grows this fast, which is about twice the reference load.
+const BUSY_BYTES_PER_HEARTBEAT: u64 = 1 << 20;
 /// It is taken to be over this many heartbeats after the log has stopped growing, at most.
 const MOST_BUSY_HEARTBEATS: u32 = 4;
 
@@ -32,10 +36,9 @@ impl Resumption {
         }
     }
 
-    /// There is a backlog for as long as the log grows by an I/O unit in each heartbeat or so.
     fn observe(&mut self, now: Time, end: Offset, config: &Config) {
-        let units = end.saturating_sub(self.grown_to) as f64 / config.io_unit_bytes as f64;
-        let earned = config.heartbeat_interval.mul_f64(units.min(MOST_BUSY_HEARTBEATS.into()));
+        let heartbeats = end.saturating_sub(self.grown_to) as f64 / BUSY_BYTES_PER_HEARTBEAT as f64;
+        let earned = config.heartbeat_interval.mul_f64(heartbeats.min(MOST_BUSY_HEARTBEATS.into()));
         let latest = now + config.heartbeat_interval * MOST_BUSY_HEARTBEATS;
         (self.grown_to, self.busy_until) = (end, (self.busy_until + earned).min(latest));
     }
@@ -96,7 +99,10 @@ impl Open {
         let longest = config.election_timeout * TIMEOUTS_OF_COURTESY;
         match consensus.leader() {
             Some(_) if consensus.recent_congestion().is_zero() => busy_until.min(since + longest),
-            Some(_) => since + longest,
+            // A whole rack was proven at once, and must not read at once.
+            Some(_) => {
+                since + longest + Rng::new(self.opening).up_to(config.election_timeout * TIMEOUTS_OF_SPREAD)
+            }
             None => {
                 since
                     + (consensus.sync_time() * SYNCS_FOR_A_LEADER)
