@@ -59,6 +59,6 @@ The aim of 3 s leaves a node about 1 MB and a dozen syncs.
 ## Decision
 
 The bold changes are kept, as they are small and cost nothing that we could find. They are not what the targets need. That is fewer bytes
-and fewer full saves between a start and the first acknowledgement, on the whole machine.
+and fewer full saves between a start and the first acknowledgement, on the whole machine. [That came next](the-least-that-a-return-needs.md).
 
 Filling the logs for the drill was left alone. Four clusters of 2 GB took 81 s at 42020737, with the disk writing 1.1 GB/s.

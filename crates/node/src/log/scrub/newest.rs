@@ -5,6 +5,7 @@ use crate::config::Config;
 use crate::log::{Context, Open};
 use caulk_consensus::{Offset, Rng, Time};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 /// For how many election timeouts a node that acknowledges leaves a crowded disk to its clients and the machine's other starts.
 const TIMEOUTS_OF_COURTESY: u32 = 3;
@@ -42,6 +43,12 @@ impl Resumption {
         let latest = now + config.heartbeat_interval * MOST_BUSY_HEARTBEATS;
         (self.grown_to, self.busy_until) = (end, (self.busy_until + earned).min(latest));
     }
+}
+
+/// A whole rack is proven at once, and must not read at once.
+fn wait_on_a_crowded_disk(seed: u64, config: &Config) -> Duration {
+    let timeout = config.election_timeout;
+    timeout * TIMEOUTS_OF_COURTESY + Rng::new(seed).up_to(timeout * TIMEOUTS_OF_SPREAD)
 }
 
 impl Open {
@@ -99,10 +106,7 @@ impl Open {
         let longest = config.election_timeout * TIMEOUTS_OF_COURTESY;
         match consensus.leader() {
             Some(_) if consensus.recent_congestion().is_zero() => busy_until.min(since + longest),
-            // A whole rack was proven at once, and must not read at once.
-            Some(_) => {
-                since + longest + Rng::new(self.opening).up_to(config.election_timeout * TIMEOUTS_OF_SPREAD)
-            }
+            Some(_) => since + wait_on_a_crowded_disk(self.opening, config),
             None => {
                 since
                     + (consensus.sync_time() * SYNCS_FOR_A_LEADER)
@@ -124,4 +128,11 @@ fn a_backlog_lasts_while_the_log_grows_faster_than_any_usual_load() {
         })
     };
     assert_eq!([0, 5, 22].map(ends_at), [200, 383, 1900].map(Some));
+}
+
+#[test]
+fn a_rack_on_a_crowded_disk_does_not_read_at_once() {
+    let (config, mut by_second) = (Config::new("n1".into(), "N1".into(), Vec::new()), [0; 9]);
+    (0..600).for_each(|seed| by_second[wait_on_a_crowded_disk(seed, &config).as_secs() as usize] += 1);
+    assert!(by_second[..3] == [0; 3] && by_second.iter().all(|&nodes| nodes < 160), "{by_second:?}");
 }
