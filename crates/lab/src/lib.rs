@@ -23,6 +23,7 @@ pub mod page;
 pub mod proxy;
 pub mod rack;
 pub mod record;
+pub mod services;
 pub mod train;
 pub mod usage;
 

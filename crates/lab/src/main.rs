@@ -3,7 +3,7 @@
 use anyhow::Result;
 use caulk_lab::{
     Findings, bench, bulk, change_members, chaos, compare, cost, demo, failover, full_log, harm, hostile,
-    migration, node, rack, record, train,
+    migration, node, rack, record, services, train,
 };
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -33,6 +33,7 @@ enum Command {
     Compare(compare::Args),
     CompareMerge(compare::MergeArgs),
     Cost(cost::Args),
+    Services(services::Args),
     Demo(demo::Args),
     Failover(failover::Args),
     FullLog(full_log::Args),
@@ -61,6 +62,7 @@ fn main() -> Result<ExitCode> {
         Command::Chaos(args) => conclude(&chaos::run(args)?, json),
         Command::Compare(args) => conclude(&compare::run(args)?, json),
         Command::CompareMerge(args) => conclude(&compare::merge(args)?, json),
+        Command::Services(args) => conclude(&services::run(args)?, json),
         Command::Cost(args) => conclude(&cost::run(args)?, json),
         Command::Demo(args) => conclude(&demo::run(args)?, json),
         Command::Failover(args) => conclude(&failover::run(args)?, json),

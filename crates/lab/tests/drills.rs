@@ -285,3 +285,10 @@ fn the_cost_of_each_load_is_measured_on_checked_answers() -> Result<()> {
     assert_eq!(report["wrong_answers"], 0);
     Ok(())
 }
+
+#[test]
+fn every_service_is_timed_on_checked_answers() -> Result<()> {
+    let report = lab("services --clients 3 --seconds 1")?;
+    assert_eq!([0, 11].map(|row| &report["rows"][row]["service"]), ["put", "log-read"]);
+    Ok(())
+}

@@ -7,7 +7,7 @@ mod scenario;
 mod summary;
 mod system;
 
-pub(crate) use system::{ETCD_FLAGS, found, install_etcd};
+pub(crate) use system::{ETCD_FLAGS, etcd_launcher, found, install_etcd};
 
 use crate::load::Threads;
 use anyhow::{Context, Result, ensure};

@@ -53,10 +53,8 @@ impl System {
                 (Program::CaulkAt(program), vec![retain], Vec::new())
             }
             System::Etcd => {
-                let cores = std::thread::available_parallelism()?.get().div_ceil(NODES);
-                let launcher = vec!["env".into(), "GOGC=400".into(), format!("GOMAXPROCS={cores}")];
                 let etcd = args.etcd.clone().map_or_else(install_etcd, Ok)?;
-                (Program::Etcd(etcd), ETCD_FLAGS.map(String::from).into(), launcher)
+                (Program::Etcd(etcd), ETCD_FLAGS.map(String::from).into(), etcd_launcher()?)
             }
         };
         if setting == Setting::SlowFsync {
@@ -74,6 +72,12 @@ impl System {
         let started = found(&mut cluster).await;
         cluster.keep_on_error(started).map(|()| cluster)
     }
+}
+
+/// Five members share the machine.
+pub(crate) fn etcd_launcher() -> Result<Vec<String>> {
+    let cores = std::thread::available_parallelism()?.get().div_ceil(NODES);
+    Ok(vec!["env".into(), "GOGC=400".into(), format!("GOMAXPROCS={cores}")])
 }
 
 /// Starts a cluster of any of the systems, with or without TLS, and waits for its leader.

@@ -280,7 +280,7 @@ impl Pool {
         for request in requests {
             body.send_data(frame(request), false)?;
         }
-        Ok(Replies { _requests: Some(body), ..self.in_time(Replies::accept(response)).await? })
+        Ok(Replies { requests: Some(body), ..self.in_time(Replies::accept(response)).await? })
     }
 
     async fn begin(&self, method: &'static str) -> Result<(ResponseFuture, h2::SendStream<Bytes>), Failure> {
@@ -332,7 +332,7 @@ pub struct Replies<R> {
     body: h2::RecvStream,
     unread: BytesMut,
     /// Held so that the server does not see the stream end.
-    _requests: Option<h2::SendStream<Bytes>>,
+    requests: Option<h2::SendStream<Bytes>>,
     _kind: PhantomData<R>,
 }
 
@@ -342,7 +342,12 @@ impl<R: Message + Default> Replies<R> {
         if head.headers.contains_key("grpc-status") {
             outcome(&head.headers)?;
         }
-        Ok(Replies { body, unread: BytesMut::new(), _requests: None, _kind: PhantomData })
+        Ok(Replies { body, unread: BytesMut::new(), requests: None, _kind: PhantomData })
+    }
+
+    /// Another request, on a stream that runs both ways.
+    pub fn send(&mut self, request: &impl Request<Response = R>) -> Result<(), Failure> {
+        Ok(self.requests.as_mut().ok_or(Failure::NotSent)?.send_data(frame(request), false)?)
     }
 
     /// `None` once the call has ended well.
