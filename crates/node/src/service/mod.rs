@@ -18,6 +18,7 @@ mod denials;
 mod forwarder;
 mod history;
 mod index;
+mod landmarks;
 mod leader;
 mod lease_clock;
 mod lent_watchers;

@@ -1,5 +1,6 @@
 //! The store as of one committed entry, and what each kind of entry does to it.
 
+use super::landmarks::Landmarks;
 use caulk_consensus::{EntryId, Index, LeaderId, Offset, leaps_in_doubt};
 use caulk_kv::{Change, Deletions, Effects, Malformed, Record, Store, Trail};
 use caulk_storage::{Content, Entry};
@@ -26,6 +27,7 @@ pub(super) struct State {
     pub at: EntryId,
     /// No record of the log service lies after this entry.
     pub last_record: Index,
+    pub landmarks: Landmarks,
     /// The last committed entry of each recent leadership.
     leadership_ends: VecDeque<EntryId>,
 }
@@ -71,6 +73,7 @@ impl State {
             bulky_entry_end: 0,
             at,
             last_record: at.index,
+            landmarks: Landmarks::new(io_unit),
             leadership_ends: VecDeque::new(),
         }
     }
@@ -145,6 +148,7 @@ impl State {
                 }
                 if effects.log_record().is_some() {
                     self.last_record = entry.id.index;
+                    self.landmarks.note(entry.parent);
                 }
             }
         }

@@ -325,7 +325,12 @@ impl Calls {
             Request::ReadRedo { after: Some(after) } if after != state.at.into() => {
                 let version = cx.replica.version();
                 let reply = |page| WireReply::RedoPage(Box::new(page));
-                self.read_history(number, move |log| Ok(log.redo_page(after, version)?.map(reply)), cx);
+                self.read_history(
+                    number,
+                    after.index,
+                    move |log| Ok(log.redo_page(after, version)?.map(reply)),
+                    cx,
+                );
             }
             Request::ReadRedo { .. } => {
                 let (version, revision) = (cx.replica.version(), Some(state.store.revision()));
@@ -350,14 +355,21 @@ impl Calls {
                 let page = Ok(WireReply::Records { records, next, last, more: false, lost: None });
                 match after.filter(|&after| after != state.at.into()) {
                     None => self.finish(number, page, cx),
-                    after => self.read_history(number, move |log| Ok(log.follows(after)?.and(page)), cx),
+                    after => {
+                        self.read_history(number, from, move |log| Ok(log.follows(after)?.and(page)), cx)
+                    }
                 }
             }
             Request::ReadLog { from, after, limit, .. } => {
-                self.read_history(number, move |log| log.records(from, after, limit), cx)
+                self.read_history(number, from, move |log| log.records(from, after, limit), cx)
             }
             Request::Check(receipt) => {
-                self.read_history(number, move |log| Ok(Ok(WireReply::Checked(log.check(receipt)?))), cx);
+                self.read_history(
+                    number,
+                    receipt.index,
+                    move |log| Ok(Ok(WireReply::Checked(log.check(receipt)?))),
+                    cx,
+                );
             }
             // A node that has opened its disk again knows of less that is committed than its state has.
             Request::ListMembers => match cx.replica.committed_configuration() {
@@ -385,10 +397,11 @@ impl Calls {
     fn read_history(
         &mut self,
         number: u64,
+        near: Index,
         read: impl FnOnce(History) -> Result<Result<WireReply, Error>, ReadError> + Send + 'static,
         cx: &mut Context,
     ) {
-        let Some(history) = History::of(cx) else { return self.fail_here(number, cx) };
+        let Some(history) = History::near(near, cx) else { return self.fail_here(number, cx) };
         self.start_job(
             number,
             move || read(history).map_or_else(ReadResult::Unreadable, ReadResult::Done),

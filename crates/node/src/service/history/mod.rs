@@ -1,6 +1,7 @@
 //! Answers that are read from the log on disk. All of this runs in jobs.
 //!
-//! There is no index: every entry says its own index and revision, so a search bisects the log's bytes.
+//! There is no index: every entry says its own index and revision, so a search bisects the log's bytes. For the log service it
+//! begins between two landmarks.
 
 mod changes;
 mod left_in_log;
@@ -44,6 +45,8 @@ pub(super) struct History {
     /// The revision at `end`.
     revision: Revision,
     io_unit: u64,
+    /// Entries on either side of what is going to be read.
+    landmarks: [Option<EntryId>; 2],
 }
 
 impl History {
@@ -64,7 +67,13 @@ impl History {
             end: state.at,
             revision: state.store.revision(),
             io_unit: cx.config.io_unit_bytes,
+            landmarks: [None; 2],
         })
+    }
+
+    /// The same, for a read of the log service at `index` or just before it.
+    pub fn near(index: Index, cx: &Context) -> Option<History> {
+        Some(History { landmarks: cx.applier.state()?.landmarks.around(index), ..History::of(cx)? })
     }
 
     /// The log service's records from entry `from` on. A page ends at a gap, and the next says that it has passed over that.
@@ -86,8 +95,9 @@ impl History {
         let mut last = (next > from && self.trim.index > self.began).then_some(self.trim);
         let stretch @ (before, end) = self.stretch_at(next);
         let lost = (next <= before.index).then_some((next, before.index));
-        let start = self.seek(stretch, |entry| Ok(Some(entry.id.index < from)))?;
-        for entry in self.entries_between(start, end) {
+        let near @ (_, landmark) = self.narrow(stretch, |index| index < from);
+        let start = self.seek(near, |entry| Ok(Some(entry.id.index < from)))?;
+        for entry in self.entries_between(start, landmark).chain(self.entries_between(landmark, end)) {
             let Entry { id: identity, content, .. } = entry?;
             if identity.index < next {
                 continue;
@@ -127,8 +137,9 @@ impl History {
         }
         let stretch @ (_, mut found) = self.stretch_at(receipt.index);
         if receipt.index < found.index {
-            found = self.seek(stretch, |entry| Ok(Some(entry.id.index <= receipt.index)))?;
-            let mut rest = self.entries_after(found);
+            let near @ (_, landmark) = self.narrow(stretch, |index| index <= receipt.index);
+            found = self.seek(near, |entry| Ok(Some(entry.id.index <= receipt.index)))?;
+            let mut rest = self.entries_between(found, landmark);
             while found.index < receipt.index {
                 found = rest.next().ok_or(ReadError::Absent)??.id;
             }
@@ -152,6 +163,20 @@ impl History {
             earlier.last().map_or(self.trim, |&(_, last)| last),
             later.first().map_or(self.end, |&(before, _)| before),
         )
+    }
+
+    /// The part of `stretch` that the landmarks leave for the first entry that is not `before`.
+    fn narrow(
+        &self,
+        (mut low, mut high): (EntryId, EntryId),
+        before: impl Fn(Index) -> bool,
+    ) -> (EntryId, EntryId) {
+        for landmark in self.landmarks.into_iter().flatten() {
+            if low.end < landmark.end && landmark.end < high.end {
+                if before(landmark.index) { low = landmark } else { high = landmark }
+            }
+        }
+        (low, high)
     }
 
     /// A point shortly before the first entry of `stretch` that is not `before`. That gives `None` where it cannot tell.
