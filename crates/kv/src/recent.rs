@@ -1,13 +1,10 @@
 //! The newest changes, kept in memory so that a watch or a read from a moment ago needs no disk.
 
 use crate::api::{Keys, Revision};
-use crate::record::Change;
+use crate::record::{Change, Record};
 use crate::store::Store;
 use crate::view::{HistoricalView, Rewind};
 use std::collections::VecDeque;
-
-/// How many changes are looked at from the end, before a search bisects them all.
-const NEWEST: usize = 64;
 
 /// The last few changes that were applied to a store.
 pub struct Recent {
@@ -47,24 +44,41 @@ impl Recent {
 
     /// Live watchers want only the last few changes, and each step of a search through all would miss the cache.
     fn count_while(&self, is_older: impl Fn(&Change) -> bool) -> usize {
-        match self.changes.iter().rev().take(NEWEST).position(&is_older) {
-            Some(newer) => self.changes.len() - newer,
-            None => self.changes.partition_point(is_older),
+        // All before `low` are older, and none from `high` on. Steps from the end double until one has gone too far.
+        let (mut low, mut high, mut step) = (0usize, self.changes.len(), 1usize);
+        while low < high {
+            let at = high.saturating_sub(step).max(low.midpoint(high));
+            if is_older(&self.changes[at]) {
+                low = at + 1
+            } else {
+                high = at
+            }
+            step = step.saturating_mul(2);
         }
+        low
     }
 
     /// Forgets the oldest revisions until `bytes` are left. This is not part of `push`, so that watchers can be
     /// shown each change before it goes.
     pub fn shrink_to(&mut self, bytes: u64) {
-        // Old records have left the processor's cache. Counting them first lets it wait for many at once, which it
-        // cannot do between two drops.
-        let mut count = 0;
-        for change in &self.changes {
-            if self.bytes <= bytes && change.record.revision() != self.floor {
+        // Old records have left the processor's cache. Touching them first, in a short loop that does not depend on what it
+        // loads, lets it wait for many at once. It cannot do that between two drops.
+        let (mut count, mut touched) = (0, 0);
+        for change @ Change { record, previous } in &self.changes {
+            if self.bytes <= bytes {
                 break;
             }
             self.bytes -= change.bytes();
-            self.floor = change.record.revision();
+            touched ^= record.touch_counts() ^ previous.as_ref().map_or(0, Record::touch_counts);
+            count += 1;
+        }
+        std::hint::black_box(touched);
+        if let Some(last) = self.changes.range(..count).next_back() {
+            self.floor = last.record.revision();
+        }
+        for change in self.changes.range(count..).take_while(|change| change.record.revision() == self.floor)
+        {
+            self.bytes -= change.bytes();
             count += 1;
         }
         self.changes.drain(..count);
@@ -96,5 +110,29 @@ impl Recent {
             }
         }
         Some(rewind.finish())
+    }
+}
+
+#[cfg(test)]
+fn change_at(revision: i64) -> Change {
+    let header = crate::record::Header { modified: Revision(revision), ..Default::default() };
+    Change { record: Record::new(header, b"key", &[]), previous: None }
+}
+
+#[test]
+fn a_revision_is_forgotten_as_a_whole() {
+    let mut recent = Recent::new(Revision(1));
+    [2, 2, 2, 3].into_iter().for_each(|revision| recent.push(change_at(revision)));
+    let each = recent.bytes() / 4;
+    recent.shrink_to(3 * each);
+    assert_eq!((recent.bytes(), recent.changes.len(), recent.floor), (each, 1, Revision(2)));
+}
+
+#[test]
+fn the_search_from_the_end_finds_every_place() {
+    let mut recent = Recent::new(Revision(0));
+    for last in 1..100 {
+        recent.push(change_at(last));
+        assert!((0..=last).all(|revision| recent.count_after(Revision(revision)) as i64 == last - revision));
     }
 }

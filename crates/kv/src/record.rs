@@ -261,7 +261,26 @@ impl Record {
 
     /// The size of its header, key and value.
     pub fn bytes(&self) -> u64 {
-        (self.value_at() + self.value_len()) as u64
+        match &self.0 {
+            Body::Whole(whole) => whole.len() as u64,
+            Body::Parted(parts) => (parts.front.len() + parts.value_len) as u64,
+        }
+    }
+
+    /// Reads the cache line that dropping it writes. The result means nothing.
+    #[inline]
+    pub(crate) fn touch_counts(&self) -> usize {
+        match &self.0 {
+            Body::Whole(whole) => Arc::strong_count(whole),
+            Body::Parted(parts) => Arc::strong_count(parts),
+        }
+    }
+
+    /// The same, and those of its header and an ordinary key. Unlike in [`Record::key`], no load waits for another.
+    #[inline]
+    pub(crate) fn touch_front(&self) -> usize {
+        let byte = |at| self.front().get(at).map_or(0, |&byte: &u8| usize::from(byte));
+        self.touch_counts() ^ byte(KEY_AT) ^ byte(KEY_AT + 48)
     }
 
     /// What a store spends on it: the allocator's blocks, its share of the tree, and its lease's copy of the key.

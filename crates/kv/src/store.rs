@@ -239,9 +239,8 @@ impl Store {
 
     /// Loads the paths to these keys into the processor's cache, so that the work which follows is quicker.
     pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        for record in self.keys.warm(keys.take(2 * Store::LOOK_AHEAD)) {
-            std::hint::black_box((record.header().created, record.key().last().copied()));
-        }
+        let records = self.keys.warm(keys.take(2 * Store::LOOK_AHEAD));
+        std::hint::black_box(records.iter().fold(0, |all, record| all ^ record.touch_front()));
     }
 
     /// Repeats what the leader did when it executed a command, and shows `observe` each change. Effects whose

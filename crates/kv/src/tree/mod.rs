@@ -93,7 +93,8 @@ impl<T: Item> Tree<T> {
     where
         T::Key: 'k,
     {
-        let mut walks: Vec<_> = keys.map(|key| (key, &*self.root)).collect();
+        let mut walks = Vec::with_capacity(keys.size_hint().1.unwrap_or(0));
+        walks.extend(keys.map(|key| (key, &*self.root)));
         while let Some((_, Node::Branch(_))) = walks.first() {
             for (key, node) in &mut walks {
                 let Node::Branch(branch) = node else { unreachable!("siblings are of one height") };
@@ -101,6 +102,7 @@ impl<T: Item> Tree<T> {
             }
             black_box(walks.iter().fold(0, |all, (_, node)| all ^ node.width()));
             black_box(walks.iter().fold(0, |all, (_, node)| all ^ node.touch()));
+            black_box(walks.iter().fold(0, |all, (_, node)| all ^ node.touch_prefix()));
         }
         let find = |(key, node): (_, &'t Node<T>)| {
             let (Node::Leaf(items), tag) = (node, tag::<T>(key)) else { return None };
@@ -278,6 +280,12 @@ impl<T: Item> Node<T> {
             Node::Leaf(items) => items.iter().step_by(2).fold(0, |all, slot| all ^ slot.0 as usize),
             Node::Branch(branch) => branch.children.iter().fold(0, |all, child| all ^ child.len),
         }
+    }
+
+    /// The same for the bytes that a branch's separators share.
+    fn touch_prefix(&self) -> u8 {
+        let Node::Branch(branch) = self else { return 0 };
+        branch.children[1].sort_bytes().first().copied().unwrap_or(0)
     }
 
     fn into_child(self) -> Child<T> {
@@ -461,7 +469,8 @@ impl<T: Item> Child<T> {
 
 /// The first eight bytes, padded with zeros. Where two heads differ, they sort as the bytes do.
 fn head(bytes: &[u8]) -> u64 {
-    u64::from_be_bytes(std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0)))
+    let padded = || std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
+    u64::from_be_bytes(bytes.first_chunk().copied().unwrap_or_else(padded))
 }
 
 fn tag<T: Item>(key: &T::Key) -> u32 {
