@@ -315,7 +315,7 @@ pub enum FoundingError {
     #[error(
         "a cluster already has a member at this node's address: {0} has called it. To rejoin that cluster, give this \
          node its present --initial-cluster and token. To found another, first remove this address from that one, or \
-         stop all its members and keepers, and then restart this node"
+         stop all its members and keepers and keepers, and then restart this node"
     )]
     Called(String),
     /// Its log and its metadata are gone, but not all of its data.
