@@ -44,6 +44,8 @@ If a majority and its keepers all lose power, they may all have dropped a commit
 | **Always, unless so many voters lost power that it is a blackout anyway. Then by the flag** | A healthy cluster that loses three voters and both keepers needs a person, although a full blackout does not |
 
 The last looks odd, and follows from refusing to guess: a blackout could always take a write, and this outage could not. What is left is a blackout within W of the voters' failure. No disk need show that.
+Nor does any if a voter that outlived the outage is rebooted before the others return. That one could be closed, if a voter saved that it had long been without a majority. But then every blackout in which some machines
+last a few seconds longer would need a person, so it was not built.
 
 ## Other departures from the first design
 
@@ -52,6 +54,7 @@ The last looks odd, and follows from refusing to guess: a blackout could always 
   It is not struck off sooner, because the voters that fell silent with it must be known first. Otherwise a leader that is cut off with its rack would raise the floors beyond the survivors' logs.
 - **A keeper that keeps commits waiting stays out for 10 s, and only if the other is enough.** If each late answer had it named again, every write would wait for it. And with three voters, a hiccup
   of 150 ms would cost W.
+- **Three or four voters leave the mark of a clean stop, if they have keepers.** Without that, a check from outside found a cleanly stopped cluster waiting for ever for a keeper that did not return.
 - **A proven voter is as good as a witness in rows 3 and 4,** even if it is damaged. So crashes never wait for a keeper.
 - **Each voter's own runs must make four machines.** The model lets the quorum's runs add up, which nothing needs.
 - **A keeper's answer is weighed as a learner's.** So the best chain, row 4 and repair needed no code of their own.

@@ -94,6 +94,11 @@ impl Answer {
         self.acked_at_most < log.aged || self.last_saved.is_some_and(|saved| saved < log.named)
     }
 
+    /// R6: whether the node stopped cleanly, having acknowledged nothing beyond `end`.
+    pub(crate) fn has_stopped_within(&self, end: EntryId) -> bool {
+        self.records.has_stopped() && self.acked_at_most <= AckBound::of(end)
+    }
+
     /// The disk has forgotten more than any power loss could take, so it denies nothing. Its copies are as good as any.
     pub(crate) fn distrust(&mut self) {
         (self.acked_at_most, self.aged_at_most) = (AckBound::OPEN_ENDED, AckBound::OPEN_ENDED);

@@ -242,7 +242,10 @@ impl Voters {
                 && self.are_enough_keepers(runs.keepers())
                 && self.keepers.contains_all(runs.keepers())
         };
+        // However few the voters are, a recovery believes the marks of a whole majority.
+        let has_one_unmarked = |quorum: &Members| quorum.iter().any(|voter| !conditions(voter).may_show_mark);
         self.majorities(willing.filter(has_its_keepers))
+            .filter(has_one_unmarked)
             .find(|&quorum| self.count_together(quorum, conditions))
     }
 

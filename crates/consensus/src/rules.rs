@@ -81,6 +81,11 @@ impl Rules {
         voters.has_trios() && self.forgets == Forgets::AtMostTheWindow
     }
 
+    /// R6: whether a clean stop leaves a mark. Where marks deny nothing else, they still deny what was done with keepers (R16).
+    pub fn leaves_marks(self, voters: &Voters) -> bool {
+        self.heeds_denials(voters) || voters.has_keepers() && self.uses_keepers()
+    }
+
     /// R13: whether no three of five commit anything before it has aged, whatever their racks.
     pub fn every_trio_ages(self) -> bool {
         self.survives != Outage::Rack

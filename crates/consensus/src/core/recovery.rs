@@ -174,14 +174,9 @@ impl Consensus {
     /// withdraws that.
     pub fn stop(&mut self, now: Time) {
         self.cx.now = now;
-        if self.cx.rules.heeds_denials(self.cx.voters()) && self.is_proven() {
+        if self.cx.rules.leaves_marks(self.cx.voters()) && self.is_proven() {
             self.resign("it is stopping");
             self.cx.leave_mark();
-        }
-        // R16: the same save names the log's end. So a disk that has it shows all that this node has acknowledged.
-        if self.is_proven() && self.records().is_on_keepers() {
-            self.resign("it is stopping");
-            self.cx.hard.edit_records(|records| records.set_on_keepers(false));
         }
     }
 }

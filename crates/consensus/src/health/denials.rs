@@ -53,13 +53,13 @@ impl<'a> Denials<'a> {
     /// Logs and marks count too. One disk may be an old image, so they are believed only in pairs, and among four answers.
     /// `None` if they say nothing under these rules, or during a change of voters.
     pub fn by_all_means(self) -> Option<Self> {
-        let (voters, bound) = (self.configuration.voters(), AckBound::of(self.end));
+        let voters = self.configuration.voters();
         let applies = self.rules.heeds_denials(&Voters::of(self.configuration))
             && self.configuration.voter_sets() == [voters; 2];
         if self.named.len() < 4 {
             return applies.then_some(self);
         }
-        let by_mark = self.those(|it| it.records.has_stopped() && it.acked_at_most <= bound);
+        let by_mark = self.those(|it| it.has_stopped_within(self.end));
         applies.then_some(Denials { by_log: self.denying_by_log(), by_mark, ..self })
     }
 

@@ -51,12 +51,15 @@ impl<'a> KeptMajorities<'a> {
         }
         let proven = none.those(Answer::is_proven);
         let among = |voters: Members| Voters::among(configuration, voters).majorities(voters.except(proven));
+        let stopped = none.those(|it| it.has_stopped_within(end));
         let is_denied =
             |majority| none.on_record(majority, |runs| runs.iter().any(|it| vouches(it, end, answers)));
         let mut all = configuration.voter_sets().into_iter().flat_map(among).peekable();
         let awaits_all = rules.is_strict() && all.peek().is_some();
         KeptMajorities {
-            majorities: all.filter(|&majority| !is_denied(majority)).collect(),
+            majorities: all
+                .filter(|&majority| !is_denied(majority) && !stopped.contains_all(majority))
+                .collect(),
             awaits_all,
             ..none
         }
@@ -66,9 +69,10 @@ impl<'a> KeptMajorities<'a> {
         self.majorities.first().copied()
     }
 
-    /// One of which a disk shows that it did run on keepers.
+    /// One of which a disk shows that it did run on keepers, and has not stopped cleanly since.
     pub fn shown(&self) -> Option<Members> {
-        let showing = self.those(|answer| answer.records.is_on_keepers());
+        let showing =
+            self.those(|answer| answer.records.is_on_keepers() && !answer.has_stopped_within(self.end));
         self.majorities.iter().copied().find(|majority| majority.iter().any(|voter| showing.contains(voter)))
     }
 

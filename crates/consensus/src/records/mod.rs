@@ -125,7 +125,7 @@ impl Records {
         self.is_void
     }
 
-    /// R16: when it last acknowledged, commits would have had to age but for the keepers. It has not stopped cleanly since.
+    /// R16: when it last acknowledged, commits would have had to age but for the keepers.
     pub fn is_on_keepers(&self) -> bool {
         self.is_on_keepers
     }

@@ -83,6 +83,21 @@ fn keepers_do_not_make_up_for_marks() {
 }
 
 #[test]
+fn two_of_three_count_with_keepers_just_if_their_marks_could_not_deny_that() {
+    let counts = |marked: &[usize]| {
+        let conditions = |voter| Conditions {
+            roster: both(),
+            may_show_mark: members(marked).contains(voter),
+            ..Default::default()
+        };
+        Voters::of(&placed("abc", "bc")).kept_quorum(members(&[1, 2]), conditions, |_| true).is_some()
+    };
+    assert!(counts(&[1]) && !counts(&[1, 2]));
+    let survey = Survey { records: Records { mark: Mark::Stopped, ..of(both()) }, ..Survey::of("abc") };
+    assert_eq!(survey.verdict([2; 3].map(whole), [None, None]), by_everyone(chain(2)));
+}
+
+#[test]
 fn a_run_counts_once_its_roster_has_aged_and_is_needed_until_the_next_has() {
     let mut node = Node::boot(of(Roster::default()), 0);
     assert_eq!([5, 6, 7].map(|now| node.follow(both(), now)), [naming(&[]), naming(&[]), both()]);

@@ -49,7 +49,10 @@ impl Node {
                     && env.tree.term_index(tail.end) <= env.tree.term_index(target)
             })
         };
+        let stopped =
+            self.who(target, env, |a| a.has_stopped && a.acked_at_most <= env.tree.term_index(target));
         env.keepers == 0
+            || env.switch.reports_kept() && q & !stopped == 0
             || env.on(Switch::KeepersNotAsked)
             || self.on_record(q, target, env, |r| {
                 r.away & q != 0 || r.keepers == NO_RUNS || (0..KEEPERS).any(|k| vouches(k, r.keepers[k]))
@@ -146,8 +149,8 @@ impl Node {
                 && q & self.who(best, env, |a| a.rosters.name(q)) != 0
         };
         let was_kept = |q: NodeSet| {
-            let is_shown =
-                q & self.who(best, env, |a| a.on_keepers) != 0 && !env.on(Switch::BlackoutHidesKeepers);
+            let is_shown = q & self.who(best, env, |a| a.on_keepers && !a.has_stopped) != 0
+                && !env.on(Switch::BlackoutHidesKeepers);
             env.switch.reports_kept()
                 && (is_shown || !self.is_blackout(best, env) && !env.on(Switch::ReportsOnlyShown))
                 && !self.is_kept_denied(q, best, env)
