@@ -29,3 +29,14 @@ A page's length has a checksum of its own. Without that, a flipped bit there wou
 ## What it costs
 
 The copies of old versions that entries carry are saved too, though a restore needs none. Nothing is compressed. The member that is asked reads its log from the disk once more.
+
+## What failed
+
+A check from outside found four faults in the first version, of which no release has any.
+
+- `latest` ignored a full backup that was newer than the last change, and so gave an older state without a word.
+- A time up to 10 s into a gap, or past the end, was taken for the last moment before it.
+- `verify` passed a folder that lacked a file of changes in its middle.
+- With one endpoint, `follow` gave up when authentication was turned on.
+
+Our own test found that a gap's cause was deleted with the first file after it. Every file now repeats it.

@@ -64,7 +64,7 @@ impl Stamp {
 
 impl std::fmt::Display for Stamp {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let at = humantime::format_rfc3339_seconds(self.at);
+        let at = humantime::format_rfc3339_millis(self.at);
         write!(f, "cluster {:x} ({}) as of {at}", self.cluster, self.member.escape_debug())
     }
 }

@@ -9,8 +9,8 @@ mod list;
 pub mod manner;
 mod source;
 
-use anyhow::{Context, Result, ensure};
-use caulk_server::archive::{Archive, Moment};
+use anyhow::{Context, Result, anyhow, ensure};
+use caulk_server::archive::{Archive, Gap, Moment};
 use caulk_server::backup;
 use caulk_server::dial::DialArgs;
 use caulk_server::units::parse_duration;
@@ -118,7 +118,12 @@ fn verify_file(file: &Path) -> Result<bool> {
 
 fn verify_folder(dir: &Path) -> Result<bool> {
     let Archive { runs, lone_backups: mut backups, unreadable: mut failures, .. } = Archive::open(dir)?;
-    for run in runs {
+    for (earlier, run) in runs.into_iter().enumerate() {
+        match (run.gap.filter(|_| earlier > 0), run.files[0].head.after) {
+            (Some(gap @ Gap::Unreadable), end) => failures.push(anyhow!("A gap before {end}: {gap}.")),
+            (Some(gap), end) => writeln!(stdout(), "A gap before {end}: {gap}.")?,
+            (None, _) => {}
+        }
         match run.verify() {
             Ok(()) => writeln!(stdout(), "The changes after {}: whole", run.files[0].head.after)?,
             Err(error) => failures.push(error),

@@ -40,6 +40,7 @@ impl Source {
     /// It fails only if waiting cannot help.
     pub async fn after(&mut self, after: Option<Receipt>) -> Result<Fetched> {
         let (began, mut patience, mut warn_after) = (Instant::now(), FIRST_PATIENCE, WARN_EVERY);
+        let mut all_have_refused = false;
         loop {
             let (mut failures, mut all_refuse, mut all_are_slow) = (Vec::new(), true, true);
             for _ in 0..self.dial.endpoints.len() {
@@ -57,7 +58,9 @@ impl Source {
                 self.client = None;
                 self.dial.endpoints.rotate_left(1);
             }
-            ensure!(!all_refuse, "no member gives its changes\n{}", failures.join("\n"));
+            // The first refusal may be of a connection from before authentication was turned on.
+            let is_hopeless = std::mem::replace(&mut all_have_refused, all_refuse) && all_refuse;
+            ensure!(!is_hopeless, "no member gives its changes\n{}", failures.join("\n"));
             if began.elapsed() >= warn_after {
                 eprintln!(
                     "{}No changes for {} s. Still trying.\n{}",

@@ -125,6 +125,8 @@ fn a_hundred_revisions_from_amid_faults_are_restored_as_clients_saw_them() -> Re
         ensure!(restored.eq(rows), "revision {revision} differs");
     }
     follower.caulk("backup verify DIR")?;
+    fs::remove_file(&archive.runs[0].files[1].path)?;
+    assert!(follower.caulk("backup verify DIR").unwrap_err().to_string().contains("is missing"));
     drop(follower);
     story.finish()
 }

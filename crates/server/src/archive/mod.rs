@@ -48,6 +48,7 @@ pub struct ChangesFile {
     number: u64,
 }
 
+#[derive(Clone)]
 pub struct FullBackup {
     pub path: PathBuf,
     pub revision: Revision,

@@ -58,7 +58,11 @@ impl Moment {
         let is_reached = match self {
             Moment::Latest => true,
             Moment::Revision(revision) => place.revision == revision,
-            Moment::Time(time) => time <= place.complete_at + MOST_LAG,
+            Moment::Time(time) => {
+                let is_past_the_end =
+                    time > place.read_at && file.path == run.last_file().path && file.end().0 == place;
+                time <= place.complete_at + MOST_LAG && !is_past_the_end
+            }
         };
         ensure!(is_reached, "it does not show the store at that moment; the nearest before it is {place}");
         Ok((run, place))

@@ -3,8 +3,8 @@
 use super::{Archive, FullBackup, Moment, Run};
 use crate::backup::{self, Stamp};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use caulk_node::Receipt;
-use caulk_node::kv::Store;
+use caulk_node::kv::{Revision, Store};
+use caulk_node::{Index, Receipt};
 
 impl Archive {
     /// If the newest backup that could be used is damaged, an older one is.
@@ -15,8 +15,27 @@ impl Archive {
         })
     }
 
+    fn stamped_backups(&self) -> impl Iterator<Item = FullBackup> {
+        let lone = self.lone_backups.iter().filter_map(|path| {
+            let (revision, stamp) = backup::peek(path).ok()??;
+            Some(FullBackup { path: path.clone(), revision, stamp })
+        });
+        lone.chain(self.runs.iter().flat_map(|run| run.backups.clone()))
+    }
+
     fn replay_to(&self, moment: Moment) -> Result<(Store, Stamp)> {
-        let (run, place) = moment.find(self)?;
+        let found = moment.find(self);
+        let is_it = |backup: &FullBackup| match (moment, &found) {
+            (Moment::Latest, Ok((_, end))) => backup.order() > (end.revision, end.entry.index),
+            (Moment::Revision(revision), Err(_)) => backup.revision == revision,
+            _ => false,
+        };
+        // One that was taken while nobody followed the cluster is a moment by itself.
+        if let Some(alone) = self.stamped_backups().filter(is_it).max_by_key(FullBackup::order) {
+            let backup = backup::load(&alone.path).with_context(|| super::cannot_read(&alone.path))?;
+            return Ok((backup.store, alone.stamp));
+        }
+        let (run, place) = found?;
         let mut first_failure = None;
         for base in run.backups.iter().rev().filter(|base| base.stamp.entry.index <= place.entry.index) {
             match backup::load(&base.path).with_context(|| super::cannot_read(&base.path)) {
@@ -32,6 +51,12 @@ impl Archive {
             }
         }
         Err(first_failure.unwrap_or_else(|| anyhow!("it has no full backup from before that moment")))
+    }
+}
+
+impl FullBackup {
+    fn order(&self) -> (Revision, Index) {
+        (self.revision, self.stamp.entry.index)
     }
 }
 

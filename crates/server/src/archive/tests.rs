@@ -111,7 +111,7 @@ fn a_time_gets_no_later_write_and_is_refused_where_nobody_was_looking() {
         [Ok(3), Ok(5), Ok(9)]
     );
     assert!(at(second(30)).unwrap_err().contains("the nearest before it is revision 7"));
-    assert!(at(second(80)).is_err() && at(second(0) - Duration::from_secs(1)).is_err());
+    assert!(at(second(65)).is_err() && at(second(0) - Duration::from_secs(1)).is_err());
 }
 
 #[test]
@@ -126,6 +126,16 @@ fn nothing_is_restored_in_a_gap_nor_after_it_until_there_is_a_backup() {
     followed.back_up();
     followed.run_for(1);
     assert_eq!(followed.restorable(), [1, 2, 3, 7, 8, 9]);
+}
+
+#[test]
+fn a_backup_from_after_the_end_of_the_changes_is_the_latest() {
+    let mut followed = Followed::new();
+    followed.run_for(1);
+    followed.writer = None;
+    followed.run_for(1);
+    followed.back_up();
+    assert_eq!((followed.at(Moment::Latest), followed.restorable()), (Ok(5), vec![1, 2, 3, 5]));
 }
 
 #[test]
