@@ -32,10 +32,11 @@ The copies of old versions that entries carry are saved too, though a restore ne
 
 ## What failed
 
-A check from outside found four faults in the first version, of which no release has any.
+A check from outside found five faults in the first version, of which no release has any.
 
 - `latest` ignored a full backup that was newer than the last change, and so gave an older state without a word.
 - A time up to 10 s into a gap, or past the end, was taken for the last moment before it.
+- Writes that a blackout lost, and of which the folder had the only copy, were rotated away like any others.
 - `verify` passed a folder that lacked a file of changes in its middle.
 - With one endpoint, `follow` gave up when authentication was turned on.
 

@@ -3,6 +3,7 @@
 use crate::grpc::connect_for_bulk;
 use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::kv::{Revision, Store};
+use caulk_server::archive::Archive;
 use caulk_server::backup;
 use caulk_server::dial::DialArgs;
 use caulk_server::proto::etcdserverpb::{SnapshotRequest, maintenance_client::MaintenanceClient};
@@ -65,11 +66,11 @@ impl Folder {
     /// Only a backup of the same history makes an older one needless. Another cluster, or this one after a forced
     /// recovery, may be empty, and the backups that would go are then the very ones that are needed.
     fn rotate(&self, newest: &Path, history: &str, current: Revision, out: &mut impl Write) -> Result<()> {
-        let mut others = Vec::new();
+        let (mut others, before_gaps) = (Vec::new(), Archive::open(&self.dir)?.backups_before_gaps());
         for entry in fs::read_dir(&self.dir)? {
             let path = entry?.path();
             if let Some((theirs, revision)) = parse_name(&path).filter(|_| path != newest) {
-                others.push((revision, path.clone(), theirs == history));
+                others.push((revision, path.clone(), theirs == history && !before_gaps.contains(&path)));
             }
         }
         // By revision first, since a clock may be set back.
@@ -86,7 +87,9 @@ impl Folder {
         }
         let (own, foreign): (Vec<_>, Vec<_>) = others.into_iter().partition(|&(.., is_own)| is_own);
         if !foreign.is_empty() {
-            let words = "from another cluster, or from before a recover, until you delete them";
+            let or_a_gap = if before_gaps.is_empty() { "" } else { " or a gap" };
+            let words =
+                format!("from another cluster, or from before a recover{or_a_gap}, until you delete them");
             writeln!(out, "Keeping the backups that are {words}: {} of them.", foreign.len())?;
         }
         let age = |path: &Path| taken_at(path)?.elapsed().ok();

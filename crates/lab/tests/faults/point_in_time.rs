@@ -32,6 +32,10 @@ impl Follower {
         Ok(Follower { process, dir })
     }
 
+    fn kill(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+
     fn printed(&self) -> String {
         fs::read_to_string(self.dir.with_extension("log")).unwrap()
     }
@@ -57,7 +61,7 @@ impl Follower {
 
 impl Drop for Follower {
     fn drop(&mut self) {
-        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+        self.kill();
     }
 }
 
@@ -107,6 +111,7 @@ fn a_hundred_revisions_from_amid_faults_are_restored_as_clients_saw_them() -> Re
         }
     }
     follower.catch_up(&story)?;
+    follower.kill();
     let archive = Archive::open(&follower.dir)?;
     ensure!(archive.runs.len() == 1, "{}", follower.printed());
     for (revision, rows) in seen {
@@ -127,7 +132,6 @@ fn a_hundred_revisions_from_amid_faults_are_restored_as_clients_saw_them() -> Re
     follower.caulk("backup verify DIR")?;
     fs::remove_file(&archive.runs[0].files[1].path)?;
     assert!(follower.caulk("backup verify DIR").unwrap_err().to_string().contains("is missing"));
-    drop(follower);
     story.finish()
 }
 
@@ -189,8 +193,10 @@ fn changes_that_were_trimmed_before_they_were_fetched_are_a_gap_that_is_told() -
     };
     poll(EVENTUALLY, || is_trimmed().then_some(())).context("the log is never trimmed")?;
 
-    let follower = Follower::start(&cluster, "")?;
+    let mut follower = Follower::start(&cluster, "--every 1s --keep 1")?;
     follower.catch_up(&cluster)?;
+    poll(EVENTUALLY, || follower.printed().contains("Deleted ").then_some(())).context("none is rotated")?;
+    follower.kill();
     for printed in [follower.printed(), follower.caulk("backup list --dir DIR")?] {
         assert!(printed.contains(" gap before ") && printed.contains("trimmed"), "{printed}");
     }
@@ -205,7 +211,7 @@ fn changes_that_were_trimmed_before_they_were_fetched_are_a_gap_that_is_told() -
 #[test]
 fn a_forced_recovery_is_a_gap_that_is_told_and_what_came_before_it_is_kept() -> Result<()> {
     let mut story = Story::begin_idle(3, &[])?;
-    let follower = Follower::start(&story, "--every 1s --keep 1")?;
+    let mut follower = Follower::start(&story, "--every 1s --keep 1")?;
     put(&story, "k", 1, 0)?;
     let before = follower.catch_up(&story)?;
     story.power_loss(&[0, 1, 2])?;
@@ -217,11 +223,11 @@ fn a_forced_recovery_is_a_gap_that_is_told_and_what_came_before_it_is_kept() -> 
     accept_loss(&story)?;
 
     assert!(follower.catch_up(&story)? > before);
+    follower.kill();
     for printed in [follower.printed(), follower.caulk("backup list --dir DIR")?] {
         assert!(printed.contains(" gap before ") && printed.contains("`caulk recover` was run"), "{printed}");
     }
     follower.caulk(&format!("backup extract --dir DIR --at {before} DIR/moment"))?;
-    drop(follower);
     story.clients.start();
     story.finish_after_a_loss()
 }

@@ -78,6 +78,7 @@ impl Archive {
         self.last_number = number;
         let head = match file::Reader::open(path) {
             Ok((head, _)) => head,
+            Err(_) if is_gone(path) => return,
             Err(error) => return self.unreadable.push(error.context(cannot_read(path))),
         };
         let before = self.runs.last().map(Run::last_file).filter(|before| before.head.run == head.run);
@@ -94,6 +95,7 @@ impl Archive {
         let backup = match backup::peek(&path) {
             Ok(Some((revision, stamp))) => FullBackup { path, revision, stamp },
             Ok(None) => return self.lone_backups.push(path),
+            Err(_) if is_gone(&path) => return,
             Err(error) => {
                 return self.unreadable.push(anyhow::Error::from(error).context(cannot_read(&path)));
             }
@@ -130,6 +132,18 @@ impl Archive {
         };
         let path = self.dir.join(format!("changes-{number:010}.log"));
         Writer::create(&path, version, &head).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// For each gap, the last backup that leads up to it. The changes after that may have the only copy of what the cluster lost.
+    pub fn backups_before_gaps(&self) -> Vec<PathBuf> {
+        let ended = self.runs.iter().rev().skip(1).filter(|run| !run.backups.is_empty());
+        let last_backup = |run: &Run| {
+            let (end, _) = run.last_file().end();
+            let leads =
+                |it: &&FullBackup| it.revision <= end.revision && it.stamp.entry.index <= end.entry.index;
+            run.backups.iter().rfind(leads).or(run.backups.first()).map(|backup| backup.path.clone())
+        };
+        ended.filter_map(last_backup).collect()
     }
 
     /// The files of changes that no backup leads to any more. While any file cannot be read, that is not known.
@@ -170,6 +184,11 @@ impl ChangesFile {
 
 fn name_within<'a>(path: &'a Path, prefix: &str, suffix: &str) -> Option<&'a str> {
     path.file_name()?.to_str()?.strip_prefix(prefix)?.strip_suffix(suffix)
+}
+
+/// It was rotated away after the folder was listed.
+fn is_gone(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
 }
 
 fn cannot_read(path: &Path) -> String {
