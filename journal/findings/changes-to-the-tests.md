@@ -459,6 +459,7 @@ The ceilings, the audit and the older programs in `bug-tests` are the same. A â€
 | In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | **Looser** by one case: users can still meet that cancellation on a wiped member of 0.1. The checks are the same |
 | H101's script is an ordinary one again, `regressions/scattered_flips_and_a_lost_leader` | H101 is fixed | Stricter. Its commands and limits are the same |
 | In `chaos --keepers`, after the forced recovery that follows the outage of a majority and both keepers, an append may be refused because its receipt is trimmed and may have been given up | Seed 114. That refusal is documented, and the simulator allows it, but the lab took it for a contradiction | **Looser** by that one answer, in that new round only. Not checked yet |
+| After a catastrophe in `chaos`, a `caulk recover` that stops because it has found more damage counts as a report of a loss | `--keepers`, seed 305: of three copies of the checkpoint, one was removed, one wiped and one flipped. The nodes waited for the wiped disk before any had read the flip, and the test took that for a repair | **Looser** by that one outcome. A report was always allowed there, and no write may follow it. Not checked yet |
 | The audit's P4 lets a node with damage have the role `keeper`, beside `follower` | A keeper on a full disk reports damage, and never votes or leads | As strict for voters. A keeper's votes are still counted |
 | The fleet's tests load only the voters among the scrape targets. Retiring a machine may change a cluster that has only a keeper there. A fleet file's `backups` is no unknown field. The first cure for slow writes is keepers | Fleets have keepers and backups | As strict, with more assertions on keepers |
 | The simulator's operator gives an empty directory to a member that reports two histories, if it missed a `recover` that kept nothing and counted other voters | Harsh seed 911003709 at c49639e3. Two of three were wiped, all had new addresses, and the third was down. It rightly halted and kept its data, and the run called that a needless refusal. `the_only_whole_member_misses_a_recovery_at_new_addresses` tells it | **Looser,** narrowly. Any other report of two histories still fails the seed |

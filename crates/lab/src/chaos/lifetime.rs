@@ -6,7 +6,7 @@ use crate::clients::Clients;
 use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use crate::disk::Rng;
 use anyhow::{Context, anyhow, ensure};
-use caulk_node::State;
+use caulk_node::{RecoverError, State};
 use parking_lot::Mutex;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -90,17 +90,27 @@ impl Trial<'_> {
         };
         let lost = poll(PROMISED_RECOVERY, verdict).context("after a catastrophe, neither whole nor lost");
         if lost.map_err(Failure::NeedlessRefusal)? {
-            self.tally("catastrophe: loss reported");
-            let since = Instant::now();
-            std::thread::sleep(self.window + Duration::from_secs(1));
-            if self.clients.wrote_since(since) {
-                return Err(anyhow!("a write was acknowledged after every node had reported a loss").into());
-            }
-            return Ok(());
+            return self.check_refusal();
+        }
+        // The wait for a replaced disk can come before anybody has read the damage that is a loss. `caulk recover` then reports that.
+        let has_found_a_loss =
+            |error: &anyhow::Error| format!("{error:#}").contains(&RecoverError::Worse.to_string());
+        match self.require_writes("it had repaired itself") {
+            Err(Failure::NeedlessRefusal(error)) if has_found_a_loss(&error) => return self.check_refusal(),
+            other => other?,
         }
         self.tally("catastrophe: repaired");
-        self.require_writes("it had repaired itself")?;
         Ok(self.check_record()?)
+    }
+
+    fn check_refusal(&self) -> Result<(), Failure> {
+        self.tally("catastrophe: loss reported");
+        let since = Instant::now();
+        std::thread::sleep(self.window + Duration::from_secs(1));
+        if self.clients.wrote_since(since) {
+            return Err(anyhow!("a write was acknowledged after every node had reported a loss").into());
+        }
+        Ok(())
     }
 
     /// Ends every fault, and demands that the cluster become whole. The next round can count on five good copies.
