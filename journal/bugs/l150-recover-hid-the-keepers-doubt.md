@@ -8,6 +8,7 @@
 **Cause.** A plan named only the voters and learners that are absent or cannot bound their logs. Here every voter answers, with a whole log.
 
 **Fix.** If a cluster has keepers, and a majority of its voters is unproven or absent, the plan names them as `keepers_relied_on`. That also covers keepers that are down.
-It does not know the keepers' runs, so it warns also where one has run all along, and says that the warning then does not apply. The survey's exact rule would need the voters' rosters, which the fence voids.
+It leaves the warning out only if every voter answers, and each roster of each unproven one names a run that still answers.
+That asks more than a survey does, because after the fence no records can be told from those of an old image.
 
-**Tests.** `recover_admits_that_writes_may_be_gone_when_the_keepers_lost_power_too`, and that scenario.
+**Tests.** `recover_admits_that_writes_may_be_gone_when_the_keepers_lost_power_too`, `recover_has_no_doubt_of_a_keeper_that_has_run_all_along`, and that scenario.

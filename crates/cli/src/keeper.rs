@@ -80,7 +80,9 @@ impl Keeper {
                     true => format!(
                         "Removed {name}: stop it, and delete its data directory. Keepers left: {left}."
                     ),
-                    false => format!("The cluster has no keeper {name}, or no longer. Keepers left: {left}."),
+                    false => format!(
+                        "Nothing was removed: the cluster has no keeper {name}, or no longer. Keepers left: {left}."
+                    ),
                 }
             }
         };

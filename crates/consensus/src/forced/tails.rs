@@ -39,10 +39,11 @@ impl Tails {
         self.heard[keeper] = Some((tail.clone(), cx.now));
     }
 
-    /// This node's `answer`, as if it held and remembered what the keepers do.
+    /// This node's `answer`, as if it held and remembered what the keepers do. Its rosters name only the runs that still answer.
     pub fn add_to(&self, mut answer: Answer, cx: &Context) -> Answer {
         let fresh =
             self.heard.values().flatten().filter(|(_, at)| cx.now < *at + cx.patience() * BELIEVED_FOR);
+        answer.records.retain_runs(|run| fresh.clone().any(|(tail, _)| tail.run == run.id));
         for (tail, _) in fresh {
             let untrimmed = tail.entries.ranges().iter().filter(|range| range.last.end > answer.trim.end);
             untrimmed.for_each(|&range| answer.unchained.insert(range));

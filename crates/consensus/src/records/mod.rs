@@ -155,6 +155,17 @@ impl Records {
         (self.speak_for(target) || self.deny(quorum, target)) && self.rosters().iter().all(passes)
     }
 
+    /// For a copy that is told to `caulk recover`, and never saved.
+    pub(crate) fn retain_runs(&mut self, keep: impl Fn(&Run) -> bool) {
+        let thinned = |it: &Roster| Roster { keepers: Runs::of(it.keepers.iter().filter(&keep)), ..*it };
+        self.rosters = Rosters::of(self.rosters.all().iter().map(thinned));
+    }
+
+    /// Whether every roster that it has had above `target` names a keeper. A fence, which voids the records, does not change that.
+    pub(crate) fn always_name_a_keeper(&self, target: TermIndex) -> bool {
+        target >= self.floor && self.rosters.all().iter().all(|roster| !roster.keepers.is_empty())
+    }
+
     /// Whether all that the node has promised above `target` was promised on this disk, and under its present settings (R6).
     pub(crate) fn speak_for(&self, target: TermIndex) -> bool {
         !self.is_void && (target >= self.floor || self.permits.is_some())

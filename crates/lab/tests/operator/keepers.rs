@@ -1,8 +1,9 @@
 //! Keepers as an operator meets them: starting, adding, watching and removing them.
 
 use crate::monitoring::{get, metric};
-use crate::{Running, command, endpoints, fails, post, succeeds, wait_for_words};
+use crate::{Running, command, endpoints, fails, post, rot, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
+use caulk_lab::clients::Clients;
 use caulk_lab::cluster::{BACKGROUND, Cluster, Options, PROMISED_RECOVERY, poll, tls};
 use caulk_lab::grpc::Pool;
 use caulk_node::{Role, State};
@@ -215,4 +216,74 @@ fn recover_admits_that_writes_may_be_gone_when_the_keepers_lost_power_too() -> R
     let recover = format!("recover {}", endpoints(&cluster));
     comes_to_say(&recover, |it| it.contains("Maybe lost") && it.contains("k1 or k2"))?;
     comes_to_say(&format!("{recover} --json"), |it| it.contains(r#""may_give_up_writes":true"#))
+}
+
+#[test]
+fn recover_has_no_doubt_of_a_keeper_that_has_run_all_along() -> Result<()> {
+    let mut cluster = Cluster::found(&options(&["a", "b", "c"], &["d", "e"]))?;
+    for record in ["the-rotten", "the-last"] {
+        comes_to_say(&format!("log append {record} {}", endpoints(&cluster)), |_| true)?;
+    }
+    cluster.wait_for_keepers(&cluster.keepers())?;
+    cluster.power_loss(&cluster.all())?;
+    cluster.all().into_iter().try_for_each(|i| rot(&cluster[i].data_dir, b"the-rotten"))?;
+    cluster.keepers().into_iter().try_for_each(|i| rot(&cluster[i].data_dir, b"the-rotten"))?;
+    cluster.start(&cluster.all())?;
+    let recover = format!("recover --json {}", endpoints(&cluster));
+    comes_to_say(&recover, |it| it.contains(r#""keepers_relied_on":[]"#))?;
+    cluster.crash(&cluster.keepers());
+    comes_to_say(&recover, |it| it.contains(r#""keepers_relied_on":["k1","k2"]"#))
+}
+
+#[test]
+fn a_rolling_restart_and_a_mistyped_removal_leave_both_keepers_counting() -> Result<()> {
+    let mut cluster = Cluster::found(&options(&["a", "b", "c"], &["d", "e"]))?;
+    let mut clients = Clients::idle(&cluster, Duration::from_millis(50))?;
+    clients.start();
+    for i in cluster.everyone() {
+        ensure!(cluster[i].stop().is_some_and(|status| status.success()), "{}", cluster[i].describe());
+        clients.wait_for_write()?;
+        cluster.start(&[i])?;
+        let probe = if cluster.keepers().contains(&i) { "/readyz/keeper" } else { "/readyz" };
+        poll(PROMISED_RECOVERY, || (get(&cluster[i], probe).ok()?.0 == 200).then_some(())).context(probe)?;
+    }
+    let printed = succeeds(&format!("keeper remove k3 {}", endpoints(&cluster)))?;
+    ensure!(
+        printed.starts_with("Nothing was removed") && printed.contains("k1") && printed.contains("k2"),
+        "{printed}"
+    );
+    cluster.wait_for_keepers(&cluster.keepers())?;
+    let violations = clients.finish(&cluster)?;
+    ensure!(violations.is_empty(), "{violations:#?}");
+    Ok(())
+}
+
+#[test]
+fn keepers_are_added_again_after_a_restore() -> Result<()> {
+    let mut cluster = Cluster::found(&options(&["a", "b", "c"], &["d", "e"]))?;
+    let (voters, keepers, backups) = (cluster.all(), cluster.keepers(), cluster.dir().join("backups"));
+    comes_to_say(&format!("backup take --dir {} {}", backups.display(), endpoints(&cluster)), |_| true)?;
+    let backup = std::fs::read_dir(backups)?.next().context("no backup")??.path();
+    cluster.crash(&voters);
+    for &i in &voters {
+        cluster[i].wipe()?;
+        let (data, run) = (cluster[i].data_dir.display(), cluster[i].run_dir.display());
+        succeeds(&format!("restore {} --data-dir {data} --run-dir {run}", backup.display()))?;
+    }
+
+    // One keeper is emptied before the new cluster begins. The other returns later, on its old directory.
+    cluster.crash(&keepers);
+    cluster[keepers[0]].wipe()?;
+    cluster.start(&[&voters, &keepers[..1]].concat())?;
+    ensure!(cluster[cluster.wait_for_leader()?].status()?.keepers.is_empty());
+    cluster.start(&keepers[1..])?;
+    succeeds(&add(&cluster, keepers[0]))?;
+    let output = cluster.dir().join("output");
+    let mut waiting = Running(command(&add(&cluster, keepers[1]))?.stdout(File::create(&output)?).spawn()?);
+    wait_for_words(&output, "another cluster")?;
+    cluster.crash(&keepers[1..]);
+    cluster[keepers[1]].wipe()?;
+    cluster.start(&keepers[1..])?;
+    ensure!(waiting.0.wait()?.success());
+    cluster.wait_for_keepers(&keepers)
 }

@@ -42,3 +42,8 @@ macro_rules! stories {
 
 stories!(from_the_last_release, Step::FROM_LAST_RELEASE);
 stories!(to_the_next_release, Step::TO_NEXT_RELEASE);
+
+#[test]
+fn keepers_are_added_once_the_upgrade_from_the_last_release_is_final() -> anyhow::Result<()> {
+    stories::add_keepers_afterwards(step::Step::FROM_LAST_RELEASE)
+}

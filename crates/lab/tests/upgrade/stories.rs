@@ -2,9 +2,11 @@
 
 use crate::keepsakes::Keepsakes;
 use crate::step::{Step, expect_version, run, serve_with};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use caulk_lab::clients::Clients;
 use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll};
 use std::fs;
+use std::time::Duration;
 
 /// All members change their program in one blackout, so that none can get from a peer what it cannot read itself.
 pub fn keep_all_that_was_stored(step: Step) -> Result<()> {
@@ -68,6 +70,39 @@ pub fn add_an_old_member(step: Step) -> Result<()> {
     cluster[added].program = serve_with(step.new)?;
     cluster.catch_up_as_learner(added)?;
     expect_version(&cluster, step.to)
+}
+
+pub fn add_keepers_afterwards(step: Step) -> Result<()> {
+    let (racks, program) = (&["a", "a", "b", "b", "c"], serve_with(step.old)?);
+    let mut cluster = Cluster::found(&Options { racks, program, ..Options::default() })?;
+    let add = format!(
+        "keeper add k --peer-urls {}:1 --endpoints {}",
+        cluster[0].peer_address.ip(),
+        cluster.endpoints().join(",")
+    );
+    run(step.new, &add, false, "caulk finalize")?;
+    for member in cluster.all() {
+        cluster[member].stop();
+        cluster[member].program = serve_with(step.new)?;
+        cluster.start(&[member])?;
+        poll(PROMISED_RECOVERY, || cluster[member].is_ready().then_some(())).context("it is not ready")?;
+    }
+    let keepers = [cluster.add_keeper_machine("c")?, cluster.add_keeper_machine("d")?];
+    cluster.start(&keepers)?;
+    run(step.new, &add, false, "caulk finalize")?;
+    finalize(step, &cluster)?;
+    cluster.add_keepers(&keepers)?;
+
+    let mut clients = Clients::idle(&cluster, Duration::from_millis(50))?;
+    clients.start();
+    cluster.power_loss(&[0, 1])?;
+    cluster.wait_for(&keepers, "kept entries", PROMISED_RECOVERY, |status| status.log_bytes > 0)?;
+    clients.wait_for_write()?;
+    cluster.start(&[0, 1])?;
+    cluster.wait_until_whole()?;
+    let violations = clients.finish(&cluster)?;
+    ensure!(violations.is_empty(), "{violations:#?}");
+    Ok(())
 }
 
 fn finalize(step: Step, cluster: &Cluster) -> Result<()> {

@@ -53,3 +53,20 @@ fn keepers_let_one_of_three_voters_be_held_and_move_off_a_retired_machine() -> R
     load.wait_for_writes()?;
     load.finish()
 }
+
+#[test]
+fn no_plan_does_without_keepers_that_nobody_has_declared_gone() -> Result<()> {
+    let trial = &Trial::found(FILE)?;
+    trial.says(0, &format!("fleet status {WAIT}"), "All is well")?;
+    let voters = Vec::from_iter(trial.members()?["small"].iter().map(|(machine, _)| machine.clone()));
+    let keepers =
+        Vec::from_iter((1..=5).map(|i| format!("m{i}")).filter(|it| !voters.contains(it))).join(",");
+    trial.order("power-off m[1-5]")?;
+    trial.order(&format!("power-on {}", voters.join(",")))?;
+    let review = "fleet recover --timeout 30s --out plans.json";
+    trial.comes_to_say(3, &format!("{review} --without {keepers}"), "1 would give up no known write")?;
+    trial.comes_to_say(3, "fleet recover --timeout 30s", "name it with --without")?;
+    trial.says(0, "fleet recover --timeout 30s --plan plans.json --accept-loss", "Recovered 1 cluster.")?;
+    trial.order(&format!("power-on {keepers}"))?;
+    trial.comes_to_say(0, &format!("fleet status {WAIT}"), "All is well").map(drop)
+}
