@@ -15,8 +15,8 @@ use crate::evidence::kept_of;
 use crate::message::Request;
 use crate::nonces::RecoveryId;
 use crate::{
-    Chain, Configurations, EntryId, Event, Grounds, LoggedConfiguration, Loss, Member, Members, Spans, Term,
-    Time,
+    Chain, Configurations, EntryId, Event, Grounds, LoggedConfiguration, Loss, LossCause, Member, Members,
+    Spans, Term, Time,
 };
 use std::time::Duration;
 
@@ -380,6 +380,10 @@ impl Recovery {
         if survey.suspected.replace(loss) == Some(loss) {
             (self.loss, survey.ask_at) = (Some(loss), cx.now);
             cx.out.tell(Event::Lost(loss));
+            // R16: if another voter lost power later, this outage would pass for part of a blackout.
+            if matches!(loss.cause, LossCause::Kept(voters) if voters.contains(cx.config.me)) {
+                cx.hard.edit_records(|records| records.set_on_keepers(true));
+            }
         } else {
             self.begin_round(cx);
         }

@@ -125,7 +125,7 @@ impl Records {
         self.is_void
     }
 
-    /// R16: when it last acknowledged, commits would have had to age but for the keepers.
+    /// R16: when it last acknowledged, commits would have had to age but for the keepers. Or it has since reported that they may have.
     pub fn is_on_keepers(&self) -> bool {
         self.is_on_keepers
     }

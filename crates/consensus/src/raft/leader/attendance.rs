@@ -58,8 +58,10 @@ impl Leader {
         let away = Members::from_iter(away);
 
         let roster = Roster { away, trio, keepers: self.choose_keepers(prompt, trio.is_some(), cx) };
-        let attendance =
-            Attendance { is_on_keepers: self.runs_on_keepers(prompt, cx), ..cx.attendance(roster, silent) };
+        let attendance = Attendance {
+            is_on_keepers: self.runs_on_keepers(prompt, roster.keepers, cx),
+            ..cx.attendance(roster, silent)
+        };
         let before = std::mem::replace(&mut self.attendance, attendance);
         if before != self.attendance {
             self.attendance_changes = self.attendance_changes.saturating_add(1);

@@ -72,15 +72,17 @@ impl Leader {
     }
 
     /// Whether the `prompt` voters commit what would have to age if there were no keepers. Once so, that stays until it is known
-    /// to be over.
-    pub(super) fn runs_on_keepers(&self, prompt: Members, cx: &Context) -> bool {
+    /// to be over. It is said as soon as new runs are `asked` for, so that it has aged by the time that they count.
+    pub(super) fn runs_on_keepers(&self, prompt: Members, asked: Runs, cx: &Context) -> bool {
         let are_too_few = |voters| cx.rules.exposure(cx.voters(), voters).is_some();
+        let own = cx.own_conditions(None);
+        let are_coming = !asked.is_empty() && asked != own.roster.keepers;
         if self.attendance.is_on_keepers {
-            let own = cx.own_conditions(None);
             let answered = prompt.filter(|it| it == cx.config.me || self.followers[it].has_answered());
-            are_too_few(answered) && (own.is_changing_keepers || !own.roster.keepers.is_empty())
+            are_too_few(answered) && (are_coming || own.is_changing_keepers || !own.roster.keepers.is_empty())
         } else {
-            are_too_few(prompt) && self.keepers_help(prompt, cx)
+            let will_help = are_coming && prompt.has_majority_of(cx.voters().all());
+            are_too_few(prompt) && (will_help || self.keepers_help(prompt, cx))
         }
     }
 
