@@ -12,7 +12,7 @@ use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Dialer};
 use caulk_server::proto::caulk::{self as pb, keepers_client::KeepersClient};
 use caulk_server::units::parse_duration;
-use futures_util::future::select_ok;
+use futures_util::future::{join_all, select_ok};
 use std::cell::RefCell;
 use std::io::{Write, stdout};
 use std::time::{Duration, Instant};
@@ -114,7 +114,22 @@ impl Run {
             bail!("the cluster runs with {flag}, under which a keeper never counts; nothing was changed");
         }
         let request = pb::AddKeeperRequest { name: name.into(), peer_urls };
-        Ok(self.insist(async |mut client| client.add(request.clone()).await).await?.peer_url)
+        let add = async |mut client: KeepersClient<Session>| client.add(request.clone()).await;
+        if let Ok(added) = self.insist(&add).await {
+            return Ok(added.peer_url);
+        }
+        // Voters that have just been restored, or given a --rack, are refused as if they had none.
+        while self.is_a_rack_unrecorded().await {
+            self.pause("not every voter's --rack is on record yet").await?;
+        }
+        Ok(self.insist(&add).await?.peer_url)
+    }
+
+    async fn is_a_rack_unrecorded(&self) -> bool {
+        let asked = self.dial.endpoints.iter().map(|url| self.dialer.status(url, STATUS_TIMEOUT));
+        join_all(asked).await.iter().flatten().any(|own| {
+            own.rack.is_some() && own.members.iter().any(|it| it.address == own.address && it.rack.is_none())
+        })
     }
 
     /// Returns the leader's status, once that shows that the keeper counts, or lacks only a second one.
@@ -172,7 +187,10 @@ impl Run {
             Some(url) => self.dialer.status(&url, STATUS_TIMEOUT).await.ok(),
             None => None,
         };
-        match own.and_then(|own| keepers::own_trouble(&own, leader)) {
+        match own
+            .and_then(|own| keepers::own_trouble(&own, leader))
+            .or_else(|| keepers::link_trouble(keeper, leader))
+        {
             Some(trouble) => Some(trouble.words(&keeper.name)),
             None => (keeper.answers != Some(true)).then(|| how_to_start(keeper, leader)),
         }

@@ -125,7 +125,8 @@ impl fmt::Display for Advice {
             Advice::BringBack { members } => write!(f, "Bring back {}, and delete nothing.", list(members)),
             Advice::BringBackKeepers { keepers } => write!(
                 f,
-                "A keeper may hold the last writes, so bring back {} with the old data directory, and see that the voters reach it.",
+                "A keeper may hold the last writes, so bring back {} with the old data directory, and see that the voters reach it. \
+                 Only if its disk is gone for good, start it on an empty one.",
                 keepers.join(" or ")
             ),
             Advice::StartBlank { addresses } => write!(

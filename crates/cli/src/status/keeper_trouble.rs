@@ -11,6 +11,10 @@ pub enum KeeperTrouble {
     Silent,
     /// It answers here, and not the leader.
     CutOff,
+    /// A voter knows why its calls fail.
+    Link {
+        cause: String,
+    },
     NotCounted,
     Leaving,
     Disk,
@@ -46,6 +50,7 @@ impl KeeperTrouble {
             KeeperTrouble::CutOff => {
                 "is not heard by the leader. If this lasts, read its log, and check the network between the peer ports.".into()
             }
+            KeeperTrouble::Link { cause } => format!("cannot be reached: {cause}. Give it the voters' settings, and after a restore an empty directory."),
             KeeperTrouble::NotCounted => "does not count yet. That takes a few seconds after its start.".into(),
             KeeperTrouble::Leaving => "is being removed, which ends once every voter answers. Let it run until then.".into(),
             KeeperTrouble::Disk => "has a disk that is full or fails. Make room, or start it on another disk.".into(),

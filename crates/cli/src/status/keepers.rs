@@ -26,6 +26,7 @@ pub fn warnings(guide: &Status, answers: &[Answer]) -> Vec<Warning> {
             None if keeper.rack.is_some() => standing(keeper, KeeperTrouble::Silent),
             None => standing(keeper, KeeperTrouble::NotStarted { address: keeper.address.clone() }),
         };
+        let trouble = link_trouble(keeper, guide).filter(|_| !keeper.leaving).or(trouble);
         let is_placed_ill = || placement_of(keeper, guide).is_some() || !could_help(keeper, guide);
         Some(warning(
             &keeper.name,
@@ -49,6 +50,12 @@ pub fn own_trouble(own: &Status, guide: &Status) -> Option<KeeperTrouble> {
         () if ![0, guide.cluster_id].contains(&own.cluster_id) => Some(KeeperTrouble::OtherCluster),
         () => (own.disk_full || !own.damage.is_empty()).then_some(KeeperTrouble::Disk),
     }
+}
+
+/// What a voter's calls to the keeper show. One that refuses them never tells where its own status is.
+pub fn link_trouble(keeper: &KeeperStatus, guide: &Status) -> Option<KeeperTrouble> {
+    let cause = guide.link_troubles.iter().find(|it| it.split(' ').any(|word| word == keeper.address))?;
+    (keeper.answers != Some(true)).then(|| KeeperTrouble::Link { cause: cause.clone() })
 }
 
 /// By the leader's word, if there is one. `unheard` is what its silence means.

@@ -60,6 +60,9 @@ impl Configuration {
     }
 
     pub(crate) fn with_keeper(&self, name: String, address: String) -> Result<Configuration, ChangeError> {
+        if self.lists(Member::at(&address)) {
+            return Err(ChangeError::Exists);
+        }
         let unlabelled = self.voters.filter(|voter| self.get(voter).is_some_and(|info| info.rack.is_none()));
         let is_taken =
             self.members.iter().any(|it| it.name == name) || self.keepers.iter().any(|it| it.name == name);
@@ -71,11 +74,10 @@ impl Configuration {
             rack: None,
             is_leaving: false,
         });
-        let next = next.checked()?;
-        match () {
-            () if is_taken => Err(ChangeError::NameTaken),
-            () if !unlabelled.is_empty() => Err(ChangeError::Unlabelled(unlabelled)),
-            () => Ok(next),
+        match next.checked() {
+            Ok(_) | Err(ChangeError::TooManyKeepers) if is_taken => Err(ChangeError::NameTaken),
+            Ok(_) if !unlabelled.is_empty() => Err(ChangeError::Unlabelled(unlabelled)),
+            checked => checked,
         }
     }
 
@@ -184,6 +186,8 @@ fn a_keeper_is_added_only_where_it_can_help_and_is_no_learner() {
         (add(&founded(3).at_least_at(Version::SECOND), "k1", "k1"), ChangeError::Unlabelled(one.voters)),
         (add(&ready(2), "k1", "k1"), ChangeError::TooFewVoters),
         (add(&two, "k3", "k3"), ChangeError::TooManyKeepers),
+        (add(&two, "k2", "k3"), ChangeError::NameTaken),
+        (add(&two, "k2", "k2"), ChangeError::Exists),
         (add(&one, "n1", "k2"), ChangeError::NameTaken),
         (add(&one, "k2", "n1"), ChangeError::Exists),
         (add(&one, "k2", "k1"), ChangeError::Exists),

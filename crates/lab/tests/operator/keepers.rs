@@ -53,6 +53,14 @@ fn a_keeper_may_be_started_before_or_after_it_is_added() -> Result<()> {
     comes_to_say(&format!("status {}", endpoints(&cluster)), |it| {
         it.contains("k2 was added, and has not answered")
     })?;
+    cluster[late].args.push("--survive-power-loss-of=rack".into());
+    cluster.start(&[late])?;
+    wait_for_words(&output, "--survive-power-loss-of")?;
+    cluster.wait_for(&[late], "the cause", PROMISED_RECOVERY, |it| {
+        it.detail.contains("--survive-power-loss-of")
+    })?;
+    cluster.crash(&[late]);
+    cluster[late].args.pop();
     cluster.start(&[late])?;
     ensure!(waiting.0.wait()?.success());
     wait_for_words(&output, "Keepers keep writes quick with any one voter down")?;

@@ -224,6 +224,8 @@ impl Links {
             };
             status.misplaced =
                 Some(format!("If {name} is a new {kind}, run `{command} {name} --peer-urls {address}`."));
+        } else if let Some(trouble) = status.link_troubles.first().filter(|_| status.role == Role::Keeper) {
+            status.detail = trouble.clone();
         } else if peers.values().any(|peer| peer.unanswered_for() > TIMEOUT) {
             status.detail = format!("it reaches its peers, but their calls to {address} do not arrive");
             status.misplaced = Some(format!(

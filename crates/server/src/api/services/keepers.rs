@@ -71,7 +71,8 @@ async fn change(backend: &Backend, change: Change) -> Answer<Arc<Configuration>>
         // Another call has come between the list and the change. The next try will see what it did.
         ChangeError::Exists | ChangeError::NotFound => errors::members(ChangeError::Busy),
         ChangeError::Unlabelled(voters) => refused(format!(
-            "with keepers, every voter needs a --rack. Restart {} with one, one at a time",
+            "with keepers, every voter needs a --rack. Restart {} with one, one at a time. If that has just been \
+             done, try again",
             names(voters, &status)
         )),
         ChangeError::VotersAway(voters) => refused(format!(
