@@ -450,17 +450,37 @@ The ceilings, the audit and the older programs in `bug-tests` are the same. A �
 | In the store's test of watches, the stand-in for the log serves a catch-up that begins at the very revision of a compaction | It took that for trimmed, which the real log does not. Only a cold store sent a watcher there | Sound. No assertion changed |
 | The healthy nodes in the tests of `caulk status` say that they are loaded | A leader that takes writes and is not loaded is now reading its values, which is trouble | Sound. No assertion changed |
 | Version 1's shape of `Skipped` names `Spans`, a transparent wrapper of the same list. † Version 2's shapes have changed | The set is now used elsewhere too. Version 2 has rosters and indexes | Sound for version 1, whose pinned bytes are the same. Sound for version 2 only because no release has it |
-| `away/a_slow_leader_that_nobody_can_replace_stays` names other voters for the same leader and term | The beat changed when messages are sent, and so which votes come first | Not yet read a second time |
 | † The tests of a fleet, and of a response too large to forward, each have one more assertion | | Stricter |
 | A node may skip a ruined entry that it was writing as it crashed, and that its memo does not have | Usual seed 5: the node crashed between the write and its memo, the block went bad, and the next start cleared it as lying past its log. It later served from a checkpoint that stands for the entry | **Looser,** narrowly. It infers the memo and does not read it. Lost copies are recorded as before, so it hides no lost write |
 | H101's script is an expected failure again, and its ordinary form runs at version 1 | With rosters the first write comes after 31 s, and the limit is 30. H101 is open again | **Looser:** a real regression at version 2 is now an expected failure. The limit and the load are the same |
 | The rack climate has a ceiling of 10 for voters on directories that were not admitted, where an unlisted excuse has 3 | The 200 fixed seeds met it 5 times, and had met it never. Of 1,500 fresh seeds, 12 met it at c49639e3 and 18 at c51da35d, and 137 and 138 met any excuse. So about 2 are to be expected | **Looser,** and raised after a failure. It counts refusals, not lost writes |
 | The usual climate has a ceiling of 8 for a refusal over a write that was torn before its end, where an unlisted excuse has 3. Four other ceilings are lower | The fixed seeds met it 3 times at c49639e3, and then once and 4 times on two commits a few changes apart. Those four seeds were not traced | **Looser** for that refusal. Stricter for the others, among them a lost write |
 | In `from_the_last_release::a_cluster_that_is_half_upgraded_returns_from_outages`, no new watch goes to the wiped member that runs 0.1 until it is ready. Other calls do, and so do watches to the wiped member that runs this tree | 0.1 keeps them waiting for 2 s, and the test's log has about 2 s of history, so they were rightly told that it was gone ([H195](../bugs/h195-a-wiped-member-keeps-watchers-waiting.md)). The load, the retention and the checks are the same: no watcher may be cancelled or behind. **Narrower** by that one case, which no change of ours can mend. Not checked yet | **Looser** by one case: users can still meet that cancellation on a wiped member of 0.1. The checks are the same |
+
+## With keepers
+
+A second reader went by the differences from ab440465 to f123bbc1. The older ceilings, and what version 1 pins, are the same. Without keepers, no change excuses a lost write that was not excused before.
+With keepers one does, which is the first row. A † marks a change that had not been listed.
+
+| The change | Why | Verdict |
+|---|---|---|
+| † The oracle lets a bare majority commit and elect at once with keepers. It excuses the loss of such a commit if they had only just begun to, and enough voters for a blackout have lost power since. The model's S8 forgives the same | R16, and [K1](../bugs/k01-every-disk-drops-a-write.md) | **Looser** with keepers: that write could not have been acknowledged before. "Since" has no end, which hid [L151](../bugs/l151-a-reboot-ended-a-report.md). An election is not timed once any keeper has heard of its term, whether or not it counted |
+| † The oracle excuses two more refusals: no keeper vouches for a majority, or a keeper knows of a finished entry that is gone. With the first it also allows a wait for a disk | The price of keepers | **Looser** with keepers. The first excuses only a report with that cause. Its ceiling is 39 of 100 seeds, so those test little after it |
+| † With keepers, the blackout climate allows that report if the last voters ran on keepers, and among three voters one for two tears. A rack outage need not end with one node back if its three ran on keepers | The same. That climate had only five voters | **Looser** with keepers. `recover` must then keep every commit. Neither count has a ceiling |
+| † The model's `ReportingKeepers` may refuse if any unproven node has a roster with no run left, where it took two voters away | The variant now has the rule that was built | **Looser:** one such node is enough, where the rule takes a majority. The new L20 and S8 are stricter. No older counterexample has changed |
+| † The tests of the proposer's timer, gap and distance are now the pacer's. The test of when to nap is gone | [The beat](../the-beat.md) replaced the gap | The figures are the same. **Looser** in two places: naps have no test of their own, and waiting clients are judged by their share of time on the beat, and not by when it is tried again |
+| † Tidy's check of the metrics in alerts also looks in the fleet's backups | They write two metrics of their own | Sound. The name must still be there in quotes |
+| † `a_job_that_is_raised_leaves_its_queue` adds a second raise that is never due | A job may now have several | Stricter. The assertion is the same |
+| † In scripts with a budget, checks and reads for peers are charged to it too | So they are on a real machine | Stricter. No expected output changed |
+| † Seven planted bugs follow their lines | The code moved | Sound. Some now also break the keepers' share of their rule, and their suites are the same |
+| † `failover` takes its watch in two windows, `old-pages` reads at least one page of each list, and the rack drill allows nothing for ageing if there are keepers | New figures | Sound, and the last is stricter. The older limits are the same |
+| † S85's program moved from the open bugs to the fixed ones | S85 is fixed | Stricter. It is the same program |
+| † Unit tests follow new fields and signatures, and version 2's pinned rosters have keepers | | Sound. Every assertion is still there, and no release has version 2 |
+| `away/a_slow_leader_that_nobody_can_replace_stays` names other voters for the same leader and term | The beat changed when messages are sent, and so which votes come first | Sound. It still shows one leader and one term throughout |
 | H101's script is an ordinary one again, `regressions/scattered_flips_and_a_lost_leader` | H101 is fixed | Stricter. Its commands and limits are the same |
-| In `chaos --keepers`, after the forced recovery that follows the outage of a majority and both keepers, an append may be refused because its receipt is trimmed and may have been given up | Seed 114. That refusal is documented, and the simulator allows it, but the lab took it for a contradiction | **Looser** by that one answer, in that new round only. Not checked yet |
+| In `chaos --keepers`, after the forced recovery that follows the outage of a majority and both keepers, an append may be refused because its receipt is trimmed and may have been given up | Seed 114. That refusal is documented, and the simulator allows it, but the lab took it for a contradiction | **Looser** by that one answer. That holds for the rest of that cluster's life, and not only for the round. Clusters without keepers are judged as before |
+| The audit's P4 lets a node with damage have the role `keeper`, beside `follower` | A keeper on a full disk reports damage, and never votes or leads | Sound. As strict for voters, and a keeper's votes are still counted |
+| The fleet's tests load only the voters among the scrape targets. Retiring a machine may change a cluster that has only a keeper there. A fleet file's `backups` is no unknown field. The first cure for slow writes is keepers | Fleets have keepers and backups | Sound, with more assertions on keepers |
+| The simulator's operator gives an empty directory to a member that reports two histories, if it missed a `recover` that kept nothing and counted other voters | Harsh seed 911003709 at c49639e3. Two of three were wiped, all had new addresses, and the third was down. It rightly halted and kept its data, and the run called that a needless refusal. `the_only_whole_member_misses_a_recovery_at_new_addresses` tells it | **Looser,** narrowly, after a failure, and also without keepers. It then destroys the only whole copy, whose loss the operator had accepted. Any other report of two histories still fails the seed |
+| The test of replays and the fuzz targets have keepers in a third of their seeds | Keepers | Sound. No assertion changed. `caulk-sim` does the same by default, so to replay an older seed takes `--keepers never`. The older fixed seeds and the fresh ones have no keepers |
 | After a catastrophe in `chaos`, a `caulk recover` that stops because it has found more damage counts as a report of a loss | `--keepers`, seed 305: of three copies of the checkpoint, one was removed, one wiped and one flipped. The nodes waited for the wiped disk before any had read the flip, and the test took that for a repair | **Looser** by that one outcome. A report was always allowed there, and no write may follow it. Not checked yet |
-| The audit's P4 lets a node with damage have the role `keeper`, beside `follower` | A keeper on a full disk reports damage, and never votes or leads | As strict for voters. A keeper's votes are still counted |
-| The fleet's tests load only the voters among the scrape targets. Retiring a machine may change a cluster that has only a keeper there. A fleet file's `backups` is no unknown field. The first cure for slow writes is keepers | Fleets have keepers and backups | As strict, with more assertions on keepers |
-| The simulator's operator gives an empty directory to a member that reports two histories, if it missed a `recover` that kept nothing and counted other voters | Harsh seed 911003709 at c49639e3. Two of three were wiped, all had new addresses, and the third was down. It rightly halted and kept its data, and the run called that a needless refusal. `the_only_whole_member_misses_a_recovery_at_new_addresses` tells it | **Looser,** narrowly. Any other report of two histories still fails the seed |
-| The test of replays and the fuzz targets have keepers in a third of their seeds | Keepers | Sound. No assertion changed |

@@ -55,8 +55,9 @@
 //! not admitted. The report must name no committed entry, except that of two histories, which has two excuses of its own. The
 //! seed is then run again, and `caulk recover` with every member present must keep every commit.
 //!
-//! **Keepers** excuse no lost write. One is not excused if a keeper that stayed in reach had heard of it. Nor is one that only keepers
-//! let the cluster commit, unless that began within W of a blackout of the voters. They excuse one more refusal: a majority has
+//! **Keepers** narrow those excuses. A lost write is not excused if a keeper that stayed in reach had heard of it. Nor is one that only keepers
+//! let the cluster commit, unless that had only just begun, and enough voters for a blackout have lost power at any time since (K1).
+//! They excuse one more refusal: a majority has
 //! lost power, and no keeper that it may have run on has outlived that.
 //!
 //! While the members are being changed, these conditions need hold only for one of the sets of voters that a recovery could

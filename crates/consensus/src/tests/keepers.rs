@@ -1,5 +1,6 @@
 //! R16: which majorities count with keepers, and what a survey makes of that. The keepers are n6 and n7, and the asker is n1.
 
+use super::forced::{plan, report};
 use super::quorums::every_subset;
 use super::rosters::{Node, of};
 use super::survey::{answers, by_everyone, by_witnesses, lost, serving, whole};
@@ -284,4 +285,20 @@ fn no_survey_passes_over_a_commit_of_any_quorum_with_keepers() {
             }
         }
     }
+}
+
+#[test]
+fn recover_has_no_doubt_of_a_keeper_that_has_run_all_along() {
+    let fenced = |survivors: &[usize], floor| {
+        let mut records = Records { floor: e(floor).term_index(), ..of(both()) }.voided();
+        records.retain_runs(|run| members(survivors).contains(run.keeper));
+        let configurations = Configurations::starting_with(logged(0, placed("abc", "de")));
+        report(Answer { records, configurations, ..whole(4) }, chain(4))
+    };
+    let doubts = |survivors, floor| {
+        let reports = [fenced(&[7], 4), fenced(&[6, 7], 0), fenced(survivors, floor)];
+        plan(reports, Default::default()).keepers_relied_on.len()
+    };
+    assert_eq!([doubts(&[7], 4), doubts(&[], 4), doubts(&[7], 5)], [0, 2, 2]);
+    assert_eq!(plan([fenced(&[7], 4), fenced(&[7], 4)], Default::default()).keepers_relied_on.len(), 2);
 }

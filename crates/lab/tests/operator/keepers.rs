@@ -1,7 +1,7 @@
 //! Keepers as an operator meets them: starting, adding, watching and removing them.
 
 use crate::monitoring::{get, metric};
-use crate::{Running, command, endpoints, fails, post, rot, succeeds, wait_for_words};
+use crate::{Running, command, endpoints, fails, post, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::clients::Clients;
 use caulk_lab::cluster::{BACKGROUND, Cluster, Options, PROMISED_RECOVERY, poll, tls};
@@ -224,23 +224,6 @@ fn recover_admits_that_writes_may_be_gone_when_the_keepers_lost_power_too() -> R
     let recover = format!("recover {}", endpoints(&cluster));
     comes_to_say(&recover, |it| it.contains("Maybe lost") && it.contains("k1 or k2"))?;
     comes_to_say(&format!("{recover} --json"), |it| it.contains(r#""may_give_up_writes":true"#))
-}
-
-#[test]
-fn recover_has_no_doubt_of_a_keeper_that_has_run_all_along() -> Result<()> {
-    let mut cluster = Cluster::found(&options(&["a", "b", "c"], &["d", "e"]))?;
-    for record in ["the-rotten", "the-last"] {
-        comes_to_say(&format!("log append {record} {}", endpoints(&cluster)), |_| true)?;
-    }
-    cluster.wait_for_keepers(&cluster.keepers())?;
-    cluster.power_loss(&cluster.all())?;
-    cluster.all().into_iter().try_for_each(|i| rot(&cluster[i].data_dir, b"the-rotten"))?;
-    cluster.keepers().into_iter().try_for_each(|i| rot(&cluster[i].data_dir, b"the-rotten"))?;
-    cluster.start(&cluster.all())?;
-    let recover = format!("recover --json {}", endpoints(&cluster));
-    comes_to_say(&recover, |it| it.contains(r#""keepers_relied_on":[]"#))?;
-    cluster.crash(&cluster.keepers());
-    comes_to_say(&recover, |it| it.contains(r#""keepers_relied_on":["k1","k2"]"#))
 }
 
 #[test]

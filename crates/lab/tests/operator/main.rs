@@ -93,16 +93,3 @@ fn wait_for_words(file: &Path, words: &str) -> Result<String> {
     let found = poll(PROMISED_RECOVERY, || Some(read()).filter(|text| text.contains(words)));
     found.with_context(|| format!("{} never said {words:?}:\n{}", file.display(), read()))
 }
-
-/// Spoils every copy of `value` under `path`.
-fn rot(path: &Path, value: &[u8]) -> Result<()> {
-    if path.is_dir() {
-        return std::fs::read_dir(path)?.try_for_each(|entry| rot(&entry?.path(), value));
-    }
-    let mut bytes = std::fs::read(path)?;
-    while let Some(at) = bytes.windows(value.len()).position(|it| it == value) {
-        bytes[at..at + value.len()].fill(b'?');
-        std::fs::write(path, &bytes)?;
-    }
-    Ok(())
-}

@@ -1,7 +1,7 @@
 //! The commits that rest on keepers, and what the cluster owes if the voters lose one.
 //!
-//! The rest of the oracle judges by the voters' disks alone. Keepers add no excuse for a lost write. They take some away, and add
-//! two reasons to refuse.
+//! The rest of the oracle judges by the voters' disks alone. Keepers take some excuses for a lost write away. What is left of K1 also covers
+//! writes that would not have been acknowledged without them. They add two reasons to refuse.
 
 use super::duties::must_age;
 use super::{Oracle, Written};

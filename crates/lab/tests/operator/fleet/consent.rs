@@ -2,9 +2,9 @@
 
 use super::five_machines;
 use super::trial::{TLS, Trial, urls};
-use crate::rot;
 use anyhow::{Context, Result, ensure};
 use std::fs;
+use std::path::Path;
 
 #[test]
 fn a_known_loss_is_accepted_only_for_one_cluster_by_its_name() -> Result<()> {
@@ -52,4 +52,17 @@ fn replace_says_that_a_machine_has_a_member_already() -> Result<()> {
     let mut replace = trial.command(&format!("replace {old} --peer-url {host}:30099 {at}"))?;
     let _run = crate::Running(replace.stdout(fs::File::create(&log)?).spawn()?);
     crate::wait_for_words(&log, "is on the same machine as the member at").map(drop)
+}
+
+/// Spoils every copy of `value` under `path`.
+fn rot(path: &Path, value: &[u8]) -> Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| rot(&entry?.path(), value));
+    }
+    let mut bytes = fs::read(path)?;
+    while let Some(at) = bytes.windows(value.len()).position(|it| it == value) {
+        bytes[at..at + value.len()].fill(b'?');
+        fs::write(path, &bytes)?;
+    }
+    Ok(())
 }

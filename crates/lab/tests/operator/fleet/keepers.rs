@@ -63,9 +63,9 @@ fn no_plan_does_without_keepers_that_nobody_has_declared_gone() -> Result<()> {
         Vec::from_iter((1..=5).map(|i| format!("m{i}")).filter(|it| !voters.contains(it))).join(",");
     trial.order("power-off m[1-5]")?;
     trial.order(&format!("power-on {}", voters.join(",")))?;
+    trial.comes_to_say(3, "fleet recover --timeout 30s", "name it with --without")?;
     let review = "fleet recover --timeout 30s --out plans.json";
     trial.comes_to_say(3, &format!("{review} --without {keepers}"), "1 would give up no known write")?;
-    trial.comes_to_say(3, "fleet recover --timeout 30s", "name it with --without")?;
     trial.says(0, "fleet recover --timeout 30s --plan plans.json --accept-loss", "Recovered 1 cluster.")?;
     trial.order(&format!("power-on {keepers}"))?;
     trial.comes_to_say(0, &format!("fleet status {WAIT}"), "All is well").map(drop)
