@@ -13,7 +13,8 @@ use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
 use caulk_node::storage::Unsupported;
 use caulk_node::{Clock, Config, Error, Level, Machine, Node, Output, RequestId, StreamId};
-use std::collections::{BTreeMap, HashMap};
+use fnv::FnvHashMap;
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
@@ -83,7 +84,7 @@ impl NodeThread {
             naps,
             crowding: Crowding::new(),
             handle,
-            reply_senders: HashMap::new(),
+            reply_senders: FnvHashMap::default(),
             watchers: BTreeMap::new(),
             advice: None,
             status_at: Instant::now(),
@@ -117,7 +118,7 @@ struct Driver {
     naps: Arc<Naps>,
     crowding: Crowding,
     handle: Handle,
-    reply_senders: HashMap<RequestId, ReplySender>,
+    reply_senders: FnvHashMap<RequestId, ReplySender>,
     watchers: BTreeMap<StreamId, Watcher>,
     /// The advice on this node's place in the cluster that was last logged.
     advice: Option<String>,
