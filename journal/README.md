@@ -140,6 +140,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [One pacer, and a beat where others want the machine](the-beat.md)
 - [One thread for a node, to save CPU](cpu-per-write.md)
 - [One task for a connection, and none for a call](one-task-for-a-connection.md)
+- [Each service beside etcd, and landmarks for the log service](each-service-beside-etcd.md)
 - [Profile-guided optimisation](profile-guided-optimisation.md)
 - [Relieving the leader's thread at saturation](saturation.md)
 - [Memory while a large checkpoint is written](large-state-memory.md)
