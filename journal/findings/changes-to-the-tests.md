@@ -484,3 +484,5 @@ With keepers one does, which is the first row. A † marks a change that had not
 | The simulator's operator gives an empty directory to a member that reports two histories, if it missed a `recover` that kept nothing and counted other voters | Harsh seed 911003709 at c49639e3. Two of three were wiped, all had new addresses, and the third was down. It rightly halted and kept its data, and the run called that a needless refusal. `the_only_whole_member_misses_a_recovery_at_new_addresses` tells it | **Looser,** narrowly, after a failure, and also without keepers. It then destroys the only whole copy, whose loss the operator had accepted. Any other report of two histories still fails the seed |
 | The test of replays and the fuzz targets have keepers in a third of their seeds | Keepers | Sound. No assertion changed. `caulk-sim` does the same by default, so to replay an older seed takes `--keepers never`. The older fixed seeds and the fresh ones have no keepers |
 | After a catastrophe in `chaos`, a `caulk recover` that stops because it has found more damage counts as a report of a loss | `--keepers`, seed 305: of three copies of the checkpoint, one was removed, one wiped and one flipped. The nodes waited for the wiped disk before any had read the flip, and the test took that for a repair | **Looser** by that one outcome. A report was always allowed there, and no write may follow it. Not checked yet |
+| `chaos` accepts that refusal of an append after every forced recovery, and not only after that one | Seed 8 on a busy machine: the appender was held up until its receipt had been trimmed | Looser. The refusal is the documented one, and any other is still a violation |
+| The stories in `faults/trimming.rs` allow a trim 56 segments of log, and not 120 s | A trim needs about a state's worth of log. On a busy machine the load wrote only 35 segments in 120 s | About as strict on a quiet machine, and the same on any other |

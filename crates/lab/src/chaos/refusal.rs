@@ -111,6 +111,7 @@ impl Trial<'_> {
 
     pub fn force_recovery(&mut self) -> anyhow::Result<Duration> {
         self.round.was_recovered = true;
+        self.clients.expect_a_forced_recovery();
         self.tally("forced recovery");
         self.announce("caulk recover --accept-loss");
         let endpoints = self.cluster.endpoints().join(",");

@@ -108,7 +108,6 @@ impl Trial<'_> {
             }
             Some(Answer::Loss(loss)) if self.is_the_price_of_keepers(&loss) => {
                 self.tally("a majority and its keepers cannot rule out a loss");
-                self.clients.expect_a_forced_recovery();
                 self.report.lock().correct_refusals += 1;
                 self.round.excused.push(loss.first);
                 self.force_recovery()

@@ -2,13 +2,15 @@
 
 use crate::loss::expect_lost;
 use crate::story::{EVENTUALLY, Story, contents};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use caulk_lab::cluster::Link;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_node::{State, Status};
 
 /// With the values' usual size, a state of some megabytes: several times the log that is retained.
 const BULK_WRITES: usize = 40_000;
+/// That state fills 34.
+const SEGMENTS_UNTIL_TRIMMED: usize = 56;
 /// On each link, a little more than the load writes.
 const SLOW: Link = Link::Slow { bytes_per_second: 1_500_000 };
 
@@ -18,8 +20,20 @@ pub fn begin(flags: &[&str]) -> Result<(Story, Vec<Vec<u8>>)> {
     let values = story.clients.write_many(BULK_WRITES)?;
     let written = story[story.wait_for_leader()?].status()?.last_index;
     story.clients.start();
-    story.wait_for(&story.all(), "trimmed", EVENTUALLY, |status| status.first_index > written)?;
+    wait_until_trimmed(&story, &story.all(), written)?;
     Ok((story, values.into_iter().skip(BULK_WRITES / 4).step_by(BULK_WRITES / 8).collect()))
+}
+
+/// The next checkpoint is due when the log has grown by about the state's size, however long the load takes to write that.
+fn wait_until_trimmed(story: &Story, nodes: &[usize], index: u64) -> Result<()> {
+    for written in 0..SEGMENTS_UNTIL_TRIMMED {
+        story.write_segments(1)?;
+        if nodes.iter().all(|&node| story[node].status().is_ok_and(|status| status.first_index > index)) {
+            println!("trimmed after {written} segments");
+            return Ok(());
+        }
+    }
+    bail!("entry {index} was not trimmed within {SEGMENTS_UNTIL_TRIMMED} segments")
 }
 
 pub fn flip_in_checkpoints(story: &Story, node: usize, value: &[u8]) -> Result<()> {
@@ -95,7 +109,7 @@ fn a_transfer_finishes_although_its_pins_lapse() -> Result<()> {
     transfer(&["--pin-bytes", "512KiB"], |story, receiver, source| {
         story.set_border(&[receiver], Link::Stalled);
         let end = story[source].status()?.last_index;
-        story.wait_for(&[source], "trimmed", EVENTUALLY, |status| status.first_index > end)?;
+        wait_until_trimmed(story, &[source], end)?;
         story.set_border(&[receiver], SLOW);
         Ok(())
     })
@@ -136,7 +150,7 @@ fn a_dead_peer_does_not_stop_the_trimming_and_catches_up_afterwards() -> Result<
     story.crash(&[dead]);
     for _ in 0..2 {
         let end = story[a].status()?.last_index;
-        story.wait_for(&[a, b, c, d], "trimmed", EVENTUALLY, |status| status.first_index > end)?;
+        wait_until_trimmed(&story, &[a, b, c, d], end)?;
     }
     story.finish()
 }
