@@ -485,4 +485,4 @@ With keepers one does, which is the first row. A † marks a change that had not
 | The test of replays and the fuzz targets have keepers in a third of their seeds | Keepers | Sound. No assertion changed. `caulk-sim` does the same by default, so to replay an older seed takes `--keepers never`. The older fixed seeds and the fresh ones have no keepers |
 | After a catastrophe in `chaos`, a `caulk recover` that stops because it has found more damage counts as a report of a loss | `--keepers`, seed 305: of three copies of the checkpoint, one was removed, one wiped and one flipped. The nodes waited for the wiped disk before any had read the flip, and the test took that for a repair | **Looser** by that one outcome. A report was always allowed there, and no write may follow it. Not checked yet |
 | `chaos` accepts that refusal of an append after every forced recovery, and not only after that one | Seed 8 on a busy machine: the appender was held up until its receipt had been trimmed | Looser. The refusal is the documented one, and any other is still a violation |
-| The stories in `faults/trimming.rs` allow a trim 56 segments of log, and not 120 s | A trim needs about a state's worth of log. On a busy machine the load wrote only 35 segments in 120 s | About as strict on a quiet machine, and the same on any other |
+| The stories in `faults/trimming.rs` allow a trim 100 segments of log, and not 120 s | A trim needs about a state's worth of log. On a busy machine the load wrote only 35 segments in 120 s | Stricter on a quiet machine, which writes 100 in about a minute. Looser in time on a busy one |

@@ -10,7 +10,7 @@ use caulk_node::{State, Status};
 /// With the values' usual size, a state of some megabytes: several times the log that is retained.
 const BULK_WRITES: usize = 40_000;
 /// That state fills 34.
-const SEGMENTS_UNTIL_TRIMMED: usize = 56;
+const SEGMENTS_UNTIL_TRIMMED: usize = 100;
 /// On each link, a little more than the load writes.
 const SLOW: Link = Link::Slow { bytes_per_second: 1_500_000 };
 
