@@ -2,7 +2,7 @@
 //!
 //! A fixed number of clients that each wait (a closed loop) have no more to send between beats, and would only be slowed by
 //! them. So now and then the leader leaves the beat out for a few batches, and looks whether more requests come. Chance can
-//! mislead one such trial, so a verdict lasts only briefly until others have agreed with it.
+//! mislead one such trial, so a verdict lasts only briefly until another has agreed with it.
 
 use caulk_consensus::Time;
 use std::time::Duration;
@@ -15,11 +15,9 @@ const SETTLING_BATCHES: u32 = 2;
 /// Two rates differ if they are apart by this share, and by this many standard deviations.
 const LEAST_DIFFERENCE: f64 = 0.15;
 const DEVIATIONS: f64 = 2.5;
-/// A new verdict lasts this long, or as long as its sample on the beat. That doubles with each that agrees, up to so many times.
+/// A new verdict lasts this long, or as long as its sample on the beat. One that repeats the last has this many times that.
 const VERDICT_LASTS: Duration = Duration::from_millis(250);
-const MOST_DOUBLINGS: u32 = 5;
-/// One that chance cannot explain starts with this many.
-const CLEAR_DOUBLINGS: u32 = 4;
+const REPEATED_VERDICT_LASTS: u32 = 32;
 /// Chance changes no rate by this factor. A verdict ends early if its own does, since the clients may then be others.
 const BEYOND_CHANCE: f64 = 2.0;
 /// A trickle has many batches of one write too, so only this many in a row stop the beat.
@@ -44,7 +42,6 @@ struct Sample {
 #[derive(Default)]
 struct Verdict {
     is_closed_loop: bool,
-    doublings: u32,
     rate: f64,
     until: Time,
 }
@@ -114,12 +111,10 @@ impl Verdict {
     fn review(&mut self, now: Time, before: &Sample, trial: &Sample) {
         let (on_beat, off_beat) = if self.is_closed_loop { (trial, before) } else { (before, trial) };
         let is_closed_loop = off_beat.is_faster_than(on_beat);
-        let least = if off_beat.rate() > BEYOND_CHANCE * on_beat.rate() { CLEAR_DOUBLINGS } else { 0 };
-        let doublings =
-            if is_closed_loop == self.is_closed_loop { MOST_DOUBLINGS.min(self.doublings + 1) } else { 0 };
+        let lasts = if is_closed_loop == self.is_closed_loop { REPEATED_VERDICT_LASTS } else { 1 };
         let rate = if is_closed_loop { off_beat.rate() } else { on_beat.rate() };
-        let until = now + on_beat.time.max(VERDICT_LASTS) * (1 << doublings.max(least));
-        *self = Verdict { is_closed_loop, doublings, rate, until };
+        let until = now + on_beat.time.max(VERDICT_LASTS) * lasts;
+        *self = Verdict { is_closed_loop, rate, until };
     }
 }
 
