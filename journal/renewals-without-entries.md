@@ -7,7 +7,8 @@ which is a block of 4 kB and a sync on each of five disks. etcd logs no renewal.
 
 ## How we knew
 
-In the simulator, 600 renewals in a minute made over 600 entries.
+`caulk-lab services --services keep-alive`, once, with both builds side by side on a busy machine. At 778d5a8a a renewal wrote
+21,945 bytes with one client, and 13,991 with 16. With the last option below it wrote 27 and 5.
 
 ## Options
 
@@ -15,7 +16,7 @@ In the simulator, 600 renewals in a minute made over 600 entries.
 |---|---|
 | Let renewals wait 100 ms for each other | Not built. It gains nothing below ten a second, and makes each fifty times slower |
 | Log a renewal with a margin that pays for the next few | Not built. A lease whose holder has died would end later by that margin |
-| **Log only the first renewal after each election** | The same minute makes under 40 entries, which are readings of the lease clock. Their number does not grow with the leases |
+| **Log only the first renewal after each election** | In the simulator, 600 renewals in a minute make under 40 entries, which are readings of the lease clock. Their number does not grow with the leases |
 
 The log already says whether a lease has been granted or renewed since the last election, and the next leader restarts
 such a lease in full. That outlasts whatever its predecessor promised. So a further renewal changes only the leader's own

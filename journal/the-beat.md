@@ -40,7 +40,7 @@ The mean time of a write from 16 such clients, in the simulator, where it is 5.4
 | The leader tells them by | |
 |---|---|
 | No write arriving while a batch commits, as before | 14.7 ms. They split into two groups, and each arrives while the other commits |
-| **Leaving the beat out for ten batches, and comparing the rates** | Under 6 ms |
+| **Leaving the beat out for at least ten batches, and comparing the rates** | Under 6 ms |
 
 ## What failed
 
@@ -49,6 +49,31 @@ The mean time of a write from 16 such clients, in the simulator, where it is 5.4
   is paid [for each call](one-task-for-a-connection.md).
 - While the machine's host took six of its cores, ten clusters with full logs took 162 to 170 µs whatever the beat (7 to
   14 ms) and the wait for followers (a quarter of a commit to a whole one). 778d5a8a took 154.
+
+- **A pause that fell into a sample stopped the beat for as long again,** and one misled trial for 4 s. Pauses are now left
+  out, and a verdict is brief until it is repeated.
+- [Not reading clients when a peer's message ends a nap](reading-clients-only-on-the-beat.patch) showed no gain: see the last
+  column below.
+- **On a machine that is short of processors, the beat gains nothing.** These are three runs in turn, of 3 s for each load,
+  without TLS. The host took 1 to 10 cores in each of the last three rows, and the latency follows that. ab56d3a9 has the new
+  path for calls too, and was built with switches for the last column.
+
+  | | 778d5a8a | ab56d3a9 | With the patch |
+  |---|---|---|---|
+  | One cluster: p50, ms | 6.8, 3.5, 3.5 | 2.9, 4.1, 3.7 | |
+  | Its p99 | 16.8, 5.7, 5.7 | 4.7, 8.5, 6.1 | |
+  | Writes a second from 1 client that waits | 500, 502, 438 | 609, 427, 455 | |
+  | From 16 | 3,782, 3,694, 4,053 | 4,200, 3,385, 3,454 | |
+  | From 5,000, in thousands | 92, 78, 129 | 117, 74, 82 | |
+  | 10 clusters: µs for a write (p99) | 152 (139), 152 (138), 176 (56) | 158 (256), 156 (187), 163 (201) | |
+  | 13 clusters | 154 (51), 134 (208), 146 (177) | 137 (330), 140 (203), 141 (154) | 146 (274), 155 (82), 143 (146) |
+  | A fleet of 40 | 338 (78), 298 (150), 331 (95) | 277 (338), 350 (88), 298 (293) | 303 (155), 361 (68), 320 (115) |
+
+  We had required 0.8 of the CPU on a full machine, 0.7 for the fleet, and 1.3 times the clusters and the peak rate. **All four
+  were missed.** With queueing allowed to stretch the beat to only one commit, 13 clusters fell behind in two runs of three, once
+  to a fifth of their rate. We did not find out why.
+- Quiet clusters cost what they did. At 10 writes a second, a node syncs its log 10 times a second and its metadata 6 times, and
+  a heartbeat is due every 50 ms. The one guards acknowledged writes, and the other sets how soon a failure is noticed.
 
 ## Decision
 

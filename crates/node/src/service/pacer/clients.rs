@@ -12,11 +12,14 @@ const SAMPLE_BATCHES: u32 = 8;
 const SAMPLE_REQUESTS: usize = 100;
 /// The first batches after the beat has begun or stopped are not counted.
 const SETTLING_BATCHES: u32 = 2;
+/// Nor is one that follows a longer pause than this, which no beat has caused.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Two rates differ if they are apart by this share, and by this many standard deviations.
 const LEAST_DIFFERENCE: f64 = 0.15;
 const DEVIATIONS: f64 = 2.5;
-/// A new verdict lasts this long, or as long as its sample on the beat. One that repeats the last has this many times that.
-const VERDICT_LASTS: Duration = Duration::from_millis(250);
+/// A new verdict lasts as long as its sample on the beat, within these bounds.
+const VERDICT_LASTS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
+/// One that repeats the last has this many times that.
 const REPEATED_VERDICT_LASTS: u32 = 32;
 /// Chance changes no rate by this factor. A verdict ends early if its own does, since the clients may then be others.
 const BEYOND_CHANCE: f64 = 2.0;
@@ -81,7 +84,7 @@ impl Clients {
     pub fn gathered(&mut self, now: Time, requests: usize, time: Duration) {
         let sample = &mut self.sample;
         sample.batches += 1;
-        if sample.batches > SETTLING_BATCHES {
+        if sample.batches > SETTLING_BATCHES && time < LONGEST_PAUSE {
             (sample.requests, sample.time) = (sample.requests + requests, sample.time + time);
         }
         if sample.batches >= SETTLING_BATCHES + SAMPLE_BATCHES && sample.requests >= SAMPLE_REQUESTS {
@@ -113,7 +116,7 @@ impl Verdict {
         let is_closed_loop = off_beat.is_faster_than(on_beat);
         let lasts = if is_closed_loop == self.is_closed_loop { REPEATED_VERDICT_LASTS } else { 1 };
         let rate = if is_closed_loop { off_beat.rate() } else { on_beat.rate() };
-        let until = now + on_beat.time.max(VERDICT_LASTS) * lasts;
+        let until = now + on_beat.time.clamp(VERDICT_LASTS.0, VERDICT_LASTS.1) * lasts;
         *self = Verdict { is_closed_loop, rate, until };
     }
 }
