@@ -486,3 +486,10 @@ With keepers one does, which is the first row. A † marks a change that had not
 | After a catastrophe in `chaos`, a `caulk recover` that stops because it has found more damage counts as a report of a loss | `--keepers`, seed 305: of three copies of the checkpoint, one was removed, one wiped and one flipped. The nodes waited for the wiped disk before any had read the flip, and the test took that for a repair | **Looser** by that one outcome. A report was always allowed there, and no write may follow it. Nothing checks that the damage was real, and the new branch has never run |
 | `chaos` accepts that refusal of an append after every forced recovery, and not only after that one | Seed 8 on a busy machine: the appender was held up until its receipt had been trimmed | **Looser,** after a failure, and now also without keepers. The refusal is the documented one, and any other is still a violation. Every acknowledged write is still read back |
 | The stories in `faults/trimming.rs` allow a trim 100 segments of log, and not 120 s | A trim needs about a state's worth of log. On a busy machine the load wrote only 35 segments in 120 s | Stricter on a quiet machine, which writes 100 in about a minute. **Looser** in time on a busy one. It bounds what the rule for trimming bounds, and the assertions are the same |
+| In `chaos --keepers`, after the forced recovery that follows the outage of a majority and both keepers, an append may be refused because its receipt is trimmed and may have been given up | Seed 114. That refusal is documented, and the simulator allows it, but the lab took it for a contradiction | **Looser** by that one answer, in that new round only. Not checked yet |
+| After a catastrophe in `chaos`, a `caulk recover` that stops because it has found more damage counts as a report of a loss | `--keepers`, seed 305: of three copies of the checkpoint, one was removed, one wiped and one flipped. The nodes waited for the wiped disk before any had read the flip, and the test took that for a repair | **Looser** by that one outcome. A report was always allowed there, and no write may follow it. Not checked yet |
+| The audit's P4 lets a node with damage have the role `keeper`, beside `follower` | A keeper on a full disk reports damage, and never votes or leads | As strict for voters. A keeper's votes are still counted |
+| The fleet's tests load only the voters among the scrape targets. Retiring a machine may change a cluster that has only a keeper there. A fleet file's `backups` is no unknown field. The first cure for slow writes is keepers | Fleets have keepers and backups | As strict, with more assertions on keepers |
+| The simulator's operator gives an empty directory to a member that reports two histories, if it missed a `recover` that kept nothing and counted other voters | Harsh seed 911003709 at c49639e3. Two of three were wiped, all had new addresses, and the third was down. It rightly halted and kept its data, and the run called that a needless refusal. `the_only_whole_member_misses_a_recovery_at_new_addresses` tells it | **Looser,** narrowly. Any other report of two histories still fails the seed |
+| The test of replays and the fuzz targets have keepers in a third of their seeds | Keepers | Sound. No assertion changed |
+| The simulator's check that writes are quick with keepers counts a crowded leader's beat, when it asks whether a quick write can be told from one that has aged | In usual seed 9003188 at e3194de7, W was 75 ms and the beat 80 ms, with all five up too. Each batch committed at once | The limit is the same. A few more seeds skip the check |

@@ -70,8 +70,9 @@ impl World {
         self.await_normal_operation()?;
         let (setup, config) = (&self.setup, &self.setup.config);
         let round = (setup.timing.message + setup.timing.sync) * 8 + setup.timing.job * 4 + millis(15);
+        let beat = config.batch_interval * if setup.timing.has_busy_processors { 16 } else { 0 };
         // Otherwise a quick write could not be told from one that has aged.
-        if self.useful_keepers().is_empty() || round > config.fsync_window / 2 {
+        if self.useful_keepers().is_empty() || round + beat > config.fsync_window / 2 {
             return Ok(());
         }
         let (limit, election) = (config.fsync_window * 3 / 4, config.election_timeout * 3);
