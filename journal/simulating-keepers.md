@@ -50,4 +50,4 @@ survives it.
 
 ## Not simulated
 
-A keeper that sleeps through the replacement of every voter needs cards, which only real links carry. Only scripts change a voter's label or the settings beside keepers.
+A keeper that has never heard of the leader needs a card, which only real links carry. Here it is restarted with new flags. Only scripts change a voter's label or the settings beside keepers.

@@ -291,6 +291,7 @@ impl World {
 
     /// Until all follow one leader and hold no permit, and no power loss could bring back a wiped or copied disk.
     pub fn await_normal_operation(&mut self) -> Check {
+        self.restart_outdated_keepers()?;
         self.await_no_permits()?;
         self.run_for(self.setup.config.fsync_window * 10 / 9 + self.setup.config.heartbeat_interval)
     }

@@ -28,8 +28,9 @@ impl World {
         }
         for _ in 0..outages {
             self.await_normal_operation()?;
-            self.may_lose_to_damage = false;
             let rack = self.draw_rack(self.setup.everyone());
+            // Of three voters, damage may strike every one.
+            self.may_lose_to_damage = self.victims_in(rack) == self.setup.everyone();
             if rack.except(NodeSet::keepers()).len() == 3 && self.setup.size() == 5 && self.rng.percent(25) {
                 self.two_survivors_and_one_more_resume(rack)?;
             } else {

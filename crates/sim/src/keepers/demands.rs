@@ -1,9 +1,11 @@
 //! What keepers must gain, and what their deaths must not cost.
 
 use crate::dice::{Dice, millis};
+use crate::fault_kinds::Kill;
 use crate::liveness::RESUME_WITHIN;
 use crate::nodes::NodeSet;
 use crate::outcome::{Check, require};
+use crate::process::Process;
 use crate::trace::note;
 use crate::world::World;
 use std::time::Duration;
@@ -33,8 +35,16 @@ impl World {
 
     /// After a forced recovery, which some of them may have missed.
     pub fn keepers_count_again(&mut self) -> Check {
-        self.start_keepers(self.setup.keepers)?;
+        self.restart_outdated_keepers()?;
         self.await_settled_keepers()
+    }
+
+    /// One that has missed a change of voters does not admit the new ones. Real links mend that with a card, and here new flags do.
+    pub fn restart_outdated_keepers(&mut self) -> Check {
+        let is_outdated = |it: &Process| !self.setup.everyone().except(self.nodes_at(it.peers)).is_empty();
+        let outdated = self.setup.keepers.filter(|keeper| self[keeper].process.iter().any(is_outdated));
+        outdated.iter().try_for_each(|keeper| self.kill(keeper, Kill::Crash))?;
+        self.start_keepers(self.setup.keepers)
     }
 
     pub fn await_settled_keepers(&mut self) -> Check {
