@@ -493,3 +493,6 @@ With keepers one does, which is the first row. A † marks a change that had not
 | The simulator's operator gives an empty directory to a member that reports two histories, if it missed a `recover` that kept nothing and counted other voters | Harsh seed 911003709 at c49639e3. Two of three were wiped, all had new addresses, and the third was down. It rightly halted and kept its data, and the run called that a needless refusal. `the_only_whole_member_misses_a_recovery_at_new_addresses` tells it | **Looser,** narrowly. Any other report of two histories still fails the seed |
 | The test of replays and the fuzz targets have keepers in a third of their seeds | Keepers | Sound. No assertion changed |
 | The simulator's check that writes are quick with keepers counts a crowded leader's beat, when it asks whether a quick write can be told from one that has aged | In usual seed 9003188 at e3194de7, W was 75 ms and the beat 80 ms, with all five up too. Each batch committed at once | The limit is the same. A few more seeds skip the check |
+| In the rack climate, a loss to damage may be reported if the outage struck every voter | Rack seed 9007071 with keepers: all three voters shared a rack, and each disk was damaged. Of five, an outage never takes all | **Looser** for three voters only. A silent loss, or one to dropped syncs alone, still fails |
+| A simulated keeper that does not know every voter is restarted before it must count | Usual seed 9005178 with keepers: it had never heard of the leader, and simulated links carry no cards | **Looser:** the simulator does not show that a card mends this |
+| With keepers, a blackout may end in a report if some voter was running on them, or if two tears among three voters look like damage | That climate cuts the power over three heartbeats, and had only clusters of five | Only for seeds with keepers. `caulk recover` must then keep every commit |
