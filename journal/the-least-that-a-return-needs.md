@@ -88,3 +88,24 @@ off the record, before the new one can be admitted. So it needs two windows afte
 
 **The full rate does not last, and after the first 6 s the new build had more falls than the old.** The steady load alone keeps this disk's queue full, and a cluster's usual p99 is the slowest of 40 writes.
 We did not find out whether that explains the difference.
+
+Four clusters of 2 GB, likewise, with every change. The old build was watched for 10 s and the new for 34, so neither had verified everything. The host was somewhat short of CPU.
+
+| Seconds | ab440465 | f123bbc1 |
+|---|---|---|
+| First write, median | 0.58, 0.49, 0.61 | 0.23, 0.20, 0.24 |
+| First write, slowest (limit 0.35) | 0.65, 0.56, 0.67 | **0.50**, 0.23, 0.25 |
+| Full rate, slowest (limit 2) | 3.01, 4.02, 3.01 | **2.51, 2.51, 2.01** |
+| Watches | 4.0, 4.1, 3.6 | 3.8, 3.7, 3.7 |
+| The p99 of the next 30 s, in ms | | 24, 27, 40 |
+| Later falls | 1, 0, 0 | 0, 0, 1 |
+
+We did not trace the 0.50. The drill judges the rate in half seconds, and [the backlog alone takes 1.4 s](a-follower-returns.md).
+
+With `--keepers 2 --patience 20s --lasting 10s`, the 200 small clusters had their median first write after 1.37, 1.79 and 1.84 s at f123bbc1. The slowest took **2.27, 2.72 and 3.00 s, against a limit of 2.**
+All were at their full rate after 4.27, 4.98 and 5.72 s, and there were 75, 155 and 166 later falls. These are the only runs with H240's fix, so its gain is not measured by itself.
+Its price shows: all was verified after 10.8 to 12.2 s, where that had taken 6.4 to 8.7. We did not run 600 clusters again.
+
+## Decision
+
+All the changes are kept. Small clusters are still bound by the disk's syncs. The next step is one save for a target and its proof.

@@ -8,6 +8,6 @@
 
 **Fix.** Each waits for up to five more, at random ([the decision](../the-least-that-a-return-needs.md)).
 
-**Cost.** While it has a leader and its disk stays crowded, a node is ready and verified up to 5 s later. With no leader it reads at once.
+**Cost.** Its gain was not measured by itself, and such a machine still has falls. While it has a leader and its disk stays crowded, a node is ready and verified up to 5 s later. With no leader it reads at once.
 
 **Test.** `a_rack_on_a_crowded_disk_does_not_read_at_once` in `crates/node/src/log/scrub/newest.rs`.
