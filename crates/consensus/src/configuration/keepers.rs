@@ -1,8 +1,7 @@
 //! The keepers of a configuration. They are a list of their own, so that no rule for voters or learners can take one for either.
 
-use super::{ChangeError, Configuration, Step, are_short};
-use crate::secrets::Secrets;
-use crate::{Member, MemberInfo, Members, Version};
+use super::{ChangeError, Configuration, are_short};
+use crate::{Member, Members, Version};
 use serde::{Deserialize, Serialize};
 
 /// The most keepers that a cluster can have.
@@ -23,7 +22,7 @@ pub struct KeeperInfo {
     pub is_leaving: bool,
     /// Follows from `address`. A leader asks for it many times in each step.
     #[serde(skip)]
-    member: Member,
+    pub(super) member: Member,
 }
 
 impl KeeperInfo {
@@ -116,57 +115,6 @@ impl Configuration {
             }
             () => Ok(()),
         }
-    }
-}
-
-/// A configuration as it is written and sent. Without keepers, these are the bytes of version 1.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Encoded {
-    version: Version,
-    members: Vec<MemberInfo>,
-    voters: Members,
-    other_voters: Members,
-    step: EncodedStep,
-    removed: Vec<Member>,
-    secrets: Secrets,
-}
-
-#[derive(Serialize, Deserialize)]
-enum EncodedStep {
-    Announce,
-    Switch,
-    Finish,
-    WithKeepers(Step, Vec<KeeperInfo>),
-}
-
-impl From<Configuration> for Encoded {
-    fn from(configuration: Configuration) -> Encoded {
-        let Configuration { version, members, voters, other_voters, step, removed, secrets, keepers } =
-            configuration;
-        let step = match step {
-            _ if !keepers.is_empty() => EncodedStep::WithKeepers(step, keepers),
-            Step::Announce => EncodedStep::Announce,
-            Step::Switch => EncodedStep::Switch,
-            Step::Finish => EncodedStep::Finish,
-        };
-        Encoded { version, members, voters, other_voters, step, removed, secrets }
-    }
-}
-
-/// A configuration from a disk or a peer is checked like one that is made here.
-impl TryFrom<Encoded> for Configuration {
-    type Error = ChangeError;
-
-    fn try_from(encoded: Encoded) -> Result<Configuration, ChangeError> {
-        let Encoded { version, members, voters, other_voters, step, removed, secrets } = encoded;
-        let (step, mut keepers) = match step {
-            EncodedStep::Announce => (Step::Announce, Vec::new()),
-            EncodedStep::Switch => (Step::Switch, Vec::new()),
-            EncodedStep::Finish => (Step::Finish, Vec::new()),
-            EncodedStep::WithKeepers(step, keepers) => (step, keepers),
-        };
-        keepers.iter_mut().for_each(|info| info.member = Member::at(&info.address));
-        Configuration { version, members, voters, other_voters, step, removed, secrets, keepers }.checked()
     }
 }
 

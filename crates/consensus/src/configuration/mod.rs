@@ -4,13 +4,14 @@
 //! voter in one entry is not safe here, because a node that has forgotten the entry could recover by asking the old
 //! voters while the new ones commit. So a change takes three entries, which are the three [`Step`]s.
 
+mod encoding;
 mod keepers;
 
 pub use keepers::{KeeperInfo, MAX_KEEPERS};
 
 use crate::secrets::Secrets;
 use crate::{Member, Members, Secret, Version, Versions};
-use keepers::{Encoded, LEAST_VOTERS_FOR_KEEPERS};
+use keepers::LEAST_VOTERS_FOR_KEEPERS;
 use serde::{Deserialize, Serialize};
 
 /// The most voters that a cluster can have.
@@ -181,8 +182,7 @@ pub enum ChangeError {
 }
 
 /// The members of a cluster. The default has none, and stands for a configuration that is not known.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "Encoded", try_from = "Encoded")]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Configuration {
     /// Once this is committed, its formats are in use (R15). It never falls.
     version: Version,

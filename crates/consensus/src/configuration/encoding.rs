@@ -1,0 +1,57 @@
+//! A configuration as it is written and sent. These are version 1's types, and without keepers its bytes.
+
+use super::{KeeperInfo, MemberInfo};
+use crate::secrets::Secrets;
+use crate::{Member, Members, Version};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Self")]
+struct Configuration {
+    version: Version,
+    members: Vec<MemberInfo>,
+    voters: Members,
+    other_voters: Members,
+    step: Step,
+    removed: Vec<Member>,
+    secrets: Secrets,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Announce,
+    Switch,
+    Finish,
+    WithKeepers(super::Step, Vec<KeeperInfo>),
+}
+
+impl Serialize for super::Configuration {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { version, members, voters, other_voters, step, removed, secrets, keepers } = self.clone();
+        let step = match step {
+            _ if !keepers.is_empty() => Step::WithKeepers(step, keepers),
+            super::Step::Announce => Step::Announce,
+            super::Step::Switch => Step::Switch,
+            super::Step::Finish => Step::Finish,
+        };
+        let encoded = Configuration { version, members, voters, other_voters, step, removed, secrets };
+        Configuration::serialize(&encoded, serializer)
+    }
+}
+
+/// A configuration from a disk or a peer is checked like one that is made here.
+impl<'de> Deserialize<'de> for super::Configuration {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Configuration { version, members, voters, other_voters, step, removed, secrets } =
+            Configuration::deserialize(deserializer)?;
+        let (step, mut keepers) = match step {
+            Step::Announce => (super::Step::Announce, Vec::new()),
+            Step::Switch => (super::Step::Switch, Vec::new()),
+            Step::Finish => (super::Step::Finish, Vec::new()),
+            Step::WithKeepers(step, keepers) => (step, keepers),
+        };
+        keepers.iter_mut().for_each(|info| info.member = Member::at(&info.address));
+        let decoded = Self { version, members, voters, other_voters, step, removed, secrets, keepers };
+        decoded.checked().map_err(serde::de::Error::custom)
+    }
+}
