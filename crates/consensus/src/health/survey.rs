@@ -102,12 +102,15 @@ impl Table<'_> {
             return Ok(Verdict::Waiting(keepers));
         }
         self.row_4_later_voters()?;
+        // To strict recovery, any majority's outage is a blackout. That must not make it report less of what rested on keepers.
+        let is_plain_blackout =
+            is_blackout(rules.without_strictness(), configuration, self.best.end(), answers);
         let is_blackout = is_blackout(rules, configuration, self.best.end(), answers);
         if denying.is_none() {
             self.row_4_written(is_blackout)?;
             self.row_4_may_be_acked()?;
             self.row_4_lone_voter()?;
-            self.row_4_kept(&kept, is_blackout)?;
+            self.row_4_kept(&kept, is_blackout && is_plain_blackout)?;
         }
         let chain = from_a_base(self.trim, &self.best, answers)?;
         let wait = (self.unheard_by_a_lone_voter().map(Verdict::Waiting))

@@ -1,0 +1,12 @@
+# L153: with strict recovery, a write that rested on keepers was lost in silence
+
+**Status: fixed.** A check from outside found it, on real processes. No release has it.
+
+**How it showed.** Two voters were cut off, and kept their power. The other three committed with both keepers for a second. Those five lost power, and dropped that second.
+By default the cluster reported a possible loss. With `--strict-recovery` it resumed, without some 350 acknowledged revisions.
+
+**Cause.** After a blackout, such a loss is reported only if a disk shows that keepers were in use. Strict recovery believes no disk, so to it the outage of any majority is a blackout.
+
+**Fix.** For this report, a blackout is what it would be without that flag. The model has no strict recovery, so it could not show this.
+
+**Test.** The script `keepers/strict_recovery_reports_no_less`, and the planted bug `strict-hides-what-was-kept`.
