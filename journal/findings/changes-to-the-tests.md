@@ -496,3 +496,4 @@ With keepers one does, which is the first row. A † marks a change that had not
 | In the rack climate, a loss to damage may be reported if the outage struck every voter | Rack seed 9007071 with keepers: all three voters shared a rack, and each disk was damaged. Of five, an outage never takes all | **Looser** for three voters only. A silent loss, or one to dropped syncs alone, still fails |
 | A simulated keeper that does not know every voter is restarted before it must count | Usual seed 9005178 with keepers: it had never heard of the leader, and simulated links carry no cards | **Looser:** the simulator does not show that a card mends this |
 | With keepers, a blackout may end in a report if some voter was running on them, or if two tears among three voters look like damage | That climate cuts the power over three heartbeats, and had only clusters of five | Only for seeds with keepers. `caulk recover` must then keep every commit |
+| The last field of `BatchHeader` has a new name in version 1's shapes | It was renamed for the beat | As strict. Its type and its place are the same |
