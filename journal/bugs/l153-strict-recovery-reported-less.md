@@ -8,5 +8,6 @@ By default the cluster reported a possible loss. With `--strict-recovery` it res
 **Cause.** After a blackout, such a loss is reported only if a disk shows that keepers were in use. Strict recovery believes no disk, so to it the outage of any majority is a blackout.
 
 **Fix.** For this report, a blackout is what it would be without that flag. The model has no strict recovery, so it could not show this.
+Voters that come back with `--fsync-window 0` still report such a loss only on evidence.
 
 **Test.** The script `keepers/strict_recovery_reports_no_less`, and the planted bug `strict-hides-what-was-kept`.

@@ -63,7 +63,7 @@ impl Rules {
 
     /// The same, but for strict recovery.
     pub fn without_strictness(self) -> Rules {
-        Rules { forgets: if self.is_strict() { Forgets::AtMostTheWindow } else { self.forgets }, ..self }
+        Rules { forgets: if self.has_window { Forgets::AtMostTheWindow } else { self.forgets }, ..self }
     }
 
     /// Whether the disks are declared to forget nothing silently.
