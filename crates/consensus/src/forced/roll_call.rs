@@ -13,7 +13,7 @@ pub struct RollCall {
     pub configuration: Configuration,
     /// Voters that did not answer. Whatever only they hold is given up.
     pub absent: Vec<String>,
-    /// Learners that have started, and did not answer. The same goes for them.
+    /// Learners that did not answer. The same goes for them.
     pub absent_learners: Vec<String>,
     /// Voters that answered from another address or another directory than the one on record.
     pub moved: Vec<String>,
@@ -130,8 +130,9 @@ pub fn call_roll(
     }
     let learners = known.members().iter().filter(|info| known.learners().contains(info.member()));
     let is_heard = |info: &MemberInfo| nodes().any(|own| Some(own.directory) == info.directory);
-    let unheard = learners.filter(|info| info.directory.is_some() && !is_heard(info));
-    call.absent_learners = unheard.map(|info| info.name.clone()).collect();
+    // One is taught before its name and its directory are on record, and the entry that has those may be lost.
+    let name = |info: &MemberInfo| if info.name.is_empty() { &info.address } else { &info.name }.clone();
+    call.absent_learners = learners.filter(|info| !is_heard(info)).map(name).collect();
     let is_voter =
         |own: &&Introduction| voters.iter().any(|info| info.address == own.address && info.name == own.name);
     call.strangers = nodes().filter(|own| !is_voter(own)).map(|own| own.name.clone()).collect();

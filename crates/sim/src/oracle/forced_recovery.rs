@@ -3,6 +3,7 @@
 use super::{Oracle, Written, raw_disk};
 use crate::nodes::{NodeId, NodeSet};
 use crate::outcome::{Check, require};
+use crate::setup::address;
 use caulk_consensus::{EntryId, Index};
 use caulk_node::Plan;
 use std::rc::Rc;
@@ -11,8 +12,9 @@ impl Oracle {
     /// For the first forced recovery, while the disks still hold the old history. With `trims`, the operator has asked
     /// for the log before a gap to be given up.
     pub fn judge_plan(&mut self, Plan { recovery, .. }: &Plan, trims: bool) -> Check {
+        let nameless = self.setup.everyone().filter(|node| recovery.absent_learners.contains(&address(node)));
         let (absent, learners) =
-            (NodeSet::named(&recovery.absent), NodeSet::named(&recovery.absent_learners));
+            (NodeSet::named(&recovery.absent), NodeSet::named(&recovery.absent_learners).union(nameless));
         let (kept, top) = (recovery.forced_recovery.chain.end(), self.ledger.top());
         let fork = self.ledger.fork(kept)?;
         let present = self.setup.everyone().except(absent).except(learners);

@@ -91,6 +91,15 @@ impl Story {
         Ok(format!("recover finds {} voters", if is_short { "too few" } else { "enough" }))
     }
 
+    pub fn absent_learners(&mut self, present: NodeSet) -> Result {
+        match self.look(present, Consent::Withheld)? {
+            Some(Ok(Outcome::Planned(plan))) => {
+                Ok(format!("recover misses {:?}", plan.summary.absent_learners))
+            }
+            _ => Err("there is no plan".into()),
+        }
+    }
+
     pub fn plan_recovery(&mut self, present: NodeSet) -> Result {
         match self.look(present, Consent::Withheld)? {
             Some(Ok(Outcome::Undecided(_))) => return Ok("recover asks which branch to keep".into()),

@@ -132,6 +132,7 @@ impl Story {
             "dry-run" => return self.dry_run(nodes),
             "look-for-room" => return self.look_for_room(nodes),
             "call-roll" => return self.call_roll(nodes),
+            "absent-learners" => return self.absent_learners(nodes),
             "plan-recovery" => return self.plan_recovery(nodes),
             "accept-that-plan" => return self.accept_that_plan(nodes),
             "recover-partly" => {
