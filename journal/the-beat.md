@@ -82,3 +82,25 @@ from 0 to 1 between 25% and 45% of a large machine, and between 70% and 90% of o
 stretch the beat to two commits, or 20 ms. A batch of 64 kB never waits. All these times are multiples of `--batch-interval`.
 
 A cluster that is still at version 1 keeps no beat, and leaves gaps as 0.1 did.
+
+## What it came to
+
+`caulk-lab cost --seconds 5`, with random values, logs that were not full, and no TLS. Release builds ran in turn, three times each, on a virtual machine of 32 cores with a busy host.
+85524ca3 has the beat and the new path for calls.
+
+| | 778d5a8a | 85524ca3 |
+|---|---|---|
+| One cluster: µs for a write | 289, 369, 376 | 383, 364, 389 |
+| Its p50, ms | 9.2, 3.1, 3.2 | 3.8, 3.2, 3.8 |
+| Its p99 | 18.9, 6.3, 6.3 | 6.9, 5.8, 7.1 |
+| Writes a second from 1 client that waits | 282, 614, 560 | 582, 559, 532 |
+| From 16 | 2,858, 4,370, 4,186 | 4,443, 3,933, 3,890 |
+| From 5,000, in thousands | 98, 113, 102 | 93, 107, 90 |
+| Their p99, ms | 108, 73, 83 | 140, 127, 136 |
+| Eight clusters: µs for a write | 231, 216, 155 | 180, 189, 182 |
+| Their p99, ms | 21, 47, 122 | 32, 33, 43 |
+| Their bytes written for a byte | 15.2, 14.8, 12.2 | 18.2, 17.2, 18.0 |
+| Their bytes read for a byte | 2.0, 2.1, 2.1 | 0.7, 0.9, 0.8 |
+| Cores that the host took from them | 0.6, 1.8, 10.4 | 1.3, 1.2, 5.4 |
+
+So a full machine takes 0.84 of the CPU, by the medians. **The peak rate, its p99 and the bytes written are worse,** and we have not found out why.
