@@ -72,3 +72,39 @@ So the scrubber now takes two thirds of what is left of the budget, where it too
 
 One run of `--clusters 4` at 42020737, on a quiet machine, had its first write after 0.90 s and its full rate after 2.51 s. The rate never fell again, watches were served after 14 s, and all was verified after 254 s.
 So the backlog took 1.6 s with the drill's half second, and **the 2 s depend on the first write.** The p99 of the next 30 s was 23 ms. That run's usual p99 had a stall in it, and is no fair measure.
+
+## Finer points at release 0.2
+
+These complete [the rule for a member that is far behind](../docs/internals/protocol-history.md#a-member-that-is-far-behind).
+
+- After a jump or a target, the holes beyond all that the disk can have held are *skipped*. For an unproven node that is beyond its
+  `acked_at_most`. One that is open-ended, has lost its metadata or runs on a copy skips nothing, unless it is a new directory. Nor is a gap of up to 8 I/O units skipped by itself.
+- The metadata records the skipped places. A place leaves that record for good, by a save that comes *before* the write that fills it. So a
+  boot believes the record only if it can read the copy that takes those saves, and the files are no copies.
+- A skipped hole is no damage if it lies before a whole checkpoint of the node's own. So the node serves once it has a checkpoint and the
+  log after it, and fetches the rest meanwhile. It takes on a peer's checkpoint for this, if that is less to fetch than the log it stands for.
+- While such a node has no leader, it tells its peers once in each election timeout how much skipped log it must fetch, if that is over 8 I/O units. A serving peer
+  with no leader then writes a checkpoint at its commit, if that spares the node more than twice the state's size. The node changes to a newer checkpoint
+  even if it has not finished the last, and until that is whole it fetches nothing that it skipped before it. This decides only how soon it serves.
+- After 5 s with no leader, a node whose repair is getting on serves even without a checkpoint, if it is *only behind*: each hole is skipped and known to be committed,
+  and each unfinished checkpoint is beyond any that its disk has had. It fetches its other holes first. That lasts until it is whole, finds damage, or nobody can supply what it lacks and nothing has arrived for 5 s.
+  If a proven node's repair then gets on again, it serves again without waiting for its survey's verdict, unless it reports a loss.
+- A proven node begins no survey because a skipped entry is slow to come. But if every peer in reach says that it lacks one, and they
+  and the node are a majority, that entry is damage from then on. The node stops serving, and surveys.
+- A leader that has yet to fetch what it skipped hands over to a follower that has it all, and does not switch to new voters.
+
+**Why no write is at risk.**
+
+- *A jump makes no commit.* It goes only as far as the leader's commit. Every entry above that is sent, and synced, before it is
+  acknowledged. So each commit is still on as many disks as R3 and R13 demand, when it is made.
+- *Elections and row 2 need a node's chain, and not its bytes.* They compare where logs end. So does a floor (R3): it shows that any two
+  witnesses *name* all that a trio committed. The trio's own copies stay where they are.
+- *A skipped entry is never denied.* A node's `acked_at_most` is the end of its chain, and a boot takes no hole below a commit for a dropped write (row 2).
+- *A skipped entry never passes for a copy.* Answers to surveys, `caulk recover` and fetches go by the holdings. A trim goes by real checkpoints.
+- *A leader can rebuild the state,* from its checkpoint and the log after it. This is Raft's follower that has installed a snapshot.
+  One that is only behind cannot, and takes no writes. It passes on the end of its log, and hands over.
+- *A loss is still reported.* To the others, a serving node with a skipped entry is like one with damage that it has not read yet, which they must
+  already allow for. It finds out sooner, since it is asking for that entry. A majority held each commit, so any majority that
+  lacks one has met real damage. The node then stops being a witness, and surveys get as far as row 4.
+- *Promise 4 holds.* An entry that the node is known to have held is damage if it is lost, before a checkpoint too. Only a disk that has
+  silently dropped writes can show no sign of having held one. The checkpoint stands for that as well.

@@ -62,3 +62,12 @@ a survivor's job waited up to 0.27 s for a thread. So these runs do not show whe
 
 [The rule](../docs/internals/protocol.md#acknowledging-before-the-repair). The price is one more read of up to 128 MiB on a witness, and some moments in which the cluster
 takes writes while an old entry has fewer copies. The model has no damage that is yet to be found, so only the simulator covers the witness's check and the unread log.
+
+## Finer points at release 0.2
+
+These complete [the rule](../docs/internals/protocol.md#acknowledging-before-the-repair).
+
+- After a power loss, a start reads its log only from the commit that the metadata names. No bound in its answers depends on the unread part, but every verdict that goes by the best chain waits for it.
+- Such a start writes its memo at once. Its first save waits for the target, for up to an election timeout, and its records age only from then.
+- One read by a witness serves all who ask within an election timeout. While commits are overdue, it does not wait for the budget.
+- The save that proves the node names the commit, and no start takes blank space below that for a dropped write.

@@ -81,3 +81,32 @@ Those may wait for the absent one ([K2](bugs/k02-the-absent-node-may-have-the-on
 | With L60 to L62, just before they were merged as 57f5020d | 0.69, 0.89, 0.72 | 46.1, 47.1, 51.6 | 282, 283, 289 |
 
 Nothing was lost or needlessly refused. But the full rate came 4 s later, and we do not know which change since 778d5a8a did that.
+
+## Finer points at release 0.2
+
+These complete [R5 to R7](../docs/internals/protocol.md#after-a-blackout).
+
+**Leaps.** Even a lone voter writes nothing until its leap has aged, so the next leap goes further. A vacant voter has no directory on record, so only `caulk recover` ends the wait of row 4a for it.
+
+**Images.** From version 2, the leader tells the voters of the newest commit that has aged in each one's log, and in its metadata, at most twice in an election timeout.
+They keep that in the memo and the metadata, and put it in their answers. A node whose `acked_at_most`, or the `synced_to` of whose last save, is below what any answer knows to have aged there
+counts as open-ended, and its records deny nothing. When it hears that of itself, it voids them.
+
+A node can also tell by itself that old metadata was put into its files. Once a save that makes its records forbid less has aged, it puts the save's number in
+the name of a file. Metadata that is all older than that counts as a copy (R6).
+
+**Disks that cannot be written.** A node whose file system is read-only still answers, and hands out entries. It saves nothing, promises nothing, and takes no target
+(`crates/node/src/log/read_only.rs`). It is silent if its start would have to be saved first, as when the disk has moved (R6).
+The same goes for a disk that is too full for a start to save. It is read afresh after each attempt, since some of the writes may have landed.
+
+**Memos.**
+
+- A memo of another directory proves nothing. But the machine *remembers* where that log ended, and the highest commit
+  that it has passed on to a client, whatever state its disk was in. Either may be all that is left of a commit, so a survey is told (R5, row 4).
+  The commit also goes into the next save of the metadata, so a reboot does not end a loss that it has shown.
+- A memo of another run can raise the node's bounds, and never lowers them.
+- Metadata that could not be read is kept until the node has a target, and may be taken back until then. For W after
+  its removal the node is likewise quiet, since the old records could come back and deny a promise.
+- A start that meets a read error in its metadata, or finds only one copy, may have missed a mark. So it counts as having withdrawn one.
+
+**Other settings.** A node that starts with other settings recovers as with `--strict-recovery` if it had that, or if its disk was not trusted then and is now. When it is proven it saves the new settings together with void records, whose floor then covers all that it promised under the old ones (R3).

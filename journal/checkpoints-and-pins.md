@@ -51,3 +51,25 @@ a trim is progress.
 
 A laggard jumps, a trim needs a checkpoint on a majority, and every fetch pins. [Keeping a transfer ahead of the
 trimming](slow-transfers.md) took more work.
+
+## Finer points at release 0.2
+
+These complete [R8 and R9](../docs/internals/protocol-history.md#r8-checkpoints).
+
+- A node without the manifest cannot tell which chunks it has. So a survey calls no checkpoint lost until that node has
+  fetched the manifest and looked.
+- During a change of voters, a trim needs a checkpoint that has aged on a majority of each set.
+- A node deletes only what is below its own aged checkpoint. The exception is one whose chain starts beyond all its aged checkpoints, after a jump or a recovery. If less than twice
+  the chain's length is free on its disk, it deletes the log before that start at once. Its fetches wait for that, if they might not fit.
+- Every fetch *pins*, at its source, the log and the checkpoint that the asker still needs. A leader also pins for its
+  live followers. A pin lapses ten election timeouts after the last fetch, and holds at most 1 GiB of log, and
+  no more than the disk has free. A node that fetches a state renews its pins between fetches, until it has stood still for 60 election timeouts.
+- A peer that cannot serve a fetch answers with its trim point and its checkpoints, so that the repair can move on.
+
+The exception is safe because a chain never starts after its trim point, so a majority has aged a checkpoint that stands for all
+that is deleted. The node's own checkpoint is only there so that it can rebuild its state alone, and this node cannot anyway: its old
+log does not lead to its chain, and it does not serve until it has fetched a checkpoint. Pins protect no write, but only a repair's progress.
+
+It is the aged checkpoints that make a trim safe, and not its commit. So in two cases an uncommitted trim entry counts,
+where the alternative is a false report of loss: for a node that has no metadata left, and in a survey, if the log breaks
+off before that point and a wiped member may have acted on it.

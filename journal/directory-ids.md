@@ -59,3 +59,32 @@ The derived ids proved [unsafe](bugs/w07-a-member-restored-again.md). Restored m
 The bold options, which are [R12](../docs/internals/protocol-members.md#r12-directories). The price is that a wiped member
 counts only after a majority without it has committed two entries, a little over W apart. If half the voters or more are
 wiped, nobody can do that, and the cluster reports `lost`.
+
+## Finer points at release 0.2
+
+These complete [R12](../docs/internals/protocol-members.md#r12-directories).
+
+A directory that has been replaced may not know that, since its own log still names it. It stops serving, and begins to
+recover, when it hears of a committed configuration that does not.
+
+The other voters must commit both entries, Vacate and the one that names the new directory. So the leader appends neither until a majority, not counting that member, has
+acknowledged since the other directory appeared. A configuration takes effect when it is appended, so a Vacate that
+could not be committed would leave the member with no directory that counts, even if the right disk were mounted again.
+
+**Whose directory it is.** A disk can put another member's block in a file of the metadata, so a copy that names another member need not
+mean that the directory is that member's. A copy that is still in the file that it was written to outweighs any that are not
+(`crates/storage/src/identify.rs`).
+
+| The metadata | The node |
+|---|---|
+| Is at least as much this member's as another's, or has just one misplaced copy | Repairs the other copies |
+| Has two or more copies that another member wrote to these very files, and none that this one did | Exits, and changes nothing |
+| Is otherwise mostly another member's | Stays up, changes nothing, and says in `/status` what to do |
+
+| A start finds | The id is |
+|---|---|
+| Metadata, of which any file is a copy | New |
+| Other metadata | The metadata's. A segment with another directory's name, such as one copied from a peer, is renamed and used |
+| No metadata, and segments whose names agree | Theirs |
+| No metadata, and names that disagree, or no segments | New. The cluster must admit the directory again, and its entries still serve as copies |
+| A restored directory | New. The members tell each other theirs before they unpack the backup |

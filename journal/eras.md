@@ -47,3 +47,19 @@ three reasons.
   built, so that time was not measured.
 - Eras needed only one addition: a forced recovery now carries the new configuration, which
   `crates/consensus/src/forced/roll_call.rs` works out.
+
+## Finer points at release 0.2
+
+These complete [R10](../docs/internals/protocol-history.md#r10-forced-recovery).
+
+Nodes of different eras tell each other of their forced recoveries, and nothing else. One that hears of a newer era sets
+aside every entry that the era did not keep, and recovers by R5. But a majority may have gone on with the old history since,
+by way of machines that should have stayed off, and nobody has accepted the loss of those commits. So a node saves the time at which it last
+voted, wrote an entry or saw the commit advance. If that is after the era was made, or if it has a leader, it keeps such entries and halts, as in R7.
+A power loss or damage can take that time. So each entry has its leader's time too, and that of the highest entry which a start finds counts likewise.
+Old messages must not pass for such work. So a node that has heard from nobody for ten election timeouts, as when it was frozen, forgets its leader and
+changes its nonce (R4). News of a commit has no nonce, and is dated only by a node that has a leader. If an absent member could be frozen, the command makes its plan
+only once the others have been without a leader for that long.
+
+A node that was not fenced for the era also halts, whatever the clocks say, if the era has missed a committed change of voters: it has never heard of one, or counts one
+that was removed. If the node does enter, it reports every entry that it gives up, since the plan may not have shown them.

@@ -66,3 +66,18 @@ less than the person accepted.
 
 A lost entry takes all that follows it, unless a running node still has the state in memory. Later entries hold the
 effects of transactions whose guards read what was lost.
+
+## Finer points at release 0.2
+
+These complete [R10](../docs/internals/protocol-history.md#r10-forced-recovery).
+
+**Who must answer.** If the voters' own disks are too few to meet every majority, the command also needs a majority of the voters and learners together, of each `--initial-cluster` that its node has not seen outdated by a removal, of the voters that only a memo names, and of its endpoints.
+
+**The fence.** A fenced node writes out any state that it has in memory, and voids its records. The command stops if that state is not written in time, or if the branches are no longer those that it printed. If the plan's checkpoint takes the place of any member's log, the command carries it to a majority, or one disk would have the only copy of the store. A fence is not passed on to peers, who may rightly go on if the command is interrupted.
+
+**Gaps.** A gap is no hole, and the best chain leads across it. But only a checkpoint from after the last gap can rebuild the state. A member that brings a gap's entries later sets them aside.
+
+**The roll call.** The new voters are the old ones, each taken to be the node that answered under its name, at whatever address and on
+whatever directory. So this is also the way back when every address has changed. A learner or a removed machine stands for no
+voter, unless it has that voter's directory: the voter may be serving elsewhere. A node that answered and is no voter
+becomes a learner, if the history that is kept needs what it holds.

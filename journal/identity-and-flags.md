@@ -32,3 +32,14 @@ what it has learnt on in the environment. Each address is learnt once, which bou
 
 At first a node only listened for lessons. Three blank members whose lists each began with a URL where nobody listened then never met. So a
 node that knows only its flags also calls at its peers' other URLs.
+
+## Finer points at release 0.2
+
+These complete [R7](../docs/internals/protocol.md#r7-nothing-is-guessed-away).
+
+- `caulk init` first reserves every member, which only a node that has never seen a term allows, and then founds them.
+  The first by name is founded alone, so that of several runs at once only one goes on.
+  A node that another cluster's member has called refuses.
+- If the machine has a memo, an empty directory is of the memo's cluster. It gives that up, with the memo, only if it still has no
+  log, and most of its peers call it as a member of one other cluster.
+- A node answers neither `caulk init` nor `--init-if-blank` until it has listened for 3 s. Members call an absent one at least every 2 s.

@@ -71,3 +71,17 @@ Two more things follow from a recovering node's having to take the voters from i
 ## Decision
 
 The bold options, from e6956b5. Seats are deleted. The last commit that has them is 2d153ef.
+
+## Finer points at release 0.2
+
+These complete [the rule for lone voters](../docs/internals/protocol-members.md#no-change-to-or-from-one-voter).
+
+With `--allow-lone-voter-changes`, three guards limit the harm.
+
+- A lone voter that has lost power waits for every address in its `--initial-cluster`, but for those that it knows to be removed,
+  and for learners that have never started. Without the flag it waits for no learner for over 10 s, so keep the flag on.
+- A survey of everyone reports a loss if its log ends in an Announce that leaves one voter, unless that voter is serving.
+- A lone voter stops once a member that it does not know shows that the cluster has grown.
+
+An image from before the cluster grew, with the flags that it had then, still serves until that call comes. It has the same disk and
+flags as a node whose cluster never grew.

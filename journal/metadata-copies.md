@@ -33,3 +33,23 @@ metadata.
 
 Four copies. One takes every update of `synced_to`. Of the other three, one always rests, unless it lacks a new permit.
 [Away records and standing permits](records-in-several-copies.md) later added to that rule.
+
+## Finer points at release 0.2
+
+These complete [the format](../docs/internals/format.md#the-metadata).
+
+A segment is deleted only once no copy names it. Each file is half a block longer than it need be, so that it can still be
+saved when the disk is full. If no copy can be read, the whole log is searched, and every intact entry is used. The tail
+then begins after the last of those, at that start and at each later one, until the node has a target.
+
+The *memo* is a record of the same kind in `--run-dir`, which is memory. If that folder is on a disk after all, the memo lies in
+`/dev/shm`, and counts only while a random tag in the folder matches it. A start removes those whose tags are gone, and reserves 8 KiB for its own.
+A memo that does not fit gives way to a revoked one, which only says where the log ended.
+Every memo names the voters as of when the node was last proven, for a node that has lost its disk and whose flags name nobody else.
+
+A read error may pass. So a start fails, and is tried again, if it would otherwise overwrite or save something on the strength of one:
+if errors leave fewer than two copies of the metadata, or hide a repair journal that is not empty, or lie in a log that has no metadata or whose end
+they hide. It then writes a new block and reads that back, or on a full disk reads the first block of any file. While that fails too, the node waits. Once it has worked for 10 s, the
+other blocks count as damaged. If those are all of the metadata, they are renamed to `unread-meta-*`, and new files take their names. A node that waits takes them back
+if they can be read, also after a restart. It removes them before it saves a target, and is not proven until that has aged. A start removes them
+if the metadata shows a target, or the memo shows that these are not the files of the last run. The memo names those that a run without a target has kept.

@@ -54,3 +54,15 @@ a healthy DNS decides. A link that was made from memory is closed if the answer,
 
 Only the last was built. On five real processes under load, one run each, the first machine had recovered 11 s after the partition healed. Without the
 fix it was still out after a minute.
+
+## Finer points at release 0.2
+
+These complete [the rule for incumbents](../docs/internals/protocol-members.md#a-member-that-cannot-be-dialled).
+
+`crates/server/src/peer/incumbent.rs` has its four steps. Nobody counts as answering at an address once a dial has failed, or has found nobody for 100 ms.
+
+A caller is not answered on its own connections if the member's address is an IP address and the call comes from another, or if `--peer-route` names the
+member. Nor is release 0.1, which does not offer it in its handshake.
+
+Two nodes on either side of a partition can still have different incumbents. R12 then keeps the two from both counting, unless one runs on an
+image of the other's disk.

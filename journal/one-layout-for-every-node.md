@@ -44,3 +44,22 @@ Ranges named by leader id, and one layout for all. Three things follow.
 - Segments need no header, closing record or index. An index or a revision is found by binary search, since an entry's
   header can be recognised from any offset.
 - A node can bound what it may have acknowledged by a byte offset, even when the entries' headers are gone.
+
+## Finer points at release 0.2
+
+These complete [the format](../docs/internals/format.md#repairing-the-log-in-place).
+
+XXH3 can be run backwards, and the cluster's id must stay secret. So a receipt has only the SHA-256 of an entry's hash, and the ids of leases are seeded with the SHA-256 of the nonce.
+
+Up to 32 repairs that arrive together go through the repair journal together. On a full disk they go one by one: the contents are written
+to `repair-reserve`, which has the journal's name until the log is synced, if need be by the next start.
+
+A start that finds the journal full writes those blocks again, but keeps any entry that is intact in them by then.
+
+Two files can cover one segment, if a file that was missing is put back beside its replacement. The name that sorts first is used. A start
+copies into it, from the other, any entry that it lacks of the chain in the metadata or the memo.
+
+Padding that is not zeros is rewritten without a peer, with one exception. If another entry's header lies in it, either
+entry could be the newer. Both are offered to peers until the cluster's history shows which.
+
+`segment-reserve` replaces a missing segment on a full disk. A file that was cut short is then renamed to the length that it has, and the rest counts as missing. The reserve also shrinks if the file system needs room to overwrite a block. It never takes new writes.

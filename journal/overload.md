@@ -58,3 +58,16 @@ when the pre-vote succeeds.
 A node that is late itself allows its peers 16 times its own delay, but at most five election timeouts, and at most 5 s.
 This is the rule at 0785927. It now goes mainly by the second-worst delay, so that [one late
 wake-up](quick-suspicion.md) does not hide a leader's failure.
+
+## Finer points at release 0.2
+
+These complete [R14](../docs/internals/protocol-members.md#a-silent-leader-is-suspected-early).
+
+- A follower that hears the suspected leader again within 5 s doubles its 150 ms, up to the election timeout. Ten calm
+  minutes halve it.
+- A node that has been late itself, in waking or syncing, allows its peers more. It suspects one after 4 times its own
+  second-worst delay, and gives up on one after 16 times that, or 4 times its worst, but at most five timeouts or 5 s.
+  Its own lateness does not keep it from granting a pre-vote, because the node that asks has missed the leader too. If it must deny one for
+  its better log, it campaigns after 1.5 timeouts at most. And a candidate that has waited three timeouts for a commit asks for a trio, however late it has been.
+- A leader that has not heard a majority for 1.25 timeouts resigns, but keeps its term.
+- A follower that stalls three times in 5 s counts as silent, until it has gone 5 s without a stall.

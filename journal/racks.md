@@ -63,3 +63,20 @@ Two more choices were not measured.
 The bold options, which are [R13](../docs/internals/protocol-members.md#r13-racks-and-commits-that-must-age) and the away records of
 [R3](../docs/internals/protocol.md#what-a-leader-asks-for). The price falls on a cluster with a majority in one rack: when
 its other members are all silent, writes stop for 12 s, and then take W each. So we advise racks of two, two and one.
+
+## Finer points at release 0.2
+
+These complete [R13](../docs/internals/protocol-members.md#a-rack-that-holds-a-majority).
+
+A trio inside one rack is asked for only once it has waited 10 s for a commit, through however many campaigns and
+leaders. It need not wait if the network works: if the other two's machines have closed their connections, or if one of
+them has been heard since this commit became overdue (R14). Nor does a trio that is still named wait again, or a leader in its third such stall within 20 s.
+
+Any other trio hurries. If one of the three has only just come back, and there is no leader, it is asked for at once.
+
+A leader in a rack that holds a majority transfers its leadership to a voter outside, once every voter has kept up for five election timeouts. That
+voter must be as fit as the leader, and not slow (R14). A node tries at most once in 300 timeouts. At the founding, and when a leader fails, the
+voters outside campaign first.
+
+A leader that was handed the leadership stays, since `etcdctl move-leader` must last, and so must making way for slowness. A transfer does not say
+why it was made. So it stays only until a voter outside has been away, and not at all if one was unfit at the time.

@@ -53,3 +53,13 @@ So the leaps are counted as entries are applied, and are part of the state until
 The simulator first demanded that no outage of a rack leaves a gap, and about one seed in 200 failed (267, 548 and 699, at 8eb6b4ec). In each of the six that we traced, the rack lost power again
 while a survivor that had fallen behind was repairing. An answer did not say that a member that repairs has kept its power, so the term leapt. It does now, and the simulator
 again allows no gap.
+
+## Finer points at release 0.2
+
+These complete [the rule](../docs/internals/protocol-history.md#gaps-in-the-revisions).
+
+1. Applying a leader's first entry adds to the state the leaps since the entry before. Checkpoints keep that number, and no client sees a state in which it is not zero.
+2. The next entry with effects leaves a *revision gap*. For each leap it skips two billion revisions, and four million for each second of W. The time adds up to a billion more.
+   If the clock's revision (R10) lies within that, the gap ends there. If it is up to a minute before the gap, the billions are left out.
+3. A read at a revision in a gap, or a watch from any but its first, is told that it is compacted. The history on both sides stays.
+4. The state keeps 64 gaps. With one more it gives up the history up to the oldest.

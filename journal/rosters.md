@@ -64,3 +64,24 @@ A recovery by logs no longer begins a new epoch, which saves W there.
 ## Decision
 
 Rosters from version 2, with the four changes. Version 1's rules are in `crates/consensus/src/records/version_1`.
+
+## Finer points at release 0.2
+
+These complete [R3 and R5](../docs/internals/protocol.md#r3-quorums-and-rosters).
+
+**The floor.** When a roster is dropped and the list then denies more, the floor rises to where the log ended when the next was added. A disk may forget a step for W, which can make a recovery wait, but not go wrong.
+
+**Elections by three.** Once a term has come to nothing, no trio is asked for with a voter that started less than W ago, since one that keeps restarting would waste every term.
+
+**Two voters down.** Just one is called away, because any four that lack a member of the trio include both.
+
+**Row 2.** The witnesses' highest log is tried first, by records alone. The best chain is then tried by records, marks and logs, unless anyone knows of a later commit, the voters are being changed, or W is 0.
+
+**Denials by logs** are for three that may have run alone. Two witnesses hold whatever four voters have held. The other three can have committed only what had aged on each of them (R13),
+and no disk drops that. So each answer has a third bound, `aged_at_most`. It is `acked_at_most`, unless the log shows blank space below `synced_to`: that write was dropped, so
+nothing from there on had aged.
+
+- One such log would do, but a single disk may be an old image (K5), or have misplaced its last write. So one of the three still waits for a second.
+- Two may have misplaced the same write. So unless all five answer, one of the two must deny by its `acked_at_most`, and must not have lost its latest copy of the metadata. For that to show such a write, a node
+  that names a trio counts an entry as aged only once a `synced_to` that names it has.
+- A log denies nothing if its node's records are void, or have a floor beyond the target. Nor does it with a single copy of the metadata, unless all five answer.

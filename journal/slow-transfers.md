@@ -59,3 +59,15 @@ it.
 A transfer that crawls or is overtaken widens its window to at most 16 I/O units and 2 MB, and every change in the table
 was kept. In the slowest seed that we then read, the time went on jobs that the simulator makes ten times as late. The
 slowest since are steady refills of a log that is never trimmed, in I/O units of 1 or 2 kB.
+
+## Finer points at release 0.2
+
+These complete [the rule for the brake](../docs/internals/protocol-history.md#a-member-that-trimming-overtakes).
+
+A node that takes on a second checkpoint, because the log was trimmed past the first before it had caught up, asks the leader to slow down.
+In each election timeout in which it is behind, it allows half of what it took in. In each in which it keeps up, it allows an eighth more, and after 60 of
+those it stops asking. The leader spaces its batches out accordingly. Three healthy nodes must go on whatever the others do, so an I/O unit always
+passes in each election timeout, no pause is longer than one, and a node that takes in fewer than two does not ask. (With a pin of under 16 units, those two
+figures shrink in proportion, down to a sixteenth.) Nor may a write fail for it: one that has waited for one and a half election timeouts goes
+ahead regardless, and so does a queue of over 256 KiB, counting 2 KiB more for each write. A server would keep a longer one waiting outside, and refuse it there.
+So the brake slows only a few clients who wait for their replies. Safety depends on none of this.

@@ -30,3 +30,17 @@ the retry delay, so randomness could not part the candidates.
 
 A node that hears a better rival's pre-vote holds back for an election timeout. Better means a higher log, then a loaded
 key-value state, then the earlier name. Each split doubles the spread of the retry delay.
+
+## Finer points at release 0.2
+
+These complete [R14](../docs/internals/protocol-members.md#a-leader-that-commits-nothing-is-replaced).
+
+A commit is *overdue* once a node has waited an election timeout for it.
+
+- Appends say how long their leader has waited. After three timeouts and 2 W, its followers ask for pre-votes and grant them, unless their
+  own disks are full. They go on following until one carries. So a leader that nobody could replace stays, and still serves reads.
+- A node keeps its trio while a commit is overdue, unless it is asked for another.
+- If a commit is overdue, beyond any W that it must age, and a majority have done their part, the other followers count as silent for W and 5 s.
+- After one vote has failed, the next asks for a trio if just three are willing. After a timeout and W, a voter whose roster
+  keeps four from being a quorum does not count as willing.
+- A node that starts after a campaign or a leadership of its own that committed nothing does not campaign for two timeouts.

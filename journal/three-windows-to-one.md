@@ -62,3 +62,14 @@ for fitness both show themselves in that way.
 
 Putting the place into a candidate's merit was rejected: 0.1 would rank rivals otherwise, and two could each wait a timeout for the other. Only the order of
 campaigning changes. `caulk fleet` never plans a majority in one rack, and follows its ranks by `move-leader`, so the two do not fight.
+
+## Finer points at release 0.2
+
+These complete [the rule for a kept term](../docs/internals/protocol-members.md#a-leader-that-loses-its-majority-keeps-its-term).
+
+- A leader keeps the term only while it stays serving, and only if it has committed something since it was elected or last went on.
+- From version 2, a damaged node that would acknowledge counts towards that majority. It still grants nothing.
+- A follower whose own pre-vote carries waits a heartbeat interval, if its last leader is campaigning too.
+- If just three answer, it asks for their trio. But it first waits a fifth of an election timeout for a fourth voter that it has lately heard, unless that one's disk is blank.
+- A node tells the leader when it begins to serve. It is sent no entries until it has answered, so what it holds counts at once.
+- It keeps its leader id too. Under a new one, a member would take the old id's commits for the end of the new one, and send its writes twice.

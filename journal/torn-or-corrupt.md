@@ -52,3 +52,30 @@ which nobody has a copy, and that is reported as a loss. With the leader's copy 
 
 Only new files now get the whole fill. [A recycled one](recycling-segments.md) keeps the same proof in the headers of its old
 entries, so the log is no longer written twice.
+
+## Finer points at release 0.2
+
+These complete [the format](../docs/internals/format.md#telling-a-torn-write-from-a-corrupt-one).
+
+In a recycled segment, an old header anywhere in the entry's last block counts, since it shows that the block never landed.
+
+Four things keep blank space a proof.
+
+- The segment in which the next entry would begin is created before the entry that leads there is written. So a log that
+  ends without blank space has lost something.
+- A segment that a repair creates is a new file, and has no fill where entries are still to be fetched, unless the node cannot have
+  acknowledged them.
+- A spare segment that turns out not to be needed is emptied. It has the same fill as the real one, so a misplaced block
+  of it would make an entry look unwritten. One from before a power loss is removed in the background, and at the latest before the next segment is made.
+- For the same reason, a cut that takes the log back to where a recycled file was before removes that file.
+
+Two details make the bound safe on disks that drop syncs.
+
+- Such a disk can lose one write and keep a later one, so blank space does not prove that nothing follows. Intact entries beyond
+  it are found and offered to peers, and a corrupt one (B) there raises the bound. It does not if W is 0, or
+  on a lone member, which would otherwise refuse after an honest power loss.
+- An entry without a header has no term. It is taken to be of the node's own term, or of the entry before it if that is
+  higher. In a gap that an interrupted recovery was filling, it is of that target's term. If only one copy of the metadata
+  is left, which may be an old one, it may be of any term.
+
+A file that has a second hard link, as in a backup, is never recycled or emptied.

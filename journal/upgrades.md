@@ -63,3 +63,13 @@ no return. In four runs on a busy machine no call failed, and the longest gap in
   second release on, the test should also run against the last one.
 - An old program believes one peer, or one intact block of metadata, that names a later version. So a block from an upgraded
   cluster that a disk misplaces can make it refuse needlessly. The new program cures that.
+
+## Finer points at release 0.2
+
+These complete [R15](../docs/internals/versions.md).
+
+A disk that drops syncs can forget both the file `version-<n>` and the metadata of that version. The node has then lost power, so it promises nothing until it has heard
+from its peers (R1). Even if they have all forgotten too, the newer entries pass their checksums and are not taken for damage.
+The entry that raised the version lies before them, so the old program stops before it could apply any.
+
+At version 1, void records count as every permit. A node that recovers with no leader asks for its trio's permits at once, so that they age during its repair. Votes do not age there, so a recovery that rests on logs or marks goes on to the next epoch. In a conversion, an away record becomes the roster that denies the same, and one that has just changed becomes both rosters.
