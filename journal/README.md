@@ -154,6 +154,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Keepers only take excuses for a lost write away](simulating-keepers.md)
 - [Judging what the clients of real processes saw](checking-real-clusters.md)
 - [A real etcd as the judge of compatibility](comparing-with-etcd.md)
+- [A shorter manual, and how it was checked](the-manual.md)
 - [A benchmark that checks every answer](checked-load.md)
 - [The rack drill: a fair share of a machine, and an outside judge](rack-drill.md)
 - [Judging whether the full rate lasts](the-full-rate-lasts.md)
@@ -180,7 +181,7 @@ These are diaries, not decisions.
 - [What reading found that the simulator had not](findings/what-reading-found.md), and [what it found in the membership code](findings/reading-the-membership-code.md)
 - [What a fresh reader found in the latest changes](findings/reading-the-latest-changes.md)
 - [Looking for a way round a permission](findings/ways-round-a-permission.md)
-- [What following the runbook found](findings/following-the-runbook.md)
+- [What following the runbook found](findings/following-the-runbook.md), and [the fine print that the manual leaves out](findings/fine-print.md)
 - [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict, and [a review of those since 0785927](findings/reviewing-the-changed-tests.md)
 - [Gaps in the hour's soak](findings/gaps-in-the-soak.md)
 - [Earlier results](findings/earlier-results.md)

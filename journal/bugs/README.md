@@ -2,7 +2,7 @@
 
 One file for each bug, whether it is fixed or open. A fixed bug's file says how it showed, its cause, the fix, what that cost,
 and its test. An open bug's has a lead in place of the fix, or what was tried, or why no fix can exist. Its test is [expected to
-fail](../../docs/internals/testing.md#open-bugs), and it is among [the README's known issues](../../README.md#known-issues).
+fail](../../docs/internals/testing.md#open-bugs), and it is among [the known issues](../../docs/operating/known-issues.md).
 
 A file's name begins with the bug's id, which is a letter and a number.
 

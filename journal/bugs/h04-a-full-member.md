@@ -16,7 +16,7 @@ pins, which lapsed only after `--pin-bytes`, whatever room there was.
   write closed it, and each opening began the wait again. So fetches now wait for that deletion, if they might not fit.
 - A pin keeps no more log than the disk has free.
 
-[The runbook](../../docs/operating/runbook.md#disk-space) states the space within which a member is repaired.
+[The runbook](../../docs/operating/deploying.md#disk-space) states the space within which a member is repaired.
 
 **Cost.** On a tight disk a repair begins about 3 s later. A member on a tight disk no longer keeps trimmed entries that would help
 if every newer checkpoint were lost. Where peers are short of room, a slow member begins again sooner.

@@ -13,6 +13,6 @@ warns, since after a power loss its clock may be unset.
 
 aws-lc has these algorithms too, but would replace the cryptography under every connection, and add a large build in C. It was not tried.
 
-**Cost.** Three crates and what they need. The usual keys still go through *ring*. [Three kinds](../../deploy/README.md#tls) stay refused, with advice.
+**Cost.** Three crates and what they need. The usual keys still go through *ring*. [Three kinds](../../docs/operating/deploying.md#tls) stay refused, with advice.
 
 **Test.** `crates/lab/tests/operator/old_certificates.rs`.

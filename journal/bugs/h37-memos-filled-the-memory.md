@@ -19,7 +19,7 @@ So the bound is 12 KiB for each path of a data directory, and 4 KiB for each `--
 **What was not done.** The memo of a data directory that has been deleted stays until a reboot, or until its `--run-dir` is emptied. To the
 node that is a wiped disk, whose memo may be the last evidence of a write ([L10](l10-a-running-machine-knew-of-the-write.md)), and the cluster
 waits for that node however long it takes. So no age or count makes it safe to remove, and that is left to
-[the operator](../../docs/operating/runbook.md#deploying).
+[the operator](../../docs/operating/deploying.md#the-run-directory).
 
 **Cost.** 4 KiB more for each memo, and a listing of the folder at each start.
 

@@ -11,6 +11,6 @@ log's end, and the metadata already named the new end.
 **Fix.** It is also done at once whenever the node cannot rebuild its state from its new chain.
 
 **Cost.** None. A disk that has no room for one more segment still cannot begin the jump. The space that
-[the runbook](../../docs/operating/runbook.md#disk-space) asks for includes that.
+[the runbook](../../docs/operating/deploying.md#disk-space) asks for includes that.
 
 **Test.** Script `catching_up/a_tight_disk_restarts_during_its_jump`.

@@ -1,8 +1,10 @@
-//! A bug's file in the journal, its line in the README and its expected failure come and go together.
+//! A bug's file in the journal, its line among the known issues and its expected failure come and go together.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
+
+const KNOWN_ISSUES: &str = "docs/operating/known-issues.md";
 
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
@@ -54,12 +56,18 @@ fn each_bug_has_one_file() {
 }
 
 #[test]
-fn the_readme_lists_the_open_bugs() {
+fn the_known_issues_list_the_open_bugs() {
+    let page = fs::read_to_string(root().join(KNOWN_ISSUES)).unwrap();
+    let linked = page.split("](../../journal/bugs/").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
+    let ids = linked.filter(|&name| name != "suspected.md").map(id);
+    assert_just_the_open_bugs_have(&format!("a line in {KNOWN_ISSUES}"), &ids.collect());
+}
+
+#[test]
+fn the_readme_leads_to_the_known_issues() {
     let readme = fs::read_to_string(root().join("README.md")).unwrap();
     let section = readme.split("\n## ").find(|section| section.starts_with("Known issues")).unwrap();
-    let linked = section.split("](journal/bugs/").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
-    let ids = linked.filter(|&name| name != "suspected.md").map(id);
-    assert_just_the_open_bugs_have("a line among the README's known issues", &ids.collect());
+    assert!(section.contains(&format!("]({KNOWN_ISSUES})")), "its section lacks a link to {KNOWN_ISSUES}");
 }
 
 #[test]

@@ -67,9 +67,6 @@ fn the_journals_index_lists_every_decision() {
 
 #[test]
 fn the_readme_is_short() {
-    // The known issues must be complete, however many words that takes.
-    let readme = fs::read_to_string(root().join("README.md")).unwrap();
-    let sections = readme.split_inclusive("\n## ").filter(|section| !section.starts_with("Known issues"));
-    let words: usize = sections.map(|section| section.split_whitespace().count()).sum();
+    let words = fs::read_to_string(root().join("README.md")).unwrap().split_whitespace().count();
     assert!(words < README_WORDS, "it has {words} words");
 }
