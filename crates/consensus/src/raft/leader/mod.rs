@@ -9,6 +9,7 @@ mod attendance;
 mod brake;
 mod chase;
 mod feed;
+mod flood;
 mod keeper_changes;
 mod keepers;
 mod kept_term;
@@ -30,6 +31,7 @@ use attendance::RackStalls;
 use brake::Brake;
 pub use brake::{Backlog, MOST_HELD_BYTES};
 use feed::Feed;
+use flood::Flood;
 use keeper_changes::Unnamed;
 use keepers::Shortage;
 pub use kept_term::KeptTerm;
@@ -77,6 +79,7 @@ pub struct Leader {
     is_idle: bool,
     /// It is not idle before this.
     busy_until: Time,
+    flood: Flood,
     /// When followers are told of the commit, unless an append does it first.
     announce_at: Time,
     brake: Brake,
@@ -137,6 +140,7 @@ impl Leader {
             releases: Releases::default(),
             is_idle: false,
             busy_until: now,
+            flood: Flood::default(),
             read_seq: 0,
             is_read_seq_sent: true,
             heartbeat_at: now,
@@ -245,6 +249,7 @@ impl Leader {
         assert!(is_step || stated.is_none_or(|stated| stated == cx.log.configuration()));
         let before = is_step.then(|| cx.voters().clone());
         self.brake.on_batch(batch.range.bytes(), cx);
+        self.flood.on_batch(batch.range.bytes(), cx.now, &cx.config);
         cx.append(batch);
         if let Some(before) = before {
             (self.configured_at, self.next_configuration, self.give_up_at) = (cx.log.end(), None, None);
@@ -309,6 +314,15 @@ impl Leader {
     fn stay_busy(&mut self, cx: &Context) {
         (self.is_idle, self.busy_until) = (false, cx.now + cx.config.election_timeout);
         self.wake_by(cx.now + cx.suspicion_time() / 3);
+    }
+
+    /// R14: for how long its followers should let it be silent.
+    fn silence(&self, cx: &Context) -> Duration {
+        match (self.is_idle, self.flood.lasts(cx.now)) {
+            (true, _) => cx.config.election_timeout,
+            (false, true) => cx.config.election_timeout.max(cx.suspicion_time()),
+            (false, false) => cx.suspicion_time(),
+        }
     }
 
     fn heartbeat(&mut self, cx: &mut Context) -> Result<(), MajorityLost> {

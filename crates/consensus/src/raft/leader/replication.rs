@@ -104,7 +104,7 @@ impl Leader {
     pub(super) fn send_append(&mut self, peer: Member, payload: AppendPayload, cx: &mut Context) {
         let Some(directory) = cx.voters().directory(peer) else { return };
         let (counts, commit, waited) = (self.counts(peer, cx), cx.log.commit(), self.waited(cx));
-        let wide = self.releases.up_to(self.trio());
+        let (wide, silence) = (self.releases.up_to(self.trio()), self.silence(cx));
         let follower = &mut self.followers[peer];
         let after = follower.sent();
         let last = if let AppendPayload::Entries(batch) = &payload { batch.range.last } else { after };
@@ -120,7 +120,7 @@ impl Leader {
             attendance: self.attendance,
             attendance_changes: self.attendance_changes,
             wide,
-            silence: if self.is_idle { cx.config.election_timeout } else { cx.suspicion_time() },
+            silence,
             waited,
             counts,
             read_seq: self.read_seq,

@@ -1,0 +1,27 @@
+//! R14: a leader whose clients flood its disk asks not to be suspected early.
+//!
+//! It is silent while it syncs a batch, or makes a segment that the log has outrun. Under a flood that takes longer than a busy
+//! leader is allowed. Its successor would get the same flood, so one client could cause election after election.
+
+use crate::{Config, Time};
+
+/// In election timeouts. The disk stays busy after the last large batch, with the next segments and a checkpoint.
+const LASTS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Flood {
+    until: Time,
+}
+
+impl Flood {
+    /// While a disk keeps up with ordinary writes, a batch is a small part of an I/O unit.
+    pub fn on_batch(&mut self, bytes: u64, now: Time, config: &Config) {
+        if bytes >= config.io_unit_bytes / 2 {
+            self.until = now + config.election_timeout * LASTS;
+        }
+    }
+
+    pub fn lasts(&self, now: Time) -> bool {
+        now < self.until
+    }
+}
