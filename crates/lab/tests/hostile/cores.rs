@@ -13,11 +13,11 @@ const EACH: usize = 8;
 pub fn keep_to_own() -> Result<()> {
     let (allowed, mut own) = (sched_getaffinity(None)?, CpuSet::new());
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
-    let (Ok(slot), shares @ 2..) = (env::var("NEXTEST_TEST_GROUP_SLOT"), cores.len() / EACH) else {
-        return Ok(());
-    };
+    // Outside a group, the slot is "none".
+    let slot = env::var("NEXTEST_TEST_GROUP_SLOT").ok().and_then(|slot| slot.parse::<usize>().ok());
+    let (Some(slot), shares @ 2..) = (slot, cores.len() / EACH) else { return Ok(()) };
     let each = cores.len() / shares;
-    cores[slot.parse::<usize>()? * each..][..each].iter().for_each(|&core| own.set(core));
+    cores[slot * each..][..each].iter().for_each(|&core| own.set(core));
     // The attacker gets as many threads as on the whole machine.
     LazyLock::force(&BACKGROUND);
     for thread in fs::read_dir("/proc/self/task")? {
