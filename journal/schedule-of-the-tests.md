@@ -18,7 +18,10 @@ fault, limit or load changed.
 ## Decision
 
 The builds, the lints, the simulator and the model run together. Then come the tests on real processes, 24 at a
-time on 32 cores. Then the hostile trials, each on eight cores of its own. Last, the audit and `bug-tests/` have half the cores each.
+time on 32 cores. Then the hostile trials: those that write little on eight cores each, and the rest in turn. Last, the audit and `bug-tests/` have half the cores each.
+
+All the hostile trials first ran four at a time, in 1:42. That was a mistake, since they share one disk: a trial of one bad client then had
+four clusters' floods in its syncs, and any sync of 150 ms is an election. It did find [H340](bugs/h340-a-flood-of-writes-deposed-each-leader.md), which we fixed under that very crowding.
 
 The made-up next version is built together with one test. Without that, cargo leaves out the features that only tests
 ask for, as of `memchr`, `once_cell` and `rustix`, and builds everything above those crates a second time.

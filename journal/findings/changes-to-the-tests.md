@@ -497,3 +497,4 @@ With keepers one does, which is the first row. A † marks a change that had not
 | A simulated keeper that does not know every voter is restarted before it must count | Usual seed 9005178 with keepers: it had never heard of the leader, and simulated links carry no cards | **Looser:** the simulator does not show that a card mends this |
 | With keepers, a blackout may end in a report if some voter was running on them, or if two tears among three voters look like damage | That climate cuts the power over three heartbeats, and had only clusters of five | Only for seeds with keepers. `caulk recover` must then keep every commit |
 | The last field of `BatchHeader` has a new name in version 1's shapes | It was renamed for the beat | As strict. Its type and its place are the same |
+| The hostile trials that write much take turns on the whole machine again, as in 0.1 | Four at once shared one disk. `large-puts` failed so, which was [H340](../bugs/h340-a-flood-of-writes-deposed-each-leader.md) | As strict as in 0.1, and kinder than four at once. No limit or load changed. It followed a failure, whose cause is fixed too |
