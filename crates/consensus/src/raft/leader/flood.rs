@@ -3,7 +3,8 @@
 //! It is silent while it syncs a batch, or makes a segment that the log has outrun. Under a flood that takes longer than a busy
 //! leader is allowed. Its successor would get the same flood, so one client could cause election after election.
 
-use crate::{Config, Time};
+use crate::Time;
+use crate::context::Context;
 
 /// In election timeouts. The disk stays busy after the last large batch, with the next segments and a checkpoint.
 const LASTS: u32 = 3;
@@ -14,10 +15,10 @@ pub(super) struct Flood {
 }
 
 impl Flood {
-    /// While a disk keeps up with ordinary writes, a batch is a small part of an I/O unit.
-    pub fn on_batch(&mut self, bytes: u64, now: Time, config: &Config) {
-        if bytes >= config.io_unit_bytes / 2 {
-            self.until = now + config.election_timeout * LASTS;
+    /// While a disk keeps up with ordinary writes, a batch is a small part of an I/O unit. A huge one has its own allowance.
+    pub fn on_batch(&mut self, bytes: u64, cx: &Context) {
+        if bytes >= cx.config.io_unit_bytes / 2 && cx.long_write.is_none() {
+            self.until = cx.now + cx.config.election_timeout * LASTS;
         }
     }
 

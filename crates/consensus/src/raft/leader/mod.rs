@@ -249,7 +249,7 @@ impl Leader {
         assert!(is_step || stated.is_none_or(|stated| stated == cx.log.configuration()));
         let before = is_step.then(|| cx.voters().clone());
         self.brake.on_batch(batch.range.bytes(), cx);
-        self.flood.on_batch(batch.range.bytes(), cx.now, &cx.config);
+        self.flood.on_batch(batch.range.bytes(), cx);
         cx.append(batch);
         if let Some(before) = before {
             (self.configured_at, self.next_configuration, self.give_up_at) = (cx.log.end(), None, None);
