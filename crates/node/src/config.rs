@@ -132,7 +132,7 @@ impl Config {
         self.replay_bytes.min(self.retain_bytes / 10 * 3)
     }
 
-    /// The disk that a member needs for so much log, and so many bytes of keys and values. The runbook gives the reasons.
+    /// The disk that a member needs for so much log, and so many bytes of keys and values. The manual gives the reasons.
     pub fn needed_disk_bytes(&self, retained_bytes: u64, data_bytes: u64) -> u64 {
         let parts = [retained_bytes, retained_bytes / 2, self.pin_bytes, data_bytes.saturating_mul(6)];
         parts.into_iter().fold(17 * self.segment_bytes, u64::saturating_add)

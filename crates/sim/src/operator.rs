@@ -51,7 +51,7 @@ impl World {
         self.start_keepers(self.setup.keepers)
     }
 
-    /// The README's word on a loss that is none: with every member present, every acknowledged write is kept.
+    /// The manual's word on a loss that is none: with every member present, every acknowledged write is kept.
     pub fn recover_from_false_loss(&mut self) -> Check {
         let owed = self.oracle.newest_commit();
         let mut ends = self.force_recovery(self.setup.everyone(), 0)?;

@@ -1,4 +1,4 @@
-//! `caulk-lab move-from-etcd`: the runbook's move from a busy etcd, timed and checked.
+//! `caulk-lab move-from-etcd`: the manual's move from a busy etcd, timed and checked.
 //!
 //! The writers are stopped from the moment they are told to stop until caulk acknowledges a write. That includes
 //! the end of the import, the restore of every member, their start and the first election.

@@ -14,7 +14,7 @@ use std::time::Duration;
 /// For the calls to a member that clients have left to end.
 const DRAIN: Duration = Duration::from_millis(500);
 
-/// The runbook's steps, while clients follow the members as they would behind a load balancer. They leave a member just
+/// The manual's steps, while clients follow the members as they would behind a load balancer. They leave a member just
 /// before it is stopped, and come back when its `/readyz` passes. So any call that fails was to a member that stayed up.
 pub fn upgrade_go_back_and_finalize(step: Step) -> Result<()> {
     let story = |drill: &mut Drill| {

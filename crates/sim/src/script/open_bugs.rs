@@ -38,7 +38,7 @@ fn fails_for_its_own_reason(path: &Path) {
         (Some(failure), None) => panic!("it needs a line `{MARK}WORDS`, and fails with:\n{failure}"),
         (None, _) => panic!(
             "it passes. If its bug is fixed, move it into crates/sim/scripts, say so in journal/bugs, and take the \
-             bug out of the README's known issues"
+             bug out of docs/operating/known-issues.md"
         ),
     }
 }
