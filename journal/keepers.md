@@ -41,11 +41,26 @@ If a majority and its keepers all lose power, they may all have dropped a commit
 | If a roster has two voters away. This was the first design | That is on disk for good only 5 s after they fell silent, and never with three voters |
 | If a disk shows a flag, saved 150 ms after they fell silent | Still silent for W. That is just when a power cut follows its switch (`ReportsOnlyShown`) |
 | Always | Every blackout would need a person |
-| **Always, unless so many voters lost power that it is a blackout anyway. Then by the flag** | A healthy cluster that loses three voters and both keepers needs a person, although a full blackout does not |
+| Always, unless so many voters lost power that it is a blackout anyway. Then by the flag | Silent if a survivor is rebooted, however late: [L170](bugs/l170-a-survivors-reboot-hid-a-loss-on-keepers.md) |
+| **Always, unless every voter lost power together, while at work** | A healthy cluster that loses three voters and both keepers needs a person, and so may a staggered blackout. A simultaneous one does not |
 
-The last looks odd, and follows from refusing to guess: a blackout could always take a write, and this outage could not. What is left is a blackout within W of the voters' failure. No disk need show that.
-Nor does any if a voter that outlived the outage is rebooted before the others return. That one could be closed, if a voter saved that it had long been without a majority. But then every blackout in which some machines
-last a few seconds longer would need a person, so it was not built.
+The last looks odd, and follows from refusing to guess: a blackout could always take a write, and this outage could not. We first stopped one row short of it, to spare staggered blackouts a person.
+That was wrong: it bought availability with a silent loss.
+
+Each sign of a survivor closes a case by itself, and the model loses a write without any one of them.
+
+| Sign | The survivor that only it shows |
+|---|---|
+| It is still proven | It never lost power, but its process was down |
+| The mark of a clean stop | It was stopped at once |
+| The flag, saved after an election timeout with no leader | It lost power later |
+| No metadata | It lost that flag to damage |
+
+- **The flag does not depend on hearing the keepers.** One that is heard may be in a new run. And if it is not, it vouches, and the flag does no harm.
+- **It is the flag that there was,** so no format changed.
+- **Marks alone would have brought back [H202](bugs/h202-a-clean-stop-on-keepers.md).** C is dead, and A and B stop. The same disks are left if B and C then start, commit with the keepers, and drop all of that.
+  We could have reported both, or kept every voter that has just restarted from acting with keepers. That would stall a quick rolling restart. So only one that stopped *on keepers* is kept from it.
+  Its stop had taken the majority away already.
 
 ## Other departures from the first design
 

@@ -12,10 +12,7 @@ Before `caulk finalize`, the leader's own copy of just one later write shows not
 can forget it, which adds `--fsync-window` to every write. `--survive-power-loss-of all` does that, and is too slow to be the
 default. A client's receipt from `caulk log append` does reveal the loss. The write's revision [is not used again](w81-revisions-are-used-again.md), but for [K13](k13-a-deposed-leader-has-the-same-revisions.md).
 
-**Keepers widen it.** A majority that has just lost the others commits with its keepers, and within W they all lose power and drop that. Without keepers the write would not have been acknowledged.
-It is reported, unless one more voter is rebooted before they return, however much later. That voter could save that it has long heard no majority. But then every blackout that takes
-some seconds to reach all machines would need a person.
+**With keepers,** those nodes may be a bare majority and its keepers. That is reported, unless [every voter lost power together](l170-a-survivors-reboot-hid-a-loss-on-keepers.md).
 
-**Tests,** expected to fail:
-[`k01_a_survivor_reboots_before_a_loss_on_keepers_is_reported`](../../crates/sim/open-bugs/k01_a_survivor_reboots_before_a_loss_on_keepers_is_reported) and
+**Test,** expected to fail:
 [`k01_four_disks_drop_a_write`](../../crates/sim/open-bugs/k01_four_disks_drop_a_write).

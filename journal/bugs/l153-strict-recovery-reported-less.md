@@ -7,7 +7,7 @@ By default the cluster reported a possible loss. With `--strict-recovery` it res
 
 **Cause.** After a blackout, such a loss is reported only if a disk shows that keepers were in use. Strict recovery believes no disk, so to it the outage of any majority is a blackout.
 
-**Fix.** For this report, a blackout is what it would be without that flag. The model has no strict recovery, so it could not show this.
-Voters that come back with `--fsync-window 0` still report such a loss only on evidence.
+**Fix.** At first, a blackout was judged for this report as without that flag. Since [L170](l170-a-survivors-reboot-hid-a-loss-on-keepers.md), any voter that has kept its power is
+reason enough, under every setting.
 
-**Test.** The script `keepers/strict_recovery_reports_no_less`, and the planted bug `strict-hides-what-was-kept`.
+**Test.** The script `keepers/strict_recovery_reports_no_less`, and the planted bug `strict-hides-what-was-kept`. Model `StrictHidesKept`.

@@ -498,3 +498,11 @@ With keepers one does, which is the first row. A † marks a change that had not
 | With keepers, a blackout may end in a report if some voter was running on them, or if two tears among three voters look like damage | That climate cuts the power over three heartbeats, and had only clusters of five | Only for seeds with keepers. `caulk recover` must then keep every commit |
 | The last field of `BatchHeader` has a new name in version 1's shapes | It was renamed for the beat | As strict. Its type and its place are the same |
 | The hostile trials that write much take turns on the whole machine again, as in 0.1 | Four at once shared one disk. `large-puts` failed so, which was [H340](../bugs/h340-a-flood-of-writes-deposed-each-leader.md) | As strict as in 0.1, and kinder than four at once. No limit or load changed. It followed a failure, whose cause is fixed too |
+
+## With the fix of L170
+
+| Change | Why | Verdict |
+|---|---|---|
+| The oracle and the model excuse a lost write that rested on keepers only if no voter outlived the outage. Its expected failure is now five ordinary scripts | [L170](../bugs/l170-a-survivors-reboot-hid-a-loss-on-keepers.md) | Stricter |
+| `trusting_disks_from_now_on_forgets_no_keeper` runs `recover`, as its twin for other settings does | It demanded that three go on whose records, being void, could not show that any keeper had survived. `trusting_disks_from_now_on_reports_no_less` loses a write that way | **Looser** by that report. The wait for the keepers and the write's return are still demanded |
+| The model's variants of `ReportingKeepers` have new seeds | Their schedules now reboot survivors | As strict |

@@ -30,7 +30,7 @@ while the script read them. With its reads reordered, a third run flagged none o
 | | | On 7e03bff3 |
 |---|---|---|
 | S1 | Under `--strict-recovery`, a majority acknowledges a write with the keepers just after the other voters fail. Those machines lose power and drop it. The cluster goes on with a gap in its revisions, and no report. The default reports it | Still so. Fixed since: [L153](../bugs/l153-strict-recovery-reported-less.md) |
-| S2 | The same by default, if one of the other voters is rebooted, even cleanly, before that majority returns | Still so, as a part of [this limit](../bugs/k01-every-disk-drops-a-write.md) |
+| S2 | The same by default, if one of the other voters is rebooted, even cleanly, before that majority returns | Still so. Fixed since: [L170](../bugs/l170-a-survivors-reboot-hid-a-loss-on-keepers.md) |
 | K1 | The manual said that a report takes a restart of each keeper. One that had stopped counting need not have restarted | Not checked again |
 | K2 | Three voters that had stopped cleanly waited for absent keepers | Fixed: they resume within 13 s |
 | K3 | After a blackout, voters that are all back wait for dead keepers. That is a stated limit. The advice was that only a keeper's old directory helps, but an empty one ended the wait | Not checked again |

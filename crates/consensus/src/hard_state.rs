@@ -246,7 +246,7 @@ impl HardStateWriter {
     }
 
     pub fn leave_mark(&mut self) {
-        self.records.mark.leave();
+        self.records.leave_mark();
         self.is_unsaved = true;
     }
 

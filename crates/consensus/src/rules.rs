@@ -61,11 +61,6 @@ impl Rules {
         Rules { forgets, survives: earlier.survives.milder(self.survives), ..self }
     }
 
-    /// The same, but for strict recovery.
-    pub fn without_strictness(self) -> Rules {
-        Rules { forgets: if self.has_window { Forgets::AtMostTheWindow } else { self.forgets }, ..self }
-    }
-
     /// Whether the disks are declared to forget nothing silently.
     pub fn trusts_disks(self) -> bool {
         self.forgets == Forgets::Nothing

@@ -2,7 +2,7 @@
 
 use super::Context;
 use crate::records::{Attendance, Conditions, ListWriter, Promise, RecordsWriter, Roster, Standpoint};
-use crate::{Event, Members, Version};
+use crate::{Event, Members, Runs, Version};
 
 impl Context {
     /// What this node tells those whom it asks for a promise.
@@ -57,7 +57,12 @@ impl Context {
         let conditions = Conditions { may_show_mark, version, ..Conditions::default() };
         match &records.list {
             ListWriter::Rosters(rosters) => Conditions {
-                roster: rosters.in_force(self.now),
+                roster: match rosters.in_force(self.now) {
+                    roster if records.may_show_a_stop_on_keepers() => {
+                        Roster { keepers: Runs::default(), ..roster }
+                    }
+                    roster => roster,
+                },
                 is_changing_keepers: rosters.is_changing_keepers(),
                 is_vote_aged: rosters.is_aged(self.term(), self.now),
                 is_newly_started: self.now

@@ -57,6 +57,8 @@ pub struct Consensus {
     remind_at: Time,
     /// R10: when it last had a leader or asked for votes, or else started.
     at_work_at: Time,
+    /// R16: since when it has been proven, and has had no leader.
+    leaderless_since: Option<Time>,
 }
 
 /// The clock and the outputs.
@@ -78,6 +80,7 @@ impl Consensus {
             Some(role) => role.advance(&mut self.follower, &mut self.cx),
             None => self.follower.expire(now),
         }
+        self.watch_for_a_leader();
         self.advance_retention();
         self.advance_members();
         self.cx.lag.sleeps_until(self.deadline().max(now));
@@ -173,6 +176,17 @@ impl Consensus {
             || self.follower.has_live_leader(&self.cx) || self.takes_writes() && !self.is_full();
         let is_blocked = commit == end && !could_write();
         self.cx.wait.observe(commit, Index(end.0.saturating_add(is_blocked.into())), self.cx.now);
+    }
+
+    /// R16: a majority may have gone on with keepers, and lost power. If this voter is rebooted later, that must not pass for one blackout.
+    fn watch_for_a_leader(&mut self) {
+        let (is_leaderless, cx) = (self.is_proven() && self.leader().is_none(), &mut self.cx);
+        self.leaderless_since = self.leaderless_since.or(Some(cx.now)).filter(|_| is_leaderless);
+        let is_overdue =
+            self.leaderless_since.is_some_and(|since| since + cx.config.election_timeout <= cx.now);
+        if is_overdue && cx.rules.uses_keepers() && cx.voters().has_keepers() {
+            cx.hard.edit_records(|records| records.set_on_keepers(true));
+        }
     }
 
     /// The size of the checkpoint that the log would be rebuilt from, for a peer that is choosing between it and the log.
@@ -390,7 +404,8 @@ impl Consensus {
 
     /// Whether this node is serving, and the leader counts it in quorums.
     pub fn counts(&self) -> bool {
-        self.takes_writes() || self.is_serving() && self.cx.is_voter() && self.follower.is_counted()
+        let is_counted = self.follower.is_counted() && !self.cx.hard.records().may_show_a_stop_on_keepers();
+        self.takes_writes() || self.is_serving() && self.cx.is_voter() && is_counted
     }
 
     /// About how much repair has yet to fetch.

@@ -102,6 +102,7 @@ impl Consensus {
             has_unread_metadata: found.has_unread_metadata,
             remind_at: now,
             at_work_at: now,
+            leaderless_since: None,
             cx,
         };
         node.cx.out.tell(Event::Booted { proven: start.proven.is_some(), why: start.row.reason() });

@@ -69,17 +69,28 @@ impl<'a> KeptMajorities<'a> {
         self.majorities.first().copied()
     }
 
-    /// One of which a disk shows that it did run on keepers, and has not stopped cleanly since.
+    /// One to report even after a blackout, because not every voter lost power while it was at work with no need of keepers.
     pub fn shown(&self) -> Option<Members> {
-        let showing =
-            self.those(|answer| answer.records.is_on_keepers() && !answer.has_stopped_within(self.end));
-        self.majorities.iter().copied().find(|majority| majority.iter().any(|voter| showing.contains(voter)))
+        let voters = self.configuration.voters().union(self.configuration.other_voters());
+        let any_voter =
+            |test: &dyn Fn(&Answer) -> bool| self.those(test).iter().any(|it| voters.contains(it));
+        if any_voter(&|it| it.is_proven() && !self.has_leapt(it)) {
+            return self.any();
+        }
+        let has_sign =
+            |it: &Answer| it.records.is_on_keepers() || it.records.has_stopped() || it.has_lost_metadata();
+        let is_shown = any_voter(&|it| !it.is_proven() && has_sign(it));
+        let stopped = self.those(|it| it.records.is_on_keepers() && it.has_stopped_within(self.end));
+        self.majorities.iter().copied().find(|&majority| is_shown && majority.except(stopped) == majority)
     }
 
     /// Whether they are merely the last to recover from a blackout: another voter has leapt, and nothing has been written since.
     pub fn are_left_from_a_blackout(&self) -> bool {
-        let have_leapt = self.those(|answer| answer.term.has_leapt_since(self.end.leader_id.term));
-        self.any().is_some() && !have_leapt.is_empty()
+        self.any().is_some() && !self.those(|it| self.has_leapt(it)).is_empty()
+    }
+
+    fn has_leapt(&self, answer: &Answer) -> bool {
+        answer.term.has_leapt_since(self.end.leader_id.term)
     }
 
     /// Row 3: the silent keepers, until each majority has been heard on four disks. No outage of three machines takes all those.

@@ -102,15 +102,12 @@ impl Table<'_> {
             return Ok(Verdict::Waiting(keepers));
         }
         self.row_4_later_voters()?;
-        // To strict recovery, any majority's outage is a blackout. That must not make it report less of what rested on keepers.
-        let is_plain_blackout =
-            is_blackout(rules.without_strictness(), configuration, self.best.end(), answers);
         let is_blackout = is_blackout(rules, configuration, self.best.end(), answers);
         if denying.is_none() {
             self.row_4_written(is_blackout)?;
             self.row_4_may_be_acked()?;
             self.row_4_lone_voter()?;
-            self.row_4_kept(&kept, is_blackout && is_plain_blackout)?;
+            self.row_4_kept(&kept, is_blackout)?;
         }
         let chain = from_a_base(self.trim, &self.best, answers)?;
         let wait = (self.unheard_by_a_lone_voter().map(Verdict::Waiting))
@@ -164,7 +161,7 @@ impl Table<'_> {
     }
 
     /// R16: a commit that rested on keepers must not vanish in silence, where one that had to age would have survived. That leaves
-    /// only an outage that would be a blackout without keepers too, if no disk shows that they were in use.
+    /// only a blackout that took every voter at once, if no disk shows that keepers were in use.
     fn row_4_kept(&self, kept: &KeptMajorities, is_blackout: bool) -> Result<(), Loss> {
         let majority = if is_blackout { kept.shown() } else { kept.any() };
         majority.map_or(Ok(()), |voters| self.lost_if(true, LossCause::Kept(voters)))

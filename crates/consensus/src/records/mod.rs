@@ -125,7 +125,8 @@ impl Records {
         self.is_void
     }
 
-    /// R16: when it last acknowledged, commits would have had to age but for the keepers. Or it has since reported that they may have.
+    /// R16: when it last acknowledged, commits would have had to age but for the keepers. Or it has since had no leader for a while, or has
+    /// reported a loss, so that others may have committed with them.
     pub fn is_on_keepers(&self) -> bool {
         self.is_on_keepers
     }
@@ -201,17 +202,19 @@ pub(crate) enum ListWriter {
 pub(crate) struct RecordsWriter {
     pub list: ListWriter,
     pub mark: MarkWriter,
+    /// See [`Self::may_show_a_stop_on_keepers`].
+    stopped_on_keepers: bool,
 }
 
 impl RecordsWriter {
     /// What a boot finds may be only in the disk's cache, so it ages afresh.
     pub fn new(saved: Records) -> RecordsWriter {
-        let mark = MarkWriter::new(saved.mark);
+        let (mark, stopped_on_keepers) = (MarkWriter::new(saved.mark), saved.is_on_keepers);
         let list = match saved.permits {
             Some(permits) => ListWriter::Permits(PermitWriter::new(permits, saved.is_void, saved.floor)),
             None => ListWriter::Rosters(RosterWriter::new(saved)),
         };
-        RecordsWriter { list, mark }
+        RecordsWriter { list, mark, stopped_on_keepers }
     }
 
     pub fn to_saved(&self) -> Records {
@@ -262,9 +265,23 @@ impl RecordsWriter {
         }
     }
 
-    /// See [`Records::is_on_keepers`].
+    pub fn leave_mark(&mut self) {
+        self.mark.leave();
+        self.stopped_on_keepers = self.to_saved().is_on_keepers;
+    }
+
+    /// R16: whether a power loss could leave this disk with a mark that was made on keepers. One such mark speaks for any majority that
+    /// the node is in, so meanwhile it acts with no keeper.
+    pub fn may_show_a_stop_on_keepers(&self) -> bool {
+        self.stopped_on_keepers && self.mark.may_show()
+    }
+
+    /// See [`Records::is_on_keepers`]. What was saved with a mark stays, so that the next boot knows which kind could come back.
     #[must_use]
     pub fn set_on_keepers(&mut self, is_on: bool) -> bool {
+        if self.mark.has_stopped() || self.may_show_a_stop_on_keepers() {
+            return false;
+        }
         match &mut self.list {
             ListWriter::Rosters(rosters) => std::mem::replace(&mut rosters.is_on_keepers, is_on) != is_on,
             ListWriter::Permits(_) => false,

@@ -17,12 +17,13 @@ impl Node {
             let others = voters & !proven;
             let with_keepers =
                 |q: NodeSet| q.count_ones() >= majority(voters) && !self.is_kept_denied(q, best, env);
-            others.count_ones() >= majority(voters) && !env.is_exposed(others, voters)
+            others.count_ones() >= majority(voters)
+                && (!env.is_exposed(others, voters) || env.switch.is_strict())
                 || minds_keepers && !env.on(Switch::KeptNoLeap) && subsets(others).any(with_keepers)
         };
         let is_denied = || {
             if env.switch.has_rosters() {
-                self.is_denied_by(minds_keepers, best, env)
+                self.is_denied_by(minds_keepers || env.switch.is_strict(), best, env)
             } else {
                 self.is_denied(best, env)
             }

@@ -141,6 +141,30 @@ impl Node {
                 && !self.majorities_without_a_witness(best, env).all(is_heard)
     }
 
+    /// Whether some voter cannot say that it lost power while it was at work, in a cluster that needed no keepers.
+    fn is_kept_shown(&self, q: NodeSet, best: EntryId, env: &Environment) -> bool {
+        let (config, end) = (env.tree.config(best), env.tree.term_index(best));
+        let any =
+            |test: &dyn Fn(&Answer) -> bool| (config.voters | config.other) & self.who(best, env, test) != 0;
+        let heeds_survivors = !matches!(
+            env.switch,
+            Switch::SurvivorIgnored | Switch::StrictHidesKept | Switch::ReportsOnlyShown
+        );
+        let has_sign = |a: &Answer| {
+            a.on_keepers
+                || a.has_stopped && !env.on(Switch::StopsShowNothing)
+                || a.lost_term && !env.on(Switch::LostRecordsShowNothing)
+        };
+        let stopped_on_keepers =
+            self.who(best, env, |a| a.on_keepers && a.has_stopped && a.acked_at_most <= end);
+        heeds_survivors && any(&|a| a.proven && leaps(end.0, a.term) == 0)
+            || any(&|a| !a.proven && has_sign(a)) && q & stopped_on_keepers == 0
+    }
+
+    pub fn reports_kept(&self, env: &Environment) -> bool {
+        env.switch.reports_kept() && self.lost && self.is_loss_shown(self.best_chain(env), env)
+    }
+
     /// Whether a keeper, or in three alternatives a roster, shows that `best` may lack a commit.
     pub(super) fn is_loss_shown(&self, best: EntryId, env: &Environment) -> bool {
         let is_beyond = |t: &(Run, Tail)| env.tree.term_index(t.1.end) > env.tree.term_index(best);
@@ -149,8 +173,7 @@ impl Node {
                 && q & self.who(best, env, |a| a.rosters.name(q)) != 0
         };
         let was_kept = |q: NodeSet| {
-            let is_shown = q & self.who(best, env, |a| a.on_keepers && !a.has_stopped) != 0
-                && !env.on(Switch::BlackoutHidesKeepers);
+            let is_shown = self.is_kept_shown(q, best, env) && !env.on(Switch::BlackoutHidesKeepers);
             env.switch.reports_kept()
                 && (is_shown || !self.is_blackout(best, env) && !env.on(Switch::ReportsOnlyShown))
                 && !self.is_kept_denied(q, best, env)

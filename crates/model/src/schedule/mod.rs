@@ -177,7 +177,8 @@ fn hostile(w: &mut World) -> Check {
             }
         }
         if w.env.keepers != 0 && w.rng.percent(12) {
-            if w.rng.percent(85) { kept_majority(w)? } else { kept_blackout(w)? }
+            let share = if w.env.switch.reports_kept() { 50 } else { 85 };
+            if w.rng.percent(share) { kept_majority(w)? } else { kept_blackout(w)? }
         }
         if w.faults.swaps && w.rng.percent(15) {
             remount(w)?;

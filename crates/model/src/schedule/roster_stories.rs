@@ -141,18 +141,71 @@ pub(super) fn late_returner(w: &mut World) -> Check {
     members(few).try_for_each(|n| w.power_loss(n, false))
 }
 
-/// A bare majority commits with the keepers. All of those machines lose power, and the other voters do not.
+/// A bare majority commits with the keepers. All of those machines lose power, and the other voters do so later, if at all.
 pub(super) fn kept_blackout(w: &mut World) -> Check {
-    let (voters, all) = (w.config().voters, w.env.keepers);
+    let (voters, all, reports) = (w.config().voters, w.env.keepers, w.env.switch.reports_kept());
     let few = w.rng.subset(voters, majority(voters) as usize);
     (w.keepers_up, w.keepers_near) = (all, all);
     calm(w, voters, 2 * W + 2)?;
+    match if reports { w.rng.below(5) } else { 4 } {
+        0 => restart_after_a_stop_on_keepers(w, few, voters & !few)?,
+        1 => leap(w, voters)?,
+        _ => {}
+    }
     w.frozen = true;
     calm(w, few, 4)?;
+    w.drops_everything = reports && w.rng.percent(70);
     members(few).try_for_each(|n| w.power_loss(n, false))?;
     keepers(all).try_for_each(|k| w.stop_keeper(k, true))?;
+    w.drops_everything = false;
     (w.frozen, w.keepers_up) = (false, all);
+    if reports && w.rng.percent(75) {
+        reboot_survivors(w, few, voters & !few)?;
+    }
     calm(w, voters, 2 * W + 2)
+}
+
+/// One of the `few` runs on the keepers with the `others`, and is stopped and started.
+fn restart_after_a_stop_on_keepers(w: &mut World, few: NodeSet, others: NodeSet) -> Check {
+    let restarted = w.rng.subset(few, 1);
+    calm(w, others | restarted, 2 * W + 2)?;
+    w.stop(restarted, false)
+}
+
+/// The voters recover from a blackout. Their new epoch ages before they have committed anything.
+fn leap(w: &mut World, voters: NodeSet) -> Check {
+    members(voters).try_for_each(|n| w.power_loss(n, false))?;
+    w.frozen = true;
+    calm(w, voters, 4)?;
+    w.frozen = false;
+    w.tick(W);
+    Ok(())
+}
+
+/// Some of the `others` lose power or are stopped: at once, after a while, or when the `few` have come back and reported the loss.
+fn reboot_survivors(w: &mut World, few: NodeSet, others: NodeSet) -> Check {
+    let outlived = match w.rng.below(3) {
+        0 => 0,
+        1 => {
+            members(others).try_for_each(|n| w.step(n, |node, env| node.outlive_leader(env)))?;
+            others & w.up & set_of(|n| w.nodes[n].proven)
+        }
+        _ => {
+            calm(w, few | others, 4)?;
+            few & set_of(|n| w.nodes[n].reports_kept(&w.env))
+        }
+    };
+    w.tick(if outlived == 0 { 0 } else { W });
+    w.outlived = outlived;
+    let size = w.rng.pick(&[1, 2, 2]);
+    let rebooted = w.rng.subset(others, size);
+    if w.rng.percent(40) {
+        w.stop(rebooted, true)?;
+    } else {
+        members(rebooted).try_for_each(|n| w.power_loss(n, true))?;
+    }
+    w.outlived = 0;
+    Ok(())
 }
 
 /// Three may be working alone when one node hears that the cluster is at the new version. Some then lose power.

@@ -20,6 +20,8 @@ impl World {
         let may_image = self.setup.hazards.lies && !self.setup.survives_all() && self.setup.size() > 2;
         if may_image && self.rng.percent(10) {
             self.put_back_every_image()
+        } else if may_image && self.rng.percent(20) {
+            self.reboot_the_survivors()
         } else {
             self.run_on_keepers_and_fail()
         }
@@ -144,6 +146,28 @@ impl World {
         self.cut_keepers_off(late, self.setup.everyone());
         self.start_all(returning.union(keepers))?;
         self.write_until(self.setup.everyone(), Milestone::Committed)
+    }
+
+    /// A bare majority commits with the keepers, and they all drop that. The other voters are rebooted before they return.
+    fn reboot_the_survivors(&mut self) -> Check {
+        let (everyone, window) = (self.setup.everyone(), self.setup.config.fsync_window);
+        let few = self.rng.subset(everyone, self.setup.majority());
+        note!(self, Story, "== {few:?} and the keepers drop a commit, and the others are rebooted");
+        self.tally.add("reboots of those who had outlived a majority and its keepers", 1);
+        self.network.isolate(few, everyone);
+        (0..2).try_for_each(|_| self.write_until(few, Milestone::Committed))?;
+        few.union(self.setup.keepers).iter().try_for_each(|it| self.kill(it, forgetting(window)))?;
+        for survivor in self.victims(80, everyone.except(few)).iter() {
+            let pause = self.rng.up_to((self.patience() + window) * 2);
+            self.run_quietly_for(pause)?;
+            if self.rng.bool() {
+                self.stop(survivor)?;
+                self.run_quietly_for(window * 5 / 4)?;
+            }
+            self.kill(survivor, forgetting(window))?;
+        }
+        self.network.heal();
+        Ok(())
     }
 
     /// Every voter's disk goes back, block by block, to before a commit that the keepers have heard of.

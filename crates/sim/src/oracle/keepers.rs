@@ -63,7 +63,7 @@ impl Oracle {
         for (&keeper, known) in &mut self.keepers {
             known.at_hand_since = known.at_hand_since.or(Some(now)).filter(|_| at_hand.contains(keeper));
         }
-        self.kept.handle_unproven(self.in_doubt(), now);
+        self.in_doubt().iter().for_each(|voter| self.survival[voter].handle_unproven(now));
     }
 
     pub(super) fn note_rosters(&mut self, voter: NodeId, status: &Status) {

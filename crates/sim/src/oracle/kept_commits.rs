@@ -1,7 +1,6 @@
 //! The commits that rest on keepers, and what the cluster owes if the voters lose one.
 //!
-//! The rest of the oracle judges by the voters' disks alone. Keepers take some excuses for a lost write away. What is left of K1 also covers
-//! writes that would not have been acknowledged without them. They add two reasons to refuse.
+//! The rest of the oracle judges by the voters' disks alone. Keepers take some excuses for a lost write away, and add two reasons to refuse.
 
 use super::duties::must_age;
 use super::{Oracle, Written};
@@ -18,8 +17,6 @@ pub struct KeptCommits {
     resting: VecDeque<Resting>,
     /// When the first was committed, of all since the voters last had one on enough disks.
     since: Option<Duration>,
-    /// When each voter was last seen to need a recovery.
-    unproven_at: PerNode<Option<Duration>>,
     /// When the voters' disks lost the last trace of a commit, and where each keeper's end then was.
     traceless: (Duration, PerNode<EntryId>),
 }
@@ -36,10 +33,6 @@ struct Resting {
 impl KeptCommits {
     pub fn forgive(&mut self, keeper: NodeId) {
         self.resting.iter_mut().for_each(|resting| resting.keepers = resting.keepers.without(keeper));
-    }
-
-    pub fn handle_unproven(&mut self, voters: NodeSet, now: Duration) {
-        voters.iter().for_each(|voter| self.unproven_at[voter] = Some(now));
     }
 }
 
@@ -119,7 +112,7 @@ impl Oracle {
         let window = self.setup.config.fsync_window * 5 / 4;
         let mut young =
             self.kept.resting.iter().filter(|it| it.entry.index >= index && *lost_at <= it.at + window);
-        match young.find(|resting| !self.looks_like_any_blackout(resting)) {
+        match young.find(|resting| !self.went_dark_together(resting)) {
             Some(Resting { entry, after, .. }) => Stop::Violation(format!(
                 "{entry:?} is lost in silence, and only keepers let it be committed, as they had for {after:?}"
             )),
@@ -127,13 +120,12 @@ impl Oracle {
         }
     }
 
-    /// K1: so many voters lost power that they could have dropped a commit of their own. And that came so soon after they began to
-    /// need keepers that no disk need show it.
-    fn looks_like_any_blackout(&self, resting: &Resting) -> bool {
+    /// K1: every voter lost power, so soon after they began to need keepers that no disk can show anything.
+    fn went_dark_together(&self, resting: &Resting) -> bool {
         let config = &self.setup.config;
-        let proven = self.setup.everyone().filter(|voter| self.kept.unproven_at[voter] < Some(resting.at));
+        let has_outlived = |voter| self.survival[voter].has_outlived(resting.at);
         resting.after <= config.fsync_window * 5 / 4 + config.heartbeat_interval * 3
-            && self.voter_sets.iter().any(|&voters| self.is_blackout(voters, proven))
+            && self.voter_sets.iter().any(|voters| !voters.iter().any(has_outlived))
     }
 
     /// What keepers add to the reasons to refuse, when no commit is gone.

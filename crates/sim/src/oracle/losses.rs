@@ -103,6 +103,7 @@ impl Oracle {
         member: NodeId,
         Effect { cause, reopened_end, lost, disguised, .. }: Effect,
     ) {
+        self.survival[member].handle_fault(&cause);
         disguised.iter().for_each(|entry| entry.fate.set(Fate { destroyed: true, ..entry.fate.get() }));
         // Zeros, also where the fill is taken back, or a misplaced block can happen to complete an entry that was torn.
         if let Cause::DiskDamage(DiskDamage::At(Harm::Zero | Harm::Misplace(_), _))

@@ -13,6 +13,7 @@
 //! - `former_voters`: which sets of voters cannot know that they have been replaced.
 //! - `duties`: that permits are kept, that commits age when they must, and that a failed sync leaves its node unproven.
 //! - `keepers`, `kept_commits`: what each keeper has held and heard, and what rests on that.
+//! - `survivors`: which voters have outlived an outage of the others.
 //! - `forced_recovery`: what `caulk recover` should keep.
 //! - `raw_disk`, `format`: how it reads a disk, and the little that it must know about the bytes.
 //! - `state`: what a node that starts from its index should arrive at.
@@ -33,6 +34,7 @@ mod ledger;
 mod losses;
 mod raw_disk;
 mod state;
+mod survivors;
 
 use super::host::{Activity, Host};
 use super::outcome::{Check, Excuse, Stop, Tally, require};
@@ -54,6 +56,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
+use survivors::Survival;
 
 pub struct Oracle {
     setup: Setup,
@@ -67,6 +70,7 @@ pub struct Oracle {
     nodes: PerNode<NodeHistory>,
     keepers: BTreeMap<NodeId, KeeperHistory>,
     kept: KeptCommits,
+    survival: PerNode<Survival>,
     /// The world's time, if it has keepers.
     now: Duration,
     /// If the cluster goes on without this commit, or a later one, that is excused: the disks show no trace of it.
@@ -200,6 +204,7 @@ impl Oracle {
             nodes: PerNode::default(),
             keepers: BTreeMap::new(),
             kept: KeptCommits::default(),
+            survival: PerNode::default(),
             now: Duration::ZERO,
             excusable: None,
             checkpoints_damaged: false,
@@ -288,6 +293,7 @@ impl Oracle {
 
     pub fn handle_start(&mut self, member: NodeId) {
         self.duties.handle_new_process(member);
+        self.survival[member].handle_start();
         // It may be killed before it is seen to be unproven, and its terms may then be used again.
         if self.nodes[member].unproven && (self.nodes[member].damaged || !self.setup.trusts_disks()) {
             self.duties.forget_vote(member);
@@ -493,6 +499,7 @@ impl Oracle {
         let new_commit = new_commit.filter(|_| self.voter_sets == [self.setup.everyone()]);
         self.duties.note_end(member, seen, status);
         self.note_rosters(member, status);
+        self.note_survival(member, seen, status);
         let is_kept = !self.keepers.is_empty()
             && (status.role == Role::Leader || !entries.is_empty())
             && self.note_kept_commits(&entries, seen.commit, seen.time);
