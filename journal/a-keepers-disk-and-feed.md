@@ -46,7 +46,7 @@ Together the two keepers went from 1.60 to 0.47 ms a second. Where peers have ho
 
 ## Decision
 
-The bold rows. [The results](../docs/results/failover.md) have the figures.
+The bold rows. [The results](findings/results-of-0-1-failover.md) have the figures.
 
 ## Finer points at release 0.2
 

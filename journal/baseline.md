@@ -24,4 +24,4 @@ first named it by a tag, `baseline`, which does not reach a clone.
 "The baseline" means **c72f318**. It is the last commit before any work on speed, and it has `caulk-lab bench`. It is
 for measuring against, and not for keeping data. Its metadata and its peers' messages are not those of later commits.
 
-The later work on [fitting more clusters on a machine](../docs/results/performance.md) is measured against 0785927 instead.
+The later work on [fitting more clusters on a machine](findings/results-of-0-1-performance.md) is measured against 0785927 instead.

@@ -143,7 +143,7 @@ A gap of twenty times the queueing beyond 1 ms, but at most two commits or 20 ms
 build without them, the first version of that took 11 to 19% less CPU. Its p99 was a third lower when the host was busy, and no lower
 when it was quiet. The gap has had three faults since, each a slowdown where the machine was not crowded by caulk. If it has a fourth, delete it.
 
-**That did not reach the targets.** [The results](../docs/results/performance.md) have the final figures. The same code needs 60 µs
+**That did not reach the targets.** [The results](findings/results-of-0-1-performance.md) have the final figures. The same code needs 60 µs
 for a write at saturation, and the profile is as flat as there: a third is in the kernel, half of that in sleeping and waking, and 14%
 is copying and allocating. Our reading is that 45 processes keep emptying each other's caches.
 

@@ -96,7 +96,7 @@ The changes above. What is left is mostly the start's own reading, which takes 0
 slowest cluster is one in which every returning node has lost a segment, since one of them must fetch 16 MiB or more
 before it may vote.
 
-[Among 600 clusters](../docs/results/fleet.md) that case took 1.75 s, against a limit of 1.5. We read the log of the node that
+[Among 600 clusters](findings/results-of-0-1-fleet.md) that case took 1.75 s, against a limit of 1.5. We read the log of the node that
 became the third voter. It took 0.66 s to start, 0.07 s to learn its target, and 0.96 s to fetch two segments. The election took 7 ms.
 So only fewer bytes would help. A node could vote while it still lacks old entries that two healthy peers hold, but
 promise 4 forbids that.

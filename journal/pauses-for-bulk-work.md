@@ -67,7 +67,7 @@ longer gaps were syncs of up to 140 ms, or threads that waited for a processor.
 
 ## What failed
 
-- **These runs could not show that either gap is halved.** [On a quiet machine](../docs/results/performance.md), the gap among lists, deletions and
+- **These runs could not show that either gap is halved.** [On a quiet machine](findings/results-of-0-1-performance.md), the gap among lists, deletions and
   watchers later went from 43 ms to 19.
 - **Expiry cannot be told from the load alone in either build,** even with 18,000 watched keys. So we did not reproduce its 40 ms, and changed
   nothing for it.

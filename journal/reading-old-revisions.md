@@ -56,7 +56,7 @@ Three more turns, when the load had fallen to 50 to 75:
 ## What failed
 
 **Of six runs of lists, only two were within the 100 ms that we require.** In the others the slowest page was about as slow as the
-run's slowest write (102, 289, 88 and 131 ms), so we blame the machine. [On a quiet one](../docs/results/performance.md), the slowest page later took 10 ms.
+run's slowest write (102, 289, 88 and 131 ms), so we blame the machine. [On a quiet one](findings/results-of-0-1-performance.md), the slowest page later took 10 ms.
 
 The old read of 2,025 ms came when the machine's load was over 200. The load's own calls then waited for up to 42 s, and 427,000 failed. A run of
 lists at the same time collapsed in the same way. An earlier turn of lists, at a load of 130, gave 348 ms, against a timeout.

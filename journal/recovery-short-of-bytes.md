@@ -11,7 +11,7 @@ rate.
 
 From [the rack drill](rack-drill.md), with four clusters that have logs of 2 GB. Every figure here is from one run.
 Changes were made in groups, so few have a figure of their own. The final runs are in [the
-results](../docs/results/fleet.md).
+results](findings/results-of-0-1-fleet.md).
 
 The worst case is one returning node that lacks three segments. It has a floor: four nodes read 42 MB and fetch 201 MB
 through 89 MB/s, which is 2.7 s, or 3.0 s within the budget's 90%.

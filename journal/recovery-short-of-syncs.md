@@ -10,7 +10,7 @@ syncs in a row, and each waits behind all of those. Every cluster must take a wr
 
 From [the rack drill](rack-drill.md), once [permits and elections under overload](overload.md) and [the
 budget](recovery-short-of-bytes.md) had been mended. Every figure is from one run. The final runs are in [the
-results](../docs/results/fleet.md).
+results](findings/results-of-0-1-fleet.md).
 
 ## Options
 

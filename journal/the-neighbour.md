@@ -54,7 +54,7 @@ itself is slow. The budget knows only the rate that it was told, and not other p
 - Longer pauses in the fills showed no gain, and were dropped.
 - The quorum's class was wrong on paper. It keeps lesser work out for 200 ms after each read, and so would keep a small
   log from being verified at its start.
-- **The limit itself is a ratio of two noisy figures.** [The final runs](../docs/results/fleet.md) had 41, 37 and 41 ms
+- **The limit itself is a ratio of two noisy figures.** [The final runs](findings/results-of-0-1-fleet.md) had 41, 37 and 41 ms
   during the recovery, against a usual 104, 34 and 322. In the first and the third, for one second *before* the outage,
   the device's mean write took 0.7 and 2.1 ms in place of 0.1 to 0.2, while it wrote 380 MB/s, probably fills. So a p99
   like the old misses' needs no recovery at all, and the limit can be met or missed by where one stall falls. A longer

@@ -43,4 +43,4 @@ no cache to go stale.
 The cost, at 8,000 writes a second as a user with one permission, on a machine that was busy with other work: two clusters run
 side by side, one with authentication and one without, took 254 and 246, 268 and 264, 279 and 276, and 297 and 296 µs of CPU
 for a write. That is 0.3% to 3.3% more. Runs made in turn showed nothing, since they varied from 170 to 300 µs with the
-machine's load. It has yet to be [measured](../docs/results/measuring.md) on a quiet one.
+machine's load. It has yet to be [measured](findings/results-of-0-1-measuring.md) on a quiet one.

@@ -425,7 +425,7 @@ The ceilings, the audit and the older programs in `bug-tests` are the same. A �
 | The model's variants with rosters have seeds of their own | New rules | Sound. No seed of an older variant has changed |
 | † With rosters, the model tears no roster from its term. It skips one check of an outage if the three are the leader's trio. Two new variants may refuse with a trio on record | A roster is saved with its term. The variants are designs that were only tried | Sound. Older variants are judged as before. The new S7 is stricter |
 | `failover`'s `one-returns-damaged` no longer moves the leadership into the rack. `leader-returns-damaged` is the old scenario | The cluster now places its leader, and `move-leader` overrides that | **Looser** under the old name, so its figures do not compare with earlier ones. The test in `drills.rs` runs both |
-| Its limit is 2,700 ms for 1,000, and that of `leaders-rack-silent` 4,700 for 400. † The old scenario's is 4,700 for 1,000 | The old limits date from before commits had to age, and no build has met them since | **Looser,** as [L1's fix](../../docs/results/promises.md#what-a-fix-cost) chose. They are new limits, and not the old ones met. No test judges them. `rack-silent` keeps its 400, and [the results](../../docs/results/failover.md) show the old limits |
+| Its limit is 2,700 ms for 1,000, and that of `leaders-rack-silent` 4,700 for 400. † The old scenario's is 4,700 for 1,000 | The old limits date from before commits had to age, and no build has met them since | **Looser,** as [L1's fix](results-of-0-1-promises.md#what-a-fix-cost) chose. They are new limits, and not the old ones met. No test judges them. `rack-silent` keeps its 400, and [the results](results-of-0-1-failover.md) show the old limits |
 | † `failover` demands that the leader before the failure is the one that it saw after founding | It no longer always names the leader | Sound, but it also passes if it sees none both times |
 | † The rack drill asks at most 500 returning nodes a second for their status | Thousands of questions a second slowed the recovery | Sound. The clients time the first write and the full rate. The time to be whole can only come out later. But the machine has less to do, so compare two builds only with the same lab |
 | † The rack drill watches whether the full rate lasts, and when returning nodes serve watches | New figures | Stricter. Its outcomes, its damage and its test of the full rate are the same. A fall, or a full rate that never returns, fails it only with `--must-last`. A node that serves no watch does not |

@@ -1,6 +1,6 @@
 # Earlier results
 
-[docs/results](../../docs/results/README.md) keeps one current result for each claim. These are the runs that newer ones
+[docs/results](results-of-0-1.md) keeps one current result for each claim. These are the runs that newer ones
 replaced, and the runs that failed. The simulator's are in [long-runs.md](long-runs.md), and the soak's in
 [gaps-in-the-soak.md](gaps-in-the-soak.md).
 
@@ -108,4 +108,4 @@ through a kill, a pause, a partition and two power cuts with damage.
 
 At 92ae161 on one machine, and at 27f5a7c on five, an audit of 3.3 million calls found no promise broken. It took the documented limits
 for granted: when one cluster was taken past a limit on purpose, 718 acknowledged writes vanished, and that was not counted. Its code was not
-kept. [The present audit](../../docs/results/promises.md) takes the promises at their word.
+kept. [The present audit](results-of-0-1-promises.md) takes the promises at their word.

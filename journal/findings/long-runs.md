@@ -1,6 +1,6 @@
 # Every long run of the simulator
 
-[The results](../../docs/results/simulation.md) give only the newest run. This is the whole record, so
+[The results](results-of-0-1-simulation.md) give only the newest run. This is the whole record, so
 that a clean run can be seen among those that were not. All were on fresh seeds, except where it says "again". A *harsh*
 run has shorter seeds in which disks fail far more often. The *oracle* is the simulator's checker.
 
@@ -175,7 +175,7 @@ violations and 5 needless refusals. Seeds that begin with 10 are usual, and thos
 
 ### Thirty million
 
-[The run at 52771b4](../../docs/results/simulation.md) had 16 failing seeds. Those that begin with 20 are usual, and those with 21
+[The run at 52771b4](results-of-0-1-simulation.md) had 16 failing seeds. Those that begin with 20 are usual, and those with 21
 harsh.
 
 | Seeds | Cause | Mended in |

@@ -3,8 +3,8 @@
 A system's authors test what they thought of. So someone who wrote none of caulk [listed 46 things that it promises](../../audit/PROMISES.md),
 recorded what clients sent and got back while nodes failed, and checked the record against each. P1 to P5 are [the README's
 five](../../README.md#the-promises). **At ffe4582b all five are broken, as they were at bbff0a6.** The audit shows that for P2, P4 and P5. It does not
-stage [a write that every disk drops](../../journal/bugs/k01-every-disk-drops-a-write.md) under the default settings, nor
-[an old image that hides three who ran alone](../../journal/bugs/k05-an-image-looks-like-a-power-loss.md). Staged by hand, those break P1 and P3 too.
+stage [a write that every disk drops](../bugs/k01-every-disk-drops-a-write.md) under the default settings, nor
+[an old image that hides three who ran alone](../bugs/k05-an-image-looks-like-a-power-loss.md). Staged by hand, those break P1 and P3 too.
 
     JOBS=3 cargo xtask audit quick
     STORM_SECONDS=45 JOBS=3 cargo xtask audit NAME...     # all the rest but long-log-*
@@ -30,22 +30,22 @@ worded](#what-a-fix-cost).** P1 and P3 held in it. P9, P21, P43, P45 and P46 wer
 
 | Scenario | Promises | Cause |
 |---|---|---|
-| `unread-damage-restarted`, `-running` | P2, P4 | [K4](../../journal/bugs/k04-damage-that-nobody-has-read.md) |
-| `blackout-returns-three`, `-four` | P5 | [K2](../../journal/bugs/k02-the-absent-node-may-have-the-only-copy.md) |
-| `rack-returns-on-copies`, `storm-racks-311` | P5, P6 | [K3](../../journal/bugs/k03-a-loss-that-may-be-none.md). In the storm, a blackout tore the leader's disk |
-| `long-log-flips` | P5, P6 | [H101](../../journal/bugs/h101-thousands-of-flips-on-a-busy-disk.md): the node that returned voted after 45 s |
+| `unread-damage-restarted`, `-running` | P2, P4 | [K4](../bugs/k04-damage-that-nobody-has-read.md) |
+| `blackout-returns-three`, `-four` | P5 | [K2](../bugs/k02-the-absent-node-may-have-the-only-copy.md) |
+| `rack-returns-on-copies`, `storm-racks-311` | P5, P6 | [K3](../bugs/k03-a-loss-that-may-be-none.md). In the storm, a blackout tore the leader's disk |
+| `long-log-flips` | P5, P6 | [H101](../bugs/h101-thousands-of-flips-on-a-busy-disk.md): the node that returned voted after 45 s |
 | `failover` | P36 | A silent leader cost 1.04 s, against a limit of 1 s, while nodes waited up to 1 s for the disk. With the data in memory it cost 0.25 s |
-| `power-cut-after-recover` | P1, P32 | Nothing was lost. [The checker was wrong](../../journal/findings/changes-to-the-tests.md), and is mended |
+| `power-cut-after-recover` | P1, P32 | Nothing was lost. [The checker was wrong](changes-to-the-tests.md), and is mended |
 
-Testers' own programs found more at that commit, and each has [its file](../../journal/bugs). The worst were [L55](../../journal/bugs/l55-metadata-that-is-taken-back-denied-a-write.md),
-[L56](../../journal/bugs/l56-a-change-of-settings-loses-a-write.md) and [W73](../../journal/bugs/w73-recover-went-by-flags-that-showed-nothing.md), which broke P1 and P3, and are fixed.
+Testers' own programs found more at that commit, and each has [its file](../bugs). The worst were [L55](../bugs/l55-metadata-that-is-taken-back-denied-a-write.md),
+[L56](../bugs/l56-a-change-of-settings-loses-a-write.md) and [W73](../bugs/w73-recover-went-by-flags-that-showed-nothing.md), which broke P1 and P3, and are fixed.
 
 ## At 33ce3834
 
     JOBS=4 audit/run quick lagging-member-trimmed storm-laggards long-log-flips
 
 Of 21 scenarios, on a machine that was about twice overloaded, **17 held and four broke.** P1 and P3 held. `unread-damage-restarted` (K4) and `blackout-returns-three` (K2) broke as ever. So did
-`storm-laggards` ([H100](../../journal/bugs/h100-a-follower-loads-slowly.md)), and `long-log-flips`, where the node now voted after 35 s ([H101](../../journal/bugs/h101-thousands-of-flips-on-a-busy-disk.md)). There another member was
+`storm-laggards` ([H100](../bugs/h100-a-follower-loads-slowly.md)), and `long-log-flips`, where the node now voted after 35 s ([H101](../bugs/h101-thousands-of-flips-on-a-busy-disk.md)). There another member was
 still being repaired after 60 s, which breaks P6 too.
 
 ## The full audit at 663746cd
@@ -57,13 +57,13 @@ worded](#what-a-fix-cost).** P1 and P3 held in it. P9, P21, P43, P45 and P46 wer
 
 | Scenario | Promises | Bug |
 |---|---|---|
-| `unread-damage-restarted`, `-running` | P2, P4 | [K4](../../journal/bugs/k04-damage-that-nobody-has-read.md) |
-| `blackout-returns-three`, `-four` | P5 | [K2](../../journal/bugs/k02-the-absent-node-may-have-the-only-copy.md) |
-| `rack-returns-on-copies` | P5, P6 | [K3](../../journal/bugs/k03-a-loss-that-may-be-none.md) |
-| `long-log-flips` | P5 | [H93](../../journal/bugs/h93-each-flipped-bit-cost-its-own-syncs.md): with 3,000 flipped bits, the node that returned voted after 58 s |
-| `storm-laggards` | P6 | [H100](../../journal/bugs/h100-a-follower-loads-slowly.md). Two more runs held |
+| `unread-damage-restarted`, `-running` | P2, P4 | [K4](../bugs/k04-damage-that-nobody-has-read.md) |
+| `blackout-returns-three`, `-four` | P5 | [K2](../bugs/k02-the-absent-node-may-have-the-only-copy.md) |
+| `rack-returns-on-copies` | P5, P6 | [K3](../bugs/k03-a-loss-that-may-be-none.md) |
+| `long-log-flips` | P5 | [H93](../bugs/h93-each-flipped-bit-cost-its-own-syncs.md): with 3,000 flipped bits, the node that returned voted after 58 s |
+| `storm-laggards` | P6 | [H100](../bugs/h100-a-follower-loads-slowly.md). Two more runs held |
 
-Staged by hand, K1 and K5 still break P1 to P3. Testers' own programs found more at that commit, and each has [its file](../../journal/bugs). The worst was [L51](../../journal/bugs/l51-two-misplaced-writes.md), which broke P1 to P3.
+Staged by hand, K1 and K5 still break P1 to P3. Testers' own programs found more at that commit, and each has [its file](../bugs). The worst was [L51](../bugs/l51-two-misplaced-writes.md), which broke P1 to P3.
 
 ## At cf1e0644
 
@@ -73,11 +73,11 @@ That was one run, of 21 scenarios and 2.1 million answers. **19 held, and two br
 
 | Scenario | Result |
 |---|---|
-| `unread-damage-restarted` | **Breaks P2 and P4** ([K4](../../journal/bugs/k04-damage-that-nobody-has-read.md)) |
-| `blackout-returns-three` | **Breaks P5** ([K2](../../journal/bugs/k02-the-absent-node-may-have-the-only-copy.md)) |
+| `unread-damage-restarted` | **Breaks P2 and P4** ([K4](../bugs/k04-damage-that-nobody-has-read.md)) |
+| `blackout-returns-three` | **Breaks P5** ([K2](../bugs/k02-the-absent-node-may-have-the-only-copy.md)) |
 | `lagging-member-trimmed` | Now holds. Writes resumed after 16.5 s |
 | `storm-laggards` | Held, as it did in two of three runs before the fix. So did the other three storms. Writes resumed within 20.7 s |
-| `forgotten-election`, `-wiped` | Hold. The first is [staged anew](../../journal/findings/changes-to-the-tests.md#with-the-fixes-since-f870d5fd), and still breaks P1 and P32 on bbff0a6 |
+| `forgotten-election`, `-wiped` | Hold. The first is [staged anew](changes-to-the-tests.md#with-the-fixes-since-f870d5fd), and still breaks P1 and P32 on bbff0a6 |
 
 At d02e03ce the self-test passed, and so did eight of nine scenarios that may need `caulk recover`. `rack-returns-on-copies` broke P5 and P6 as before.
 Nothing else below was run again, and the bugs that are still open are in [the README](../../README.md#known-issues).
@@ -88,11 +88,11 @@ At f870d5fd, in the audit. H48 and H71 have been fixed since:
 
 | Scenario | Promises | What happens | Bug |
 |---|---|---|---|
-| `unread-damage-restarted`, `-running` | P2, P4 | A record is ruined on all five, and they vote and take writes until it is read | [K4](../../journal/bugs/k04-damage-that-nobody-has-read.md) |
-| `blackout-returns-three`, `-four` | P5 | All five lose power, and those that return whole wait for the rest | [K2](../../journal/bugs/k02-the-absent-node-may-have-the-only-copy.md) |
-| `rack-returns-on-copies` | P5, P6 | Three return on copies of their files, and a loss is reported that is none | [K3](../../journal/bugs/k03-a-loss-that-may-be-none.md) |
-| `lagging-member-trimmed` | P5 | A member that is far behind is needed, and can vote only after 30 s | [H48](../../journal/bugs/h48-a-long-log-after-the-checkpoint.md) |
-| `storm-laggards` | P6 | Three restarted members lack nothing, and are not ready after 60 s. Two more runs, with far fewer writes, held. A replay that is paid from a small `--recovery-budget` can fall behind the clients, which is the likely cause | [H71](../../journal/bugs/h71-a-replay-never-caught-up.md) |
+| `unread-damage-restarted`, `-running` | P2, P4 | A record is ruined on all five, and they vote and take writes until it is read | [K4](../bugs/k04-damage-that-nobody-has-read.md) |
+| `blackout-returns-three`, `-four` | P5 | All five lose power, and those that return whole wait for the rest | [K2](../bugs/k02-the-absent-node-may-have-the-only-copy.md) |
+| `rack-returns-on-copies` | P5, P6 | Three return on copies of their files, and a loss is reported that is none | [K3](../bugs/k03-a-loss-that-may-be-none.md) |
+| `lagging-member-trimmed` | P5 | A member that is far behind is needed, and can vote only after 30 s | [H48](../bugs/h48-a-long-log-after-the-checkpoint.md) |
+| `storm-laggards` | P6 | Three restarted members lack nothing, and are not ready after 60 s. Two more runs, with far fewer writes, held. A replay that is paid from a small `--recovery-budget` can fall behind the clients, which is the likely cause | [H71](../bugs/h71-a-replay-never-caught-up.md) |
 
 `forgotten-election` could not be staged then, since a cut had begun to wait for 2 s.
 
@@ -100,48 +100,48 @@ Known bugs that the audit does not stage, one run each. The first three used its
 
 | Fault | Promises | What happens | Bug |
 |---|---|---|---|
-| All five lose power, and drop their last writes | P2, P3 | 310 revisions are used twice, and no loss is reported | [K1](../../journal/bugs/k01-every-disk-drops-a-write.md) |
-| All five get images that are 4 s old | P2, P3 | The same, with 2,713 | [K5](../../journal/bugs/k05-an-image-looks-like-a-power-loss.md) |
+| All five lose power, and drop their last writes | P2, P3 | 310 revisions are used twice, and no loss is reported | [K1](../bugs/k01-every-disk-drops-a-write.md) |
+| All five get images that are 4 s old | P2, P3 | The same, with 2,713 | [K5](../bugs/k05-an-image-looks-like-a-power-loss.md) |
 | Three run alone and lose power. One returns first, on an older image | P1, P3 | 72 revisions are used twice, though the other two hold those writes | K5 |
 | `bug-tests/open/k04_*` | P4 | Votes are cast with an entry ruined on all five | K4 |
 | `bug-tests/open/k05_*` | P3 | An old image of a founder serves a stale read | K5 |
-| `bug-tests/open/s49_*` | P26 | A node grows by 743 MB | [S49](../../journal/bugs/s49-one-address-fills-several-pools.md) |
+| `bug-tests/open/s49_*` | P26 | A node grows by 743 MB | [S49](../bugs/s49-one-address-fills-several-pools.md) |
 
 New bugs, found by reading the code, and each shown more than once by a small program on real processes at f870d5fd. All have been fixed since. Each one's page says what its fix left open:
 
 | Promises | What happens | Bug |
 |---|---|---|
-| P3, P31 | `caulk recover` goes on with two of five, by an old list of members, and so do the other three | [L41](../../journal/bugs/l41-recover-went-on-with-two-of-five.md) |
-| P1, P31 | `recover --accept-loss` gives up far more than its dry run printed | [L42](../../journal/bugs/l42-recover-gave-up-more-than-the-dry-run.md) |
-| P2, P33 | `caulk init` founds an empty cluster over intact checkpoints | [L43](../../journal/bugs/l43-init-deleted-checkpoints.md) |
-| P22, P27 | A member that had no room to record that authentication is on obeys a stranger's `recover` | [S52](../../journal/bugs/s52-a-member-promised-to-know-of-users.md) |
-| P12, P37 | A late copy of a `MemberRemove` undoes a later `MemberAdd` | [W42](../../journal/bugs/w42-a-change-of-members-took-effect-twice.md) |
-| P5, P37 | A removal or a promotion counts a member whose disk is full as working, and writes stop | [H62](../../journal/bugs/h62-a-full-disk-counted-as-working.md) |
-| P5, P6 | After a blackout, the wait for a dead learner never ends if one voter takes 400 ms to answer | [H63](../../journal/bugs/h63-the-wait-for-a-learner-began-again.md) |
-| P5, P8 | The brake for one slow member makes writes fail | [H65](../../journal/bugs/h65-the-brake-filled-the-room.md) |
-| P2, P29 | On a very small budget, a certain loss is not reported | [H67](../../journal/bugs/h67-refusals-forgotten-on-a-small-budget.md) |
-| P6 | On a small budget, a restarted member never loads its keys while writes go on | [H71](../../journal/bugs/h71-a-replay-never-caught-up.md) |
-| P11 | A write takes effect, and its answer is an error | [W41](../../journal/bugs/w41-a-write-took-effect-and-was-refused.md) |
-| P13 | A JSON guard with an unknown name for its result or target runs as another guard | [W44](../../journal/bugs/w44-a-misspelt-guard-became-another.md) |
-| P15 | A member that has caught up refuses serializable reads for as long as there is no leader | [H66](../../journal/bugs/h66-one-answer-stopped-all-serializable-reads.md) |
-| P17 | A leader that was paused renews a lease that has ended | [W43](../../journal/bugs/w43-a-paused-leader-promises-time-that-is-gone.md) |
-| P19 | A tail that has missed nothing ends as trimmed. A receipt that `recover` gave up is accepted after a trim | [W47](../../journal/bugs/w47-a-tail-that-missed-nothing-was-trimmed.md), [W45](../../journal/bugs/w45-an-append-followed-a-record-that-was-given-up.md) |
-| P19, P32 | `recover` drops the intact records before a lost entry | [L44](../../journal/bugs/l44-recover-drops-earlier-records.md) |
-| P24 | A token ends early after a restart | [W48](../../journal/bugs/w48-a-token-ended-early-after-a-restart.md) |
-| P34, P37 | After a restore, a member that is added on an empty directory never joins | [H75](../../journal/bugs/h75-a-memo-outlived-its-cluster.md) |
-| P18, P43 | `caulk export` changes the order of those who wait for an election | [W46](../../journal/bugs/w46-export-reordered-a-queue.md) |
-| P16 | A watch that reads a large revision from the log gives a previous value to a put that created its key | [W40](../../journal/bugs/w40-a-created-key-had-a-previous-value.md) |
-| P26 | Plain reads of old revisions grow a node by over 500 MB | [S60](../../journal/bugs/s60-idle-small-views.md) |
-| P37 | Two runs of `caulk replace` with one new address remove two members, and add one | [W55](../../journal/bugs/w55-one-newcomer-replaced-two-members.md) |
+| P3, P31 | `caulk recover` goes on with two of five, by an old list of members, and so do the other three | [L41](../bugs/l41-recover-went-on-with-two-of-five.md) |
+| P1, P31 | `recover --accept-loss` gives up far more than its dry run printed | [L42](../bugs/l42-recover-gave-up-more-than-the-dry-run.md) |
+| P2, P33 | `caulk init` founds an empty cluster over intact checkpoints | [L43](../bugs/l43-init-deleted-checkpoints.md) |
+| P22, P27 | A member that had no room to record that authentication is on obeys a stranger's `recover` | [S52](../bugs/s52-a-member-promised-to-know-of-users.md) |
+| P12, P37 | A late copy of a `MemberRemove` undoes a later `MemberAdd` | [W42](../bugs/w42-a-change-of-members-took-effect-twice.md) |
+| P5, P37 | A removal or a promotion counts a member whose disk is full as working, and writes stop | [H62](../bugs/h62-a-full-disk-counted-as-working.md) |
+| P5, P6 | After a blackout, the wait for a dead learner never ends if one voter takes 400 ms to answer | [H63](../bugs/h63-the-wait-for-a-learner-began-again.md) |
+| P5, P8 | The brake for one slow member makes writes fail | [H65](../bugs/h65-the-brake-filled-the-room.md) |
+| P2, P29 | On a very small budget, a certain loss is not reported | [H67](../bugs/h67-refusals-forgotten-on-a-small-budget.md) |
+| P6 | On a small budget, a restarted member never loads its keys while writes go on | [H71](../bugs/h71-a-replay-never-caught-up.md) |
+| P11 | A write takes effect, and its answer is an error | [W41](../bugs/w41-a-write-took-effect-and-was-refused.md) |
+| P13 | A JSON guard with an unknown name for its result or target runs as another guard | [W44](../bugs/w44-a-misspelt-guard-became-another.md) |
+| P15 | A member that has caught up refuses serializable reads for as long as there is no leader | [H66](../bugs/h66-one-answer-stopped-all-serializable-reads.md) |
+| P17 | A leader that was paused renews a lease that has ended | [W43](../bugs/w43-a-paused-leader-promises-time-that-is-gone.md) |
+| P19 | A tail that has missed nothing ends as trimmed. A receipt that `recover` gave up is accepted after a trim | [W47](../bugs/w47-a-tail-that-missed-nothing-was-trimmed.md), [W45](../bugs/w45-an-append-followed-a-record-that-was-given-up.md) |
+| P19, P32 | `recover` drops the intact records before a lost entry | [L44](../bugs/l44-recover-drops-earlier-records.md) |
+| P24 | A token ends early after a restart | [W48](../bugs/w48-a-token-ended-early-after-a-restart.md) |
+| P34, P37 | After a restore, a member that is added on an empty directory never joins | [H75](../bugs/h75-a-memo-outlived-its-cluster.md) |
+| P18, P43 | `caulk export` changes the order of those who wait for an election | [W46](../bugs/w46-export-reordered-a-queue.md) |
+| P16 | A watch that reads a large revision from the log gives a previous value to a put that created its key | [W40](../bugs/w40-a-created-key-had-a-previous-value.md) |
+| P26 | Plain reads of old revisions grow a node by over 500 MB | [S60](../bugs/s60-idle-small-views.md) |
+| P37 | Two runs of `caulk replace` with one new address remove two members, and add one | [W55](../bugs/w55-one-newcomer-replaced-two-members.md) |
 
 Other storms, which are not kept, found nothing new in 41 runs and 7 million answers. They added, promoted and removed members and moved the leader while faults
 overlapped. Some had two to four voters, swapped addresses, settings that changed at each start, values of 1.4 MB, or round trips of 120 to 320 ms. Two ended, after a blackout, in
-[the report of a loss that may be none](../operating/limits.md#when-caulk-reports-a-loss-that-may-be-none). In one there were two voters, one of them damaged, and a learner. In the other the
+[the report of a loss that may be none](../../docs/operating/limits.md#when-caulk-reports-a-loss-that-may-be-none). In one there were two voters, one of them damaged, and a learner. In the other the
 leader's disk tore entries that its metadata named, and that nobody else had. Four more runs ruined most of every disk, and left each entry and chunk one copy. Writes resumed within 8.6 s, and nothing was lost.
 
 ## What a fix cost
 
-Three disks now [commit only what has aged](../../journal/bugs/l01-three-disks-drop-a-write.md), so that they cannot drop it. P36 therefore no longer holds as it is
+Three disks now [commit only what has aged](../bugs/l01-three-disks-drop-a-write.md), so that they cannot drop it. P36 therefore no longer holds as it is
 worded, and a call may wait longer for its true answer than P12's 7 s. The audit fails if the pause reaches 11 s, or a later write takes 3 s. No call
 failed. Seconds, one run each:
 
@@ -234,7 +234,7 @@ A change to or from one voter is now refused, which is how `image-before-change-
 
 `cargo xtask audit self-test` plants 29 errors in a real record, one at a time, and each is caught by its own rule. Among them are a lost, an altered
 and a doubled write, a stale read, a missing event, a damaged leader, and a read after a revocation. [An earlier
-audit](../../journal/findings/earlier-results.md#the-first-audit) kept within the documented limits, and so found nothing.
+audit](earlier-results.md#the-first-audit) kept within the documented limits, and so found nothing.
 
 ## Random faults on real processes
 
@@ -243,19 +243,19 @@ audit](../../journal/findings/earlier-results.md#the-first-audit) kept within th
     caulk-lab record --endpoints URL,... --seconds N  # a cluster on any machines, whose faults you deal
 
 These are the repository's own checks, over gRPC. Their faulty disk also tears writes, stalls and fills up. The journal has [how they
-work](../../journal/checking-real-clusters.md) and [what they found](../../journal/findings/what-real-processes-found.md),
-and [release.md](release.md) has the stories' results.
+work](../checking-real-clusters.md) and [what they found](what-real-processes-found.md),
+and [release.md](results-of-0-1-release.md) has the stories' results.
 
 | Run of `chaos` | Crashes | Result |
 |---|---|---|
 | The command above, built with `--release` at 251eee7 with the test of a2027cc, from seed 2612651092 | 14,198 | No violation and no needless refusal, in 167 clusters and 1,742,475 calls. Two refusals were correct. Writes resumed within 16.5 s |
-| An earlier one at bdfd46f, whose command and record were not kept | 14,680 | No violation, and **one needless refusal** by the test's count. The test was wrong: it had emptied the disk of one of two voters. [That step was replaced](../../journal/findings/changes-to-the-tests.md#in-chaos-for-two-voters) |
+| An earlier one at bdfd46f, whose command and record were not kept | 14,680 | No violation, and **one needless refusal** by the test's count. The test was wrong: it had emptied the disk of one of two voters. [That step was replaced](changes-to-the-tests.md#in-chaos-for-two-voters) |
 
 ## Not checked here
 
 - Real disks that drop fsyncs. All forgetting was staged.
-- Separate machines, or a fleet. [The rack drill](fleet.md) has long logs and the full rate.
-- Most rare coincidences of faults. [The simulator](simulation.md) makes a thousand times as many crashes, and has found bugs in
+- Separate machines, or a fleet. [The rack drill](results-of-0-1-fleet.md) has long logs and the full rate.
+- Most rare coincidences of faults. [The simulator](results-of-0-1-simulation.md) makes a thousand times as many crashes, and has found bugs in
   commits that passed checks like these.
 - Speed, upgrades, most hostile clients and wrong clocks. Only their authors' tests cover them. Moving from etcd, quotas and settings are checked only in part.
 - At f870d5fd, the audit's `long-log-*`, for lack of disk. Nor were H32, H47, K6 and K7 staged on real processes.

@@ -3,7 +3,7 @@
     cargo xtask dist-test
 
 This passed at 7b5ece0, whose code is that of 92ae161, on a machine of 32 cores that ran other tests meanwhile.
-It took 19 minutes, and must be repeated for [each release](../internals/releasing.md), since no two builds are the same.
+It took 19 minutes, and must be repeated for [each release](../../docs/internals/releasing.md), since no two builds are the same.
 
 | Tests | Against | Passed |
 |---|---|---|
@@ -17,9 +17,9 @@ It took 19 minutes, and must be repeated for [each release](../internals/releasi
 | Upgrades | `caulk`, and a usual build of the next version | 3 of 3 |
 
 The run before, at 27f5a7c, failed one test. A flood of lists made a node grow by 527 MB, against 512, so [its pool is now
-smaller](../../journal/fair-shares.md#what-failed).
+smaller](../fair-shares.md#what-failed).
 
-Profile-guided optimisation [saves 7 to 11%](../../journal/profile-guided-optimisation.md) of the CPU for a write at 8,000 a second.
+Profile-guided optimisation [saves 7 to 11%](../profile-guided-optimisation.md) of the CPU for a write at 8,000 a second.
 
 ## The package and what is in it
 

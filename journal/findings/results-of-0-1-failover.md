@@ -4,7 +4,7 @@ Five nodes take 8,000 checked writes a second from clients on the nodes that sur
 node drops its packets and closes no connection, as a machine does when it loses power. The figure is the longest gap
 between two acknowledged writes. **No run on this page gave a wrong answer or lost a write.**
 
-**The rows in which only three nodes are left are out of date.** [They now take longer](promises.md#what-a-fix-cost).
+**The rows in which only three nodes are left are out of date.** [They now take longer](results-of-0-1-promises.md#what-a-fix-cost).
 
     caulk-lab failover
 
@@ -22,9 +22,9 @@ from an earlier check on another machine.
 | Two followers pause for 0.8 s in every 0.9 s: the p99 after 5 s | 17, 15, 12 | 0 | 50 (10) | a median of 372 ms | a median of 5 ms |
 
 Every limit is met, and four of the seven aims are missed by a little. Without labels, two silent nodes cost an election timeout and then
-the 2 s in which [permits](../internals/versions.md#permits-until-version-2) age. etcd needs no permits, and is far quicker there.
+the 2 s in which [permits](../../docs/internals/versions.md#permits-until-version-2) age. etcd needs no permits, and is far quicker there.
 
-An earlier build, on busier hosts, [missed three of these limits](../../journal/quick-suspicion.md). A node that has
+An earlier build, on busier hosts, [missed three of these limits](../quick-suspicion.md). A node that has
 lately been late itself waits longer for its peers, so expect longer gaps on a machine whose disk stalls.
 
 ## With keepers, and without
@@ -64,7 +64,7 @@ In the two void runs, the leader changed before anything had failed. Calls faile
 | The larger one's own memory, MB | 2.6, 5.0, 2.6 | 20 |
 | The same with the pages of the program, which a machine's processes share | **20.6, 23.0, 20.1** | |
 
-The shares leave out the leader's work for them. Peers had IP addresses and no TLS. [With host names](../../journal/a-keepers-disk-and-feed.md#what-failed) an idle keeper wakes more often.
+The shares leave out the leader's work for them. Peers had IP addresses and no TLS. [With host names](../a-keepers-disk-and-feed.md#what-failed) an idle keeper wakes more often.
 
 ## After a power cut
 
@@ -95,7 +95,7 @@ is cut off from the leader alone answers `no leader`, because it does not forwar
 ## A busy machine
 
 Quick detection must not mistake a slow leader for a dead one again and again. So nine clusters share a machine, and each is
-offered 8,000 writes a second. In each, [one node is starved of CPU and another of disk](measuring.md#failover). The limit is
+offered 8,000 writes a second. In each, [one node is starved of CPU and another of disk](results-of-0-1-measuring.md#failover). The limit is
 one election for each cluster in half an hour.
 
     caulk-lab failover --scenarios busy-machine
@@ -108,7 +108,7 @@ This is one run of half an hour, at 92ae161, on a virtual machine of 32 cores th
 | Starved of disk | 2 | 1 | 6,856 and 6,839 | 2.2 and 1.9 | 452,734 and 502,317 |
 | Healthy | 5 | 0 | 6,452 to 6,821 | 1.0 to 3.0 | 532,984 to 1,314,672 |
 
-The limit is met. Only the starved leaders were replaced, [as intended](../../journal/starved-nodes.md). But clients do notice such a machine.
+The limit is met. Only the starved leaders were replaced, [as intended](../starved-nodes.md). But clients do notice such a machine.
 In the worst two minutes of each cluster, the median write took 73 to 92 ms. Of the 6.4 million calls that failed, 84% were refused
 as "too many requests", and nearly all the rest timed out. A fifth of the clients keep calling the node that has a tenth of a core.
 

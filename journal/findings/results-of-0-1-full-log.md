@@ -21,8 +21,8 @@ shared with other work: its load was 7 to 11, and up to 31 with the large state.
 | Fetched for a bit flipped in a checkpoint, kB | 196, 197, 114 | 153, 71, 195 | 77, 176, 194 | 256 |
 
 Every limit is met. The aim for memory is missed, and the aim for a cold start once in six. A damaged chunk of a checkpoint is
-fetched whole, and [has at most 192 KiB](../../journal/replaying-at-a-start.md) unless it holds one larger value. The limit on
-memory does [not hold for every size of value and every load](../../journal/large-state-memory.md).
+fetched whole, and [has at most 192 KiB](../replaying-at-a-start.md) unless it holds one larger value. The limit on
+memory does [not hold for every size of value and every load](../large-state-memory.md).
 
 ## Transfers under load
 
@@ -41,8 +41,8 @@ nodes are left, so writes stall for the fsync window.
 
 `--trials soak --soak 1h`, at 592f208, on a virtual machine of 6 cores: one run at 8,000 writes a second. Disk use
 levelled off at 2,416 MB and memory at 153 MB, over 67 checkpoints, and no call failed. The longest gap between
-acknowledgements was 25.9 ms, against a limit of 50. The hour has not been repeated since segments are [recycled](../../journal/recycling-segments.md).
+acknowledgements was 25.9 ms, against a limit of 50. The hour has not been repeated since segments are [recycled](../recycling-segments.md).
 
-[Two of three earlier hours missed that limit](../../journal/findings/gaps-in-the-soak.md), and one of those was never
+[Two of three earlier hours missed that limit](gaps-in-the-soak.md), and one of those was never
 explained. So the soak now says, for each long gap, whether processors or the disk stalled, and how near a checkpoint or
 a trim was. Its probes, which the earlier hours lacked, wake every processor and sync the disk up to 200 times a second.

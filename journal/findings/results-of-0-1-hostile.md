@@ -4,7 +4,7 @@
 
 While each attack runs, a well-behaved client writes from another address. It must get no error, no election may take place,
 no process may exit, and its longest gap in writes may be 250 ms. A node's memory may grow by 512 MB, except for a large
-list. [The limits on requests](../operating/request-limits.md) say what stops each attack.
+list. [The limits on requests](../../docs/operating/request-limits.md) say what stops each attack.
 
 `cargo xtask dist`'s build at 92ae161, one run, with all five nodes and both clients on a virtual machine of 8 cores:
 

@@ -1,7 +1,7 @@
 # A fleet through a rack outage
 
 Many clusters lose power on three nodes of five at the same moment. Those nodes come back damaged, and some never do.
-How soon does each cluster take a write again? [measuring.md](measuring.md#the-rack-outage) describes the drill.
+How soon does each cluster take a write again? [measuring.md](results-of-0-1-measuring.md#the-rack-outage) describes the drill.
 The racks are labelled and the cut is silent, except in the runs at 592f208 and before. Those were of the drill that is
 now `--no-labels`.
 
@@ -10,11 +10,11 @@ is back at its rate, and *all verified* when every log has been read and repaire
 22 MB/s of disk and 28 MB/s of network each, pooled on each machine. That is their share of our reference machine of 45
 nodes. **No run on this page lost a write, gave a wrong answer or refused needlessly.** Every run on these commits is
 listed, except [those that newer ones replaced, and one that
-failed](../../journal/findings/earlier-results.md#the-rack-drill).
+failed](earlier-results.md#the-rack-drill).
 
 ## 600 clusters on real machines
 
-![Clusters serving, against seconds since the power was cut](rack-outage.svg)
+![Clusters serving, against seconds since the power was cut](results-of-0-1-rack-outage.svg)
 
     caulk-lab rack-share --clusters 600 --log-size 1.5GB --already-down 1 --patience 240s
 
@@ -28,11 +28,11 @@ back at 5 s.
 | That were right to refuse | 6 | | |
 
 **One cluster missed the limit, by a quarter of a second.** Two of its three nodes returned, and each had lost two segments of
-16 MiB. [A node must fetch what it lacks before it votes](../../journal/first-write-after-an-outage.md). The next slowest of the 563 took
+16 MiB. [A node must fetch what it lacks before it votes](../first-write-after-an-outage.md). The next slowest of the 563 took
 1.28 s, and all the others met the aim. All were at their full rate after 4.0 s, and all verified after 180 s.
 
 - The three slowest of the 31 took 2.7 to 2.8 s, since they had to [wait 2 s for
-  permits](../internals/versions.md#permits-until-version-2). The other 28 took under 1 s.
+  permits](../../docs/internals/versions.md#permits-until-version-2). The other 28 took under 1 s.
 - The refusals were staged. In five clusters the drill ruined every copy of an entry, and they reported it. In the sixth, none
   of the three nodes returned.
 - Four clusters carried 8,000 writes a second, the next 4,000, then 2,667, and so on down to 13: 79,471 in all.
@@ -60,10 +60,10 @@ and no cluster waited needlessly. Seven refused rightly.
 ## Four busy clusters on one disk
 
 Each has 2 GB of log and takes 8,000 writes a second, so [bytes are what is
-short](../../journal/recovery-short-of-bytes.md).
+short](../recovery-short-of-bytes.md).
 
 At f123bbc1, three runs of `caulk-lab rack-outage --clusters 4 --patience 34s` on 32 cores had their slowest first write after 0.50, 0.23 and 0.25 s, and
-the full rate after 2.51, 2.51 and 2.01 s. [The journal](../../journal/the-least-that-a-return-needs.md#what-it-came-to) has 200 small clusters too, with keepers and without. The figures below are older.
+the full rate after 2.51, 2.51 and 2.01 s. [The journal](../the-least-that-a-return-needs.md#what-it-came-to) has 200 small clusters too, with keepers and without. The figures below are older.
 
 Each row is `caulk-lab rack-outage --clusters 4 --patience 30s` with these flags, at 9879570, on a virtual machine of 32
 cores that did nothing else. The twenty outages with labels were two runs of ten, each on fresh clusters. Eight were run
@@ -76,7 +76,7 @@ without labels.
 | `--outages 8 --seed 1 --no-labels` | No labels, and connections close | 0.67, 1.23 | 2.51 |
 
 **The limit of 2 s is missed once, by 0.03 s.** In that outage all three of the cluster's returning nodes had lost a segment
-or more, so [each had to fetch before it could vote](../../journal/first-write-after-an-outage.md). The next slowest with
+or more, so [each had to fetch before it could vote](../first-write-after-an-outage.md). The next slowest with
 labels took 1.06 s, and all others met the aim. The runs ended before the logs were all verified.
 
 Two harder cases were last run at 592f208, on 30 cores of a virtual machine that other work kept full for most of the
@@ -108,12 +108,12 @@ its usual. Builds took up to three other cores during the first two runs.
 
 The limit is met, but go by the 34: against that, the three rose 1.1 to 1.2 times. The usual p99 is taken over 4 s, and
 in the other two runs the real disk was slow for one of those. Such a stall in the 30 s of recovery would fail the
-drill, and [earlier runs did miss the limit](../../journal/the-neighbour.md).
+drill, and [earlier runs did miss the limit](../the-neighbour.md).
 
 ## 600 small clusters on one machine
 
 `caulk-lab rack-outage --clusters 600 --log-size 4MB --rate 10`, at 592f208. That is 3,000 processes on 30 cores and one
-disk, which the load alone nearly fills, so [syncs are what is short](../../journal/recovery-short-of-syncs.md). The
+disk, which the load alone nearly fills, so [syncs are what is short](../recovery-short-of-syncs.md). The
 times depend much on the host.
 
 | Seed | First write: median, slowest (limit 30) | Full rate | All verified | Correct refusals |
@@ -127,7 +127,7 @@ That was over 60 s on a busy machine. The limits are 0.2% and 20 MB.
 
 ## After the fixes
 
-All of the above precedes [the fixes](../../journal/bugs) that made three nodes commit only what has aged. Since then only a small drill has been run, at 3721c492, once each:
+All of the above precedes [the fixes](../bugs) that made three nodes commit only what has aged. Since then only a small drill has been run, at 3721c492, once each:
 `caulk-lab rack-outage --clusters 40 --log-size 4MB --rate 10`. The host took over half of the CPU. With 600 clusters, founding had reached 107 after five minutes, and was stopped.
 
 | | First write: median, slowest (limit 30) | Full rate | Lost writes, or refusals |
@@ -137,7 +137,7 @@ All of the above precedes [the fixes](../../journal/bugs) that made three nodes 
 
 ## What 1,200 clusters would need
 
-At 8,000 writes a second each, on 134 machines of 45 nodes. This is arithmetic on [small runs](performance.md), with no margin. Cores,
+At 8,000 writes a second each, on 134 machines of 45 nodes. This is arithmetic on [small runs](results-of-0-1-performance.md), with no margin. Cores,
 disk writes and disk reads are of 45 nodes on one machine at 92ae161, with short logs. Disk space and network are of older builds.
 
 | | Seen | For 6,000 nodes | For a machine of 45 |

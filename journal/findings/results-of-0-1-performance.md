@@ -1,7 +1,7 @@
 # Speed and cost
 
 How many clusters fit on a machine, and how does caulk compare with etcd? Every run has a fresh cluster of five with real
-fsyncs, under [the checked load](measuring.md#the-load). The systems take turns, three runs each. **No run of caulk on this
+fsyncs, under [the checked load](results-of-0-1-measuring.md#the-load). The systems take turns, three runs each. **No run of caulk on this
 page gave a wrong answer, lost a write or left a watcher behind.**
 
 The machines were virtual, and their hosts had other tenants. When a host takes processors away,
@@ -10,7 +10,7 @@ a p99 can grow tenfold. So the tables give every run, in order, and ratios are o
 ## Beside 0.1
 
 `caulk-lab cost` on 32 cores, with release builds, random values, no TLS, and logs that were not full.
-[The journal](../../journal/the-beat.md) has every run and its commit.
+[The journal](../the-beat.md) has every run and its commit.
 
 | | As a ratio to 0.1 | Runs |
 |---|---|---|
@@ -27,7 +27,7 @@ build differed by more than the last two rows do from 1.
 ## More clusters on each machine
 
 We set these targets against 0785927, which wrote its log twice and had no [profile-guided
-build](../../journal/profile-guided-optimisation.md). The second table has the commands, commits and machines.
+build](../profile-guided-optimisation.md). The second table has the commands, commits and machines.
 
 | | Now | 0785927 | Required | Aim | Reached |
 |---|---|---|---|---|---|
@@ -44,7 +44,7 @@ build](../../journal/profile-guided-optimisation.md). The second table has the c
 | Longest gap among lists, deletions and 1,000 watchers, ms | 21.5, 18.6, 14.8 | 47.8, 43.0, 36.3 | Half | 10 | 0.43 times |
 | Longest gap as 1,800 leases expire, ms | 2.7, 2.4, 3.1 | 3.9, 2.8, 3.1 | Half | 10 | **0.86 times, not halved** |
 | Peak memory of a node at 8,000 writes a second, MB | 130, 138, 136 | 139, 146, 151 | 256 | 128 | 136 |
-| [A cold start](full-log.md), until a linearizable read, s | 0.73, 0.80, 1.33 | | 2 | 1 | 0.80 |
+| [A cold start](results-of-0-1-full-log.md), until a linearizable read, s | 0.73, 0.80, 1.33 | | 2 | 1 | 0.80 |
 
 | Rows | `caulk-lab` | Commit | Cores |
 |---|---|---|---|
@@ -55,20 +55,20 @@ build](../../journal/profile-guided-optimisation.md). The second table has the c
 | Lists, old reads and gaps | `bulk nothing expiry mixed lists old-read`, and the same with `--caulk OLD` | a5670c8 | 32 |
 
 - **With 45 nodes, CPU has not fallen, and the gain in the p99 is in doubt.** The host took 0.15, 1.4 and 0.7 cores from this build, and
-  1.3, 0.6 and 1.4 from 0785927. So both rounds that met the target favoured us. [An earlier build](../../journal/findings/earlier-results.md#a-full-machine),
+  1.3, 0.6 and 1.4 from 0785927. So both rounds that met the target favoured us. [An earlier build](earlier-results.md#a-full-machine),
   with longer logs, had 0.83 and 0.89 of the CPU in its two quiet rounds, and a worse p99 than 0785927 in both.
-- **That machine's logs held only 124 MB,** with [a state to match](measuring.md#a-full-machine). It took 71,200 writes a second with a p50 of
+- **That machine's logs held only 124 MB,** with [a state to match](results-of-0-1-measuring.md#a-full-machine). It took 71,200 writes a second with a p50 of
   6.5 ms (0785927: 9.3), and no call failed.
 - **The disk writes less, and reads more.** By the kernel's counts, the 45 nodes wrote 255 MB/s in place of 445, but read 240 in place of about 45. A segment
-  is read once before it is [recycled](../../journal/recycling-segments.md). That spares the disk's wear, and not its bandwidth.
+  is read once before it is [recycled](../recycling-segments.md). That spares the disk's wear, and not its bandwidth.
 - **One cluster is about as quick as it was.** In the first round, the only one in which the host left both builds alone, it was 5 to
   6% slower. In the other two the host took more from 0785927, so we do not claim the aim.
 - **Expiry pauses neither build.** The load alone has gaps of 2.7 to 3.8 ms. We could not reproduce the 40 ms that the target was to halve.
-- **Large values** gain little from [recycling segments](../../journal/disk-bytes.md#values-of-64-kb). Nor do the saturated runs, whose logs
+- **Large values** gain little from [recycling segments](../disk-bytes.md#values-of-64-kb). Nor do the saturated runs, whose logs
   do not begin full: they wrote 13.4 to 13.8 bytes for a byte. With 5,000 calls in flight, a node's memory peaked at 239 MB.
 
-The journal says where [throughput](../../journal/saturation.md), [CPU](../../journal/cpu-per-write.md) and [disk
-bytes](../../journal/disk-bytes.md) go, and [why the p99 stops where it does](../../journal/latency.md).
+The journal says where [throughput](../saturation.md), [CPU](../cpu-per-write.md) and [disk
+bytes](../disk-bytes.md) go, and [why the p99 stops where it does](../latency.md).
 
 ## Beside etcd
 
@@ -92,18 +92,18 @@ say how many times better than etcd caulk is, was required to be, and aimed to b
 | `leader-killed`, 9 s | Longest gap, ms | 25, 25, 20 | 1,539, 1,029, 1,256 | 50 | 2 | 10 |
 | | Failed calls | 41, 37, 26 | 148, 134, 131 | | | |
 
-![How many times better than etcd, for each goal](advantage.svg)
+![How many times better than etcd, for each goal](results-of-0-1-advantage.svg)
 
 *A dot is a run, over etcd's median. The baseline here is 0785927.*
 
 - **In the first steady round, caulk's median write took twice as long as etcd's.** The host took 2.3 cores from caulk and 4.7 from etcd, which
-  failed 4,859 calls. The leader [took the delays for a crowded disk](../../journal/crowded-machine.md#queueing-that-is-not-ours), and left 20 ms
+  failed 4,859 calls. The leader [took the delays for a crowded disk](../crowded-machine.md#queueing-that-is-not-ours), and left 20 ms
   between batches. 92ae161 bounds that gap, and has not been run beside etcd.
 - The p50 also missed its target in the second round (1.8 times), when the host took nothing.
-- Here some clients call the leader that is killed. caulk's failed calls are all broken connections. [Failover](failover.md) has the
+- Here some clients call the leader that is killed. caulk's failed calls are all broken connections. [Failover](results-of-0-1-failover.md) has the
   other failures, with clients on the survivors. With two of five nodes lost and no rack labels, caulk stops for 3 s, and etcd for 0.05.
 - etcd lost no write, but the checks counted 188 wrong answers from it, here and in `bulk`. Those that we looked at were [a bug that 3.5.3
-  mends](../../journal/checked-load.md).
+  mends](../checked-load.md).
 
 ### Older runs, not repeated
 
@@ -111,7 +111,7 @@ Medians of three runs in turn, caulk's and then etcd's. caulk still wrote its lo
 
 | Scenario | Commit, and cores | p99, ms | Also |
 |---|---|---|---|
-| [Five machines](measuring.md#beside-etcd), 8,000 writes a second | 592f208, 5 each | 24.3 and 71.7 | p50: 8.45 and 13.4 ms. CPU: 231 and 863 µs |
+| [Five machines](results-of-0-1-measuring.md#beside-etcd), 8,000 writes a second | 592f208, 5 each | 24.3 and 71.7 | p50: 8.45 and 13.4 ms. CPU: 231 and 863 µs |
 | Five machines, 5,000 clients (six runs and four) | fb6c77e, 8 each | | 127,900 and 29,300 writes a second |
 | `read-heavy`: ten reads for each write | 592f208, 32 | 3.81 and 7.29 | In one round, etcd's p99 was the better |
 | `watchers`: 5,000 of them | 592f208, 32 | 3.85 and 17.9 | p99 of events: 4.32 and 15.2 ms |
@@ -120,7 +120,7 @@ Medians of three runs in turn, caulk's and then etcd's. caulk still wrote its lo
 
 **Across a network much of the lead goes, and three targets were missed: the p99 was 2.9 times better than etcd's, the p50 1.6 times, and CPU
 3.7 times.** That network was tunnelled through the machines' own processors, so it is slower than a real one. On 5 or 8 cores etcd had little to
-spare. [On larger machines](../../journal/findings/earlier-results.md#beside-etcd) its p99 was only 1.6 times caulk's.
+spare. [On larger machines](earlier-results.md#beside-etcd) its p99 was only 1.6 times caulk's.
 
 ## What is fair, and what is not
 

@@ -1,6 +1,6 @@
 # Simulated faults
 
-[The simulator](../internals/testing.md#the-simulator) runs caulk's real node and storage code through crashes,
+[The simulator](../../docs/internals/testing.md#the-simulator) runs caulk's real node and storage code through crashes,
 partitions and damage, and judges each run by reading the disks.
 
 ## The long run
@@ -18,7 +18,7 @@ These are fresh seeds at 52771b4, and took 62 core-hours. Each climate had 256 r
 | harsh | 2100000000 | 690,032 | 10,164,577 | **4** | **9** | 72,330 | 93,614 (13.6%) | 4,654 (0.7%) |
 | rack | 2200000000 | 56,560 | 1,087,139 | 0 | 0 | 964 | 2,356 (4.2%) | 0 |
 
-**The aim was no failing seed, and 16 failed.** [Each was traced](../../journal/findings/long-runs.md#before-the-release).
+**The aim was no failing seed, and 16 failed.** [Each was traced](long-runs.md#before-the-release).
 
 | Seeds | What it was | Now |
 |---:|---|---|
@@ -26,7 +26,7 @@ These are fresh seeds at 52771b4, and took 62 core-hours. Each climate had 256 r
 | 1 | `caulk recover` kept the wrong one of two branches, and did not say that it might | It says so |
 | 3 | Writes resumed in time, but the last member took over 30 s to serve, since a rack had waited for nothing | Fixed |
 | 1 | A member did not catch up in 30 s, since the log was trimmed faster than it could fetch. Writes went on | **Not fixed.** A stated limit |
-| 3 | A write was really lost, after a disk had silently dropped it and damage had taken every other trace | Within [the limits](../operating/limits.md#when-a-write-can-vanish-unnoticed). The oracle now excuses these |
+| 3 | A write was really lost, after a disk had silently dropped it and damage had taken every other trace | Within [the limits](../../docs/operating/limits.md#when-a-write-can-vanish-unnoticed). The oracle now excuses these |
 | 7 | The oracle misjudged five refusals, and the ends of two leases | The oracle is mended |
 
 Two earlier runs had 27 failing seeds in 11 million crashes (643cc39 and a0d5c1f), and 25 in 24 million (596e682). Two of the
@@ -51,7 +51,7 @@ on other code, so each fix also has a test that fails without it.
 
 **One more seed has failed since, and is not fixed:** usual 117326117188999, among the fresh seeds of `.ci/run` at 7b5ece0. All five
 disks dropped their last syncs just after an election, and one kept the commits that followed it. The cluster rightly stopped. But
-`caulk recover` [kept the other branch](../../journal/which-branch-to-keep.md#what-failed), with a warning. The test and its oracle are unchanged,
+`caulk recover` [kept the other branch](../which-branch-to-keep.md#what-failed), with a warning. The test and its oracle are unchanged,
 so it can fail again.
 
 ## At ffe4582b
@@ -65,7 +65,7 @@ The same command, from seed 71000000 in each climate. Three machines now commit 
 | rack | 6,000 | 111,094 | 0 | 0 | 345 | 557 (9.3%) | 0 |
 | blackout | 4,500 | 270,000 | 0 | 0 | 0 | 0 | 0 |
 
-The two reported a loss that was none, and [neither is fixed](../../journal/bugs/suspected.md). One like them can fail `fresh_seeds_keep_the_promises`.
+The two reported a loss that was none, and [neither is fixed](../bugs/suspected.md). One like them can fail `fresh_seeds_keep_the_promises`.
 
 At 0872f7b2, from seed 72000000, none of 15,000 seeds failed, in 902,809 crashes. They were 3,000 usual, 2,000 harsh, 2,000 rack, 3,000 blackout and 5,000 unruly (half of those from seed 72100000).
 That is far fewer than the long run, which has not been repeated since the fixes.
@@ -92,18 +92,18 @@ These are fresh seeds at e3194de7, in ranges that begin 1,000 apart, from 900000
 | unruly | 720 | 80 | 94,114 | 0 | 0 | 0 | 0 | 0 |
 | drill | 1,350 | 150 | 7,676 | 0 | 0 | 0 | 0 | 0 |
 
-All three failures were [faults of the simulator](../../journal/findings/changes-to-the-tests.md), and pass now. **That is 347,391 crashes, where the aim is three million.** Many more seeds end in
+All three failures were [faults of the simulator](changes-to-the-tests.md), and pass now. **That is 347,391 crashes, where the aim is three million.** Many more seeds end in
 a report than without keepers, since the faults are steered to stop a majority and every keeper together.
 
 ## What these runs do not show
 
 **One fault is left out because caulk does not survive it.** An old copy of a disk, from before a change of voters, can fork the
 history if its member was the only voter or a removed member still runs. Seeds showed that, and
-[the limits](../operating/limits.md#what-caulk-assumes) forbid it.
+[the limits](../../docs/operating/limits.md#what-caulk-assumes) forbid it.
 
 The faults are not limited to what can be survived, and are far denser than any fleet's. A seed is *excused* if it ends
 in one of the cases that the limits state: a write that its whole quorum dropped, or a refusal that the disks leave no way
-round. Each run prints how many of each there were, and [the journal](../../journal/excuses.md) says which of them no system
+round. Each run prints how many of each there were, and [the journal](../excuses.md) says which of them no system
 could avoid.
 
 ## Planted bugs
@@ -118,6 +118,6 @@ find, `no-floor`, took 78,760 crashes.
 
     cargo fuzz run --sanitizer none TARGET
 
-No [target](../internals/testing.md#fuzzing) has a finding open. `state` and `port` have had millions of inputs in four
+No [target](../../docs/internals/testing.md#fuzzing) has a finding open. `state` and `port` have had millions of inputs in four
 minutes each, and `link` and `backup` in 40 seconds. `peer` and `disk` simulate a cluster for each input. At 548f025
 they had 49,000 and 46,000 inputs, in eleven minutes on four cores each, and their coverage was still growing slowly.
