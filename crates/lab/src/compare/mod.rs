@@ -37,9 +37,9 @@ pub struct Args {
     baseline: Option<PathBuf>,
     /// Turn authentication on in caulk and etcd, and run as a user who may use only the load's keys. The baseline
     /// stays without, so naming this same caulk as --baseline measures what authentication costs
-    // Shows what authentication costs: a write took 349 µs of CPU with it and 352 µs without (docs/results/hostile.md).
-    // Off because the reference load has no users. Turn it on after a change to the checks. See
-    // journal/where-permissions-are-checked.md.
+    // Shows what authentication costs: a write took 349 µs of CPU with it and 352 µs without
+    // (journal/findings/results-of-0-1-hostile.md). Off because the reference load has no users. Turn it on after a
+    // change to the checks. See journal/where-permissions-are-checked.md.
     #[arg(long)]
     with_user: bool,
     /// Of each scenario on each system

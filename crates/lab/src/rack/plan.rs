@@ -54,8 +54,8 @@ pub struct Plan {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub outages: u32,
     /// In place of the standard damage, only one node of each cluster returns, and it lacks three segments
-    // Times the hardest repair: the slowest first write took 3.94 to 5.06 s (docs/results/fleet.md). Off because it
-    // replaces the standard damage. Turn it on after a change to repair or the budget. See
+    // Times the hardest repair: the slowest first write took 3.94 to 5.06 s (journal/findings/results-of-0-1-fleet.md).
+    // Off because it replaces the standard damage. Turn it on after a change to repair or the budget. See
     // journal/recovery-short-of-bytes.md.
     #[arg(long)]
     pub worst_case: bool,
@@ -102,8 +102,8 @@ pub struct Plan {
     pub no_cap: bool,
     /// Add a busy cluster that keeps its power, and watch its p99. Three of its nodes join the cap with their
     /// shares, so the returning nodes can draw on more than their own
-    // Shows what a recovery does to a neighbour; docs/results/fleet.md has the figures. Off because its shares can make
-    // the cap four times its due. Turn it on after a change to the budget, on an idle machine. See
+    // Shows what a recovery does to a neighbour; journal/findings/results-of-0-1-fleet.md has the figures. Off because
+    // its shares can make the cap four times its due. Turn it on after a change to the budget, on an idle machine. See
     // journal/rack-drill.md and journal/the-neighbour.md.
     #[arg(long)]
     pub bystander: bool,

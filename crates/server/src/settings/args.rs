@@ -180,9 +180,9 @@ pub struct StorageArgs {
     /// How much of the log is read before this member may vote
     // With `full`, no damage that is there at a start goes unread before a vote. It is not the default because the
     // first write after a rack's outage then took 103 s, against 7.97 s, with logs of 2 GB. Choose it if logs are
-    // short, or that wait is acceptable. `tail` reads under 11 MB (docs/results/full-log.md) and saves up to half a
-    // second; that gain was not measured. It is not the default because it finds less. Choose it to time or test a
-    // start. See journal/lazy-verification.md and journal/bugs/k04-damage-that-nobody-has-read.md.
+    // short, or that wait is acceptable. `tail` reads under 11 MB (journal/findings/results-of-0-1-full-log.md) and
+    // saves up to half a second; that gain was not measured. It is not the default because it finds less. Choose it to
+    // time or test a start. See journal/lazy-verification.md and journal/bugs/k04-damage-that-nobody-has-read.md.
     #[arg(long, value_name = "HOW", value_parser = verify_on_start(), default_value = "budget")]
     pub verify_on_start: VerifyOnStart,
     /// Every byte on the disk is read and checked at least this often, as far as --recovery-budget allows
