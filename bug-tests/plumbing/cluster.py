@@ -175,6 +175,12 @@ class Cluster:
         until(lambda: self.put(n, "again"), most)
         return time.monotonic() - began
 
+    def passes(self, n: int, probe: str) -> bool:
+        try:
+            return self.send(n, probe).status == 200
+        except (OSError, http.client.HTTPException):
+            return False
+
     def status(self, n):
         return self.call(n, "/status", timeout=5)
 

@@ -41,14 +41,23 @@ impl Args {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Outcome {
+pub enum Outcome {
     ShowsTheBug,
     Passes,
     /// It did not get as far as its verdict, and so is no evidence either way.
     Broke,
 }
 
-struct Test {
+/// What a test is run with.
+pub struct Setting<'a> {
+    pub python: &'a Path,
+    /// The folder with `caulk`.
+    pub programs: &'a Path,
+    pub args: &'a [&'a Path],
+    pub time_limit: Duration,
+}
+
+pub struct Test {
     path: PathBuf,
     name: String,
     is_open: bool,
@@ -67,12 +76,13 @@ pub fn run_all(args: &Args) -> Result<()> {
         build()?;
     }
     let programs = args.programs.clone().unwrap_or(target_dir().join("release")).canonicalize()?;
+    let setting = Setting { python: &python, programs: &programs, args: &[], time_limit: TIME_LIMIT };
 
     let jobs = args.jobs.unwrap_or(thread::available_parallelism()?.get() / 2).clamp(1, 24);
     let (queue, surprises) = (Mutex::new(tests.iter()), Mutex::new(Vec::new()));
     let work = || -> Result<()> {
         while let Some(test) = take(&queue) {
-            let outcome = test.run(&python, &programs)?;
+            let outcome = test.run(&setting)?;
             surprises
                 .lock()
                 .unwrap()
@@ -105,10 +115,9 @@ fn list(names: &[String]) -> Result<Vec<Test>> {
     for (folder, is_open) in [("bug-tests/open", true), ("bug-tests/fixed", false)] {
         // Git keeps no empty folder.
         for entry in fs::read_dir(root().join(folder)).into_iter().flatten() {
-            let path = entry?.path();
-            let name = path.file_stem().context("a file has a name")?.to_string_lossy().into_owned();
-            if names.is_empty() || names.iter().any(|part| name.contains(part)) {
-                tests.push(Test { path, name, is_open });
+            let test = Test::new(entry?.path(), is_open)?;
+            if names.is_empty() || names.iter().any(|part| test.name.contains(part)) {
+                tests.push(test);
             }
         }
     }
@@ -127,11 +136,16 @@ fn in_namespaces() -> Command {
 }
 
 impl Test {
-    fn folder(&self) -> PathBuf {
+    pub fn new(path: PathBuf, is_open: bool) -> Result<Test> {
+        let name = path.file_stem().context("a file has a name")?.to_string_lossy().into_owned();
+        Ok(Test { path, name, is_open })
+    }
+
+    pub fn folder(&self) -> PathBuf {
         target_dir().join("bug-tests").join(&self.name)
     }
 
-    fn run(&self, python: &Path, programs: &Path) -> Result<Outcome> {
+    pub fn run(&self, &Setting { python, programs, args, time_limit }: &Setting) -> Result<Outcome> {
         let (folder, began) = (self.folder(), Instant::now());
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
@@ -139,10 +153,11 @@ impl Test {
         fs::create_dir_all(&folder)?;
         let output = File::create(folder.join("output"))?;
         let mut command = in_namespaces();
-        command.arg(python).args(["-B", "-u"]).arg(&self.path).stdout(output.try_clone()?).stderr(output);
+        command.arg(python).args(["-B", "-u"]).arg(&self.path).args(args);
+        command.stdout(output.try_clone()?).stderr(output);
         command.env("PYTHONPATH", root().join("bug-tests")).env_remove("PYTHONOPTIMIZE");
         let mut child = command.env("CAULK_TEST_BIN", programs).env("CAULK_TEST_DISK", &folder).spawn()?;
-        while child.try_wait()?.is_none() && began.elapsed() < TIME_LIMIT {
+        while child.try_wait()?.is_none() && began.elapsed() < time_limit {
             thread::sleep(Duration::from_millis(100));
         }
         child.kill()?;

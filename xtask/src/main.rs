@@ -4,6 +4,7 @@ mod alerts;
 mod audit;
 mod bug_tests;
 mod dist;
+mod kubernetes;
 mod lint;
 mod nextest;
 mod notices;
@@ -83,6 +84,7 @@ fn run_stage(stage: Stage) -> Result<()> {
         Stage::System => tools::everything_from_debian(),
         Stage::Nextest => tools::cargo_nextest().map(drop),
         Stage::Python => tools::python_packages().map(drop),
+        Stage::Conda => tools::kubernetes().map(drop),
         Stage::Build => build(),
         Stage::List => nextest::list(),
         Stage::NextVersion => build_next_version(&programs),
@@ -99,6 +101,7 @@ fn run_stage(stage: Stage) -> Result<()> {
         Stage::Hostile => nextest::hostile(),
         Stage::Audit => audit::run(&["ci".into()]),
         Stage::BugTests => bug_tests::run_all(&bug_tests::Args::for_all_on(programs)),
+        Stage::Kubernetes => kubernetes::run(&programs),
     }
 }
 

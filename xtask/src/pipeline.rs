@@ -4,7 +4,7 @@
 
 use crate::results::{self, TestResult};
 use crate::schedule::{self, LEAST_OWN_CORES, Plan, Stage};
-use crate::{nextest, released, target_dir};
+use crate::{kubernetes, nextest, released, target_dir, tools};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -48,6 +48,9 @@ pub fn run(args: &Args) -> Result<()> {
     pipeline.tell_what_was_not_staged()?;
     if !args.quick && released::is_beyond_the_history() {
         println!("\nNOT TESTED: upgrades from the last release. They need a clone with its history.");
+    }
+    if args.all && !tools::has_micromamba() {
+        println!("\n{}", kubernetes::NOT_TESTED);
     }
     verdict
 }

@@ -29,6 +29,8 @@ pub enum Stage {
     Nextest,
     /// Install the packages from PyPI
     Python,
+    /// Install Kubernetes from conda-forge, if the machine has micromamba
+    Conda,
     /// Build the programs and the tests
     Build,
     /// Note where the built tests are
@@ -61,6 +63,8 @@ pub enum Stage {
     Audit,
     /// Run bug-tests/
     BugTests,
+    /// Run a real control plane of Kubernetes through a rack outage and a rolling restart
+    Kubernetes,
 }
 
 impl Stage {
@@ -108,12 +112,13 @@ pub const ALL: Plan = InTurn(&[
         BUILD_AND_SIMULATE,
         Run(Stage::Released),
         InTurn(&[Run(Stage::Python), Run(Stage::LintPython), Run(Stage::Alerts)]),
+        Run(Stage::Conda),
         Run(Stage::LintRust),
         Run(Stage::Dependencies),
         Run(Stage::Fuzz),
     ]),
     Run(Stage::Processes),
     Run(Stage::Hostile),
-    // Only the audit writes to the disk.
-    OnOwnCores(&[Run(Stage::Audit), Run(Stage::BugTests)]),
+    // Only the audit writes to the disk. It takes longer than the other two together.
+    OnOwnCores(&[Run(Stage::Audit), InTurn(&[Run(Stage::BugTests), Run(Stage::Kubernetes)])]),
 ]);

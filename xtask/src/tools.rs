@@ -8,6 +8,7 @@ use std::process::Command;
 
 const CARGO_DENY_VERSION: &str = "0.22.3";
 const CARGO_NEXTEST_VERSION: &str = "0.9.143";
+const KUBERNETES: &str = "kubernetes-server==1.34.3";
 
 /// A program, and the package of Debian that has it.
 type FromDebian = (&'static str, &'static str);
@@ -45,6 +46,30 @@ pub fn python_packages() -> Result<PathBuf> {
     run(install)?;
     fs::copy(list, installed)?;
     Ok(bin)
+}
+
+/// Installs a control plane under `target/`, and returns the folder with its programs. `None` without micromamba.
+pub fn kubernetes() -> Result<Option<PathBuf>> {
+    if !has_micromamba() {
+        return Ok(None);
+    }
+    let home = target_dir().join("conda");
+    let (prefix, installed) = (home.join("kubernetes"), home.join("installed"));
+    if fs::read_to_string(&installed).ok().as_deref() != Some(KUBERNETES) {
+        if prefix.exists() {
+            fs::remove_dir_all(&prefix)?;
+        }
+        let mut create = Command::new("micromamba");
+        create.args(["create", "--quiet", "--yes", "--override-channels", "--channel", "conda-forge"]);
+        create.arg("--root-prefix").arg(&home).arg("--prefix").arg(&prefix).arg(KUBERNETES);
+        run(create)?;
+        fs::write(installed, KUBERNETES)?;
+    }
+    Ok(Some(prefix.join("bin")))
+}
+
+pub fn has_micromamba() -> bool {
+    succeeds(Command::new("micromamba").arg("--version"))
 }
 
 pub fn namespaces() -> Result<()> {
