@@ -6,6 +6,8 @@
 //! ```
 //!
 //! Numbers are little-endian, and bodies are in postcard's format.
+//!
+//! A file that has lost its last pages looks whole. So one more frame, an [`Extent`], lies in a file of its own.
 
 use anyhow::{Context, Result, ensure};
 use caulk_node::kv::Revision;
@@ -17,12 +19,14 @@ use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8; 14] = b"caulk changes\n";
 const FRAME_BYTES: usize = 16;
+/// It sorts before the changes, so a program that copies a live folder in order gets all that it names.
+pub(super) const EXTENT: &str = "archive.extent";
 
 /// How far the changes have come. Entries carry no time, so both times are by the clock of whoever fetched them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,39 +63,70 @@ pub struct Page {
     pub end: Place,
 }
 
+/// The last file of changes has at least this number and length.
+///
+/// It is written after them and never synced, so it may be behind or torn, but is never ahead.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub number: u64,
+    pub bytes: u64,
+}
+
+impl Extent {
+    pub fn read(dir: &Path) -> Option<Extent> {
+        read_frame(&mut File::open(dir.join(EXTENT)).ok()?).ok()?
+    }
+}
+
 pub struct Writer {
     file: File,
+    number: u64,
+    extent: PathBuf,
     pub version: Version,
     pub bytes: u64,
 }
 
 impl Writer {
     /// No file ever has the name without its head.
-    pub(super) fn create(path: &Path, version: Version, head: &Head) -> io::Result<Writer> {
+    pub(super) fn create(path: &Path, number: u64, version: Version, head: &Head) -> io::Result<Writer> {
         let part = path.with_file_name("changes.part");
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
         file.write_all(&[&MAGIC[..], &[version.0]].concat())?;
-        let mut writer = Writer { file, version, bytes: 0 };
+        let (extent, bytes) = (path.with_file_name(EXTENT), MAGIC.len() as u64 + 1);
+        let mut writer = Writer { file, number, extent, version, bytes };
         writer.write(head)?;
         fs::rename(part, path)?;
         File::open(path.with_file_name("."))?.sync_all()?;
+        writer.note_extent()?;
         Ok(writer)
     }
 
     /// It is synced. After an error, nothing more may be appended.
     pub fn append(&mut self, page: &Page) -> io::Result<()> {
-        self.write(page)
+        self.write(page)?;
+        self.note_extent()
+    }
+
+    fn note_extent(&self) -> io::Result<()> {
+        let mut file =
+            File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.extent)?;
+        file.write_all(&frame(&Extent { number: self.number, bytes: self.bytes })?)
     }
 
     fn write(&mut self, body: &impl Serialize) -> io::Result<()> {
-        let mut bytes = postcard::to_extend(body, vec![0; FRAME_BYTES]).map_err(io::Error::other)?;
-        let length = u32::try_from(bytes.len() - FRAME_BYTES).map_err(io::Error::other)?.to_le_bytes();
-        let sum = xxh3_64(&bytes[FRAME_BYTES..]).to_le_bytes();
-        bytes[..FRAME_BYTES].copy_from_slice(&[&length[..], &sum_of_length(&length), &sum].concat());
+        let bytes = frame(body)?;
         self.file.write_all(&bytes)?;
         self.bytes += bytes.len() as u64;
         self.file.sync_data()
     }
+}
+
+fn frame(body: &impl Serialize) -> io::Result<Vec<u8>> {
+    let mut bytes = postcard::to_extend(body, vec![0; FRAME_BYTES]).map_err(io::Error::other)?;
+    let length = u32::try_from(bytes.len() - FRAME_BYTES).map_err(io::Error::other)?.to_le_bytes();
+    let sum = xxh3_64(&bytes[FRAME_BYTES..]).to_le_bytes();
+    bytes[..FRAME_BYTES].copy_from_slice(&[&length[..], &sum_of_length(&length), &sum].concat());
+    Ok(bytes)
 }
 
 /// A page as a member gives it.

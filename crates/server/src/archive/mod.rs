@@ -13,9 +13,10 @@ pub use file::{Gap, Head, Page, Place, Writer, decode_page};
 pub use moment::Moment;
 
 use crate::backup::{self, Stamp};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use caulk_node::Version;
 use caulk_node::kv::Revision;
+use file::{EXTENT, Extent};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -30,6 +31,8 @@ pub struct Archive {
     pub unreadable: Vec<anyhow::Error>,
     /// That of the last file of changes, even if it cannot be read.
     last_number: u64,
+    /// More changes were saved than are there.
+    has_lost_its_end: bool,
 }
 
 /// Changes with no gap between them.
@@ -57,16 +60,20 @@ pub struct FullBackup {
 
 impl Archive {
     pub fn open(dir: &Path) -> Result<Archive> {
+        // First, since the changes may be growing.
+        let saved = Extent::read(dir);
         let listed = fs::read_dir(dir).and_then(|files| files.map(|file| Ok(file?.path())).collect());
         let mut paths: Vec<PathBuf> = listed.with_context(|| format!("cannot read {}", dir.display()))?;
         paths.sort();
-        let (runs, lone_backups, unreadable) = Default::default();
-        let mut archive = Archive { dir: dir.into(), runs, lone_backups, unreadable, last_number: 0 };
+        let (runs, lone_backups, unreadable, last_number, has_lost_its_end) = Default::default();
+        let mut archive =
+            Archive { dir: dir.into(), runs, lone_backups, unreadable, last_number, has_lost_its_end };
         for path in &paths {
             if let Some(number) = name_within(path, "changes-", ".log").and_then(|it| it.parse().ok()) {
                 archive.add_changes(path, number);
             }
         }
+        saved.into_iter().for_each(|saved| archive.check_end(saved));
         for path in paths.into_iter().filter(|path| name_within(path, "backup-", ".caulk").is_some()) {
             archive.add_backup(path);
         }
@@ -89,6 +96,22 @@ impl Archive {
             Some(run) => run.files.push(file),
             None => self.runs.push(Run { gap, files: vec![file], backups: Vec::new() }),
         }
+    }
+
+    fn check_end(&mut self, saved: Extent) {
+        // One that has gone since the folder was listed was no longer the last.
+        let bytes = self.changes_path(self.last_number).metadata().map_or(u64::MAX, |file| file.len());
+        self.has_lost_its_end = Extent { number: self.last_number, bytes } < saved;
+        if self.has_lost_its_end {
+            self.unreadable.push(anyhow!(
+                "the last changes are lost: by {EXTENT}, {} is missing or cut short",
+                self.changes_path(saved.number).display()
+            ));
+        }
+    }
+
+    fn changes_path(&self, number: u64) -> PathBuf {
+        self.dir.join(format!("changes-{number:010}.log"))
     }
 
     fn add_backup(&mut self, path: PathBuf) {
@@ -130,8 +153,9 @@ impl Archive {
             Ok(Some(last)) if gap.is_none() => Head { cluster, after, ..last.head },
             last => Head { cluster, after, run: number, gap: gap.or(last.err()) },
         };
-        let path = self.dir.join(format!("changes-{number:010}.log"));
-        Writer::create(&path, version, &head).with_context(|| format!("cannot write {}", path.display()))
+        let path = self.changes_path(number);
+        Writer::create(&path, number, version, &head)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// For each gap, the last backup that leads up to it. The changes after that may have the only copy of what the cluster lost.

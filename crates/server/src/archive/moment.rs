@@ -44,8 +44,8 @@ impl Moment {
     }
 
     pub(super) fn find(self, archive: &Archive) -> Result<(&Run, Place)> {
-        if self == Moment::Latest && archive.last_file().is_err() {
-            bail!("the last file of changes cannot be read");
+        if self == Moment::Latest && (archive.last_file().is_err() || archive.has_lost_its_end) {
+            bail!("the last changes cannot be read, so give a revision or a time");
         }
         ensure!(
             !archive.runs.is_empty(),

@@ -79,6 +79,10 @@ impl Followed {
         (1..self.store.revision().0 + 3).filter(restores).collect()
     }
 
+    fn extent(&self) -> PathBuf {
+        self.dir.path().join(EXTENT)
+    }
+
     fn changes(&self, number: u64) -> PathBuf {
         self.dir.path().join(format!("changes-{number:010}.log"))
     }
@@ -172,13 +176,51 @@ fn no_flipped_bit_or_lost_file_passes_for_an_earlier_end() {
 }
 
 #[test]
+fn a_lost_end_is_told_until_it_is_fetched_again_and_what_is_left_can_be_restored() {
+    for keeps_a_page in [true, false] {
+        let mut followed = Followed::new();
+        followed.run_for(1);
+        followed.begin_file(None);
+        followed.run_for(keeps_a_page.into());
+        let (last, store, place) = (followed.changes(2), followed.store.clone(), followed.place);
+        let shorter = fs::read(&last).unwrap();
+        followed.run_for(1);
+        if keeps_a_page { fs::write(last, shorter) } else { fs::remove_file(last) }.unwrap();
+        assert_eq!(followed.archive().unreadable.len(), 1);
+        assert!(followed.at(Moment::Latest).unwrap_err().contains("2.log is missing or cut short"));
+        assert_eq!(followed.restorable(), Vec::from_iter(1..=place.revision.0));
+
+        (followed.store, followed.place) = (store, place);
+        followed.begin_file(None);
+        assert!(followed.archive().unreadable.is_empty());
+        assert_eq!(followed.at(Moment::Latest), Ok(place.revision.0));
+    }
+}
+
+#[test]
+fn an_extent_that_is_behind_or_torn_hinders_nothing() {
+    let mut followed = Followed::new();
+    followed.run_for(2);
+    let behind = fs::read(followed.extent()).unwrap();
+    followed.begin_file(None);
+    followed.run_for(1);
+    for left in [&behind[..], &behind[..5], &[0; 20], &[]] {
+        fs::write(followed.extent(), left).unwrap();
+        assert!(followed.archive().unreadable.is_empty());
+        assert_eq!(followed.at(Moment::Latest), Ok(7));
+    }
+}
+
+#[test]
 fn an_unfinished_page_is_left_out_and_the_next_file_may_go_on_from_before_a_damaged_end() {
     let mut followed = Followed::new();
     followed.run_for(1);
     let (whole, store, place) =
         (fs::read(followed.changes(1)).unwrap(), followed.store.clone(), followed.place);
+    let extent = fs::read(followed.extent()).unwrap();
     followed.run_for(1);
     let longer = fs::read(followed.changes(1)).unwrap();
+    fs::write(followed.extent(), extent).unwrap();
     for length in whole.len()..longer.len() {
         fs::write(followed.changes(1), &longer[..length]).unwrap();
         assert_eq!(followed.at(Moment::Latest), Ok(3));
@@ -223,6 +265,7 @@ fn the_files_of_version_2_are_written_as_ever() {
     let mut followed = Followed::new();
     followed.run_for(1);
     caulk_fixtures::pin("version-2/changes", &fs::read(followed.changes(1)).unwrap());
+    caulk_fixtures::pin("version-2/extent", &fs::read(followed.extent()).unwrap());
     caulk_fixtures::pin("version-2/stamped-backup", &fs::read(followed.back_up()).unwrap());
     assert_eq!(followed.at(Moment::Latest), Ok(3));
 }
