@@ -28,6 +28,8 @@ use tokio::sync::oneshot;
 
 /// How long each step of a clean stop may take. Giving up is safe: it is no worse than a crash.
 const STOP_STEP: Duration = Duration::from_secs(1);
+/// How long a clean stop allows for calls to arrive, and then for answers to leave. A client with a watch uses it all.
+const STOP_STEP_FOR_CLIENTS: Duration = Duration::from_millis(250);
 /// How long a clean stop waits for a state that is only in memory. By default, systemd allows 90 s for it all.
 const STOP_STEP_TO_SAVE: Duration = Duration::from_secs(60);
 /// The most that clients' tasks are run before the sockets are looked at, and the node may step.
@@ -326,6 +328,9 @@ async fn drain(handle: &Handle, listener: &Listener) {
             None => tracing::warn!("no other member took over; stopping all the same"),
         }
     }
+    let let_clients_leave = || tokio::time::timeout(STOP_STEP_FOR_CLIENTS, listener.deserted());
+    // A client goes on sending calls until it has heard that it should not.
+    let _ = let_clients_leave().await;
     wait_until(handle, STOP_STEP, |status| status.pending_requests == 0).await;
     // Writes that must age take longer than that, and their clients could not tell whether to send them again.
     let slow_commits = handle.ageing().get();
@@ -333,6 +338,8 @@ async fn drain(handle: &Handle, listener: &Listener) {
         wait_until(handle, slow_commits, |status| status.pending_requests == 0 || status.leader.is_none())
             .await;
     }
+    // What the node has answered may not have been sent yet.
+    let _ = let_clients_leave().await;
     wait_until_saved(handle).await;
 }
 
@@ -359,5 +366,30 @@ async fn wait_until(handle: &Handle, patience: Duration, done: impl Fn(&Status) 
         if done(&handle.status().await) || began.elapsed() > patience {
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    /// H310. The client reads nothing more, so it has not heard, and may yet send a call.
+    #[tokio::test]
+    async fn a_clean_stop_waits_for_a_client_that_has_not_left() {
+        let args = crate::settings::tests::parse("");
+        let (limits, handle) =
+            (ConnectionLimits::within(1024, 10).unwrap(), Handle::new(&args.roster().unwrap()));
+        let listener = Arc::new(Listener::new(&args, api::Settings::default(), limits, None, handle.clone()));
+        let (serving, (mut client, far)) = (listener.clone(), tokio::io::duplex(1024));
+        tokio::spawn(async move { serving.serve_stream(far).await });
+        client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+        client.read_u8().await.unwrap();
+
+        let began = std::time::Instant::now();
+        drain(&handle, &listener).await;
+        assert!(began.elapsed() >= 2 * STOP_STEP_FOR_CLIENTS);
+        drop(client);
+        listener.deserted().await;
     }
 }

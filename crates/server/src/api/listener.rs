@@ -61,6 +61,7 @@ pub(crate) struct Listener {
     /// Where an operator who has the machine can put a secret.
     pub run_dir: Option<RunDir>,
     pub(super) deadlines: Deadlines,
+    /// Each connection holds a receiver.
     closing: watch::Sender<bool>,
 }
 
@@ -188,6 +189,11 @@ impl Listener {
         self.closing.send_replace(true);
     }
 
+    /// After [`Listener::close`], a connection ends once its client has heard of that, and has no call or stream left.
+    pub async fn deserted(&self) {
+        self.closing.closed().await;
+    }
+
     async fn closed(&self) {
         let _ = self.closing.subscribe().wait_for(|&closing| closing).await;
     }
@@ -275,6 +281,7 @@ impl Listener {
         most_streams: u32,
         slot: &Slot,
     ) -> io::Result<()> {
+        let _present = self.closing.subscribe();
         let (activity, client) = (Arc::<Activity>::default(), &connection.client);
         let note_request = || {
             // Anybody can make a request of a metrics port, so that earns a connection no standing.
