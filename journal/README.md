@@ -64,6 +64,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Loans: trusting a wiped node's memory of its log](stale-memos.md)
 - [Permit serials: peers remembered that a permit had been dropped](permit-serials.md)
 - [Deleting loans and permit serials](deleting-loans-and-serials.md), and what that cost
+- [Believing a clean stop in a new container](a-new-container.md)
 - [Seats: how a member moved to a new machine](seats.md)
 
 ## The disk
@@ -161,6 +162,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Testing failures that are silent](silent-failures.md)
 - [An outage when two members are down already](two-members-down.md)
 - [One schedule for all the tests](schedule-of-the-tests.md)
+- [Testing under Kubernetes](testing-under-kubernetes.md)
 
 ## Bugs
 

@@ -41,3 +41,5 @@ A check from outside found five faults in the first version, of which no release
 - With one endpoint, `follow` gave up when authentication was turned on.
 
 Our own test found that a gap's cause was deleted with the first file after it. Every file now repeats it.
+
+A folder that had lost its last changes looked whole: [W220](bugs/w220-a-lost-end-of-the-changes.md).

@@ -12,7 +12,7 @@ After a clean shutdown and a reboot four are enough, but three wait for a fourth
 
 **Why no fix can exist.** The four disks look the same whether or not it has. Promises 1 and 5 collide here, and promise 1 goes
 first. A clean shutdown is different only in part: three such disks could be believed if no two of them were old images. That was judged too likely,
-since disks are imaged while their nodes are stopped. So that wait is a choice.
+since disks are imaged while their nodes are stopped. So that wait is a choice. So is that of [a node in a new container](../a-new-container.md).
 
 **Tests,** expected to fail:
 

@@ -222,6 +222,11 @@ of 76 after the tightening, 39. `caulk recover` ended each of those, and no chec
 failed in another way. The wipe came 50 ms before a removal's Switch, and the leader still counted the wiped voter as alive. That
 left two voters with one disk, and a report of loss. A wipe just after the Switch does the same, so we only added it to the limits.
 
+## In the test of an unfinished page of changes
+
+`an_unfinished_page_is_left_out_and_the_next_file_may_go_on_from_before_a_damaged_end` staged a crash by finishing a page and then cutting it. Since [W220](../bugs/w220-a-lost-end-of-the-changes.md) that
+is a lost end. So the test also puts back the `archive.extent` that such a crash leaves. No assertion changed.
+
 ## In the test of users and tokens
 
 | The change | Why | Verdict |
