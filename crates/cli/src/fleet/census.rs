@@ -13,8 +13,8 @@ use futures_util::future::join_all;
 use std::path::PathBuf;
 use std::time::Duration;
 
-/// Longer than the default `--fsync-window`.
-const SECOND_LOOK_AFTER: Duration = Duration::from_secs(3);
+/// Before a cluster is said to wait. Together they are longer than the default `--fsync-window`.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(2)];
 
 #[derive(clap::Args)]
 pub struct Reach {
@@ -101,7 +101,14 @@ async fn see_settled<'a>(asker: &Asker, lock: &'a Lock, name: &'a String) -> See
     if !waits || 2 * proven <= seen.cluster.planned().count() {
         return seen;
     }
-    tokio::time::sleep(SECOND_LOOK_AFTER).await;
+    for pause in PAUSES {
+        // The silent would cost another timeout. They are asked again only if the others still take no writes.
+        let again = see_without(asker, lock, name, Some(&seen)).await;
+        if again.leader().is_some() {
+            return again;
+        }
+        tokio::time::sleep(pause).await;
+    }
     see(asker, lock, name).await
 }
 
@@ -110,8 +117,22 @@ pub fn client_url(lock: &Lock, member: &Member) -> Url {
 }
 
 pub async fn see<'a>(asker: &Asker, lock: &'a Lock, name: &'a String) -> Seen<'a> {
+    see_without(asker, lock, name, None).await
+}
+
+/// Members that gave no answer in `silent_in` are taken to give none now.
+async fn see_without<'a>(
+    asker: &Asker,
+    lock: &'a Lock,
+    name: &'a String,
+    silent_in: Option<&Seen<'_>>,
+) -> Seen<'a> {
     let (cluster, token) = (&lock.clusters[name], token_digest(&lock.token_of(name)));
     let ask = async |member: &'a Member| {
+        let mut earlier = silent_in.iter().flat_map(|seen| seen.answers.iter().chain(&seen.keepers));
+        if let Some((_, Err(error))) = earlier.find(|(it, _)| *it == member) {
+            return (member, Err(error.clone()));
+        }
         // A process that was started from an older lock may still hold the port.
         let is_it = |status: &Status| {
             Founding::with_id(status.cluster_id) == cluster.state
