@@ -1,6 +1,7 @@
 //! Where machines have come to differ from the lock or from each other, and certificates that run out.
 
 use super::cause::{Cause, Section};
+use super::outages;
 use crate::fleet::census::Seen;
 use crate::fleet::scope::{count, some_of};
 use crate::fleet::settings::ThisProgram;
@@ -92,7 +93,12 @@ fn warnings(clusters: &[Seen]) -> Vec<Cause> {
     for (seen, warning) in
         clusters.iter().flat_map(|seen| seen.report.warnings.iter().map(move |it| (seen, it)))
     {
-        if !matches!(warning, Warning::SettingDiffers { .. } | Warning::CertificateExpires { .. }) {
+        let is_said = match warning {
+            Warning::SettingDiffers { .. } | Warning::CertificateExpires { .. } => true,
+            Warning::Keeper { keeper, .. } => outages::covers(seen, keeper),
+            _ => false,
+        };
+        if !is_said {
             kinds
                 .entry(serde_json::json!(warning)["kind"].to_string())
                 .or_default()

@@ -27,6 +27,11 @@ pub fn waits_for_the_silent(seen: &Seen) -> bool {
         && missed(seen).any(|(it, ..)| it.keeper.is_none() || seen.report.waiting_for.contains(&it.name))
 }
 
+/// Whether one of the [`causes`] accounts for the member or keeper of this name.
+pub fn covers(seen: &Seen, name: &str) -> bool {
+    missed(seen).any(|(member, ..)| member.name == name)
+}
+
 /// A member that has been moved away may be stopped before the lock says so.
 fn missed<'a>(seen: &'a Seen) -> impl Iterator<Item = Silent<'a>> {
     let has_left = |old: &Member| {

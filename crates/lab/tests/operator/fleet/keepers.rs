@@ -44,6 +44,8 @@ fn keepers_let_one_of_three_voters_be_held_and_move_off_a_retired_machine() -> R
     trial.order(&format!("power-off {keeper}"))?;
     trial.comes_to_say(1, &format!("fleet release {keeper} --wait 0s"), "does not count")?;
     trial.comes_to_say(1, "fleet status", "is dark")?;
+    let causes = trial.comes_to_say(1, "fleet status --json", "rack_dark")?;
+    ensure!(!causes.contains(&format!("keeper remove {keeper}")), "{causes}");
 
     let larger = FILE.replace("m5}", "m5, r6: m6, r7: m7}");
     trial.plan(&format!("{larger}retire: {{{keeper}: dead, {voter}: drain}}\n"), "with other keepers")?;
