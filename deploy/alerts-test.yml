@@ -70,6 +70,26 @@ tests:
         eval_time: 60m
         exp_samples:
           - { labels: '{alertname="CaulkBackupLate", cluster="stuck"}', value: 1 }
+  - name: the saving of changes may restart, but not stop or fall behind
+    interval: 1m
+    input_series:
+      - { series: 'caulk_backup_changes_timestamp_seconds{cluster="stopped"}', values: 0+60x10 600x19 }
+      - { series: 'caulk_backup_changes_timestamp_seconds{cluster="behind"}', values: 0+45x30 }
+      - { series: 'caulk_backup_changes_timestamp_seconds{cluster="never"}', values: 0x30 }
+      - { series: 'caulk_backup_changes_timestamp_seconds{cluster="restarted"}', values: 0+60x10 0 0 0 840+60x16 }
+      - { series: 'caulk_backup_changes_timestamp_seconds{cluster="seldom"}', values: 0x14 900x15 }
+      - { series: 'caulk_backup_changes_interval_seconds{cluster="stopped"}', values: 10x30 }
+      - { series: 'caulk_backup_changes_interval_seconds{cluster="behind"}', values: 10x30 }
+      - { series: 'caulk_backup_changes_interval_seconds{cluster="never"}', values: 10x30 }
+      - { series: 'caulk_backup_changes_interval_seconds{cluster="restarted"}', values: 10x30 }
+      - { series: 'caulk_backup_changes_interval_seconds{cluster="seldom"}', values: 3600x30 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (max_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CaulkChangesLate", cluster="stopped"}', value: 1 }
+          - { labels: '{alertname="CaulkChangesLate", cluster="behind"}', value: 1 }
+          - { labels: '{alertname="CaulkChangesLate", cluster="never"}', value: 1 }
   - name: a restart is not damage
     interval: 10s
     input_series:

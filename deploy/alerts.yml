@@ -64,6 +64,14 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has missed a backup."
           action: "See that `caulk fleet backup` runs, and read its log."
+      - alert: CaulkChangesLate
+        # The two minutes are for the age of the file of `--metrics`, and of its scrape.
+        expr: time() - caulk_backup_changes_timestamp_seconds > caulk_backup_changes_interval_seconds + 120
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has not had its changes saved in time."
+          action: "See that `caulk fleet backup` runs, without --once, and read its log. Changes that the cluster trims meanwhile leave a gap."
       - alert: CaulkDiskKeepsFailing
         # A restart changes the counter too.
         expr: changes(caulk_damage_found_total[1d]) - resets(caulk_damage_found_total[1d]) >= 3

@@ -51,6 +51,7 @@ pub async fn follow(folder: Folder, manner: Manner, dial: DialArgs) -> Result<()
             Ok(page) => {
                 let pause = if page.more { Duration::ZERO } else { manner.ask_every };
                 place = follower.save(cluster, place, page, asked_at)?;
+                manner.complete_at.send_replace(Some(place.complete_at));
                 if follower.full.attend(&follower.source.dial).await? {
                     // Changes are deleted by whole files.
                     follower.writer = None;

@@ -1,8 +1,8 @@
 //! How a follower goes about its work. A fleet runs one for each cluster in a single process.
 
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::Semaphore;
+use std::time::{Duration, SystemTime};
+use tokio::sync::{Semaphore, watch};
 
 #[derive(Clone)]
 pub struct Manner {
@@ -14,6 +14,8 @@ pub struct Manner {
     pub turns: Arc<Semaphore>,
     /// It begins each message.
     pub label: String,
+    /// Where it tells the time before which every acknowledged write is saved.
+    pub complete_at: watch::Sender<Option<SystemTime>>,
 }
 
 impl Manner {
@@ -23,6 +25,7 @@ impl Manner {
             ask_every: Duration::from_millis(250),
             turns: Semaphore::new(1).into(),
             label: String::new(),
+            complete_at: watch::Sender::default(),
         }
     }
 }

@@ -11,8 +11,8 @@ use caulk_server::Url;
 use futures_util::future::join_all;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::Semaphore;
+use std::time::{Duration, SystemTime};
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 
 /// So many questions fit into the time by which the changes may lag, which leaves room for a member that is silent.
@@ -26,6 +26,7 @@ pub struct Followers {
 struct Follower {
     endpoints: Vec<Url>,
     backups: Backups,
+    complete_at: watch::Receiver<Option<SystemTime>>,
     task: JoinHandle<Result<()>>,
 }
 
@@ -37,6 +38,11 @@ impl Followers {
     /// A follower takes the full backups too.
     pub fn covers(&self, cluster: &str) -> bool {
         self.running.contains_key(cluster)
+    }
+
+    /// Every write that `cluster` acknowledged before this is saved. It is not known without a follower.
+    pub fn complete_at(&self, cluster: &str) -> Option<SystemTime> {
+        *self.running.get(cluster)?.complete_at.borrow()
     }
 
     /// Returns whether any has failed. Such a cluster goes without one until the next call, and so still gets its full backups.
@@ -76,12 +82,14 @@ impl Followers {
                 ask_every: Duration::from_secs(lag) / ASKS_IN_LAG,
                 turns: self.turns.clone(),
                 label: format!("{}: ", seen.name),
+                complete_at: watch::Sender::default(),
             };
+            let complete_at = manner.complete_at.subscribe();
             let dial = reach.dial_args(lock.tls.as_ref(), endpoints(seen.name));
             let task = tokio::spawn(follow(folder(backups, seen.name), manner, dial));
             self.running.insert(
                 seen.name.clone(),
-                Follower { endpoints: endpoints(seen.name), backups: backups.clone(), task },
+                Follower { endpoints: endpoints(seen.name), backups: backups.clone(), complete_at, task },
             );
         }
         has_failed

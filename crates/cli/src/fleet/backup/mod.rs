@@ -20,7 +20,7 @@ use futures_util::stream::{self, StreamExt};
 use serde_json::json;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A backup that has failed is tried again after this, or after a tenth of the time between two, if that is less.
@@ -39,7 +39,7 @@ pub struct BackupArgs {
     /// How many to take at a time. Each is loaded into memory to be verified
     #[arg(long, value_name = "N", default_value = "2", value_parser = clap::value_parser!(u16).range(1..))]
     at_once: u16,
-    /// Keep the time of each cluster's newest backup in this file, for the textfile collector of Prometheus's node exporter
+    /// Keep the times of each cluster's newest backup and saved changes in this file, for the textfile collector of Prometheus's node exporter
     #[arg(long, value_name = "FILE")]
     metrics: Option<PathBuf>,
     #[command(flatten)]
@@ -113,7 +113,7 @@ impl BackupArgs {
         let taken: Vec<_> =
             taken.buffer_unordered(self.at_once.into()).filter_map(async |it| it).collect().await;
         if let Some(path) = &self.metrics {
-            write_whole(path, &metrics(backups, &own))?;
+            write_whole(path, &metrics(backups, &own, followers))?;
         }
         if is_idle {
             return Ok(Exit::Done);
@@ -137,14 +137,24 @@ async fn take(work: &Work<'_>, lock: &Lock, backups: &Backups, name: &String) ->
     Ok(String::from_utf8_lossy(&said).into_owned())
 }
 
-fn metrics(backups: &Backups, clusters: &[&String]) -> String {
-    let family = |name: &str, help: &str, value: &dyn Fn(&str) -> u64| {
-        let samples =
-            clusters.iter().map(|cluster| format!("{name}{{cluster=\"{cluster}\"}} {}\n", value(cluster)));
-        format!("# HELP {name} {help}\n# TYPE {name} gauge\n{}", String::from_iter(samples))
+fn metrics(backups: &Backups, clusters: &[&String], followers: &Followers) -> String {
+    let mut page = String::new();
+    let mut family = |name: &str, help: &str, value: &dyn Fn(&str) -> u64| {
+        page += &format!("# HELP {name} {help}\n# TYPE {name} gauge\n");
+        page.extend(clusters.iter().map(|it| format!("{name}{{cluster=\"{it}\"}} {}\n", value(it))));
     };
-    let taken = |cluster: &str| newest(&folder(backups, cluster).dir)?.duration_since(UNIX_EPOCH).ok();
     family("caulk_backup_timestamp_seconds", "When the newest backup was taken, or 0.", &|it| {
-        taken(it).unwrap_or_default().as_secs()
-    }) + &family("caulk_backup_interval_seconds", "How often one is to be taken.", &|_| backups.every_s)
+        timestamp(newest(&folder(backups, it).dir))
+    });
+    family("caulk_backup_interval_seconds", "How often one is to be taken.", &|_| backups.every_s);
+    if let Some(lag) = backups.changes_s {
+        let help = "Every write that was acknowledged before this is saved. It is 0 while nothing follows.";
+        family("caulk_backup_changes_timestamp_seconds", help, &|it| timestamp(followers.complete_at(it)));
+        family("caulk_backup_changes_interval_seconds", "How soon a change is to be saved.", &|_| lag);
+    }
+    page
+}
+
+fn timestamp(time: Option<SystemTime>) -> u64 {
+    time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default().as_secs()
 }

@@ -5,6 +5,7 @@ use crate::{Running, post, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{PROMISED_RECOVERY, poll};
 use std::fs;
+use std::time::UNIX_EPOCH;
 
 #[test]
 fn every_cluster_is_backed_up_by_one_shard_and_old_backups_expire() -> Result<()> {
@@ -48,7 +49,9 @@ fn the_changes_are_followed_from_one_set_of_members_to_the_next() -> Result<()> 
         + "backups: {to: /mnt/backups, changes: 1s}\n";
     let trial = &Trial::found(&file)?;
     let log = trial.path("backup.log");
-    let _service = Running(trial.command("fleet backup")?.stdout(fs::File::create(&log)?).spawn()?);
+    let _service = Running(
+        trial.command("fleet backup --metrics backup.prom")?.stdout(fs::File::create(&log)?).spawn()?,
+    );
     wait_for_words(&log, "small: Following cluster")?;
     trial.comes_to_say(0, "backup extract --dir backups/small --at latest empty", "0 keys")?;
 
@@ -64,5 +67,18 @@ fn the_changes_are_followed_from_one_set_of_members_to_the_next() -> Result<()> 
             .and_then(|_| post(url, "/v3/kv/deleterange", r#"{"key": "YQ=="}"#))
     };
     poll(PROMISED_RECOVERY, || write().ok()).context("it takes no write")?;
-    trial.comes_to_say(0, "backup extract --dir backups/small --at 2 moment", "1 key").map(drop)
+    let written_at = UNIX_EPOCH.elapsed()?.as_secs();
+    trial.comes_to_say(0, "backup extract --dir backups/small --at 2 moment", "1 key")?;
+
+    let gauge = |name: &str| {
+        let (page, series) =
+            (fs::read_to_string(trial.path("backup.prom")).ok()?, format!("{name}{{cluster=\"small\"}} "));
+        page.lines().find_map(|line| line.strip_prefix(&series)?.parse::<u64>().ok())
+    };
+    poll(PROMISED_RECOVERY, || {
+        gauge("caulk_backup_changes_timestamp_seconds").filter(|&at| at >= written_at)
+    })
+    .context("the metrics do not say that the write is saved")?;
+    ensure!(gauge("caulk_backup_changes_interval_seconds") == Some(1));
+    Ok(())
 }
