@@ -93,7 +93,7 @@ impl FleetFile {
         if read(rack, expand)? != [&*rack.value] || rack.value.len() > MAX_NAME_BYTES {
             return Err(Refusal::at(line, "give each rack one short name, on a line of its own"));
         }
-        for name in expand(&hosts.0).map_err(|cause| Refusal::at(line, cause))? {
+        for name in expand(&hosts.text).map_err(|cause| Refusal::at(line, cause))? {
             let host = Host { line, rack: rack.value.clone(), retired: None };
             // Two spellings of one host would pass for two machines.
             if let Some(other) = self.hosts.insert(name.trim_end_matches('.').to_lowercase(), host) {
@@ -127,7 +127,13 @@ impl FleetFile {
         let (mut settings, mut lines) = (Settings::new(), BTreeMap::new());
         for (name, value) in common.0.iter().chain(&cluster.settings.0) {
             read(name, flags::check_settable)?;
-            settings.insert(name.value.clone(), value.0.clone());
+            if name.value == flags::TOKEN && !value.is_as_written {
+                return Err(Refusal::at(
+                    line(name),
+                    format!("YAML reads this token as {}: put it in quotes", value.text),
+                ));
+            }
+            settings.insert(name.value.clone(), value.text.clone());
             lines.insert(name.value.clone(), line(name));
         }
         let profile = server.profile(&settings).map_err(|cause| {
@@ -137,22 +143,16 @@ impl FleetFile {
         })?;
         let voters = match &cluster.voters {
             None => 5,
-            Some(voters) if matches!(voters.value, 3 | 5) => voters.value,
-            Some(voters) => return Err(Refusal::at(line(voters), "a cluster of a fleet has 3 or 5 voters")),
+            Some(word) => read(word, |text| match text.parse() {
+                Ok(voters @ (3 | 5)) => Ok(voters),
+                _ => Err("a cluster of a fleet has 3 or 5 voters".into()),
+            })?,
         };
-        let helps = |keepers| keepers <= MAX_KEEPERS && is_quick(voters, voters / 2 + 1, keepers);
-        if let Some(keepers) = cluster.keepers.as_ref().filter(|it| it.value > 0 && !helps(it.value)) {
-            return Err(Refusal::at(
-                line(keepers),
-                "five voters have 0, 1 or 2 keepers, and three have 0 or 2",
-            ));
-        }
-        if let Some(keepers) = cluster.keepers.as_ref().filter(|it| it.value > 0 && !profile.gains_by_keepers)
-        {
-            let cause = "keepers gain nothing with this cluster's fsync-window and survive-power-loss-of";
-            return Err(Refusal::at(line(keepers), cause));
-        }
-        let keepers = cluster.keepers.as_ref().map(|keepers| keepers.value);
+        let keepers = cluster
+            .keepers
+            .as_ref()
+            .map(|word| read(word, |text| keepers(text, voters, &profile)))
+            .transpose()?;
         let wanted = Wanted { line: line(names), voters, keepers, settings, lines, profile };
         for name in read(names, expand)? {
             if name.len() > MAX_NAME_BYTES || self.clusters.len() == MAX_NAMES {
@@ -173,6 +173,17 @@ pub(crate) fn short_name(host: &str) -> &str {
     match host.split_once('.') {
         Some((first, _)) if host.parse::<std::net::Ipv4Addr>().is_err() => first,
         _ => host,
+    }
+}
+
+fn keepers(text: &str, voters: usize, profile: &Profile) -> Result<usize, String> {
+    let helps = |&keepers: &usize| keepers <= MAX_KEEPERS && is_quick(voters, voters / 2 + 1, keepers);
+    match text.parse().ok().filter(|keepers| *keepers == 0 || helps(keepers)) {
+        None => Err("five voters have 0, 1 or 2 keepers, and three have 0 or 2".into()),
+        Some(1..) if !profile.gains_by_keepers => {
+            Err("keepers gain nothing with this cluster's fsync-window and survive-power-loss-of".into())
+        }
+        Some(keepers) => Ok(keepers),
     }
 }
 
@@ -250,8 +261,8 @@ struct WrittenMachine {
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct WrittenCluster {
-    voters: Option<Spanned<usize>>,
-    keepers: Option<Spanned<usize>>,
+    voters: Option<Word>,
+    keepers: Option<Word>,
     #[serde(default)]
     settings: Entries<Value>,
 }
@@ -288,52 +299,62 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Entries<T> {
 }
 
 /// A scalar or a list of them, as it would be written on a command line.
-struct Value(String);
+struct Value {
+    text: String,
+    /// YAML keeps only the meaning of `007`, `1e3` or `no`.
+    is_as_written: bool,
+}
+
+impl Value {
+    fn respelled(meaning: impl ToString) -> Value {
+        Value { text: meaning.to_string(), is_as_written: false }
+    }
+}
 
 impl<'de> Deserialize<'de> for Value {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(Spell).map(Value)
+        deserializer.deserialize_any(Spell)
     }
 }
 
 struct Spell;
 
 impl<'de> Visitor<'de> for Spell {
-    type Value = String;
+    type Value = Value;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("a value, or a list of values")
     }
 
-    fn visit_unit<E: serde::de::Error>(self) -> Result<String, E> {
+    fn visit_unit<E: serde::de::Error>(self) -> Result<Value, E> {
         Err(E::custom("a value is missing"))
     }
 
-    fn visit_str<E>(self, value: &str) -> Result<String, E> {
-        Ok(value.into())
+    fn visit_str<E>(self, value: &str) -> Result<Value, E> {
+        Ok(Value { text: value.into(), is_as_written: true })
     }
 
-    fn visit_bool<E>(self, value: bool) -> Result<String, E> {
-        Ok(value.to_string())
+    fn visit_bool<E>(self, value: bool) -> Result<Value, E> {
+        Ok(Value::respelled(value))
     }
 
-    fn visit_i64<E>(self, value: i64) -> Result<String, E> {
-        Ok(value.to_string())
+    fn visit_i64<E>(self, value: i64) -> Result<Value, E> {
+        Ok(Value::respelled(value))
     }
 
-    fn visit_u64<E>(self, value: u64) -> Result<String, E> {
-        Ok(value.to_string())
+    fn visit_u64<E>(self, value: u64) -> Result<Value, E> {
+        Ok(Value::respelled(value))
     }
 
-    fn visit_f64<E>(self, value: f64) -> Result<String, E> {
-        Ok(value.to_string())
+    fn visit_f64<E>(self, value: f64) -> Result<Value, E> {
+        Ok(Value::respelled(value))
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<String, A::Error> {
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Value, A::Error> {
         let mut values = Vec::new();
         while let Some(value) = items.next_element::<String>()? {
             values.push(value);
         }
-        Ok(values.join(","))
+        Ok(Value { text: values.join(","), is_as_written: true })
     }
 }
