@@ -6,9 +6,9 @@ mod keepers;
 mod kubernetes;
 mod trial;
 
-use crate::Running;
+use crate::{Running, outcome};
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::program;
+use caulk_lab::cluster::{built, program};
 use serde_json::Value;
 use std::process::Stdio;
 use std::time::Duration;
@@ -30,6 +30,7 @@ fn at_once<const N: usize>(trial: &Trial, lines: [&str; N]) -> Result<Vec<(i32, 
 
 #[test]
 fn a_fleet_loses_nothing_through_outages_moves_and_a_rolling_restart() -> Result<()> {
+    let next = built("caulk-next").context("run this through `cargo xtask test`")?;
     let first = five_machines("cell-[1-3]").replace("r2: m[3-4]", "r4: m3.example\n  r2: m4");
     let trial = &Trial::found(&first)?;
     let (mut load, apply) =
@@ -60,8 +61,7 @@ fn a_fleet_loses_nothing_through_outages_moves_and_a_rolling_restart() -> Result
     )?;
     load.undisturbed_by("m2", apply)?;
 
-    let next = trial.path("caulk-next");
-    std::os::unix::fs::symlink(program("caulk")?.get_program(), &next)?;
+    load.undisturbed_by("m2", || trial.says(0, &format!("fleet apply --finalize {WAIT}"), "Finalized 0"))?;
     for machine in trial.caulk(0, "fleet render machines")?.lines() {
         load.undisturbed_by(machine, || {
             trial.says(0, &format!("fleet hold {machine} {WAIT}"), "0 will have slow writes")?;
@@ -69,7 +69,17 @@ fn a_fleet_loses_nothing_through_outages_moves_and_a_rolling_restart() -> Result
             trial.says(0, &format!("fleet release {machine} {WAIT}"), "Released")
         })?;
     }
-    load.undisturbed_by("m2", || trial.says(0, &format!("fleet apply --finalize {WAIT}"), "Finalized 0"))?;
+    load.undisturbed_by("m2", || {
+        let mut finalize = program("caulk-next")?;
+        finalize.args(format!("fleet apply --finalize {WAIT}").split(' ')).current_dir(trial.path("."));
+        let (succeeded, printed) = outcome(finalize)?;
+        ensure!(succeeded && printed.contains("Finalized 3 clusters"), "{printed}");
+        Ok(())
+    })?;
+    for name in trial.members()?.keys() {
+        let status = trial.json(&format!("fleet status --only cluster={name} {WAIT}"))?;
+        ensure!(status.to_string().contains(r#""cluster_version":3"#), "{status}");
+    }
     let status = trial.json(&format!("fleet status --by machine {WAIT}"))?;
     let machines = status["machines"].as_object().context("no table")?;
     ensure!(status["taking_writes"] == 3 && !machines.contains_key("m2"), "{status}");
