@@ -24,6 +24,7 @@ file could then move anything.
 A busy machine may share no cluster with an idle one, so leaders are passed along chains of clusters, as in a matching.
 
 For 1,200 clusters on 134 machines this gives 44 or 45 members and 8 or 9 leaders each. It took 0.3 s, of which 0.14 s was CPU, on 32 cores with a load of 150.
+With 2,400 keepers as well it took 0.17 s three times, nearly all CPU, at a load of 23. Retiring one machine then moved its 45 members and 18 keepers, and no others.
 
 ## Status
 
@@ -44,13 +45,50 @@ builds ran in turn, three times each, and every answer was right. The slowest fi
 | `status`, 8 s after one rack of four was killed | 1.4 to 1.7 s | 0.7 to 0.9 s |
 | `hold` of a machine with 30 members | 0.6 s | 0.3 s |
 
-A rack that is silent, and does not refuse connections, would add the `--timeout` of 2 s. With 1,200 clusters the machine started no more processes after about 5,400.
+With 1,200 clusters the machine started no more processes after about 5,400.
+
+### At full size, and with a silent rack
+
+The limit is 5 s for 6,000 members, and the aim 2 s. 140 clusters with keepers ran on 134 addresses, and one rack was paused with SIGSTOP. Their answers were
+recorded, and copied to 1,200 clusters under other ports and ids. 24 Python processes replayed those over mutual TLS, and the rack's listeners accepted nothing.
+The stand-ins refuse the question about holds, which may take up to 1 s. Each row is the range of three runs or more, every answer was right, and other work
+kept the 32 cores overloaded throughout.
+
+| Asked | Load | Healthy: wall, CPU (s) | A quarter silent: wall, CPU (s) |
+|---|---|---|---|
+| 980 real processes | 145 to 196 | 0.8 to 1.1, 0.6 to 0.8 | 2.9 to 3.4, 0.6 to 0.8 |
+| 8,400 stand-ins: 6,000 voters and their keepers | 115 to 129 | 4.1 to **5.3,** 4.7 to 5.1 | 4.4 to **6.1,** 4.0 to 4.5 |
+| The same | 249 to 270 | **5.7 to 8.0,** 4.6 to 5.9 | **5.9 to 7.6,** 4.1 to 4.8 |
+
+Bold misses the limit. The command got about one core, though nine tenths of its work is on eight threads. So an idle machine should take 1 to 2 s, and 2 s more for a silent rack,
+but none was to be had. The profile is flat: 28% is the kernel, and the largest functions are those of the handshakes. Nothing was changed there.
+
+The worst case was the moment of the cut. The first look waited 2 s for the silent, and found clusters that had just lost their leader. After a pause of 3 s,
+the second look waited 2 s again.
+
+| Option | 16 real clusters, three runs in turn |
+|---|---|
+| As it was | 7.1, 7.3, 7.3 s |
+| Count the pause from the start of the first look | Not built: still 5 s, and a slow asker would shorten the pause |
+| **Ask those that answered again, at once and after 1 s.** Only if they take no writes, wait on and ask all | 2.2, 2.2, 2.1 s |
+
+A cluster that has really stopped with most of its members proven still takes 7 s. A dark rack also gave a second paragraph, about its keepers, which advised
+`caulk keeper remove` against the lock. That is left out now.
 
 ## Recovery
 
 `fleet recover` runs the steps of `caulk recover` for each cluster. Consent is a file of plans, each accepted by its hash, so a member that
 goes silent after the review cannot widen the loss. A silent machine must be named with `--without` before its clusters get a plan at all.
 Branches, full disks and authentication that would go off are left to the command for one cluster.
+
+In a trial of 16 clusters, after a blackout with one machine gone, `recover --plan` was started seven times with a SIGKILL due after 20 to 800 ms. The next run recovered all five that
+had stopped, and each kept its record. One of the five had no member on that machine. `caulk dev` kills processes one by one, which took 130 ms under load, and a cluster
+that has lately committed on its keepers needs a person after a blackout. That struck 3 of 48 clusters in three such blackouts.
+
+## Reading the file
+
+The file was saved again in 57 ways that people and their editors have, and none was misread. `voters: "3"` was refused as an "invalid u64", and is now read. One misreading
+turned up apart from those: YAML made `initial-cluster-token: 0123` into `123`, and `no` into `false`. A token that is not text is now refused.
 
 ## What is left out
 
@@ -60,5 +98,9 @@ The file has no keys for what no command acts on. A first draft accepted `backup
 
 `fleet backup` keeps no record but the backups' own names, so it can be killed and divided. It deletes by age and by number together: by age alone, a week's
 outage or a wrong clock would leave one. With `changes` it runs `backup follow` for each cluster in one process, since 1,200 processes could not take turns to load their backups.
+
+`CaulkChangesLate` goes by the time before which every write is saved, which each follower tells from memory. The age of its file would miss a follower that
+runs and falls behind, and reading the file's end takes up to 128 MB for each cluster. For that reason `fleet status` does not show it. The metrics are written once a round, so
+a round that takes over seven minutes, with full backups of clusters that have no follower, would fire the alert for all.
 
 `render kubernetes` leaves the founding Job out unless asked. Manifests are applied again and again, and with it they would found an empty cluster on volumes that were lost.

@@ -511,3 +511,4 @@ With keepers one does, which is the first row. A † marks a change that had not
 | The oracle and the model excuse a lost write that rested on keepers only if no voter outlived the outage. Its expected failure is now five ordinary scripts | [L170](../bugs/l170-a-survivors-reboot-hid-a-loss-on-keepers.md) | Stricter |
 | `trusting_disks_from_now_on_forgets_no_keeper` runs `recover`, as its twin for other settings does | It demanded that three go on whose records, being void, could not show that any keeper had survived. `trusting_disks_from_now_on_reports_no_less` loses a write that way | **Looser** by that report. The wait for the keepers and the write's return are still demanded |
 | The model's variants of `ReportingKeepers` have new seeds | Their schedules now reboot survivors | As strict |
+| The fleet's rolling restart starts `caulk-next`, and not a link to the same program. It then finalizes, and every cluster must be at version 3 | The test rolled no new program | Stricter. "Finalized 0" is now checked before the roll, and the last blackout is in version 3 |
