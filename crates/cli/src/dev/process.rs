@@ -31,8 +31,12 @@ pub fn last_error(log: &Path) -> String {
 
 /// One that does not stop in time is killed as it is dropped.
 pub async fn stop(mut processes: Vec<Child>, signal: Signal) {
-    for pid in processes.iter().filter_map(|process| Pid::from_raw(process.id()? as i32)) {
-        let _ = kill_process(pid, signal);
+    let pids = Vec::from_iter(processes.iter().filter_map(|process| Pid::from_raw(process.id()? as i32)));
+    let send = |signal| pids.iter().for_each(|&pid| _ = kill_process(pid, signal));
+    // In a power cut, the last to die does not see the first one's connections close.
+    if signal == Signal::KILL {
+        send(Signal::STOP);
     }
+    send(signal);
     let _ = tokio::time::timeout(STOP_TIMEOUT, join_all(processes.iter_mut().map(Child::wait))).await;
 }
