@@ -512,3 +512,4 @@ With keepers one does, which is the first row. A † marks a change that had not
 | `trusting_disks_from_now_on_forgets_no_keeper` runs `recover`, as its twin for other settings does | It demanded that three go on whose records, being void, could not show that any keeper had survived. `trusting_disks_from_now_on_reports_no_less` loses a write that way | **Looser** by that report. The wait for the keepers and the write's return are still demanded |
 | The model's variants of `ReportingKeepers` have new seeds | Their schedules now reboot survivors | As strict |
 | The fleet's rolling restart starts `caulk-next`, and not a link to the same program. It then finalizes, and every cluster must be at version 3 | The test rolled no new program | Stricter. "Finalized 0" is now checked before the roll, and the last blackout is in version 3 |
+| The fresh seeds of `chaos` and of the property tests come from the hash of the sources, as the simulator's do | They were drawn anew on each run, so a failure went away on the next, and two runs of one commit differed | No failure prompted it. There are as many seeds in a run, and no limit changed |

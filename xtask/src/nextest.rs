@@ -52,7 +52,9 @@ fn listed(filter: &str, at_once: usize) -> Result<Command> {
 
 fn queue(at_once: usize) -> Result<Command> {
     const THREADS: &str = "NEXTEST_TEST_THREADS";
+    const SEED: &str = "PROPTEST_RNG_SEED";
     let mut tests = nextest("run")?;
+    tests.env(SEED, std::env::var(SEED).unwrap_or_else(|_| caulk_staging::fresh_seed().to_string()));
     tests.env(THREADS, std::env::var(THREADS).unwrap_or(at_once.to_string()));
     tests.env("PATH", tools::path_with_sbin());
     Ok(tests)

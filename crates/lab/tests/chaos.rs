@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::program;
-use caulk_staging::{Need, can_stage};
+use caulk_staging::{Need, can_stage, fresh_seed};
 use serde_json::Value;
 use std::process::Stdio;
 
@@ -22,7 +22,7 @@ fn chaos(seed: u32, flags: &str) -> Result<()> {
 #[test]
 fn chaos_breaks_no_promise() -> Result<()> {
     chaos(1, "--no-labels")?;
-    chaos(fastrand::u32(..), "--no-labels")
+    chaos(fresh_seed() as u32, "--no-labels")
 }
 
 #[test]
@@ -31,5 +31,5 @@ fn chaos_with_racks_silence_and_absences_breaks_no_promise() -> Result<()> {
         return Ok(());
     }
     chaos(1, "")?;
-    chaos(fastrand::u32(..), "")
+    chaos((fresh_seed() >> 32) as u32, "")
 }

@@ -109,8 +109,6 @@ mod script;
 mod setup;
 mod shutdown;
 #[cfg(test)]
-mod sources;
-#[cfg(test)]
 mod tests;
 mod trace;
 mod unruly;

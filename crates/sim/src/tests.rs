@@ -1,8 +1,7 @@
 //! The share of the simulator that every test run makes. `docs/internals/testing.md` has the long runs.
 
-use super::{Args, Climate, Detail, WithKeepers, ceilings, run, run_seed, sources};
+use super::{Args, Climate, Detail, WithKeepers, ceilings, run, run_seed};
 use std::io::Write;
-use std::path::Path;
 
 fn simulate(climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
     simulate_with(WithKeepers::Never, climate, first_seed, seeds)
@@ -173,8 +172,7 @@ fn keepers_hold_up_no_cluster_after_a_blackout_or_by_misbehaving() {
 /// They are new with each change of the code that they run, and the same wherever it runs. One that fails becomes a script.
 #[test]
 fn fresh_seeds_keep_the_promises() {
-    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
-    let first_seed = fastrand::Rng::with_seed(sources::hash(crates)).u64(1 << 32..1 << 48);
+    let first_seed = fastrand::Rng::with_seed(caulk_staging::fresh_seed()).u64(1 << 32..1 << 48);
     // Past the harness's capture, so that it shows even if the run is cut short.
     _ = writeln!(std::io::stderr(), "caulk-lab sim --first-seed {first_seed} --seeds 500");
     simulate(Climate::Usual, first_seed, 500);

@@ -4,6 +4,10 @@
 //! neither pass in silence nor blame the product. It fails, and says what it lacks, unless [`LIST`] names a file. Then
 //! it adds a line to that, and passes. `cargo xtask test` prints the file at its end. CI names none.
 
+mod sources;
+
+pub use sources::fresh_seed;
+
 use anyhow::{Context, Result, ensure};
 use socket2::{Domain, SockFilter, Socket, Type};
 use std::fmt::Display;

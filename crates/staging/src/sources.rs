@@ -9,8 +9,13 @@ use xxhash_rust::xxh3::Xxh3;
 
 const ONLY_IN_TESTS: &str = "#[cfg(test)]";
 
+/// It is new with each change of that code, and the same wherever the tests run. So a failure cannot be drawn away by running them again.
+pub fn fresh_seed() -> u64 {
+    hash(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap())
+}
+
 /// `crates` is the folder that has them all.
-pub fn hash(crates: &Path) -> u64 {
+fn hash(crates: &Path) -> u64 {
     let (mut names, mut hash) = (BTreeSet::new(), Xxh3::new());
     add_crate(crates, "sim", &mut names);
     for folder in names.iter().map(|name| crates.join(name).join("src")) {
