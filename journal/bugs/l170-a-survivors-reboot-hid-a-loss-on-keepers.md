@@ -29,6 +29,9 @@ With them it can also take those from after.
 - one that finds some voters cleanly stopped and others at work, or that leaves a voter with no metadata;
 - a majority that loses power, and returns with `--fsync-window 0`. Other changes of settings already did.
 
+As before, so does a blackout in which a majority and its keepers outlast the others by 150 ms, or by one heartbeat if those are killed and their links close. Killing every process
+of 48 clusters within 130 ms left three of them with that report.
+
 A member of a bare majority that is restarted cleanly holds up quick writes for W. A voter with no leader makes one more save.
 
 **Tests.** The scripts `keepers/a_survivor_*`, `a_stop_on_keepers_that_comes_back_hides_nothing`, `a_slow_shutdown_of_everything_needs_no_person` and `trusting_disks_from_now_on_reports_no_less`.

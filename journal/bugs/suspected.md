@@ -6,7 +6,7 @@ and a file of its own.
 **Hangs**
 
 - While no writes are taken, a recovering member that has no room for the log skips about 1,000 terms at each attempt, every 5 s. That was seen in the simulator. After some eight months
-  of it the terms would run out, and what happens then was not tried.
+  of it the terms would run out. By reading, they then stay at their highest value and no election begins, so none is used twice. That was not tried.
 - Harsh seed 3076, with changes of members forced on, ends in a needless refusal at bbff0a6. It still replays there. One voter is wiped and one is
   an older copy. A third disk forgets the cut of a torn tail, and keeps later metadata, so that its node cannot tell where its log ended either.
   On that evidence the report is K3's, and names no commit. The oracle did not count the third node. Whether that node could have known
@@ -30,6 +30,13 @@ Rack seed 911004804 replays at c49639e3. Three lose power, and both survivors la
 decides 0.3 ms after the second of them, finds no proven voter, and leaps the term. Nothing is lost or used twice, and no person is needed.
 
 The cause is that an answer says whether a node is proven, and not whether it has kept its power. To mend that takes a new field, and a rule that could suppress a leap which is needed. So it was left.
+
+## `recover`, run again every few seconds, never ends
+
+A harsh seed on a draft of [L170](l170-a-survivors-reboot-hid-a-loss-on-keepers.md)'s fix showed it, with no window. Every voter was wiped, a learner had the only checkpoint, and a keeper was down. After the recovery the
+voters survey for that checkpoint, and give the keeper its 10 s. The simulated operator ran `recover` again every 3 s, which began that wait afresh.
+
+Staged by hand, the cluster resumed 10 s after the last run. The command waits 60 s by default. So neither it nor the simulator was changed.
 
 ## Two more leads, not traced
 
