@@ -2,13 +2,10 @@
 //!
 //! The next segment is prepared ahead of time, since making one blank takes too long for the log to wait for it. That is
 //! also how a full disk is noticed early, while the log still has room for the entries that free some.
-//!
-//! A busy log keeps more room than that, out of what the budget has to spare. After an outage its clients send all that they
-//! have held back, and the disk can then give its whole time to that (journal/a-follower-returns.md).
 
+use super::demand::{Demand, Want};
 use super::{Outcome, pay};
 use crate::api::Level;
-use crate::config::Config;
 use crate::job::Priority;
 use crate::log::{Context, Open};
 use crate::packet::Packet;
@@ -19,12 +16,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-/// A log that takes a segment in less than this leaves no time to prepare the next one gently.
-const BRISK: Duration = Duration::from_millis(800);
-/// Room is kept in stock for the writes of this long.
-const STOCK_LASTS: Duration = Duration::from_secs(8);
-/// None is kept unless so many would fit on the disk.
-const FREE_SEGMENTS_FOR_STOCK: u64 = 16;
 /// A disk that has a quota may not show that it has room again.
 const TRY_FULL_DISK_EVERY: Duration = Duration::from_secs(5);
 /// About what the peers may be sending to a repair at one time, in I/O units.
@@ -40,9 +31,7 @@ pub struct Room {
     log_bytes: Arc<AtomicU64>,
     /// For the same job: the log will soon need that segment, so it may no longer wait for the budget.
     is_short: Arc<AtomicBool>,
-    stock: Stock,
-    /// When the last such job began, of those that the log was in need of.
-    prepared_at: Option<Time>,
+    demand: Demand,
     /// When to look again at how much of the disk is free.
     measure_at: Time,
     /// The last attempt to write a checkpoint, or chunks of one, found the disk full.
@@ -51,28 +40,6 @@ pub struct Room {
     held_fetches: Vec<Task>,
     /// A job is finding out the disk's capacity.
     is_measuring: bool,
-}
-
-/// How much more room to keep than the log needs soon.
-#[derive(Default)]
-struct Stock {
-    bytes: u64,
-    /// When the log's growth was last measured, and where it ended then.
-    measured: Option<(Time, Offset)>,
-}
-
-impl Stock {
-    fn measure(&mut self, now: Time, end: Offset, config: &Config, free_bytes: Option<u64>) {
-        let (at, old_end) = *self.measured.get_or_insert((now, end));
-        if now >= at + STOCK_LASTS {
-            let grown = end.saturating_sub(old_end) as f64 * STOCK_LASTS.div_duration_f64(now - at);
-            self.bytes = (grown as u64).min(config.segments_in_stock * config.segment_bytes);
-            self.measured = Some((now, end));
-        }
-        if free_bytes.is_some_and(|free| free < FREE_SEGMENTS_FOR_STOCK * config.segment_bytes) {
-            self.bytes = 0;
-        }
-    }
 }
 
 /// A full disk is noticed half a segment before it matters.
@@ -183,7 +150,7 @@ impl Open {
             }
             if self.room.is_left() && self.consensus.is_serving() {
                 let (end, free) = (self.consensus.log().end().end, self.storage.free_bytes());
-                self.room.stock.measure(now, end, &context.config, free);
+                self.room.demand.measure(now, end, &context.config, free);
                 self.storage.renew_reserve()?;
             }
         }
@@ -227,8 +194,7 @@ impl Open {
 
     pub(super) fn prepare_segment(&mut self, context: &mut Context) {
         let (room, segment) = (self.storage.room(), context.config.segment_bytes);
-        let brisk = self.room.prepared_at.is_some_and(|at| context.now() < at + BRISK);
-        let needed = if brisk { segment } else { segment * 5 / 8 };
+        let Want { is_brisk, needed, stock } = self.room.demand.want(context.now(), room, segment);
         self.room.log_bytes.store(room, Relaxed);
         self.room.is_short.store(room < needed, Relaxed);
         let due = match self.room.next {
@@ -240,19 +206,19 @@ impl Open {
         if !due {
             return;
         }
-        let enough = needed + if self.room.is_left() { self.room.stock.bytes } else { 0 };
+        let enough = needed + if self.room.is_left() { stock } else { 0 };
         let wanted = self.consensus.log().is_anchored().then(|| self.storage.spare_wanted(enough));
         let Some(spare) = wanted.flatten() else { return self.room.next = NextSegment::NotNeeded };
         self.room.next = NextSegment::Preparing { full: !self.room.is_left() };
         let priority = if room < needed { Priority::Client } else { Priority::Room };
-        self.room.prepared_at = (room < needed).then(|| context.now());
+        self.room.demand.on_ordered(context.now(), room < needed);
         let (room, is_short, mut unfilled) =
             (self.room.log_bytes.clone(), self.room.is_short.clone(), segment);
         self.start(context, "prepare", priority, move |pace| {
             pace.raise_when(is_short, Priority::Client);
             Outcome::Prepared(spare.prepare(&mut |bytes| {
                 // At full speed, a segment is prepared at least twice as fast as the log is written.
-                pay(pace, bytes, brisk || 2 * room.load(Relaxed) < unfilled);
+                pay(pace, bytes, is_brisk || 2 * room.load(Relaxed) < unfilled);
                 unfilled = unfilled.saturating_sub(bytes);
             }))
         });
@@ -263,6 +229,7 @@ impl Open {
         context: &mut Context,
         spare: Result<Spare, Failure>,
     ) -> Result<(), Failure> {
+        self.room.demand.on_delivered();
         match spare {
             Ok(spare) => {
                 self.flush(context)?;

@@ -1,0 +1,115 @@
+//! How much room the log wants ahead of its end, and how urgently.
+//!
+//! A busy log keeps a *stock* of room, out of what the budget has to spare. After an outage its clients send all that they
+//! have held back, and the disk can then give its whole time to that (journal/a-follower-returns.md).
+//!
+//! A log that grows *briskly* adds nothing to its stock. Only one segment is prepared at a time, and one that had waited for
+//! the budget would come too late (journal/what-had-become-dearer.md).
+
+use crate::config::Config;
+use caulk_consensus::{Offset, Time};
+use std::time::Duration;
+
+/// A log that takes a segment in less than this leaves no time to prepare the next one gently.
+const BRISK: Duration = Duration::from_millis(800);
+/// Room is kept in stock for the writes of this long.
+const STOCK_LASTS: Duration = Duration::from_secs(8);
+/// None is kept unless so many would fit on the disk.
+const FREE_SEGMENTS_FOR_STOCK: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Demand {
+    stock_bytes: u64,
+    /// When the log's growth was last measured, and where it ended then.
+    measured: Option<(Time, Offset)>,
+    /// When the log last came to need a segment that was not ready.
+    needed_at: Option<Time>,
+    /// A segment is being prepared that it has not needed so far.
+    is_stocking: bool,
+}
+
+pub(super) struct Want {
+    pub is_brisk: bool,
+    /// With less room than this, the next segment does not wait for the budget.
+    pub needed: u64,
+    /// How much more room to keep.
+    pub stock: u64,
+}
+
+impl Demand {
+    pub fn measure(&mut self, now: Time, end: Offset, config: &Config, free_bytes: Option<u64>) {
+        let (at, old_end) = *self.measured.get_or_insert((now, end));
+        if now >= at + STOCK_LASTS {
+            let grown = end.saturating_sub(old_end) as f64 * STOCK_LASTS.div_duration_f64(now - at);
+            self.stock_bytes = (grown as u64).min(config.segments_in_stock * config.segment_bytes);
+            self.measured = Some((now, end));
+        }
+        if free_bytes.is_some_and(|free| free < FREE_SEGMENTS_FOR_STOCK * config.segment_bytes) {
+            self.stock_bytes = 0;
+        }
+    }
+
+    /// Call it in each step, with the `room` that the log has left.
+    pub fn want(&mut self, now: Time, room: u64, segment_bytes: u64) -> Want {
+        let is_brisk = self.needed_at.is_some_and(|at| now < at + BRISK);
+        let (needed, stock) =
+            if is_brisk { (segment_bytes, 0) } else { (segment_bytes * 5 / 8, self.stock_bytes) };
+        if self.is_stocking && room < needed {
+            self.on_ordered(now, true);
+        }
+        Want { is_brisk, needed, stock }
+    }
+
+    /// A segment is being prepared, which either `is_needed` or is for the stock.
+    pub fn on_ordered(&mut self, now: Time, is_needed: bool) {
+        (self.needed_at, self.is_stocking) = (is_needed.then_some(now), !is_needed);
+    }
+
+    /// That has ended, well or not.
+    pub fn on_delivered(&mut self) {
+        self.is_stocking = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of the segments that are begun from the 20th second to the 60th: how many are for the stock, and how many are prepared
+    /// briskly. One takes 100 ms, or 2 s at what the budget has to spare.
+    fn orders(megabytes_per_s: u64) -> (u32, u32) {
+        let config = Config::new("n1".into(), "N1".into(), Vec::new());
+        let (mut demand, segment) = (Demand::default(), config.segment_bytes);
+        let (mut prepared_to, mut unfilled, mut orders) = (segment, 0_u64, (0, 0));
+        for ms in 0..60_000 {
+            let (now, end) = (Time::from_millis(ms), ms * megabytes_per_s * 1000);
+            let room = prepared_to.checked_sub(end).expect("the log has room");
+            demand.measure(now, end, &config, None);
+            let Want { is_brisk, needed, stock } = demand.want(now, room, segment);
+            if unfilled > 0 {
+                unfilled = unfilled.saturating_sub(segment / if room < needed { 100 } else { 2000 });
+                if unfilled == 0 {
+                    demand.on_delivered();
+                    prepared_to += segment;
+                }
+            } else if room < needed + stock {
+                demand.on_ordered(now, room < needed);
+                unfilled = segment;
+                if ms >= 20_000 {
+                    orders = (orders.0 + u32::from(room >= needed), orders.1 + u32::from(is_brisk));
+                }
+            }
+        }
+        orders
+    }
+
+    #[test]
+    fn the_usual_load_is_served_from_the_stock() {
+        assert!(matches!(orders(4), (9..=10, 0)), "{:?}", orders(4));
+    }
+
+    #[test]
+    fn a_log_that_outruns_the_budget_has_every_segment_prepared_briskly() {
+        assert!(matches!(orders(55), (0, 131..=132)), "{:?}", orders(55));
+    }
+}
