@@ -24,6 +24,8 @@ impl Rng {
     }
 
     /// A one-to-one mapping under which neighbouring numbers look unrelated.
+    // Storage calls it for each word of a segment's fill.
+    #[inline]
     pub fn scramble(number: u64) -> u64 {
         let mixed = (number ^ (number >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
