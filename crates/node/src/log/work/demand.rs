@@ -3,8 +3,8 @@
 //! A busy log keeps a *stock* of room, out of what the budget has to spare. After an outage its clients send all that they
 //! have held back, and the disk can then give its whole time to that (journal/a-follower-returns.md).
 //!
-//! A log that grows *briskly* adds nothing to its stock. Only one segment is prepared at a time, and one that had waited for
-//! the budget would come too late (journal/what-had-become-dearer.md).
+//! A log that grows *briskly* adds nothing to its stock. Only one segment is prepared at a time, and one that was begun
+//! gently would often come too late (journal/costs-since-0-1.md).
 
 use crate::config::Config;
 use caulk_consensus::{Offset, Time};
@@ -75,26 +75,28 @@ impl Demand {
 mod tests {
     use super::*;
 
-    /// Of the segments that are begun from the 20th second to the 60th: how many are for the stock, and how many are prepared
-    /// briskly. One takes 100 ms, or 2 s at what the budget has to spare.
+    /// The log grows at the usual rate for 16 s, and then at this one. Of the segments that are begun from the 20th second to
+    /// the 60th: how many are for the stock, and how many are prepared briskly. One takes 100 ms, or 700 at a gentle pace.
     fn orders(megabytes_per_s: u64) -> (u32, u32) {
         let config = Config::new("n1".into(), "N1".into(), Vec::new());
         let (mut demand, segment) = (Demand::default(), config.segment_bytes);
-        let (mut prepared_to, mut unfilled, mut orders) = (segment, 0_u64, (0, 0));
+        let (mut end, mut prepared_to, mut orders) = (0, segment, (0, 0));
+        let (mut unfilled, mut began_briskly) = (0, false);
         for ms in 0..60_000 {
-            let (now, end) = (Time::from_millis(ms), ms * megabytes_per_s * 1000);
-            let room = prepared_to.checked_sub(end).expect("the log has room");
+            end += 1000 * if ms < 16_000 { 4 } else { megabytes_per_s };
+            let (now, room) = (Time::from_millis(ms), prepared_to - end);
             demand.measure(now, end, &config, None);
             let Want { is_brisk, needed, stock } = demand.want(now, room, segment);
             if unfilled > 0 {
-                unfilled = unfilled.saturating_sub(segment / if room < needed { 100 } else { 2000 });
+                let takes_ms = if began_briskly || 2 * room < unfilled { 100 } else { 700 };
+                unfilled -= unfilled.min(segment / takes_ms);
                 if unfilled == 0 {
                     demand.on_delivered();
                     prepared_to += segment;
                 }
             } else if room < needed + stock {
                 demand.on_ordered(now, room < needed);
-                unfilled = segment;
+                (unfilled, began_briskly) = (segment, is_brisk);
                 if ms >= 20_000 {
                     orders = (orders.0 + u32::from(room >= needed), orders.1 + u32::from(is_brisk));
                 }
@@ -109,7 +111,7 @@ mod tests {
     }
 
     #[test]
-    fn a_log_that_outruns_the_budget_has_every_segment_prepared_briskly() {
+    fn a_log_at_the_peak_rate_has_every_segment_prepared_briskly() {
         assert!(matches!(orders(55), (0, 131..=132)), "{:?}", orders(55));
     }
 }
