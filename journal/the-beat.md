@@ -103,4 +103,4 @@ A cluster that is still at version 1 keeps no beat, and leaves gaps as 0.1 did.
 | Their bytes read for a byte | 2.0, 2.1, 2.1 | 0.7, 0.9, 0.8 |
 | Cores that the host took from them | 0.6, 1.8, 10.4 | 1.3, 1.2, 5.4 |
 
-So a full machine takes 0.84 of the CPU, by the medians. **The peak rate, its p99 and the bytes written are worse,** and we have not found out why.
+So a full machine takes 0.84 of the CPU, by the medians. **The peak rate, its p99 and the bytes written are worse.** We [later traced that](costs-since-0-1.md) to the stock of segments.
