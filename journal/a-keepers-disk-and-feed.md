@@ -62,14 +62,14 @@ Safety does not depend on which keepers a leader asks for.
 - It changes nothing while it may be cut off with its rack, since that would raise the floors just before the rack's outage. A rack's trio that hears a keeper need not wait 10 s (R13).
 
 A blackout could take a commit without keepers too, so after one a loss on keepers is reported only on evidence. A leader tells its followers that they are *on keepers* once so many voters have stalled that writes would have to
-age, which takes 150 ms. They save that in every copy of the metadata. It is cleared when enough voters are back, and does not count beside the mark of a clean stop. A majority that is merely the last to recover
+age, which takes 150 ms. They save that in every copy of the metadata. It is cleared when enough voters are back. The rule lists the other signs. A majority that is merely the last to recover
 is still in the blackout, for as long as another voter's term has leapt past the best chain. So the first commit after a leap never rests on keepers.
 
 A leader with too few voters also says that they are on keepers as soon as it asks for new runs, so that this has aged when those count. And a majority that reports such a loss saves the same,
 so that no later outage turns it into a blackout.
 
 If no voter is a witness, or the verdict is a loss, a silent keeper gets a learner's 10 s, unless another answers in a named run. Otherwise it gets three heartbeats.
-With `--strict-recovery` no records stand in for a disk, so row 3 waits for every keeper. Whether a blackout excuses the report is judged as without that flag.
+With `--strict-recovery` no records stand in for a disk, so row 3 waits for every keeper.
 
 `caulk recover` (R10) hears from the voters what the keepers have told them in the last three election timeouts, and keeps those entries too. A keeper follows the voters into the new era, and
 forgets an end that was given up.
