@@ -513,3 +513,9 @@ With keepers one does, which is the first row. A † marks a change that had not
 | The model's variants of `ReportingKeepers` have new seeds | Their schedules now reboot survivors | As strict |
 | The fleet's rolling restart starts `caulk-next`, and not a link to the same program. It then finalizes, and every cluster must be at version 3 | The test rolled no new program | Stricter. "Finalized 0" is now checked before the roll, and the last blackout is in version 3 |
 | The fresh seeds of `chaos` and of the property tests come from the hash of the sources, as the simulator's do | They were drawn anew on each run, so a failure went away on the next, and two runs of one commit differed | No failure prompted it. There are as many seeds in a run, and no limit changed |
+
+## After the hunt of every planted bug
+
+| Change | Why | Verdict |
+|---|---|---|
+| `a_leader_remembers_its_commit_when_its_disk_dies` and `a_commit_outlives_a_failed_sync_and_a_restart` end with `status` | Their verdict was the same for a report of the loss and for a wait for the wiped disk, so they [no longer caught their bug](bugs-that-survived.md) | Stricter. No line was changed or removed |

@@ -83,9 +83,8 @@ fn a_history_that_is_offered_after_a_crash_reaches_its_configuration() {
     assert_eq!((chain.end(), configurations), (e(3), newest));
 }
 
-/// Its target ends at entry 4 from the start, but it takes 5 s to fetch that.
-#[test]
-fn a_recovered_log_ages_from_the_end_of_the_recovery() {
+/// It has lost power. Its target ends at entry 4 from the start, but it takes 5 s to fetch that.
+fn recovered() -> Consensus {
     let (mut n1, at) = (boot(disk(), None), Time::from_secs);
     let survey = |body| match body {
         Body::Request { round, request: Request::Survey { .. }, .. } => Some(round),
@@ -102,6 +101,26 @@ fn a_recovered_log_ages_from_the_end_of_the_recovery() {
     let range = EntryRange { after: e(3), last: e(4) };
     let batch = Batch { range, bytes: vec![0; 100].into(), configurations: Vec::new() };
     tell(&mut n1, at(5), 2, Body::Note(Note::Fetched(FetchResponse::Entries(batch))));
+    n1
+}
+
+/// R5. It may have voted in that term, and forgotten it.
+#[test]
+fn a_recovered_node_votes_only_in_a_later_term() {
+    let mut n1 = recovered();
+    let terms = [n1.term(), Term(n1.term().0 + 1)];
+    let votes = |term| {
+        let (directory, last) = (node(1).directory, e(9).term_index());
+        let (fitness, attendance) = Default::default();
+        let request = Request::Vote(VoteRequest { pre_vote: false, directory, last, fitness, attendance });
+        matches!(ask_in(term, &mut n1, Time::from_secs(6), request), Some(Reply::Granted { .. }))
+    };
+    assert_eq!(terms.map(votes), [false, true]);
+}
+
+#[test]
+fn a_recovered_log_ages_from_the_end_of_the_recovery() {
+    let (mut n1, at) = (recovered(), Time::from_secs);
     let aged = |now| match ask(&mut n1, at(now), heartbeat(e(4))) {
         Some(Reply::Ack(ack)) => ack.aged,
         other => panic!("{other:?} is no acknowledgement"),

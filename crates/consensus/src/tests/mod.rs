@@ -12,6 +12,7 @@ mod quorums;
 mod recovery;
 mod revision;
 mod rosters;
+mod saves;
 mod survey;
 mod version_1;
 mod version_2;

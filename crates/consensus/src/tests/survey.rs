@@ -300,6 +300,14 @@ fn row_3_the_silent_node_may_have_the_only_copy() {
 }
 
 #[test]
+fn row_3_during_a_change_waits_for_both_sets_of_voters() {
+    let switched = founders(5).announce(members(&[1, 2, 3, 4])).unwrap().switch();
+    let four = |configuration| [(); 4].map(|()| knowing(2, configuration, whole(2)));
+    assert_eq!(verdict(four(&switched)), Verdict::Waiting(members(&[5])));
+    assert_eq!(verdict(four(&switched.finish())), by_everyone(chain(2)));
+}
+
+#[test]
 fn of_three_members_both_peers_must_answer_and_two_ruined_tails_are_a_loss() {
     assert_eq!(verdict_of(3, [whole(1), serving(2)]), Verdict::Waiting(members(&[3])));
     assert_eq!(verdict_of(3, [wiped(), serving(2), serving(1)]), by_witnesses(2, &[2, 3]));
