@@ -179,6 +179,7 @@ These are diaries, not decisions.
 - [Twelve reports of a loss that was none](findings/twelve-false-losses.md)
 - [Four planted bugs that survived every test](findings/bugs-that-survived.md)
 - [What the simulator found in the rules for members, directories and racks](findings/simulating-members.md)
+- [Full logs on separate machines](findings/full-logs-on-separate-machines.md)
 - [Bugs in reading the end of a damaged log](findings/reading-the-tail.md)
 - [Bugs in `caulk recover`](findings/forced-recovery-bugs.md)
 - [What the checks on real processes found](findings/what-real-processes-found.md), [a check of 0.2 from outside](findings/checking-0-2-from-outside.md), [one of the faster starts](findings/checking-the-faster-starts.md), and [one of keepers](findings/checking-keepers.md)
