@@ -27,3 +27,14 @@ inner constant. Each of the audit's 46 promises was looked up in the new pages.
 
 The list of open bugs moved to its own page, and the test that keeps it complete moved with it. The README's limit of 800
 words now counts its known issues too.
+
+## Checking it
+
+These commands of the manual were run on loopback, with other ports, against a build of bec10c4d: all of "Getting started";
+`init`, `keeper add` and `remove`, and turning authentication on; `backup take`, `follow`, `list`, `extract` and `verify`;
+`restore`, also with `--at` and of etcd's snapshot; `import --follow` and `export`; `recover` with a secret and a plan; and a
+trial of the example fleet, with an outage, a hold and a backup. The users' recipe lacked `user grant-role root root`, without
+which etcdctl prints a warning. Nothing else differed.
+
+`member add` and `replace` were only begun. The steps for systemd, `etcdutl` and Patroni, an upgrade, and retiring a machine
+were not run again for the rewrite.
