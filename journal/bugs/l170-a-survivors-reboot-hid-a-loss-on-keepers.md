@@ -20,7 +20,9 @@ mark cannot return, which is W after it next takes part.
 
 **What remains** is K1. Every keeper and every voter loses power, and every disk that had the write drops it. Each voter outside the majority must also fail before it can leave a lasting sign. That is so if it
 loses power within W and about an election timeout of noticing that it has no leader. It is also so if its process is dead, frozen or still recovering from then until its machine is rebooted.
-The disks are then byte for byte those of a simultaneous blackout in a healthy cluster, which must need no person. Without keepers, that blackout can take the writes from before the majority was left alone.
+Each start begins that time afresh, and withdraws the mark of a clean stop. So a survivor that is started again, and at once loses power, shows nothing either. The withdrawal could set the flag,
+which would close that for clean stops. It would cost a save in many restarts, and was not built.
+The disks are then those of a simultaneous blackout in a healthy cluster, which must need no person. Without keepers, that blackout can take the writes from before the majority was left alone.
 With them it can also take those from after.
 
 **Cost.** If every keeper has restarted too, these now need `caulk recover`, which keeps all that the disks hold:
@@ -30,7 +32,7 @@ With them it can also take those from after.
 - a majority that loses power, and returns with `--fsync-window 0`. Other changes of settings already did.
 
 As before, so does a blackout in which a majority and its keepers outlast the others by 150 ms, or by one heartbeat if those are killed and their links close. Killing every process
-of 48 clusters within 130 ms left three of them with that report.
+of 48 clusters within 130 ms left three of them with that report. In a check from outside, a blackout that was spread over 0.1 s led to it in none of 8 runs, over 0.4 s in 1 of 5, and over 1 to 3 s in 7 of 8.
 
 A member of a bare majority that is restarted cleanly holds up quick writes for W. A voter with no leader makes one more save.
 
