@@ -28,3 +28,5 @@ bound 100 pods to a machine that was only an object. This was one run of each, o
 
 **Memory.** The aim was 20 MB. With `cargo build --release`, an idle keeper had 18.9 MB resident, of which 2.5 were its own. Standing in at 8,000 writes a second it had 27.7 MB, of which
 8.4 were its own, and five threads. The rest is the program's pages, which all nodes of a machine share.
+With the packaged program at 36537306, two idle keepers had 13.7 and 14.0 MB. Standing in for 20 s on an overloaded machine, with 8,000 writes a second offered and 7,446 made, they peaked at
+19.9 and 20.6 MB, and had 19.2 and 19.8 MB just after. So the aim is met when idle, and missed by 3% at the peak of that one run.

@@ -126,12 +126,14 @@ fn build_and_pack() -> Result<PathBuf> {
 }
 
 /// The fault tests that make a disk fail or forget, which only `caulk-lab node` can do.
-const NEED_THE_FAULTY_DISK: [&str; 15] = [
+const NEED_THE_FAULTY_DISK: [&str; 17] = [
     "changes::",
     "damaged_outages::forgotten_syncs_never_tear_every_copy_of_the_metadata",
     "damaged_outages::torn_tails",
+    "forced_recovery::no_log_is_given_up_unasked_for_a_checkpoint_that_the_others_cannot_store",
     "forgetting::three_that_are_left_alone_for_less_than_the_window_may_forget_it_all",
     "forgetting::three_that_forgot_their_newest_writes_do_not_elect_among_themselves",
+    "forgetting::three_that_went_on_alone_and_drop_their_last_second_lose_nothing",
     "forgetting::with_dropped_fsyncs_among_laggards",
     "keepers::three_that_ran_on_keepers_and_forgot_their_newest_writes_get_them_back",
     "loss::only_a_receipt_reveals_a_write_that_all_five_forgot",
