@@ -520,3 +520,4 @@ With keepers one does, which is the first row. A † marks a change that had not
 |---|---|---|
 | `a_leader_remembers_its_commit_when_its_disk_dies` and `a_commit_outlives_a_failed_sync_and_a_restart` end with `status` | Their verdict was the same for a report of the loss and for a wait for the wiped disk, so they [no longer caught their bug](bugs-that-survived.md) | Stricter. No line was changed or removed |
 | The first pass of `dist-test` leaves out two more stories, which steer a disk or make it forget | The shipped program has no faulty disk, so both failed there and said so | As strict. They still run in its second pass, and in CI |
+| In the test of S85's bursts, a connection that is past the share may be asked to leave in the middle of its burst | The test waited for calls that the client had rightly stopped sending, in 6 runs of 160 on a busy machine. It then passed 200 of 200 | Every call that reaches the node must still be answered, the first nine connections must take all theirs, and the same three must leave |

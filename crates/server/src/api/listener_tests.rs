@@ -7,6 +7,7 @@ use crate::admission::ConnectionLimits;
 use crate::net::{self, Port};
 use crate::{Handle, Url};
 use bytes::Bytes;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use std::sync::Arc;
@@ -188,19 +189,29 @@ async fn a_source_whose_connections_keep_room_for_their_bursts_is_asked_to_recon
         let (mut sender, connection) =
             hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(near)).await.unwrap();
         connections.spawn(async move { connection.await.map(|()| number) });
-        let answers = Vec::from_iter((0..4000).map(|_| {
+        let mut answers = FuturesUnordered::from_iter((0..4000).map(|_| {
             let mut put = super::tests::grpc("KV/Put", super::tests::put(1));
             *put.uri_mut() = format!("http://a{}", put.uri()).parse().unwrap();
             sender.send_request(put)
         }));
         let (mut unanswered, mut inputs) = (Vec::new(), Vec::new());
-        while unanswered.len() < answers.len() {
-            in_time(handle.0.inbox.arrival()).await;
-            handle.0.inbox.collect(&mut inputs);
+        let (mut arrived, mut answered, mut is_cut_short) = (0, 0, false);
+        while !answers.is_empty() {
+            tokio::select! {
+                () = in_time(handle.0.inbox.arrival()) => handle.0.inbox.collect(&mut inputs),
+                Some(answer) = answers.next() => match answer {
+                    Ok(_) => answered += 1,
+                    Err(_) => is_cut_short = true,
+                },
+            }
+            arrived += inputs.len();
             unanswered.append(&mut inputs);
+            if arrived == 4000 || is_cut_short {
+                unanswered.clear();
+            }
         }
-        drop(unanswered);
-        in_time(futures_util::future::try_join_all(answers)).await.unwrap();
+        // One that is past the share may be asked to leave in the middle of its burst. The rest then never reach the node.
+        assert!(answered == arrived && (arrived == 4000 || number >= 9), "{number}: {answered} of {arrived}");
         senders.push(sender);
     }
     for _ in 0..3 {
