@@ -171,6 +171,11 @@ impl Context {
         self.usual_patience().max(self.long_write_patience())
     }
 
+    /// For how long a leader goes on without hearing a majority.
+    pub fn patience_for_a_majority(&self) -> Duration {
+        self.patience() * 5 / 4
+    }
+
     fn usual_patience(&self) -> Duration {
         self.lag.allowance(self.now).max(self.config.election_timeout)
     }

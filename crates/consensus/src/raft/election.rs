@@ -303,6 +303,11 @@ impl Campaign {
         let trio_from = if is_rack_down || self.ends_an_outage() { Time::ZERO } else { self.trio_from };
         let soonest = trio_from.max(self.began_at + cx.config.heartbeat_interval);
         let ask_at = match () {
+            // The one that denies may still hear a leader that has lost its majority, and can win only once that has resigned. If
+            // the trio went first, its votes would have to age, and then so would the cut of that one's longer log.
+            () if !self.denied.is_empty() && cx.votes_must_age(Some(willing)) => {
+                self.began_at + cx.patience_for_a_majority() + cx.config.heartbeat_interval
+            }
             () if !self.denied.is_empty() => self.began_at + cx.patience(),
             () if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
             () => soonest.max(three_since + cx.lag.allowance(cx.now) / 2),

@@ -327,7 +327,8 @@ impl Leader {
 
     fn heartbeat(&mut self, cx: &mut Context) -> Result<(), MajorityLost> {
         let (now, fellows) = (cx.now, cx.fellow_voters());
-        let heard = fellows.filter(|peer| self.followers[peer].was_heard_within(cx.patience() * 5 / 4, now));
+        let heard =
+            fellows.filter(|peer| self.followers[peer].was_heard_within(cx.patience_for_a_majority(), now));
         if !cx.has_majority_with(heard) {
             return Err(MajorityLost);
         }
