@@ -86,6 +86,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A rack outage on a disk that is short of syncs](recovery-short-of-syncs.md)
 - [Thousands of nodes start at once](many-starts-at-once.md)
 - [The fewest reads, syncs and round trips before the first write](the-least-that-a-return-needs.md)
+- [The stale limits of the failover drill](stale-limits-of-the-failover-drill.md)
 - [Where the time goes before the first write after a rack outage](first-write-after-an-outage.md)
 - [Acknowledging before the repair, and a shorter start](acknowledging-before-repair.md)
 - [A new directory votes once it has the state](new-directories.md)

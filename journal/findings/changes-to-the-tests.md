@@ -521,3 +521,15 @@ With keepers one does, which is the first row. A † marks a change that had not
 | `a_leader_remembers_its_commit_when_its_disk_dies` and `a_commit_outlives_a_failed_sync_and_a_restart` end with `status` | Their verdict was the same for a report of the loss and for a wait for the wiped disk, so they [no longer caught their bug](bugs-that-survived.md) | Stricter. No line was changed or removed |
 | The first pass of `dist-test` leaves out two more stories, which steer a disk or make it forget | The shipped program has no faulty disk, so both failed there and said so | As strict. They still run in its second pass, and in CI |
 | In the test of S85's bursts, a connection that is past the share may be asked to leave in the middle of its burst | The test waited for calls that the client had rightly stopped sending, in 6 runs of 160 on a busy machine. It then passed 200 of 200 | Every call that reaches the node must still be answered, the first nine connections must take all theirs, and the same three must leave |
+
+## The limits of `caulk-lab failover`
+
+Four limits were older than [L1's fix](../bugs/l01-three-disks-drop-a-write.md), so the default run has failed with every build since, release 0.1 among them. No test judges them.
+[The runs](../stale-limits-of-the-failover-drill.md) are on their own page.
+
+| The change | Why | Verdict |
+|---|---|---|
+| `rack-silent` may take 3,500 ms, and not 400. With keepers it keeps its 300 | The 400 rested on standing trios, which 1246ed35 deleted. Release 0.1 promises 3.5 s, and takes 3.1 s at best, also with `--survive-power-loss-of rack` | **Looser,** and as strict as the promise. It is the limit of `two-followers-silent`. Not checked yet |
+| With no cure, `leader-and-follower-silent` may take 5,500 ms, and not 3,500 | The election takes one window, and the write now takes another. Release 0.1 takes 7.1 s | **Looser** by one window, and within the 6 s of the documents. With a cure it is as it was. Not checked yet |
+| With no cure, the p99 of `followers-come-and-go` may be 950 ms, and not 50 | Three no longer commit at once, so a write waits until a paused follower runs. Release 0.1 has 823 ms | **Looser** by one cycle of the pauses. The documents allow a window. With a cure it is as it was. Not checked yet |
+| With no cure, a partition that leaves only an election among three may take 6,000 ms, and not 4,000 | As for the second row | **Looser** by one window, for those shapes alone. The others keep 4,000, which found [H301](../bugs/h301-a-trio-went-ahead-of-a-fourth-voter.md). Not checked yet |

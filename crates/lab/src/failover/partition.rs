@@ -35,10 +35,21 @@ impl Partition {
 
     /// The nodes that are among some three that all reach each other.
     pub fn survivors(&self) -> Vec<usize> {
-        let reach = |a: usize, b: usize| a != b && !self.0.contains(&(a.min(b), a.max(b)));
+        let reach = |a, b| self.reach(a, b);
         let in_a_trio =
             |&node: &usize| LINKS.iter().any(|&(a, b)| reach(a, b) && reach(node, a) && reach(node, b));
         (0..NODES).filter(in_a_trio).collect()
+    }
+
+    /// Whether the leader has lost its majority, and no node can get four votes. Its last follower has the longest log, and so votes for no other.
+    pub fn needs_an_election_among_three(&self) -> bool {
+        let peers = |node| (0..NODES).filter(|&other| self.reach(node, other)).count();
+        let may_win_them = |&node: &usize| peers(0) == 0 || self.reach(0, node);
+        peers(0) < 2 && (1..NODES).filter(may_win_them).all(|node| peers(node) < 3)
+    }
+
+    fn reach(&self, a: usize, b: usize) -> bool {
+        a != b && !self.0.contains(&(a.min(b), a.max(b)))
     }
 
     /// The least of all its renamings, which stands for them all.

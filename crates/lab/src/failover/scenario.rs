@@ -28,6 +28,8 @@ const ABSENCE: Duration = Duration::from_secs(10);
 const POWER_OFF: Duration = Duration::from_secs(5);
 /// Writes have resumed if one was acknowledged so recently.
 const RECENTLY: Duration = Duration::from_millis(100);
+/// The nodes' default.
+const FSYNC_WINDOW_MS: f64 = 2000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -117,6 +119,8 @@ pub struct Case {
     leader: Option<usize>,
     failure: Failure,
     cure: Cure,
+    /// How much longer than the goal it may take with no cure, since three voters must then age each write.
+    ageing_ms: f64,
 }
 
 /// All is counted from the failure on.
@@ -151,7 +155,7 @@ impl Case {
         let (racks, failure, goal) = match scenario {
             Scenario::LeaderKilled => (NONE, Failure::Killed(&[LEADER]), gap(50.0, 20.0)),
             Scenario::LeaderSilent => (NONE, Failure::Silent(&[LEADER]), gap(300.0, 150.0)),
-            Scenario::RackSilent => (TWO_TWO_ONE, Failure::Silent(&[2, 3]), gap(400.0, 200.0)),
+            Scenario::RackSilent => (TWO_TWO_ONE, Failure::Silent(&[2, 3]), gap(3500.0, 3100.0)),
             Scenario::LeadersRackSilent => (TWO_TWO_ONE, Failure::Silent(&[LEADER, 1]), gap(4700.0, 4300.0)),
             Scenario::TwoFollowersSilent => (NONE, Failure::Silent(&[2, 3]), gap(3500.0, 3100.0)),
             Scenario::LeaderAndFollowerSilent => (NONE, Failure::Silent(&[LEADER, 1]), gap(3500.0, 3100.0)),
@@ -175,12 +179,20 @@ impl Case {
             }
         };
         let leader = (scenario != Scenario::OneReturnsDamaged).then_some(LEADER);
-        Case { name: scenario.to_string(), goal, racks, leader, failure, cure: Cure::None }
+        let ageing_ms = match scenario {
+            Scenario::LeaderAndFollowerSilent => FSYNC_WINDOW_MS,
+            // A fourth is back before anything has aged.
+            Scenario::FollowersComeAndGo => millis(PAUSE_CYCLE.0 + PAUSE_CYCLE.1),
+            _ => 0.0,
+        };
+        Case { name: scenario.to_string(), goal, racks, leader, failure, cure: Cure::None, ageing_ms }
     }
 
     /// With keepers, nothing waits to age, so the limits are lower.
     pub fn with(mut self, cure: Cure) -> Case {
         if cure == Cure::None {
+            self.goal.required_ms += self.ageing_ms;
+            self.goal.aim_ms = self.goal.aim_ms.map(|ms| ms + self.ageing_ms);
             return self;
         }
         let (required_ms, aim_ms, p99_factor) = match self.failure {
@@ -210,6 +222,7 @@ impl Case {
             },
             racks: &[],
             leader: Some(LEADER),
+            ageing_ms: if partition.needs_an_election_among_three() { FSYNC_WINDOW_MS } else { 0.0 },
             failure: Failure::Partition(partition),
             cure: Cure::None,
         }
@@ -420,4 +433,20 @@ impl Run {
 
 fn millis(time: Duration) -> f64 {
     time.as_secs_f64() * 1e3
+}
+
+#[test]
+fn only_writes_that_must_age_are_allowed_a_window_for_that() {
+    let limits = |case: Case| {
+        [Cure::None, Cure::Rack, Cure::NoWindow, Cure::Keepers]
+            .map(|cure| case.clone().with(cure).goal.required_ms)
+    };
+    let partition = |cuts: &str| Case::partition(cuts.parse().unwrap());
+    assert_eq!(limits(Case::of(Scenario::RackSilent)), [3500.0, 3500.0, 3500.0, 300.0]);
+    assert_eq!(limits(Case::of(Scenario::LeaderAndFollowerSilent)), [5500.0, 3500.0, 3500.0, 500.0]);
+    assert_eq!(limits(Case::of(Scenario::FollowersComeAndGo)), [950.0, 50.0, 50.0, 50.0]);
+    assert_eq!(limits(partition("13+14+15+23+24+25")), [6000.0, 4000.0, 4000.0, 4000.0]);
+    assert_eq!(limits(partition("14+15+24+25+34+35")), [4000.0; 4], "the leader goes on");
+    assert_eq!(limits(partition("12+13+14")), [4000.0; 4], "four can elect another");
+    assert_eq!(limits(partition("12+13+14+25+35"))[0], 6000.0, "n4 reaches three, but n5 has a longer log");
 }
