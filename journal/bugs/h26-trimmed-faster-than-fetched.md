@@ -39,6 +39,22 @@ with pins of 100 MB, under 4.4 MB/s of writes. A wiped member with a budget of 2
 Without the renewal, the first row takes 85 s, and at 4 kB/s the member begins again. With it, that takes 3 kB/s, where the pin is used up.
 None of those in the table begins again, or slows a client. So a wiped member that is barely quicker than the load takes longer than it did.
 
+**On real nodes at the usual share,** at 98b5f4e9. One of five ran as `caulk-lab node --cap`, with a disk of 22.2 MB/s to itself. Each had a budget of 20 MB/s, and pins of half the log. `caulk-lab bench --rate 8000` called the other four, with 100,000 keys, and trimming went on.
+A member that was *away* came back once its log's end had been trimmed. The machine had 32 cores and a load of 110 to 320, and the logs of 2 GB were in memory.
+
+| Log | The member | Votes after, s | Counts in commits after, s |
+|---|---|---|---|
+| 700 MB | Wiped | 12.7, 14.0 | 93, 72 |
+| | Away | 24.8 | 158 |
+| 700 MB, with [H300's fix](h300-a-backfill-kept-its-node-behind.md) | Wiped | 15.6 | 60 |
+| 2 GB, with that fix | Wiped | About 12, 21.1, 20.8 | Under 30, 68, 83 |
+| | Away, with the oldest checkpoint that there can be | 47.8 | **Over 150.** It was 360,000 entries behind at 50 s, and 189,000 at 140 |
+| 300 MB | Wiped | 21.9 | **Over 200,** and it was hardly gaining |
+
+So a wiped member votes well within 40 s, and trimming overtook no fetch. `rack-outage --clusters 1 --seed 61 --log-size 600MB --keys 100000` wipes one too, and that voted after 12.4 s.
+But the member takes no new entries until it is proven, and is then slow to make up for them. With 300 MB of log more entries carry a copy of what they replace, so the log grew by 6.4 MB/s and not 4.4. That, its fill and reading it back take the whole share.
+Both runs that were read back had no wrong answer or lost write. The one with 2 GB had 370,000 refused or unsent calls, at a load of up to 320. We did not trace those.
+
 **Why the rest cannot be fixed.** A member must take in every new entry, so one that is slower than the load gains ground only if writes are held to its pace. A server's clients
 do not all wait, so the rest would be refused, while four healthy members could take them. Promise 5 goes first.
 

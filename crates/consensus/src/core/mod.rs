@@ -408,6 +408,11 @@ impl Consensus {
         self.takes_writes() || self.is_serving() && self.cx.is_voter() && is_counted
     }
 
+    /// How much committed log its leader has yet to send it. It is zero unless this node follows one.
+    pub fn lag_bytes(&self) -> u64 {
+        self.follower.leader().map_or(0, |_| self.repair.pace.lag_bytes(&self.cx))
+    }
+
     /// About how much repair has yet to fetch.
     pub fn lacking_bytes(&self) -> u64 {
         repair::lacking_bytes(&self.cx)

@@ -39,6 +39,11 @@ impl Pace {
         self.leaders_commit = commit.end;
     }
 
+    /// How far the leader's commit was beyond this node's log, at its last append.
+    pub fn lag_bytes(&self, cx: &Context) -> u64 {
+        self.leaders_commit.saturating_sub(cx.log.end().end)
+    }
+
     /// Entries or chunks have arrived that this node lacked.
     pub fn count(&mut self, bytes: u64) {
         self.taken_bytes += bytes;
@@ -54,7 +59,7 @@ impl Pace {
         }
         self.period_ends = cx.now + cx.config.election_timeout;
         let taken = std::mem::take(&mut self.taken_bytes);
-        let lacking = super::lacking_bytes(cx) + self.leaders_commit.saturating_sub(cx.log.end().end);
+        let lacking = super::lacking_bytes(cx) + self.lag_bytes(cx);
         let is_behind = lacking > taken || cx.log.rebuild_from().is_none();
         self.transfer.take_if(|_| !is_behind && self.request.is_none());
         let (request, least) = (self.request.as_mut()?, cx.config.least_pace_bytes());

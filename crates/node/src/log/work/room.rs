@@ -36,7 +36,7 @@ pub struct Room {
     measure_at: Time,
     /// The last attempt to write a checkpoint, or chunks of one, found the disk full.
     lacks_for_checkpoint: bool,
-    /// Fetches that wait for room, at most one for each peer.
+    /// Fetches that wait for room, or for the node to catch up. There is at most one for each peer.
     held_fetches: Vec<Task>,
     /// A job is finding out the disk's capacity.
     is_measuring: bool,

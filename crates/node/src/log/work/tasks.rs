@@ -39,11 +39,12 @@ impl Open {
                     Outcome::Checked(checked.map(|()| spans))
                 });
             }
-            Task::Allowance { .. } if self.awaits_room(context) => self.room.hold(task),
+            Task::Allowance { .. } if self.awaits_room(context) || self.backfill_waits(context) => {
+                self.room.hold(task)
+            }
             Task::Allowance { peer, bytes } => {
                 let io_unit = context.config.io_unit_bytes;
-                // A serving node fetches only what it skipped.
-                let priority = if self.consensus.is_serving() && self.consensus.log().is_whole() {
+                let priority = if self.fetches_only_backfill() {
                     self.backfill.next_priority(context.loaded, context.now())
                 } else {
                     self.repair_priority()
@@ -57,6 +58,15 @@ impl Open {
             Task::Verify(at) => self.start_verify(context, at),
             Task::Search { at, manifest } => self.start_search(context, at, manifest),
         }
+    }
+
+    fn fetches_only_backfill(&self) -> bool {
+        self.consensus.is_serving() && self.consensus.log().is_whole()
+    }
+
+    fn backfill_waits(&mut self, context: &Context) -> bool {
+        let is_behind = self.consensus.lag_bytes() > context.config.io_unit_bytes;
+        self.fetches_only_backfill() && self.backfill.pauses(is_behind, context.now())
     }
 
     fn start_serve(
