@@ -62,3 +62,31 @@ The bold changes are kept, as they are small and cost nothing that we could find
 and fewer full saves between a start and the first acknowledgement, on the whole machine. [That came next](the-least-that-a-return-needs.md).
 
 Filling the logs for the drill was left alone. Four clusters of 2 GB took 81 s at 42020737, with the disk writing 1.1 GB/s.
+
+## What one start costs at release 0.2
+
+We traced every call to the disk in 20 of these clusters, at 98b5f4e9, and read the CPU from the scheduler's counts in another run. The machine had a load of 220, which swells the CPU. The disk was not congested.
+
+| For each node | Until its cluster's first write | Each second from 7 to 12 s |
+|---|---|---|
+| A returning node's syncs | 14.8: 6.7 of the metadata, 6.2 of the log, 1.9 others | 16.5: 5.7 of the metadata, 9.9 of the log, 0.9 others |
+| Its reads | 1.3 MB, of which 0.9 is blank space | 0.5 MB, mostly by the scrubber |
+| Its CPU | 29 ms | 13 ms |
+| A survivor's syncs | 3.7 | 16.2 |
+| Its reads | 2.2 MB. One of the two reads the whole log for the others | 0.7 MB |
+| Its CPU | 16 ms | 19 ms |
+
+**A start now costs as many syncs as one second of the steady load, and the CPU of two.** So the steady load is the largest part, and no cut in a start would meet the limits.
+
+- **The full rate does not last because this disk cannot give it.** 200 clusters ask for 16,400 syncs a second, and get 13,000. Between the first write and 7 s each returning node also reads 7.4 MB, mostly to verify its log.
+  That is 4.3 GB in all, or two more seconds of the whole disk. 600 clusters ask for 49,000 syncs. This is arithmetic: we did not run 200 clusters without an outage.
+- **The slowest cluster with four cannot meet 5 s there.** With seed 1, cluster 22 has one node down and one wiped. Among 23 clusters, its leader went on after 0.3 s, the trio had aged at 2.7, and the new directory counted at 4.9. The drill saw the full rate at 5.5.
+  Both windows are safety rules.
+
+Nothing was changed. These were looked at:
+
+| | Would save | Why not |
+|---|---|---|
+| Glance at spare segments that are shorter than the search's 1 MiB | 0.6 MB of a start | It changes what a start can overlook, and only for tiny segments |
+| A longer lag of the metadata | Up to a third of the steady syncs | That lag is what lets a start tell a lost entry from an unwritten one. It already grows with congestion |
+| Call the silent member away, and not the wiped one | We expected a window, since the leader says that four keep up only at 7.2 s | Nothing. A member that is away still counts as a copy, so writes are quick from 4.9 s |

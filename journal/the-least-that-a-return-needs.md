@@ -109,3 +109,28 @@ Its price shows: all was verified after 10.8 to 12.2 s, where that had taken 6.4
 ## Decision
 
 All the changes are kept. Small clusters are still bound by the disk's syncs. The next step is one save for a target and its proof.
+
+## The slow runs with full logs
+
+At bec10c4d the slowest first writes of three quiet runs were 0.59, 0.53 and 0.23 s, and the full rate came after 2.01, 2.51 and 2.01 s. Their logs were not kept. We ran `--clusters 4` four more times, with a trace of every call to the disk.
+Three of those had [a patch](a-shorter-log-after-a-delay.patch), which is described below.
+
+| | The host held back CPU for | Slowest first write, s | Each cluster's full rate, s |
+|---|---|---|---|
+| 98b5f4e9 | 0.7 s | 0.26 | 2.01, 2.01, 2.01, 2.01 |
+| With the patch | 12 s | 0.25 | 2.51, 2.51, 2.01, 2.51 |
+| | 109 s | 0.18 | 2.01, 2.01, 2.01, 2.51 |
+| | 562 s | 0.62 | Over 5, 4.54, 4.04, 3.03 |
+
+**The slow case did not recur on a quiet host, so its cause is not proven.** In no trace, here or in 24 recoveries of small clusters, did a first write wait for a timer, a redial or an election. Two things did cost about the 0.3 s in question, and both are bytes under the cap.
+
+- **A start that reads far more.** In the two quietest runs one node, whose planned damage is four flipped bits, read 11.4 and 9.8 MB on its own thread, where the others read 1.5. It was proven up to 0.27 s later than they were, but its cluster had four without it.
+  In two of the drill's clusters every returning node is needed. Probably a bit hit the busy copy of the metadata. A resting copy is up to 2.7 s older, and a start must search all the log since. That is a safety rule.
+- **A leader that was lately slow appends for longer.** It stops at 512 KiB of uncommitted log only once it suspects its followers, and one delay stretches that for up to 10 s. The drill cuts the power 8 s after it has filled the logs at the disk's full speed.
+  The patch goes by the leader's last two syncs instead. At a load of 220, a returning node then fetched 1.3, 0.9 and 0.6 MB, where it had fetched 5.0, 3.0 and 1.8 in alternate runs.
+
+**The patch is not kept.** It showed no gain on a quiet host, and the full rate was later in half the clusters. It may drain the pipeline while followers write large batches. A floor of 300 ms in place of 150 would rule that out, and was not tried.
+Its first form read the clock in `may_propose`. Time passes between that check and the assertion in `propose`, so real leaders aborted. Its script did not show that.
+
+**The limit of 2 s for the full rate cannot be met as the drill counts.** It names the end of the first clean half second, by a timer that is a few milliseconds late. The 25 MB of backlog end after 1.5 s at the soonest, so 2.01 is the best figure that there can be.
+We left the judge alone.
