@@ -220,3 +220,32 @@ The aim was 20,000 fresh seeds of each climate. These are far fewer.
 | 299f0fdb | 910900000 | 1,000 each of `usual`, `harsh` and `rack` | Another such image |
 | 54e14104 | 911000000 | 1,000 of each climate, and 2,000 of `rack` | [A slow refill](../bugs/suspected.md) |
 | 54e14104 | 960000000 | 4,803 of `harsh`, all of those that may stage a faint trace | None in 294 images, 560 late mounts and 611 blackouts that dropped blocks |
+
+## After L170
+
+The aim was 20,000 fresh seeds of each climate and 5 million crashes, 3 million of them with keepers. The run had only the idle time of a busy machine, and fell far short. These are its seeds from 4300000000 on,
+at four commits from 8a5b9422 to fe53f1ca. It went on from seed 4400000000 at 7942c920, which is not counted here.
+
+| Climate | Seeds without keepers | Crashes | Seeds with keepers | Crashes | Failures |
+|---|---:|---:|---:|---:|---:|
+| `usual` | 350 | 19,920 | 520 | 33,596 | 1 |
+| `harsh` | 400 | 6,167 | 600 | 12,435 | 1 |
+| `rack` | 320 | 5,743 | 480 | 9,421 | 0 |
+| `blackout` | 400 | 24,000 | 480 | 35,235 | 0 |
+| `unruly` | 400 | 34,362 | 400 | 62,454 | 0 |
+| `drill` | 750 | 2,936 | 750 | 4,259 | 0 |
+| All | 2,620 | 93,128 | 3,230 | 157,400 | 2 |
+
+They asked 467 times to add a keeper and 427 times to remove one, and finalized 148 upgrades. 722 seeds were excused, three of them for a write that its whole quorum had dropped
+([K1](../bugs/k01-every-disk-drops-a-write.md)).
+
+None of the 1,500 drills needed a person, nor did any of 4,800 torn blackouts without keepers. With keepers, 16 of 5,677 did. In those the power took so long to fail everywhere that the last voters had run on keepers.
+
+Neither failure lost a write or gave a wrong answer. No check was changed for them, so both still fail.
+
+| Seed, with `--keepers always` | What it said | Cause |
+|---|---|---|
+| Usual 4300000032, at 8a5b9422 | No write took under 1.5 s on two of three | Nothing was ageing, for the whole log was committed. The leader seems to have waited for a job. This seed delays 3% of those by up to 2 s, and the check allows for four of 0.2 s |
+| Harsh 4300026077, at fe53f1ca | A needless report of a loss on keepers | Three of five disks had moved to other machines, so none of that majority could show its rosters. The report follows R16, and needs `caulk recover`. The oracle does not count a move as voiding a voter's records |
+
+One more, on a draft, is [among the suspected](../bugs/suspected.md#recover-run-again-every-few-seconds-never-ends).
