@@ -190,4 +190,5 @@ These are diaries, not decisions.
 - [What following the runbook found](findings/following-the-runbook.md), and [the fine print that the manual leaves out](findings/fine-print.md)
 - [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict, and [a review of those since 0785927](findings/reviewing-the-changed-tests.md)
 - [Gaps in the hour's soak](findings/gaps-in-the-soak.md)
+- [Every run behind the results of 0.2](findings/measuring-0-2.md)
 - [The results of 0.1](findings/results-of-0-1.md), and [earlier ones](findings/earlier-results.md)
