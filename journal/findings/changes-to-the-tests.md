@@ -520,6 +520,7 @@ With keepers one does, which is the first row. A † marks a change that had not
 |---|---|---|
 | `a_leader_remembers_its_commit_when_its_disk_dies` and `a_commit_outlives_a_failed_sync_and_a_restart` end with `status` | Their verdict was the same for a report of the loss and for a wait for the wiped disk, so they [no longer caught their bug](bugs-that-survived.md) | Stricter. No line was changed or removed |
 | The first pass of `dist-test` leaves out two more stories, which steer a disk or make it forget | The shipped program has no faulty disk, so both failed there and said so | As strict. They still run in its second pass, and in CI |
+| `a_node_without_its_state_does_not_take_authentication_for_off` waits until the wiped node has its cluster's id, not until it is other than blank | It failed once in `dist-test`. A node that is still opening its disk is not blank either, and has heard nothing of authentication. `recover` then failed for too few members. With that step repeated 15 times on two crowded cores, 8 of 64 runs failed so, and none of 48 after the change | No assertion changed. It waits for the joining that it always meant to |
 | In the test of S85's bursts, a connection that is past the share may be asked to leave in the middle of its burst | The test waited for calls that the client had rightly stopped sending, in 6 runs of 160 on a busy machine. It then passed 200 of 200 | Every call that reaches the node must still be answered, the first nine connections must take all theirs, and the same three must leave |
 
 ## The limits of `caulk-lab failover`

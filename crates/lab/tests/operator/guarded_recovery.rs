@@ -47,7 +47,7 @@ fn a_node_without_its_state_does_not_take_authentication_for_off() -> Result<()>
 
     // It could otherwise be given a history, and pass that on to the others.
     cluster.start(&[wiped])?;
-    cluster.wait_for(&[wiped], "joining", PROMISED_RECOVERY, |status| status.state != State::Blank)?;
+    cluster.wait_for(&[wiped], "joining", PROMISED_RECOVERY, |status| status.cluster_id != 0)?;
     fails(&format!("recover --endpoints {}", cluster[wiped].endpoint()), REFUSAL)?;
 
     let recover = format!("recover --accept-loss {}", endpoints(&cluster));
