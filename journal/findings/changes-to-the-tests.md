@@ -534,3 +534,4 @@ Four limits were older than [L1's fix](../bugs/l01-three-disks-drop-a-write.md),
 | With no cure, `leader-and-follower-silent` may take 5,500 ms, and not 3,500 | The election takes one window, and the write now takes another. Release 0.1 takes 7.1 s | **Looser** by one window, and within the 6 s of the documents. With a cure it is as it was. Not checked yet |
 | With no cure, the p99 of `followers-come-and-go` may be 950 ms, and not 50 | Three no longer commit at once, so a write waits until a paused follower runs. Release 0.1 has 823 ms | **Looser** by one cycle of the pauses. The documents allow a window. With a cure it is as it was. Not checked yet |
 | With no cure, a partition that leaves only an election among three may take 6,000 ms, and not 4,000 | As for the second row | **Looser** by one window, for those shapes alone. The others keep 4,000, which found [H301](../bugs/h301-a-trio-went-ahead-of-a-fourth-voter.md). Not checked yet |
+| `recover_waits_for_ten_election_timeouts_if_a_member_may_be_frozen` waits for the id too | It had the same wait, and had not failed | Stricter. Its assertion is the same |
