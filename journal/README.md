@@ -178,7 +178,8 @@ These are diaries, not decisions.
 - [What the simulator found](findings/simulator-bugs.md), and [every long run](findings/long-runs.md)
 - [Two refusals that the oracle wrongly called needless](findings/two-harsh-seeds.md)
 - [Twelve reports of a loss that was none](findings/twelve-false-losses.md)
-- [Four planted bugs that survived every test](findings/bugs-that-survived.md)
+- [Planted bugs that survived](findings/bugs-that-survived.md)
+- [Release 0.2 as a user gets it](findings/the-packages-of-0-2.md)
 - [What the simulator found in the rules for members, directories and racks](findings/simulating-members.md)
 - [Full logs on separate machines](findings/full-logs-on-separate-machines.md)
 - [Bugs in reading the end of a damaged log](findings/reading-the-tail.md)

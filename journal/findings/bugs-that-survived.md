@@ -1,4 +1,4 @@
-# Four planted bugs that survived every test
+# Planted bugs that survived
 
 At 0785927 a reviewer planted bugs of their own, and some passed every test. These four concern rules that the simulator
 can see. Each needed a rare run of faults to do harm, so the simulator now checks the rule itself. Counts of crashes are
@@ -56,3 +56,46 @@ These survived a run at a0d5c1f. Each now has a test that catches it every time.
 | `any-directory-votes` | Since d817383, an earlier directory that hears of its replacement stops serving. In the script it now does so before its vote could count | `only_the_named_directory_votes`, in which it has not heard |
 | `wiped-node-denies` | A wiped disk is now another directory, whose denial is ignored anyway. The rule still matters for a named directory that has lost the end of its log | `row_4_three_who_may_have_acked_may_have_been_a_quorum`, which was there already |
 | `forwarded-read-goes-back` | It needs a new leader that has missed a commit, and a read in the moment before it commits. Seven minutes of random seeds did not meet that | The script `regressions/a_forwarded_read_does_not_go_back` |
+
+## The whole list at release 0.2
+
+The list had last been hunted in full at 123 bugs, and had grown to 294. **In the end all 294 were caught,** 60 by random seeds and
+234 by a named test, 12 of those on real processes. It was not one run: the shares ran on a busy machine, at commits from 98b5f4e9 to
+7942c920, most of them at the first. Each test passed with no bug planted. So do the first 250 seeds of the usual climate at 7942c920,
+which cover every catch in that climate.
+
+**Six had escaped the scripts that were written for them.** Those still passed, so nothing had noticed. None showed a bug in caulk.
+
+| Bug | Why it survived | What catches it now |
+|---|---|---|
+| `a-failed-disk-takes-the-commit` | With the bug the nodes wait for the wiped disk, in place of reporting the loss. The script's verdict called both a correct refusal | The same script, which now prints the status |
+| `damage-passes-for-a-drop` | Since [L51](../bugs/l51-two-misplaced-writes.md), blank space alone denies nothing while a voter is absent, as one was in the script. If all five answer, the bug loses a write in silence | The new script `row2a_not_for_a_write_that_all_three_have_ruined` |
+| `old-messages-pass-for-new` | The edit had become harmless. It lengthened a silence that `caulk recover` now waits out, so the scripts only grew slow | The same scripts. The edit now takes the rule out |
+| `one-sided-recovery` | Not traced. Its script had lost it once before. Another test of the survey did catch it | `row_3_during_a_change_waits_for_both_sets_of_voters` |
+| `unnamed-entries-age` | Not traced. Its script counts milliseconds | `in_a_trio_an_entry_ages_only_with_metadata_that_names_it` |
+| `first-entry-after-a-pause-is-undated` | Not traced | `the_time_is_saved_ahead_of_the_first_entry_after_a_long_pause` |
+
+The last three are unit tests of the rule itself, which no other rule can cover for. Their scripts stay, but no longer guard it.
+
+**Random seeds missed thirteen at first,** in 3,000 to 8,000 crashes. Seven only needed more, or another try at a later commit:
+
+| Bug | Crashes | Bug | Crashes |
+|---|---:|---|---:|
+| `no-nonces` | 3,318 | `never-back` | 4,421 |
+| `old-term-commits` | 4,103 | `short-disk-deletes-to-the-trim` | 8,691 |
+| `permits-ignored` | 4,198 | `permits-dropped-early` | 10,893 |
+| `stamp-is-ignored` | 4,284 | | |
+
+The other six now name a test. **We do not know whether random seeds still find them:** none had more than about eight minutes on a few cores.
+
+| Bug | Crashes that it once took | Its test |
+|---|---:|---|
+| `four-answers` | 110 | Those of row 3 of the survey |
+| `no-floor`, `no-heads` | 78,760 and 12,848 | Those of row 4 |
+| `no-pin` | 2,589 | The script `a_large_state_is_fetched_after_its_log` |
+| `votes-again` | 229,067 | `a_recovered_node_votes_only_in_a_later_term`, which is new |
+| `lease-clock-runs-without-commits` | 3,006 | The new script `a_lease_is_not_charged_for_a_lone_voters_pause` |
+
+The last has become almost harmless among five, since a leader with no majority now stops the clock. In eight stories of freezes, partitions and
+bad disks or links it ended a lease at most 0.51 s sooner. A lone voter always has its majority, and there the lease ended as soon as the node thawed.
+Why `four-answers` has become so much harder to find was not traced.
