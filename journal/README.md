@@ -184,7 +184,7 @@ These are diaries, not decisions.
 - [Full logs on separate machines](findings/full-logs-on-separate-machines.md)
 - [Bugs in reading the end of a damaged log](findings/reading-the-tail.md)
 - [Bugs in `caulk recover`](findings/forced-recovery-bugs.md)
-- [What the checks on real processes found](findings/what-real-processes-found.md), [a check of 0.2 from outside](findings/checking-0-2-from-outside.md), [one of the faster starts](findings/checking-the-faster-starts.md), and [one of keepers](findings/checking-keepers.md)
+- [What the checks on real processes found](findings/what-real-processes-found.md), [a check of 0.2 from outside](findings/checking-0-2-from-outside.md), [one of the faster starts](findings/checking-the-faster-starts.md), [one of keepers](findings/checking-keepers.md), and [one of the release](findings/checking-the-release.md)
 - [What reading found that the simulator had not](findings/what-reading-found.md), and [what it found in the membership code](findings/reading-the-membership-code.md)
 - [What a fresh reader found in the latest changes](findings/reading-the-latest-changes.md)
 - [Looking for a way round a permission](findings/ways-round-a-permission.md)

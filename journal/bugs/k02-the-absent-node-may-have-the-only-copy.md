@@ -8,6 +8,9 @@ if each disk shows a write that it no longer has, or has lost its latest metadat
 After a clean shutdown and a reboot four are enough, but three wait for a fourth, and a cluster of fewer than five voters waits as after a power loss
 ([H7](h07-a-clean-shutdown.md)).
 
+With keepers, the first to return of a rack of three can also wait for a second. A voter rewrites all four copies of its metadata whenever it goes on or off keepers, as when two others
+stall for 0.3 s. A power cut in the next W can then tear them all ([the check](../findings/checking-the-release.md#what-broke)). That case has no test, and another layout of the copies might avoid it.
+
 **Cause.** The disks that returned may have dropped their last syncs, and the absent node may have the only copy of a write.
 
 **Why no fix can exist.** The four disks look the same whether or not it has. Promises 1 and 5 collide here, and promise 1 goes

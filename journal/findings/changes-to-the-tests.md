@@ -491,42 +491,46 @@ With keepers one does, which is the first row. A † marks a change that had not
 | After a catastrophe in `chaos`, a `caulk recover` that stops because it has found more damage counts as a report of a loss | `--keepers`, seed 305: of three copies of the checkpoint, one was removed, one wiped and one flipped. The nodes waited for the wiped disk before any had read the flip, and the test took that for a repair | **Looser** by that one outcome. A report was always allowed there, and no write may follow it. Nothing checks that the damage was real, and the new branch has never run |
 | `chaos` accepts that refusal of an append after every forced recovery, and not only after that one | Seed 8 on a busy machine: the appender was held up until its receipt had been trimmed | **Looser,** after a failure, and now also without keepers. The refusal is the documented one, and any other is still a violation. Every acknowledged write is still read back |
 | The stories in `faults/trimming.rs` allow a trim 100 segments of log, and not 120 s | A trim needs about a state's worth of log. On a busy machine the load wrote only 35 segments in 120 s | Stricter on a quiet machine, which writes 100 in about a minute. **Looser** in time on a busy one. It bounds what the rule for trimming bounds, and the assertions are the same |
-| In `chaos --keepers`, after the forced recovery that follows the outage of a majority and both keepers, an append may be refused because its receipt is trimmed and may have been given up | Seed 114. That refusal is documented, and the simulator allows it, but the lab took it for a contradiction | **Looser** by that one answer, in that new round only. Not checked yet |
-| After a catastrophe in `chaos`, a `caulk recover` that stops because it has found more damage counts as a report of a loss | `--keepers`, seed 305: of three copies of the checkpoint, one was removed, one wiped and one flipped. The nodes waited for the wiped disk before any had read the flip, and the test took that for a repair | **Looser** by that one outcome. A report was always allowed there, and no write may follow it. Not checked yet |
-| The audit's P4 lets a node with damage have the role `keeper`, beside `follower` | A keeper on a full disk reports damage, and never votes or leads | As strict for voters. A keeper's votes are still counted |
-| The fleet's tests load only the voters among the scrape targets. Retiring a machine may change a cluster that has only a keeper there. A fleet file's `backups` is no unknown field. The first cure for slow writes is keepers | Fleets have keepers and backups | As strict, with more assertions on keepers |
-| The simulator's operator gives an empty directory to a member that reports two histories, if it missed a `recover` that kept nothing and counted other voters | Harsh seed 911003709 at c49639e3. Two of three were wiped, all had new addresses, and the third was down. It rightly halted and kept its data, and the run called that a needless refusal. `the_only_whole_member_misses_a_recovery_at_new_addresses` tells it | **Looser,** narrowly. Any other report of two histories still fails the seed |
-| The test of replays and the fuzz targets have keepers in a third of their seeds | Keepers | Sound. No assertion changed |
 | The simulator's check that writes are quick with keepers counts a crowded leader's beat, when it asks whether a quick write can be told from one that has aged | In usual seed 9003188 at e3194de7, W was 75 ms and the beat 80 ms, with all five up too. Each batch committed at once | The limit is the same. A few more seeds skip the check |
 | In the rack climate, a loss to damage may be reported if the outage struck every voter | Rack seed 9007071 with keepers: all three voters shared a rack, and each disk was damaged. Of five, an outage never takes all | **Looser** for three voters only. A silent loss, or one to dropped syncs alone, still fails |
 | A simulated keeper that does not know every voter is restarted before it must count | Usual seed 9005178 with keepers: it had never heard of the leader, and simulated links carry no cards | **Looser:** the simulator does not show that a card mends this |
 | With keepers, a blackout may end in a report if some voter was running on them, or if two tears among three voters look like damage | That climate cuts the power over three heartbeats, and had only clusters of five | Only for seeds with keepers. `caulk recover` must then keep every commit |
 | The last field of `BatchHeader` has a new name in version 1's shapes | It was renamed for the beat | As strict. Its type and its place are the same |
-| The hostile trials that write much take turns on the whole machine again, as in 0.1 | Four at once shared one disk. `large-puts` failed so, which was [H340](../bugs/h340-a-flood-of-writes-deposed-each-leader.md) | As strict as in 0.1, and kinder than four at once. No limit or load changed. It followed a failure, whose cause is fixed too |
 
 ## With the fix of L170
 
+From here on, a second reader went by the differences from bec10c4d to fe8d4028. The ceilings, the audit and the older programs in `bug-tests` are the same. A † marks a change that had not been listed.
+
 | Change | Why | Verdict |
 |---|---|---|
-| The oracle and the model excuse a lost write that rested on keepers only if no voter outlived the outage. Its expected failure is now five ordinary scripts | [L170](../bugs/l170-a-survivors-reboot-hid-a-loss-on-keepers.md) | Stricter |
-| `trusting_disks_from_now_on_forgets_no_keeper` runs `recover`, as its twin for other settings does | It demanded that three go on whose records, being void, could not show that any keeper had survived. `trusting_disks_from_now_on_reports_no_less` loses a write that way | **Looser** by that report. The wait for the keepers and the write's return are still demanded |
-| The model's variants of `ReportingKeepers` have new seeds | Their schedules now reboot survivors | As strict |
-| The fleet's rolling restart starts `caulk-next`, and not a link to the same program. It then finalizes, and every cluster must be at version 3 | The test rolled no new program | Stricter. "Finalized 0" is now checked before the roll, and the last blackout is in version 3 |
-| The fresh seeds of `chaos` and of the property tests come from the hash of the sources, as the simulator's do | They were drawn anew on each run, so a failure went away on the next, and two runs of one commit differed | No failure prompted it. There are as many seeds in a run, and no limit changed |
+| The oracle and the model excuse a lost write that rested on keepers only if no voter outlived the outage. Its expected failure is now five ordinary scripts | [L170](../bugs/l170-a-survivors-reboot-hid-a-loss-on-keepers.md) | Stricter. The oracle goes by what happened to the machines, and not by what they saved. It still excuses the loss if each survivor's process was dead until its reboot |
+| `trusting_disks_from_now_on_forgets_no_keeper` runs `recover`, as its twin for other settings does | It demanded that three go on whose records, being void, could not show that any keeper had survived. `trusting_disks_from_now_on_reports_no_less` loses a write that way | **Looser** by that report, and sound: its twin shows the loss that going on would hide. The wait for the keepers and the write's return are still demanded |
+| The model's variants of `ReportingKeepers` have new seeds | Their schedules now reboot survivors | Sound. Each must still give a counterexample, and six variants are new |
+| The fleet's rolling restart starts `caulk-next`, and not a link to the same program. It then finalizes, and every cluster must be at version 3 | The test rolled no new program | Stricter. "Finalized 0" is now checked before the roll. The last blackout is now in the made-up version 3, and no longer in 2 |
+| The fresh seeds of `chaos` and of the property tests come from the hash of the sources, as the simulator's do | They were drawn anew on each run, so a failure went away on the next, and two runs of one commit differed | One run is as strict. Many runs **cover less,** since the hash is only of the crates that the simulator runs: a change to the server or the commands draws no new seeds |
+| The hostile trials that write much take turns on the whole machine again, as in 0.1 | Four at once shared one disk. `large-puts` failed so, which was [H340](../bugs/h340-a-flood-of-writes-deposed-each-leader.md) | **Looser** than four at once, after a failure. No limit or load changed. H340's fix does not end every election under such a flood, so this change is needed too |
+| † A trial fleet's power cut stops every process before it kills any | Killed one by one, the last members went on with their keepers, and the blackout needed a person | **Looser.** The test now stages only an exact blackout. The product does need `caulk recover` after a ragged one, as [the limits](../../docs/operating/limits.md#what-keepers-cost) say |
+| † The simulator and the model give a share of their stories with keepers to the reboot of survivors | L170 | Sound. The older stories are drawn less often, and seeds with keepers take other courses |
+| † The planted bugs of H202 and L153 follow their lines | The code moved | Sound. Each still brings back the same fault |
+| † Tidy looks for the open bugs in `known-issues.md`, and counts all of the README's words | The list moved | As strict. The README must link to it |
+| [The test of an unfinished page](#in-the-test-of-an-unfinished-page-of-changes) puts the older extent back | W220 | Sound. A crash leaves that one, and a new test demands a failure with the newer |
 
 ## After the hunt of every planted bug
 
 | Change | Why | Verdict |
 |---|---|---|
 | `a_leader_remembers_its_commit_when_its_disk_dies` and `a_commit_outlives_a_failed_sync_and_a_restart` end with `status` | Their verdict was the same for a report of the loss and for a wait for the wiped disk, so they [no longer caught their bug](bugs-that-survived.md) | Stricter. No line was changed or removed |
+| † Four planted bugs are left to new unit tests. `old-messages-pass-for-new` drops one check, and no longer raises the limit that it uses | Later fixes had hidden them from the scripts | Sound, since tests were only added. That last bug is narrower than it was |
 | The first pass of `dist-test` leaves out two more stories, which steer a disk or make it forget | The shipped program has no faulty disk, so both failed there and said so | As strict. They still run in its second pass, and in CI |
-| `a_node_without_its_state_does_not_take_authentication_for_off` waits until the wiped node has its cluster's id, not until it is other than blank | It failed once in `dist-test`. A node that is still opening its disk is not blank either, and has heard nothing of authentication. `recover` then failed for too few members. With that step repeated 15 times on two crowded cores, 8 of 64 runs failed so, and none of 48 after the change | No assertion changed. It waits for the joining that it always meant to |
+| `a_node_without_its_state_does_not_take_authentication_for_off` waits until the wiped node has its cluster's id, not until it is other than blank | It failed once in `dist-test`. A node that is still opening its disk is not blank either, and has heard nothing of authentication. `recover` then failed for too few members. With that step repeated 15 times on two crowded cores, 8 of 64 runs failed so, and none of 48 after the change | Sound. No assertion changed. It waits for the joining that it always meant to |
 | In the test of S85's bursts, a connection that is past the share may be asked to leave in the middle of its burst | The test waited for calls that the client had rightly stopped sending, in 6 runs of 160 on a busy machine. It then passed 200 of 200 | Every call that reaches the node must still be answered, the first nine connections must take all theirs, and the same three must leave |
+| In the test of S85's bursts, a connection that is past the share may be asked to leave in the middle of its burst | The test waited for calls that the client had rightly stopped sending, in 6 runs of 160 on a busy machine. It then passed 200 of 200 | **Looser** for the last three connections, after a failure, and sound. Every call that reaches the node must still be answered, the first nine must take all theirs, and the same three must leave |
 
 ## The limits of `caulk-lab failover`
 
 Four limits were older than [L1's fix](../bugs/l01-three-disks-drop-a-write.md), so the default run has failed with every build since, release 0.1 among them. No test judges them.
-[The runs](../stale-limits-of-the-failover-drill.md) are on their own page.
+[The runs](../stale-limits-of-the-failover-drill.md) are on their own page. The second reader finds all four sound: each follows from the window, and matches the manual.
+They are new limits, and not the old ones met. P36's 200 ms for a silent rack holds only with keepers.
 
 | The change | Why | Verdict |
 |---|---|---|
@@ -535,3 +539,7 @@ Four limits were older than [L1's fix](../bugs/l01-three-disks-drop-a-write.md),
 | With no cure, the p99 of `followers-come-and-go` may be 950 ms, and not 50 | Three no longer commit at once, so a write waits until a paused follower runs. Release 0.1 has 823 ms | **Looser** by one cycle of the pauses. The documents allow a window. With a cure it is as it was. Not checked yet |
 | With no cure, a partition that leaves only an election among three may take 6,000 ms, and not 4,000 | As for the second row | **Looser** by one window, for those shapes alone. The others keep 4,000, which found [H301](../bugs/h301-a-trio-went-ahead-of-a-fourth-voter.md). Not checked yet |
 | `recover_waits_for_ten_election_timeouts_if_a_member_may_be_frozen` waits for the id too | It had the same wait, and had not failed | Stricter. Its assertion is the same |
+| `rack-silent` may take 3,500 ms, and not 400. With keepers it keeps its 300 | The 400 rested on standing trios, which 1246ed35 deleted. Release 0.1 promises 3.5 s, and takes 3.1 s at best, also with `--survive-power-loss-of rack` | **Looser,** and as strict as the promise. It is the limit of `two-followers-silent` |
+| With no cure, `leader-and-follower-silent` may take 5,500 ms, and not 3,500 | The election takes one window, and the write now takes another. Release 0.1 takes 7.1 s | **Looser** by one window, and within the 6 s of the documents. With a cure it is as it was |
+| With no cure, the p99 of `followers-come-and-go` may be 950 ms, and not 50 | Three no longer commit at once, so a write waits until a paused follower runs. Release 0.1 has 823 ms | **Looser** by one cycle of the pauses. The documents allow a window. With a cure it is as it was |
+| With no cure, a partition that leaves only an election among three may take 6,000 ms, and not 4,000 | As for the second row | **Looser** by one window, for those shapes alone. The others keep 4,000, which found [H301](../bugs/h301-a-trio-went-ahead-of-a-fourth-voter.md) |
