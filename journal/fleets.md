@@ -52,16 +52,16 @@ With 1,200 clusters the machine started no more processes after about 5,400.
 The limit is 5 s for 6,000 members, and the aim 2 s. 140 clusters with keepers ran on 134 addresses, and one rack was paused with SIGSTOP. Their answers were
 recorded, and copied to 1,200 clusters under other ports and ids. 24 Python processes replayed those over mutual TLS, and the rack's listeners accepted nothing.
 The stand-ins refuse the question about holds, which may take up to 1 s. Each row is the range of three runs or more, every answer was right, and other work
-kept the 32 cores overloaded throughout.
+kept the 32 cores overloaded in all but the last.
 
 | Asked | Load | Healthy: wall, CPU (s) | A quarter silent: wall, CPU (s) |
 |---|---|---|---|
 | 980 real processes | 145 to 196 | 0.8 to 1.1, 0.6 to 0.8 | 2.9 to 3.4, 0.6 to 0.8 |
 | 8,400 stand-ins: 6,000 voters and their keepers | 115 to 129 | 4.1 to **5.3,** 4.7 to 5.1 | 4.4 to **6.1,** 4.0 to 4.5 |
 | The same | 249 to 270 | **5.7 to 8.0,** 4.6 to 5.9 | **5.9 to 7.6,** 4.1 to 4.8 |
+| The same at 7942c920, with the other work stopped (two runs with the silent rack) | Idle | 0.72 to 0.79, 4.6 to 4.9 | 2.70 to 2.75, 4.1 to 4.5 |
 
-Bold misses the limit. The command got about one core, though nine tenths of its work is on eight threads. So an idle machine should take 1 to 2 s, and 2 s more for a silent rack,
-but none was to be had. The profile is flat: 28% is the kernel, and the largest functions are those of the handshakes. Nothing was changed there.
+Bold misses the limit. There the command got about one core, though nine tenths of its work is on eight threads. The profile is flat: 28% is the kernel, and the largest functions are those of the handshakes. Nothing was changed there.
 
 The worst case was the moment of the cut. The first look waited 2 s for the silent, and found clusters that had just lost their leader. After a pause of 3 s,
 the second look waited 2 s again.
