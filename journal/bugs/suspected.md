@@ -43,3 +43,35 @@ Staged by hand, the cluster resumed 10 s after the last run. The command waits 6
 - **`recover` may refuse again and again with "most members could not store the checkpoint".** In a usual seed on a draft, three of five were present, and each of two checkpoints had a zeroed chunk on the only member that held it. The copying never ended, and the words blame the disks' room. Nothing is given up, and the message names `--accept-few-copies`, which was not tried.
   It did not come back in 576 staged variants of that story, nor in 600 seeds. A fence has each member read all its checkpoints, so older damage is known before the copying. By reading, a chunk that is ruined after that costs one such refusal, and the next run knows of it. It may have been [H203](h203-recover-gives-up-before-it-copies.md), which had the same words.
 - **The model lets a lone voter use a leap twice** (`caulk-model trace SkipsHistory 69756 strict` at b8465197). It leaps, commits, and loses power together with its metadata. The real node reports a loss when a lone voter has no metadata, so the model is probably too lenient.
+
+## Failing seeds of the long run at 7942c920
+
+Each replays at that commit with `caulk-lab sim --climate C --keepers K --first-seed N --seeds 1 --trace all`. None shows a lost write or a wrong answer up to the point where its run stops.
+The causes come from the traces and from reading. No change was tried that would confirm one.
+
+**Harsh 4400182032, `--keepers always`: "n1 serves, and has not repaired" entry 89.** This is probably the oracle's fault. n1 wrote entries 89 and 90, crashed before it acknowledged them, and lost that segment.
+It later skipped to entry 96, and served once it had fetched and verified checkpoint 96, which stands for them. The trace shows that it never acknowledged more than entry 88.
+The oracle allows for such entries with `cut_short`. But it empties that list as a proven node's log grows past them, which a skip does too. That is the likely cause. The oracle's state was not inspected.
+
+**Harsh 4400086022 and 4400206002, `--keepers always`: "no loss is reported, though due".** In both, a majority lost power and then their metadata or their directories. A keeper with an old list of members
+ignores a voter that it does not know. That voter waits for the keeper, and the others wait for it. So for the 30 s that are watched, the cluster takes no write and reports no loss. The traces show all that.
+
+- In 4400086022, k1 has no configuration, and never answers n6 or n7, who joined later. The last commit is entry 708, and n1 and n7 both hold the log up to it.
+  n6 and n7 have a committed configuration that lists k1, so on real links they would show it a card. The simulator carries no cards.
+- In 4400206002, k2 is put back to a copy from before n2 rejoined, and never answers n2. The last commit is entry 176. n3 and n5 hold the log up to 174, and k1 holds the rest.
+  n2 knows of no committed configuration, so it would have no card to show.
+
+A keeper asks who the members are only when a link comes up. These two seeds report no links, and a real server does. So the simulator is the likely cause of the endless wait. Neither story was staged on real processes.
+The product has a weakness here too: while there is no leader, a keeper whose one question brings no news does not ask again.
+
+**Rack 4400104094, `--keepers always`: "the keepers never settle".** This is the oracle's fault, and writes go on throughout. n3 got a new address, and was down when a forced recovery was applied. So it stays a voter at its old address, and does not rejoin.
+Both keepers share a rack with n2, n3 and n6, who are a majority, and the leader rightly uses neither. The simulator does not recognise the old address, and counts four voters.
+By reading, `useful_keepers` then finds only two in that rack, and demands that the keepers count.
+
+**Unruly 4400035091, `--keepers never`: three healthy members "took no write in 30s".** This is the product's fault, and misses promise 5 as the simulator measures it. It ran with `--fsync-window 5s` and `--survive-power-loss-of all`.
+n5's disk is slow, and n4 restarts every few seconds, so its log never ages. No probe that was sent after 15.0 s had been acknowledged at 45.3 s, when the run stopped. The last commit was at 20.4 s.
+
+The leader asked for the trio at 24.7 s, gave it up 50 ms later when n4 came back, and asked again at 27.7 s. A trio must age for W. Just as it came into force, at 34.1 s, the followers replaced the leader,
+by all signs under [H9](h09-a-leader-that-cannot-commit.md)'s rule. n4 won, and crashed. The next leader asked for the trio only at 41.5 s, and it had to age again.
+The likely cause is that what [H40](h40-a-fourth-that-never-stays.md)'s fix learns of an unsteady member is lost with the leader, and each step costs W. Writes would probably have resumed at about 48 s.
+It resembles the stop of 54 s under **Hangs** above.
