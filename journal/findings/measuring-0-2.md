@@ -109,3 +109,67 @@ With fewer than four nodes the trial uses `--fsync-window 0`. 0.1's cold starts,
 | Loaded, s | 10.1 | 20.3 | 10.7 | 28.3 |
 
 The 2.71 is far above the 1.79 of [a smaller run with its files in memory](../scaled-units.md). We did not find out why.
+
+## The rack outage
+
+No run lost a write, gave a wrong answer or refused needlessly. Times are in seconds.
+
+### Four clusters with full logs
+
+At 7942c920, `--clusters 4 --outages 10 --patience 34s --seed 7304`. The limits are 0.35 and 2, and each list is sorted. The drill judges the rate by half seconds, so 2.01 is its step at the limit.
+
+| Outage | First writes | Full rates |
+|---|---|---|
+| 1 | 0.22, 0.23, 0.23, 2.24 | 2.01, **2.51, 2.51, not in 34** |
+| 2 | 0.15, 0.15, 0.20, **0.91** | **6.01, 6.02, 6.52, 7.02** |
+| 3 | 0.15, 0.20, 0.21, **1.31** | **4.01, 5.51, 6.02, 6.52** |
+| 4 | 0.15, 0.15, 0.19, 0.19 | 2.01, 2.01, 2.01, 2.01 |
+| 5 | 0.15, 0.16, 0.18, 0.19 | **3.01, 3.01, 3.51, 4.01** |
+| 6 | 0.16, 0.19, 0.19, 0.19 | 2.00, 2.00, 2.00, 2.01 |
+| 7 | 0.16, 0.19, 0.19, 0.25 | 2.00, 2.01, 2.01, 2.01 |
+| 8 | 0.17, 0.18, 0.18, 0.19 | 2.01, 2.01, 2.01, 2.01 |
+| 9 | 0.14, 0.16, 0.17, **2.52** | 1.50, 2.01, 2.01, **4.01** |
+| 10 | 0.17, 0.17, 0.18, 0.19 | 2.01, 2.01, **2.51, 2.51** |
+
+One cluster of the first outage was left with three nodes. It took a write after 2.24 s, and **was not at its full rate after 34.** We traced neither that nor the other slow ones.
+The worst later p99 was **48.6 ms against a limit of 26.9**, and ten recoveries were not watched for the whole 30 s. One cluster fell to 97% of its rate for a second. No call failed in those periods.
+Watches were served after 11.3 s at the latest.
+
+These are earlier single outages with seed 1, each the slowest of four clusters. The first two rows were run in turn.
+
+| Build | First write | Full rate |
+|---|---|---|
+| 778d5a8a | 0.69, 0.70, 0.62 | Over 50, 42.1, 42.1 |
+| bec10c4d | 0.59, 0.53, 0.23 | 2.01, 2.51, 2.01 |
+| 98b5f4e9 with tracing | 0.26 | 2.00 |
+| The same with [changes, of which the main one was not kept](../the-least-that-a-return-needs.md) | 0.62 while the host took cores away, 0.18, 0.25 | Over 5, 2.51, 2.51 |
+
+So seed 1 had flattered us: only four of ten fresh outages were as good.
+
+At 98b5f4e9, `--clusters 1 --keys 1000000 --patience 45s --seed 4101` took a write after 0.19 s, had its full rate after 7.02 and served watches after 7.98. The later p99 was 26.4 ms, against a usual 14.1.
+
+### Many small clusters
+
+At 7942c920, `--log-size 4MB --rate 10 --already-down 1 --patience 45s --lasting 5s`. The README's chart joins every fortieth of the sorted times of each run with 600.
+0.1 was not run again. With seed 1, its slowest first writes had been 4.8 to 8.8 s with 200 clusters and 15 to 17 with 600. **So the slowest of 600 has not improved.**
+
+| Clusters | Seed | First write: median, slowest | Full rate: median, slowest | The slowest of each with four running | Later p99 with four, and the usual, ms | Later falls, and the longest | Failed calls | Verified | Right refusals |
+|---|---|---|---|---|---|---|---|---|---|
+| 600 | 7301 | 4.44, 18.6 | 7.77, 19.8 | 14.6, 16.7 | 5,702, 1,049 | 770, 13 | 343 | 25.5 | 6 |
+| | 7305 | 5.65, 17.4 | 11.6, 19.6 | 14.5, 17.1 | 6,816, 1,483 | 479, 26.1 | 1,479 | 27.5 | 5 |
+| | 7307 | 4.12, 12.5 | 6.61, 16.1 | 12.5, 15.2 | 5,276, 1,155 | 802, 10 | 299 | 23.1 | 5 |
+| 200 | 7303 | 1.22, 4.44 | 2.37, 8.98 | 4.13, 8.98 | 537, 257 | 169, 7.0 | 0 | 10.4 | 3 |
+| | 7308 | 1.36, 4.50 | 2.63, 8.25 | 4.50, 8.25 | 436, 221 | 100, 4.0 | 0 | 8.4 | 3 |
+| | 7310 | 1.29, 4.05 | 2.33, 8.17 | 4.05, 8.17 | 420, 285 | 32, 4.0 | 0 | 9.0 | 3 |
+| 200, `--keepers 2` | 7302 | 1.61, 2.90 | 3.34, 4.42 | 2.90, 4.42 | 590, 350 | 81, 5.0 | 0 | 10.6 | 3 |
+| | 7306 | 1.60, 2.95 | 3.17, 4.44 | 2.95, 4.44 | 635, 383 | 53, 5.0 | 0 | 10.6 | 3 |
+| | 7309 | 1.25, 1.84 | 2.90, 4.85 | 1.84, 4.85 | 424, 229 | 128, 4.0 | 0 | 9.7 | 3 |
+
+With seeds 7305 and 7307, the longest fall went down to no writes at all, with a p99 of 24 s. [The disk cannot give so many syncs](../many-starts-at-once.md), but we did not trace those two.
+
+## Not measured
+
+- A node with 16 GB, and a whole interval between checkpoints at the steady rate with 8 GB.
+- The time to verify full logs, and the disk bytes of the usual state with a full log of 2 GB.
+- How many clusters a machine holds at a p99 of 25 ms, and the uneven fleet. [Earlier runs](../the-beat.md) missed both targets.
+- TLS, the cost of keepers, partitions, the packaged program, the first version, and an etcd newer than 3.5.1.
