@@ -112,7 +112,7 @@ The 2.71 is far above the 1.79 of [a smaller run with its files in memory](../sc
 
 ## The rack outage
 
-No run lost a write, gave a wrong answer or refused needlessly. Times are in seconds.
+No run lost a write, gave a wrong answer or refused needlessly. Of the four runs with tracing we kept only the times. Times are in seconds.
 
 ### Four clusters with full logs
 
