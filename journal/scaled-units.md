@@ -87,6 +87,8 @@ The restored node held two states. It unlinked the backup, which lets the node l
 
 The second row did not improve: the trial changed. Uniform writes at full speed, on a starved machine, took a node to 1.7 and 1.8 times its state. We did not find out how much of that is the checkpoint's snapshot.
 
+At 7942c920, one run of 8M on an idle machine passed every step. In the order of the table, they took 19,174 MB (84 s), 19,867 (81), 19,409 (29), 18,516 (116), 18,511 (45) and 18,582 (69).
+
 With 10M keys of 100 B, `caulk restore` took 7.1 s, at a load of 200. It had taken 44 to 64 s, on another loaded machine. The first start after it took 11.4 s.
 
 ## Pauses in a large checkpoint

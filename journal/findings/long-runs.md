@@ -249,3 +249,29 @@ Neither failure lost a write or gave a wrong answer. No check was changed for th
 | Harsh 4300026077, at fe53f1ca | A needless report of a loss on keepers | Three of five disks had moved to other machines, so none of that majority could show its rosters. The report follows R16, and needs `caulk recover`. The oracle does not count a move as voiding a voter's records |
 
 One more, on a draft, is [among the suspected](../bugs/suspected.md#recover-run-again-every-few-seconds-never-ends).
+
+## At the code of release 0.2
+
+The same run went on at 7942c920 for 55 minutes, from seed 4400000000, beside other work. It reached under half of the aim.
+
+| Climate | Seeds without keepers | Crashes | Seeds with keepers | Crashes | Failures |
+|---|---:|---:|---:|---:|---:|
+| `usual` | 2,730 | 153,616 | 4,940 | 313,690 | 1 |
+| `harsh` | 3,120 | 47,917 | 4,680 | 100,705 | 4 |
+| `rack` | 3,040 | 56,066 | 4,560 | 90,927 | 1 |
+| `blackout` | 3,120 | 187,200 | 4,560 | 333,840 | 0 |
+| `unruly` | 3,800 | 374,009 | 3,800 | 528,050 | 3 |
+| `drill` | 5,850 | 22,887 | 5,850 | 33,418 | 0 |
+| All | 21,660 | 841,695 | 28,390 | 1,400,630 | 9 |
+
+6,461 seeds were excused. In 56 of those a write was lost: its whole quorum had dropped it, or some had and damage had erased it on the rest. No drill needed a person.
+Of about 59,600 blackouts with keepers in both parts of the run, 150 did, and of about 41,300 without keepers, none.
+
+Five of the nine failures [were traced](../bugs/suspected.md), and showed no lost write or wrong answer. One of them is the product's: unruly 4400035091 took no write in 30 s. The other four are refusals, and **were not traced:**
+
+| Seed | `--keepers` | What it said |
+|---|---|---|
+| Unruly 4400299000 | `never` | Three healthy members took no write in 30 s |
+| Unruly 4400406090 | `always` | The same |
+| Harsh 4400350059 | `always` | A loss is reported that the oracle does not see |
+| Usual 4400396014 | `always` | The same |

@@ -169,7 +169,7 @@ With seeds 7305 and 7307, the longest fall went down to no writes at all, with a
 
 ## Not measured
 
-- A node with 16 GB, and a whole interval between checkpoints at the steady rate with 8 GB.
+- A whole interval between checkpoints at the steady rate with 8 GB.
 - The time to verify full logs, and the disk bytes of the usual state with a full log of 2 GB.
 - How many clusters a machine holds at a p99 of 25 ms, and the uneven fleet. [Earlier runs](../the-beat.md) missed both targets.
 - TLS, the cost of keepers, partitions, the packaged program, the first version, and an etcd newer than 3.5.1.
