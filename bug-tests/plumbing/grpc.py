@@ -1,6 +1,7 @@
 """Just enough protobuf and HTTP/2 to make gRPC calls that no ordinary client would."""
 
 import collections
+import gzip
 import socket
 import struct
 import threading
@@ -15,6 +16,7 @@ DATA, HEADERS, SETTINGS, WINDOW_UPDATE = 0, 1, 4, 8
 END_STREAM, ACK, END_HEADERS = 1, 1, 4
 INITIAL_WINDOW_SIZE = 4
 FRAME_BYTES = 16384
+PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 
 
 def varint(number):
@@ -33,6 +35,21 @@ def _literal(text):
     return length + text.encode()
 
 
+def frame(kind: int, flags: int, stream: int, data: bytes = b"") -> bytes:
+    return len(data).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + data
+
+
+def header_block(path: str, token: str | None = None, zipped: bool = False) -> bytes:
+    headers = {":method": "POST", ":scheme": "http", ":path": path, "content-type": "application/grpc"}
+    headers |= {"token": token or "", "grpc-encoding": "gzip" if zipped else ""}
+    return b"".join(b"\0" + _literal(name) + _literal(value) for name, value in headers.items() if value)
+
+
+def prefixed(message: bytes, zipped: bool = False) -> bytes:
+    message = gzip.compress(message, 1) if zipped else message
+    return struct.pack(">BI", zipped, len(message)) + message
+
+
 class Connection:
     """`window` is how much of each stream's answer the node may send. Unless it `reads`, the socket fills up."""
 
@@ -42,10 +59,11 @@ class Connection:
         self.on_data = on_data
         self.calls = 0
         self.ended = 0
+        self.is_closed = False
         # By stream. Stream 0 is the whole connection.
         self.sent = collections.Counter()
         self.granted = collections.Counter()
-        self.socket.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+        self.socket.sendall(PREFACE)
         self._write(SETTINGS, 0, 0, struct.pack(">HI", INITIAL_WINDOW_SIZE, window))
         self._write(WINDOW_UPDATE, 0, 0, struct.pack(">I", 2**30))
         while self._read() != SETTINGS:
@@ -55,26 +73,32 @@ class Connection:
             self.socket.settimeout(None)
             threading.Thread(target=self._read_all, daemon=True).start()
 
-    def call(self, path, message=None, end=True, token=None):
+    def call(self, path, message=None, end=True, token=None, zipped=False):
         """Returns the stream, without waiting for an answer."""
         stream = 2 * self.calls + 1
         self.calls += 1
-        headers = {":method": "POST", ":scheme": "http", ":path": path, "content-type": "application/grpc"}
-        if token:
-            headers["token"] = token
-        block = b"".join(b"\0" + _literal(name) + _literal(value) for name, value in headers.items())
+        block = header_block(path, token, zipped)
         self._write(HEADERS, END_HEADERS | (END_STREAM if end and message is None else 0), stream, block)
         if message is not None:
             self.send(stream, message, end)
         return stream
 
     def send(self, stream, message, end=False):
-        data = struct.pack(">BI", 0, len(message)) + message
+        data = prefixed(message)
         for at in range(0, len(data), FRAME_BYTES):
             part = data[at : at + FRAME_BYTES]
             self._await_room(0, 65535, len(part))
             self._await_room(stream, 2**20, len(part))
             self._write(DATA, END_STREAM if end and at + FRAME_BYTES >= len(data) else 0, stream, part)
+
+    def burst(self, stream: int, messages: list[bytes], zipped: bool = False) -> None:
+        """A frame for each of these short messages, as quickly as the node's windows allow."""
+        parts = [prefixed(message, zipped) for message in messages]
+        lots = [parts[at : at + 10_000] for at in range(0, len(parts), 10_000)]
+        for count, frames in [(sum(map(len, lot)), b"".join(frame(DATA, 0, stream, it) for it in lot)) for lot in lots]:
+            self._await_room(0, 65535, count)
+            self._await_room(stream, 2**20, count)
+            self.socket.sendall(frames)
 
     def await_answers(self, but=0):
         """Until all calls have ended, but for so many."""
@@ -90,7 +114,7 @@ class Connection:
             time.sleep(0.001)
 
     def _write(self, kind, flags, stream, data=b""):
-        self.socket.sendall(len(data).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + data)
+        self.socket.sendall(frame(kind, flags, stream, data))
 
     def _read(self):
         head = self.input.read(9)
@@ -109,4 +133,4 @@ class Connection:
             while True:
                 self._read()
         except (OSError, struct.error):
-            pass
+            self.is_closed = True

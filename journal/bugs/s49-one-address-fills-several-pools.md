@@ -51,7 +51,7 @@ rest of this list would remain.
 **Tests.** `a_sources_shares_of_all_the_pools_are_limited_together_and_a_release_in_one_makes_room_in_another` and
 `connections_old_revisions_and_a_list_must_fit_beside_all_else_that_their_source_holds` in `admission/pools.rs`, and
 `a_view_is_allowed_no_more_than_is_free_in_its_clients_share` and `a_job_is_charged_for_what_it_has_taken_and_stops_if_its_client_has_taken_the_rest`
-in `service/views.rs`, `a_header_that_grows_without_end_closes_its_connection` in `api/costly_frames.rs`, and the script
+in `service/views.rs`, `a_header_that_grows_without_end_closes_its_connection` in `api/frames.rs`, and the script
 `a_forwarded_write_is_charged_for_its_view`. On a real process:
 [`s49_streams_connections_and_events_take_too_much_memory`](../../bug-tests/fixed/s49_streams_connections_and_events_take_too_much_memory.py). Expected to fail:
 [`s49_one_address_fills_several_pools`](../../bug-tests/open/s49_one_address_fills_several_pools.py).

@@ -12,4 +12,4 @@ message was dropped at once and gave its room back. So the run went through all 
 
 **Cost.** None known.
 
-**Test.** `no_more_is_read_ahead_once_the_call_has_ended` in `api/transport/reader.rs`.
+**Test.** The hostile test `full_windows`. That task, and its unit test, went with [H501](h501-a-burst-of-renewals-closed-its-connection.md): only the call itself now takes messages.

@@ -3,11 +3,10 @@
 //! The body of a request has its own, in `transport::reader`. A client whose machine has gone, or that leaves its socket
 //! full, is noticed by the kernel (`net::tune`).
 
-use super::costly_frames::CostlyFrames;
+use super::frames::Frames;
 use super::hpack::{PREFACE, PREFACE_BYTES};
-use super::pseudo_headers::Rewriter;
 use super::transport::Client;
-use crate::admission::{Claim, Resource};
+use crate::admission::Resource;
 use crate::net::Stream;
 use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{self, BoxStream, StreamExt};
@@ -28,9 +27,6 @@ const LEAST_READ_BYTES: u64 = 64 << 10;
 const READ_AT_A_TIME: usize = 64 << 10;
 /// The same while many calls have just begun. It is enough for an ordinary request, and too little for thousands.
 const READ_WHILE_CROWDED: usize = 1 << 10;
-
-/// What a header counts for while it waits for another frame. Its fields take over 100 kB, and honest clients hardly ever divide one.
-const UNFINISHED_HEADER_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Deadlines {
@@ -130,16 +126,14 @@ pub(super) struct Counted {
     /// The last crowd in which it has had its [`READ_WHILE_CROWDED`].
     read_in_crowd: Option<u64>,
     pause: Option<BoxFuture<'static, ()>>,
-    frames: CostlyFrames,
-    rewriter: Rewriter,
-    unfinished_header: Option<Claim>,
+    /// Only in HTTP/2.
+    frames: Option<Frames>,
     /// What [`Counted::is_http2`] has read. It is read again.
     beginning: Vec<u8>,
 }
 
 impl Counted {
     pub fn new(stream: Box<dyn Stream>, activity: Arc<Activity>, client: Arc<Client>) -> Counted {
-        let frames = CostlyFrames::default();
         Counted {
             stream,
             activity,
@@ -147,9 +141,7 @@ impl Counted {
             read_bytes: 0,
             read_in_crowd: None,
             pause: None,
-            frames,
-            rewriter: Rewriter::default(),
-            unfinished_header: None,
+            frames: None,
             beginning: Vec::new(),
         }
     }
@@ -164,45 +156,20 @@ impl Counted {
             }
         }
         self.beginning = bytes[..length].to_vec();
-        Ok(self.beginning == PREFACE)
+        self.frames = (self.beginning == PREFACE).then(Frames::default);
+        Ok(self.frames.is_some())
     }
 
     /// How many frames of bodies have been read since this was last asked.
     pub fn take_frame_count(&mut self) -> usize {
-        self.frames.take_count()
+        self.frames.as_mut().map_or(0, Frames::take_count)
     }
 
-    /// For what has been read so far. HTTP/2 asks for more as soon as it has decoded that.
-    fn charge_header(&mut self) -> io::Result<()> {
-        if !self.frames.is_inside_a_header() && !self.rewriter.is_inside_a_long_header() {
-            self.unfinished_header = None;
-        } else if self.unfinished_header.is_none() {
-            let claim = self.client.account.claim(Resource::RequestBytes, UNFINISHED_HEADER_BYTES);
-            self.unfinished_header =
-                Some(claim.ok_or_else(|| io::Error::other("too many unfinished headers"))?);
+    fn poll_filtered(&mut self, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        match &mut self.frames {
+            Some(frames) => frames.poll_read(&mut self.stream, &self.client.account, context, into),
+            None => Pin::new(&mut self.stream).poll_read(context, into),
         }
-        Ok(())
-    }
-
-    fn poll_rewritten(&mut self, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let before = into.filled().len();
-        while !self.rewriter.give(into)? {
-            self.charge_header()?;
-            let most = self.rewriter.most_to_read();
-            if self.frames.is_http2() && most < into.remaining() {
-                let mut fewer = ReadBuf::new(into.initialize_unfilled_to(most));
-                ready!(self.frames.poll_read(&mut self.stream, context, &mut fewer))?;
-                let length = fewer.filled().len();
-                into.advance(length);
-            } else {
-                ready!(self.frames.poll_read(&mut self.stream, context, into))?;
-            }
-            if !self.frames.is_http2() || !self.rewriter.take(&into.filled()[before..]) {
-                break;
-            }
-            into.set_filled(before);
-        }
-        Poll::Ready(Ok(()))
     }
 
     fn count(&self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
@@ -227,7 +194,9 @@ impl AsyncRead for Counted {
             into.put_slice(self.beginning.drain(..length).as_slice());
             return Poll::Ready(Ok(()));
         }
-        self.charge_header()?;
+        if let Counted { frames: Some(frames), client, .. } = &mut *self {
+            frames.charge_header(&client.account)?;
+        }
         if self.read_bytes >= READ_AT_A_TIME {
             ready!(self.pause.get_or_insert_with(|| yield_now().boxed()).poll_unpin(context));
             (self.read_bytes, self.pause) = (0, None);
@@ -241,13 +210,13 @@ impl AsyncRead for Counted {
         if crowd.is_some() {
             let mut bytes = [0; READ_WHILE_CROWDED];
             let mut few = ReadBuf::new(&mut bytes[..into.remaining().min(READ_WHILE_CROWDED)]);
-            ready!(self.poll_rewritten(context, &mut few))?;
+            ready!(self.poll_filtered(context, &mut few))?;
             into.put_slice(few.filled());
             self.read_in_crowd = crowd;
             return Poll::Ready(Ok(()));
         }
         let before = into.filled().len();
-        let poll = self.poll_rewritten(context, into);
+        let poll = self.poll_filtered(context, into);
         self.read_bytes = if poll.is_ready() { self.read_bytes + into.filled().len() - before } else { 0 };
         poll
     }
@@ -328,6 +297,7 @@ mod tests {
                 let client = Client::new(SocketAddr::from(([10, 0, 0, 1], 1)), None, account.clone());
                 let socket = tokio::io::join(&whole[..whole.len() - lacking], tokio::io::sink());
                 let mut stream = Counted::new(Box::new(socket), Arc::default(), client);
+                assert!(stream.is_http2().await.unwrap());
                 if stream.read_to_end(&mut Vec::new()).await.is_ok() {
                     open.push(stream);
                 }
@@ -340,12 +310,13 @@ mod tests {
     async fn only_a_few_settings_are_read_in_one_run_and_no_byte_is_lost() {
         let frame = |kind, length| [vec![0, 0, length, kind, 0, 0, 0, 0, 0], vec![4; length.into()]].concat();
         let (data, costly) = (frame(0, 200).repeat(20), [frame(4, 6), frame(7, 8)].concat());
-        let sent = [vec![0; 24], data.clone(), costly.repeat(50), data.clone()].concat();
+        let sent = [PREFACE.to_vec(), data.clone(), costly.repeat(50), data.clone()].concat();
         for read_bytes in [1, 7, 100, 8192] {
             let [account, _] = crate::admission::two_sources();
             let client = Client::new(SocketAddr::from(([10, 0, 0, 1], 1)), None, account);
             let socket = tokio::io::join(io::Cursor::new(sent.clone()), tokio::io::sink());
             let mut stream = Counted::new(Box::new(socket), Arc::default(), client);
+            assert!(stream.is_http2().await.unwrap());
             let (mut bytes, mut read) = (vec![0; read_bytes], Vec::new());
             for _ in 0..sent.len() {
                 let length = stream.read(&mut bytes).now_or_never().map_or(0, Result::unwrap);
@@ -354,6 +325,30 @@ mod tests {
             assert_eq!((read.len() - 24 - data.len()).div_ceil(costly.len()), 4);
             stream.read_to_end(&mut read).await.unwrap();
             assert_eq!(read, sent);
+        }
+    }
+
+    /// The body looks like headers to rewrite, at every offset.
+    #[tokio::test]
+    async fn a_body_is_untouched_wherever_two_reads_divide_a_connection() {
+        use crate::api::frames::tests::frame;
+        let header = |first: u8| frame(1, 4, &[first, 2, b'/', b'a']);
+        let body = Vec::from_iter((0..9).flat_map(|zeros| [vec![0; zeros], header(0x44)].concat()));
+        let [sent, expected] = [0x44, 0x04]
+            .map(|first| [PREFACE, &[header(first), frame(0, 0, &body)].concat().repeat(2)].concat());
+        let in_http1 = [&b"PRI * HTTP/2.0 is no preface"[..], &body].concat();
+        for (sent, expected) in [(&sent, &expected), (&in_http1, &in_http1)] {
+            for at in 1..sent.len() {
+                let [account, _] = crate::admission::two_sources();
+                let client = Client::new(SocketAddr::from(([10, 0, 0, 1], 1)), None, account);
+                let [first, second] = [&sent[..at], &sent[at..]].map(|piece| io::Cursor::new(piece.to_vec()));
+                let socket = tokio::io::join(first.chain(second), tokio::io::sink());
+                let (mut stream, mut read) =
+                    (Counted::new(Box::new(socket), Arc::default(), client), Vec::new());
+                assert_eq!(stream.is_http2().await.unwrap(), sent.starts_with(PREFACE));
+                stream.read_to_end(&mut read).await.unwrap();
+                assert_eq!(&read, expected, "divided at {at}");
+            }
         }
     }
 }

@@ -9,6 +9,29 @@ pub(super) const CONTINUATION: u8 = 9;
 pub(super) const END_HEADERS: u8 = 4;
 pub(super) const PADDED: u8 = 8;
 pub(super) const PRIORITY: u8 = 0x20;
+/// HTTP/2's default, which the node does not change.
+pub(super) const MAX_FRAME_BYTES: usize = 16 << 10;
+
+/// Of a frame.
+#[derive(Clone, Copy)]
+pub(super) struct Head {
+    pub length: usize,
+    pub kind: u8,
+    pub flags: u8,
+    pub stream: [u8; 4],
+}
+
+impl Head {
+    pub fn of(frame: &[u8]) -> Option<Head> {
+        let [high, middle, low, kind, flags, stream @ ..] = *frame.first_chunk::<HEADER_BYTES>()?;
+        Some(Head { length: u32::from_be_bytes([0, high, middle, low]) as usize, kind, flags, stream })
+    }
+
+    pub fn bytes(self) -> [u8; HEADER_BYTES] {
+        let ([.., high, middle, low], [a, b, c, d]) = (self.length.to_be_bytes(), self.stream);
+        [high, middle, low, self.kind, self.flags, a, b, c, d]
+    }
+}
 
 /// Each is the first bits of a field.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,9 +1,9 @@
 //! Takes clients' connections, decides what each may do, and passes its requests to the services.
 
 use super::browsers::{self, BrowserPolicy, Rejection};
-use super::costly_frames::MAX_HEAD_BYTES;
 use super::deadlines::{Activity, Counted, Deadlines, Order, Orders};
-use super::http2::{self, Received, Responder};
+use super::frames::MAX_HEAD_BYTES;
+use super::http2::{self, Duty, Received, Responder};
 use super::services::{Caller, ClientCertificate};
 use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
 use super::{Service, Settings, calls};
@@ -87,6 +87,9 @@ impl PortLimits {
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .initial_window_size(STREAM_WINDOW_BYTES as u32)
             .initial_connection_window_size(self.window_bytes)
+            // Every body is taken as it comes, so this has nothing to bound. Frames that cross the end of their stream would
+            // use it up for good, and close the connection.
+            .data_frame_budget(usize::MAX / 2)
             .max_send_buffer_size(SEND_BUFFER_BYTES);
         http
     }
@@ -343,21 +346,23 @@ impl Listener {
         connection: &'a Arc<Connection>,
         request: Request<Received>,
         responder: Responder,
-    ) -> Option<impl Future<Output = ()> + Send + use<'a>> {
+    ) -> Duty<impl Future<Output = ()> + Send + use<'a>> {
         if let Some(call) = grpc::Brief::asked_for(&connection.service.0, &request)
             && connection.routes == Routes::Everything
             && self.browsers.check(&request, connection.tls) == Ok(None)
         {
             let (call, function) = call.begin(request);
-            return Some(async move {
+            return Duty::Run(async move {
                 let response = pin!(call.unary(function).map(|it| connection.client.carry_head(it)));
                 responder.send(response).await
             });
         }
+        let (head, body) = request.into_parts();
+        let (inbox, filling) = body.into_inbox(&connection.client.account);
         // Fused, or a stream's task would keep the room of this future for as long as the stream lasts.
-        let response = self.answer_apart(connection, request).fuse();
+        let response = self.answer_apart(connection, Request::from_parts(head, inbox)).fuse();
         connection.client.account.slicer.execute(async move { responder.send(pin!(response)).await });
-        None
+        Duty::Fill(filling)
     }
 
     fn answer_apart(

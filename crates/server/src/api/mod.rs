@@ -7,8 +7,8 @@
 
 mod browsers;
 pub(crate) mod calls;
-mod costly_frames;
 mod deadlines;
+mod frames;
 #[cfg(test)]
 mod grpc_tests;
 #[cfg(test)]

@@ -4,7 +4,7 @@
 //! their streams, and has no setting for that. Nothing here reads the header either. So one byte is changed before HTTP/2 sees it,
 //! which gives the field another name of the same length. Both ends' tables of fields then stay in step (RFC 7541).
 //!
-//! Only a field that HTTP/2 is sure to refuse is renamed. So if one is missed, as when two reads divide it, its calls fail as they would have.
+//! Only a field that HTTP/2 is sure to refuse is renamed. So if one is missed, as when two frames divide it, its calls fail as they would have.
 
 use super::hpack;
 

@@ -5,122 +5,44 @@
 //! same size as the client's and fewer entries to hold, so it has every one that the client may still name.
 
 use super::hpack::{
-    self, CONTINUATION, END_HEADERS, Field, Form, HEADER_BYTES, HEADERS, PADDED, PREFACE_BYTES, PRIORITY,
+    self, CONTINUATION, END_HEADERS, Field, Form, HEADER_BYTES, HEADERS, Head, MAX_FRAME_BYTES, PADDED,
+    PRIORITY,
 };
 use std::collections::VecDeque;
-use std::io;
-use tokio::io::ReadBuf;
 
-const PUSH_PROMISE: u8 = 5;
 const END_STREAM: u8 = 1;
-/// These two are HTTP/2's defaults, which the node does not change.
-const MAX_FRAME_BYTES: usize = 16 << 10;
+/// HTTP/2's default, which the node does not change.
 const TABLE_BYTES: usize = 4096;
 /// The least that a pseudo-header counts for in the client's table, beside its value.
 const ENTRY_BYTES: usize = 32 + ":path".len();
 const LONGEST_HUFFMAN_CODE_BYTES: usize = 4;
 const LAST_STATIC_PSEUDO_HEADER: usize = 14;
 const LAST_STATIC: usize = 61;
-/// How far a connection is read beyond the bytes that need no rewriting. So little waits here if HTTP/2 stops reading.
-const READ_AHEAD: usize = 8 << 10;
-/// Honest clients hardly ever send a header that is longer.
-const ORDINARY_HEADER_BYTES: usize = 4 << 10;
-/// The room that each buffer keeps between two reads.
-const KEPT_BYTES: usize = 2 << 10;
 
-fn invalid() -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, "a header is malformed or too long")
-}
-
-/// Rewrites what one connection in HTTP/2 receives.
+/// Rewrites the headers that one connection in HTTP/2 receives.
+#[derive(Default)]
 pub(super) struct Rewriter {
-    /// So many bytes go on as they are, before the next frame.
-    to_pass: usize,
-    received: Vec<u8>,
-    rewritten: Vec<u8>,
     /// The beginning of a field that the next frame continues.
     divided: Vec<u8>,
     table: Table,
 }
 
-impl Default for Rewriter {
-    fn default() -> Rewriter {
-        let (received, rewritten, divided, table) = Default::default();
-        Rewriter { to_pass: PREFACE_BYTES, received, rewritten, divided, table }
-    }
-}
-
 impl Rewriter {
-    pub fn most_to_read(&self) -> usize {
-        self.to_pass + READ_AHEAD
+    /// Fills `to`, which is empty, with what stands for one frame of a header. `None` if that is malformed.
+    pub fn rewrite(&mut self, head: Head, payload: &[u8], to: &mut Vec<u8>) -> Option<()> {
+        to.extend_from_slice(&head.bytes());
+        self.add_fields(head, payload, to)?;
+        finish_frames(head, to);
+        Some(())
     }
 
-    /// Whether it holds much of a header's frame, and waits for the rest.
-    pub fn is_inside_a_long_header(&self) -> bool {
-        self.to_pass == 0
-            && self.received.len() > ORDINARY_HEADER_BYTES
-            && matches!(self.received[..], [_, high, low, HEADERS, ..]
-                if self.received.len() < HEADER_BYTES + usize::from(u16::from_be_bytes([high, low])))
-    }
-
-    /// For when [`Self::give`] has nothing. Returns whether it took them. If not, they go on as they are.
-    pub fn take(&mut self, bytes: &[u8]) -> bool {
-        let Some(to_pass) = self.to_pass.checked_sub(bytes.len()) else {
-            self.received.extend_from_slice(bytes);
-            return true;
-        };
-        self.to_pass = to_pass;
-        false
-    }
-
-    /// Returns whether it had anything.
-    pub fn give(&mut self, into: &mut ReadBuf) -> io::Result<bool> {
-        let (mut received, before) = (std::mem::take(&mut self.received), into.remaining());
-        let mut rest = &received[..];
-        while into.remaining() > 0 {
-            if !self.rewritten.is_empty() {
-                let length = into.remaining().min(self.rewritten.len());
-                into.put_slice(self.rewritten.drain(..length).as_slice());
-            } else if self.to_pass > 0 && !rest.is_empty() {
-                let (passed, later) = rest.split_at(self.to_pass.min(rest.len()).min(into.remaining()));
-                into.put_slice(passed);
-                (self.to_pass, rest) = (self.to_pass - passed.len(), later);
-            } else if !self.begin_frame(&mut rest)? {
-                break;
-            }
-        }
-        received.drain(..received.len() - rest.len());
-        self.received = received;
-        let has_given = into.remaining() < before;
-        if has_given {
-            self.received.shrink_to(KEPT_BYTES);
-            self.rewritten.shrink_to(KEPT_BYTES);
-        }
-        Ok(has_given)
-    }
-
-    /// Returns whether enough of the frame has come.
-    fn begin_frame(&mut self, rest: &mut &[u8]) -> io::Result<bool> {
-        let Some(&[high, middle, low, kind, flags, ref stream @ ..]) = rest.first_chunk::<HEADER_BYTES>()
-        else {
-            return Ok(false);
-        };
-        let length = u32::from_be_bytes([0, high, middle, low]) as usize;
-        match kind {
-            HEADERS | CONTINUATION if length <= MAX_FRAME_BYTES => {
-                let Some(frame) = rest.split_off(..HEADER_BYTES + length) else { return Ok(false) };
-                self.rewritten.extend_from_slice(&frame[..HEADER_BYTES]);
-                self.rewrite(kind, flags, &frame[HEADER_BYTES..]).ok_or_else(invalid)?;
-                self.finish_frames(kind, flags, stream);
-            }
-            HEADERS | CONTINUATION | PUSH_PROMISE => return Err(invalid()),
-            _ => self.to_pass = HEADER_BYTES + length,
-        }
-        Ok(true)
-    }
-
-    /// Adds the fields that end in this frame to what is rewritten.
-    fn rewrite(&mut self, kind: u8, flags: u8, payload: &[u8]) -> Option<()> {
+    /// Those that end in this frame.
+    fn add_fields(
+        &mut self,
+        Head { kind, flags, .. }: Head,
+        payload: &[u8],
+        fields: &mut Vec<u8>,
+    ) -> Option<()> {
         let (mut divided, mut block) = (std::mem::take(&mut self.divided), payload);
         if kind == CONTINUATION {
             divided.extend_from_slice(block);
@@ -131,30 +53,30 @@ impl Rewriter {
             block = block.get(priority..block.len().checked_sub(padding.into())?)?;
         }
         // A header may name each pseudo-header once.
-        let (most, fields) = (HEADER_BYTES + block.len() + 2 * TABLE_BYTES, &mut self.rewritten);
+        let most = HEADER_BYTES + block.len() + 2 * TABLE_BYTES;
         while let Some(field) = hpack::field(&mut block) {
             self.table.rewrite(&field, fields).filter(|()| fields.len() <= most)?;
         }
         self.divided = block.to_vec();
         (block.is_empty() || flags & END_HEADERS == 0).then_some(())
     }
+}
 
-    /// Corrects the head of the frame that was rewritten. There is more than one, if the fields have outgrown theirs.
-    fn finish_frames(&mut self, mut kind: u8, flags: u8, stream: &[u8]) {
-        let mut at = 0;
-        loop {
-            let end = self.rewritten.len().min(at + HEADER_BYTES + MAX_FRAME_BYTES);
-            let of_first = if kind == HEADERS { END_STREAM } else { 0 };
-            let of_last = if end == self.rewritten.len() { END_HEADERS } else { 0 };
-            let [.., high, low] = (end - at - HEADER_BYTES).to_be_bytes();
-            let head = [0, high, low, kind, flags & (of_first | of_last)];
-            self.rewritten[at..][..head.len()].copy_from_slice(&head);
-            if end == self.rewritten.len() {
-                return;
-            }
-            self.rewritten.splice(end..end, head.iter().chain(stream).copied());
-            (kind, at) = (CONTINUATION, end);
+/// Corrects the head of the frame that was rewritten. There is more than one, if the fields have outgrown theirs.
+fn finish_frames(Head { mut kind, flags, stream, .. }: Head, rewritten: &mut Vec<u8>) {
+    let mut at = 0;
+    loop {
+        let end = rewritten.len().min(at + HEADER_BYTES + MAX_FRAME_BYTES);
+        let of_first = if kind == HEADERS { END_STREAM } else { 0 };
+        let of_last = if end == rewritten.len() { END_HEADERS } else { 0 };
+        let head =
+            Head { length: end - at - HEADER_BYTES, kind, flags: flags & (of_first | of_last), stream };
+        rewritten[at..][..HEADER_BYTES].copy_from_slice(&head.bytes());
+        if end == rewritten.len() {
+            return;
         }
+        rewritten.splice(end..end, [0; HEADER_BYTES]);
+        (kind, at) = (CONTINUATION, end);
     }
 }
 
@@ -233,34 +155,10 @@ fn spells_a_pseudo_header(field: &Field) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn frame(kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
-        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, 1], payload].concat()
-    }
+    use crate::api::frames::tests::{filtered as rewritten, frame};
 
     fn header(block: &[u8]) -> Vec<u8> {
         frame(HEADERS, END_HEADERS, block)
-    }
-
-    /// It must be the same however the reads divide it.
-    fn rewritten(frames: &[u8]) -> Option<Vec<u8>> {
-        let sent = [&[0; PREFACE_BYTES], frames].concat();
-        let [first, others @ ..] = [(1, 100), (7, 1), (100, 7), (8192, 8192)].map(|(taken, given)| {
-            let (mut rewriter, mut all, mut buffer) = (Rewriter::default(), Vec::new(), vec![0; given]);
-            let mut into = ReadBuf::new(&mut buffer);
-            for bytes in sent.chunks(taken) {
-                if !rewriter.take(bytes) {
-                    all.extend_from_slice(bytes);
-                }
-                while rewriter.give(&mut into).ok()? {
-                    all.extend_from_slice(into.filled());
-                    into.clear();
-                }
-            }
-            Some(all.split_off(PREFACE_BYTES))
-        });
-        assert!(others.iter().all(|other| *other == first));
-        first
     }
 
     #[test]
@@ -313,6 +211,5 @@ mod tests {
             assert_eq!(rewritten(&header(block)), None);
         }
         assert_eq!(rewritten(&frame(HEADERS, PADDED, b"\x02\x82")), None);
-        assert_eq!(rewritten(&frame(PUSH_PROMISE, 0, b"\0\0\0\x02\x44\x02/a")), None);
     }
 }

@@ -16,6 +16,7 @@ const KEPT_ITEMS: usize = 128;
 pub(super) enum Item {
     Socket,
     Orders,
+    Inboxes,
     /// By its place in the set.
     Call(u32),
 }

@@ -6,6 +6,7 @@
 
 mod agenda;
 mod call_set;
+mod inbox;
 mod kept_room;
 mod stream;
 mod wire;
@@ -18,9 +19,10 @@ use crate::net::Stream;
 use agenda::{Agenda, Bell, Item};
 use bytes::Bytes;
 use call_set::CallSet;
-use futures_util::StreamExt;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use h2::server::{Builder, Connection};
 use http::Request;
+use inbox::Filling;
 use kept_room::KeptRoom;
 use std::future::poll_fn;
 use std::io;
@@ -32,42 +34,58 @@ use wire::Wire;
 /// After so long, the task lets others run. Its source's time slice can end only between two runs.
 const TURN: Duration = Duration::from_micros(250);
 
-/// Until the client leaves, or `orders` end it. `begin` either returns the rest of a call, or gives that a task.
+/// What the connection does for a call that has begun.
+pub(super) enum Duty<F> {
+    /// The rest of the call.
+    Run(F),
+    /// The call has a task of its own.
+    Fill(Filling),
+}
+
+/// Until the client leaves, or `orders` end it.
 pub(super) async fn serve<F: Future<Output = ()>>(
     socket: Box<Counted>,
     settings: &Builder,
     client: &Client,
     mut orders: Orders<'_>,
-    mut begin: impl FnMut(Request<Received>, Responder) -> Option<F>,
+    mut begin: impl FnMut(Request<Received>, Responder) -> Duty<F>,
 ) -> io::Result<()> {
     let (wire, agenda) = (Wire::new(socket), Agenda::new());
     let mut http = match Box::pin(shake_hands(&wire, settings, &mut orders)).await {
         Ok(http) => http,
         Err(end) => return end,
     };
-    let [socket_bell, orders_bell] = [Item::Socket, Item::Orders].map(|item| agenda.bell(item));
+    let [socket_bell, orders_bell, inbox_bell] =
+        [Item::Socket, Item::Orders, Item::Inboxes].map(|item| agenda.bell(item));
     let ring_both = || [&socket_bell, &orders_bell].into_iter().for_each(Bell::ring);
     ring_both();
     let (mut calls, mut kept_room) = (CallSet::new(&agenda, &client.account.slicer), KeptRoom::new(client));
+    let mut inboxes = FuturesUnordered::new();
+    let fill = |inboxes: &mut FuturesUnordered<Filling>| {
+        while inboxes.poll_next_unpin(&mut inbox_bell.answer()) == Poll::Ready(Some(())) {}
+    };
     poll_fn(|context| {
         let began = Instant::now();
         while let Some(item) = agenda.next_or_sleep(context.waker()) {
             let mut order = None;
             match item {
                 Item::Call(place) => calls.run(place),
+                Item::Inboxes => fill(&mut inboxes),
                 Item::Socket => {
                     let (context, mut table_bytes) = (&mut socket_bell.answer(), client.table_bytes());
                     let accept = |request, responder| {
                         // Its body is counted below.
                         table_bytes += CALL_TABLE_BYTES - FRAME_TABLE_BYTES;
-                        if let Some(call) = begin(request, responder) {
-                            calls.add(call);
+                        match begin(request, responder) {
+                            Duty::Run(call) => calls.add(call),
+                            Duty::Fill(inbox) => inboxes.push(inbox),
                         }
                     };
                     // How a client leaves is its own business.
                     if exchange(&mut http, &wire, context, accept).is_ready() {
                         return Poll::Ready(Ok(()));
                     }
+                    fill(&mut inboxes);
                     table_bytes += wire.with_socket(|socket| socket.take_frame_count()) * FRAME_TABLE_BYTES;
                     order = kept_room.review(table_bytes, context);
                 }

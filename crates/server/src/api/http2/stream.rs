@@ -1,5 +1,7 @@
 //! The two directions of one stream of HTTP/2: the body of its request, and its response.
 
+use super::inbox::{Filling, Inbox};
+use crate::admission::Account;
 use crate::api::transport::Body;
 use bytes::Bytes;
 use futures_util::stream::{BoxStream, StreamExt};
@@ -10,10 +12,18 @@ use http::header::CONTENT_LENGTH;
 use http_body::{Body as _, Frame};
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 /// The client's window opens as this is read. Its trailers are ignored.
 pub(in crate::api) struct Received(pub(super) RecvStream);
+
+impl Received {
+    /// For a call that the connection does not run itself.
+    pub fn into_inbox(self, account: &Arc<Account>) -> (Inbox, Filling) {
+        Inbox::new(self.0, account)
+    }
+}
 
 impl http_body::Body for Received {
     type Data = Bytes;

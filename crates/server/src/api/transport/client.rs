@@ -238,7 +238,7 @@ impl Client {
     }
 }
 
-pub(super) fn too_many_requests() -> Status {
+pub fn too_many_requests() -> Status {
     errors::status(Error::Overloaded)
 }
 

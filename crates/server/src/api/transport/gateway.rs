@@ -99,7 +99,7 @@ fn descriptor(call: &Call) -> MethodDescriptor {
 
 async fn only_object<B>(mut reader: Reader<B>, input: Input, limit: usize) -> Answer<(Bytes, Claim)>
 where
-    B: http_body::Body<Data = Bytes> + Unpin,
+    B: http_body::Body<Data = Bytes> + Unpin + 'static,
 {
     while reader.fill().await? {
         check_length(&reader.buffer, limit)?;
@@ -129,7 +129,7 @@ where
 /// If the body ends inside an object, that is returned as it is, and the parser will say what is wrong.
 async fn next_object<B>(reader: &mut Reader<B>) -> Answer<Option<Bytes>>
 where
-    B: http_body::Body<Data = Bytes> + Unpin,
+    B: http_body::Body<Data = Bytes> + Unpin + 'static,
 {
     // White space between two objects is not the start of one, and must not start its deadline.
     while reader.buffer.trim_ascii_start().is_empty() {

@@ -109,7 +109,7 @@ impl<'a, B: http_body::Body<Data = Bytes> + Send + Unpin + 'static> Begun<'a, B>
 
 async fn only_message<B>(mut reader: Reader<B>, form: Form) -> Answer<(Bytes, Claim)>
 where
-    B: http_body::Body<Data = Bytes> + Unpin,
+    B: http_body::Body<Data = Bytes> + Unpin + 'static,
 {
     let not_one = || Status::internal("grpc: a unary call takes exactly one message");
     while reader.fill().await? {

@@ -18,8 +18,8 @@ mod to_json;
 
 pub use body::{Body, json, text};
 pub use call::Call;
-pub use client::{CALL_TABLE_BYTES, Client, FRAME_TABLE_BYTES};
-pub use reader::STREAM_WINDOW_BYTES;
+pub use client::{CALL_TABLE_BYTES, Client, FRAME_TABLE_BYTES, too_many_requests};
+pub use reader::{STREAM_WINDOW_BYTES, cancelled};
 #[cfg(test)]
 pub(super) use to_json::LARGEST_DECODED;
 
@@ -117,7 +117,7 @@ impl Transports {
         self.settings.max_request_bytes + OVERHEAD_BYTES
     }
 
-    fn reader<B: http_body::Body<Data = Bytes> + Unpin>(&self, body: B) -> Reader<B> {
+    fn reader<B: http_body::Body<Data = Bytes> + Unpin + 'static>(&self, body: B) -> Reader<B> {
         Reader::new(body, &self.backend.account, self.settings.body_timeout)
     }
 
@@ -190,7 +190,7 @@ impl Transports {
         let (responses, open) =
             match self.check_leader(needs_leader).and_then(|()| client.open(Resource::Streams)) {
                 Ok(open) => {
-                    let requests = reader::read_ahead(client.account.clone(), record.received_all(requests));
+                    let requests = reader::in_turns(record.received_all(requests));
                     (function(backend, requests), Some(open))
                 }
                 Err(error) => (stream::once(async { Err(error) }).boxed(), None),

@@ -1,21 +1,26 @@
 //! Reads the bodies of requests, within a deadline and the share of their source.
 
-use super::client::{MESSAGE_OVERHEAD_BYTES, too_many_requests};
+use super::client::too_many_requests;
 use crate::admission::{Account, Claim, Resource};
 use crate::api::services::Answer;
 use bytes::Bytes;
-use futures_util::stream::{self, BoxStream, StreamExt};
-use std::future::poll_fn;
+use futures_util::stream::{BoxStream, StreamExt};
+use std::any::Any;
+use std::future::{poll_fn, ready};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::task::coop::cooperative;
 use tokio::time::{Instant, timeout_at};
 use tonic::Status;
 
 /// How much a client may send on one HTTP/2 stream before it must wait for the node to read.
 pub const STREAM_WINDOW_BYTES: usize = 1 << 20;
+
+pub fn cancelled() -> Status {
+    Status::cancelled("context canceled")
+}
 
 /// Gathers a request's body. Bytes are claimed as they arrive, not as they are announced, so a
 /// client cannot take its share without filling it.
@@ -31,7 +36,7 @@ pub struct Reader<B> {
     deadline: Option<Instant>,
 }
 
-impl<B: http_body::Body<Data = Bytes> + Unpin> Reader<B> {
+impl<B: http_body::Body<Data = Bytes> + Unpin + 'static> Reader<B> {
     /// Each message must arrive within `timeout`.
     pub(super) fn new(body: B, account: &Arc<Account>, timeout: Duration) -> Reader<B> {
         Reader {
@@ -75,7 +80,9 @@ impl<B: http_body::Body<Data = Bytes> + Unpin> Reader<B> {
     fn poll_frame(&mut self, context: &mut Context) -> Poll<Answer<bool>> {
         Pin::new(&mut self.body).poll_frame(context).map(|frame| {
             let Some(frame) = frame else { return Ok(false) };
-            let frame = frame.map_err(|_| Status::cancelled("context canceled"))?;
+            // The node may have refused the body. Any other error means that the client has gone.
+            let frame =
+                frame.map_err(|error| <dyn Any>::downcast_ref(&error).cloned().unwrap_or_else(cancelled))?;
             self.buffer.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
             self.claim.resize(self.buffer.len()).then_some(true).ok_or_else(too_many_requests)
         })
@@ -99,56 +106,7 @@ impl<B: http_body::Body<Data = Bytes> + Unpin> Reader<B> {
     }
 }
 
-/// Goes on reading a stream's `requests` while its call does not ask for them, as when its client reads no answers.
-///
-/// Otherwise they would wait in HTTP/2's own buffers, a window for each stream, where nothing counts them. This stops
-/// reading too, but only once it holds a window's worth. It charges double, and so pays for the window behind it.
-pub(super) fn read_ahead(
-    account: Arc<Account>,
-    mut requests: BoxStream<'static, Answer<Bytes>>,
-) -> BoxStream<'static, Answer<Bytes>> {
-    // What it carries is boxed, since a channel that is empty still has room for 32.
-    let (queue, mut queued) = mpsc::unbounded_channel();
-    account.slicer.clone().spawn(async move {
-        let window = Arc::new(Semaphore::new(STREAM_WINDOW_BYTES));
-        let read = async {
-            while let Some(request) = requests.next().await.transpose()? {
-                let bytes = request.len() + MESSAGE_OVERHEAD_BYTES;
-                let claim = account.claim(Resource::RequestBytes, 2 * bytes).ok_or_else(too_many_requests)?;
-                let room = window.clone().acquire_many_owned(bytes.min(STREAM_WINDOW_BYTES) as u32).await;
-                // What nobody takes gives its room back at once, so the window would no longer end this run.
-                if queue.send(Box::new(Ok((request, claim, room)))).is_err() {
-                    break;
-                }
-            }
-            Ok(())
-        };
-        tokio::select! {
-            () = queue.closed() => {}
-            // Tokio would stop it after some dozens of messages, and the connection would get ahead of the charge.
-            result = tokio::task::unconstrained(read) => drop(result.map_err(|error| queue.send(Box::new(Err(error))))),
-        }
-    });
-    stream::poll_fn(move |context| queued.poll_recv(context))
-        .map(|next| (*next).map(|(request, ..)| request))
-        .boxed()
-}
-
-#[tokio::test]
-async fn no_more_is_read_ahead_once_the_call_has_ended() {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-    let ([account, _], read) = (crate::admission::two_sources(), Arc::<AtomicUsize>::default());
-    let window = STREAM_WINDOW_BYTES / MESSAGE_OVERHEAD_BYTES;
-    // Several times, because `select!` begins with either branch.
-    for _ in 0..20 {
-        let counter = read.clone();
-        let count = move |_| Ok(Bytes::new()).inspect(|_| _ = counter.fetch_add(1, Relaxed));
-        let mut call = read_ahead(account.clone(), stream::iter(0..200_000).map(count).boxed());
-        call.next().await;
-        drop(call);
-        while Arc::strong_count(&read) > 1 {
-            tokio::task::yield_now().await;
-        }
-        assert!(read.swap(0, Relaxed) < 2 * window);
-    }
+/// Lets other tasks run after some dozens of `requests`. A window holds a hundred thousand, and none makes its call wait.
+pub(super) fn in_turns(requests: BoxStream<'static, Answer<Bytes>>) -> BoxStream<'static, Answer<Bytes>> {
+    requests.then(|request| cooperative(ready(request))).boxed()
 }
