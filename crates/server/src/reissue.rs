@@ -33,10 +33,9 @@ pub(crate) fn advice_for(certificate: &[u8]) -> Option<&'static str> {
 /// Adds advice to a failed handshake, if the other side's certificate may be of one of those kinds.
 pub(crate) fn explain(error: io::Error) -> io::Error {
     let advice = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-        // The library that checks certificates is not among our own dependencies, so its errors are known by name.
-        Some(Error::InvalidCertificate(CertificateError::Other(cause))) => match &*cause.to_string() {
-            "UnsupportedCertVersion" => VERSION_1,
-            "CaUsedAsEndEntity" => AUTHORITY_AS_PARTY,
+        Some(Error::InvalidCertificate(CertificateError::Other(cause))) => match cause.0.downcast_ref() {
+            Some(webpki::Error::UnsupportedCertVersion) => VERSION_1,
+            Some(webpki::Error::CaUsedAsEndEntity) => AUTHORITY_AS_PARTY,
             _ => return error,
         },
         // Whoever has such a key sees that we could not check it, and shows no certificate, or gives up.

@@ -4,7 +4,7 @@
 //! through it, and a few authorities of one name make hundreds of thousands. An honest chain has one path, or two where
 //! an authority is cross-signed. So a chain is shown to the library only if it is short and hardly forks.
 
-use super::trust::Trust;
+use super::trust::{Role, Trust};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::verify_server_cert_signed_by_trust_anchor as verify_chain;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -65,11 +65,16 @@ fn check_shape(authorities: &[CertificateDer]) -> Result<(), Error> {
 pub(super) struct Bounded<V: ?Sized>(pub Arc<V>, pub Trust);
 
 impl<V: ?Sized> Bounded<V> {
-    fn check(&self, authorities: &[CertificateDer], now: UnixTime) -> Result<(), Error> {
-        if now.as_secs() > self.1.last_end() {
-            return Err(Error::General("every trusted authority has expired; replace their file".into()));
-        }
-        check_shape(authorities)
+    fn check_signers(
+        &self,
+        own: &CertificateDer,
+        authorities: &[CertificateDer],
+        role: Role,
+        now: UnixTime,
+    ) -> Result<(), Error> {
+        self.1
+            .check_signers(own, authorities, role, now)
+            .map_err(|error| Error::General(format!("{error:#}")))
     }
 }
 
@@ -111,11 +116,12 @@ impl ClientCertVerifier for Bounded<dyn ClientCertVerifier> {
         authorities: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.check(authorities, now)?;
-        if self.1.lists(own, now, |uses| uses.client_auth) {
+        check_shape(authorities)?;
+        if self.1.lists(own, Role::Client, now) {
             return ParsedCertificate::try_from(own).map(|_| ClientCertVerified::assertion());
         }
-        self.0.verify_client_cert(own, authorities, now)
+        let verified = self.0.verify_client_cert(own, authorities, now)?;
+        self.check_signers(own, authorities, Role::Client, now).map(|()| verified)
     }
 
     pass_on_signatures!();
@@ -130,10 +136,11 @@ impl ServerCertVerifier for Bounded<dyn ServerCertVerifier> {
         _ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.check(authorities, now)?;
-        if !self.1.lists(own, now, |uses| uses.server_auth) {
+        check_shape(authorities)?;
+        if !self.1.lists(own, Role::Server, now) {
             let algorithms = super::ring().signature_verification_algorithms.all;
             verify_chain(&own.try_into()?, &self.1.roots, authorities, now, algorithms)?;
+            self.check_signers(own, authorities, Role::Server, now)?;
         }
         super::hosts::check(own, name).map(|()| ServerCertVerified::assertion())
     }

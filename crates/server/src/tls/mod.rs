@@ -280,24 +280,18 @@ impl Tls {
             path.as_ref().map(read).transpose()
         };
         let Files { certificate, key, authorities, .. } = &self.files;
-        let (last, now) = (self.loaded.lock().clone(), UnixTime::now());
-        // An authority expires even while the files cannot be used.
-        if last.trust.as_ref().is_some_and(|trust| trust.is_outdated(now)) {
-            let loaded = self.load(last.contents.clone(), now)?;
-            *self.loaded.lock() = Arc::new(loaded);
-        }
+        let last = self.loaded.lock().clone();
         let contents = [read(certificate)?, read(key)?, read(authorities)?];
         if last.contents != contents {
             let names = [certificate, key, authorities].into_iter().flatten();
             let names: Vec<_> = names.map(|path| path.display().to_string()).collect();
-            let loaded =
-                self.load(contents, now).with_context(|| format!("cannot use {}", names.join(", ")))?;
+            let loaded = self.load(contents).with_context(|| format!("cannot use {}", names.join(", ")))?;
             *self.loaded.lock() = Arc::new(loaded);
         }
         Ok(())
     }
 
-    fn load(&self, contents: Contents, now: UnixTime) -> Result<Loaded> {
+    fn load(&self, contents: Contents) -> Result<Loaded> {
         let [certificate, key, authorities] = &contents;
         let identity = match (certificate, key) {
             (Some(certificate), Some(key)) => Some((
@@ -309,7 +303,7 @@ impl Tls {
         if let Some(advice) = identity.as_ref().and_then(|(chain, _)| reissue::advice_for(&chain[0])) {
             bail!(advice);
         }
-        let trust = authorities.as_deref().map(|pem| Trust::new(pem, now)).transpose()?;
+        let trust = authorities.as_deref().map(Trust::new).transpose()?;
         let server =
             identity.as_ref().map(|identity| self.server_config(identity, trust.as_ref())).transpose()?;
         let client = trust.as_ref().map(|trust| self.client_config(identity, trust)).transpose()?;

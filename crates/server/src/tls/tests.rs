@@ -118,23 +118,36 @@ async fn an_authority_that_has_expired_is_trusted_no_longer() {
     };
     let both = format!("{}{}", old.pem, new.pem);
     let [node, stale] = [&new, &old].map(|issuer| party(issuer, &both));
-    // As if it had been running since 2000.
-    let contents = node.tls.current().contents.clone();
+    // The same verifier accepts it in 2000, so a node that has run since then is no different.
+    let verifier = node.tls.client_verifier(node.tls.current().trust.as_ref().unwrap()).unwrap();
+    let chain = certificates(stale.tls.current().contents[0].as_ref().unwrap()).unwrap();
     let then = UnixTime::since_unix_epoch(Duration::from_secs(950_000_000));
-    *node.tls.loaded.lock() = Arc::new(node.tls.load(contents, then).unwrap());
+    let accepts = |at| verifier.verify_client_cert(&chain[0], &chain[1..], at).is_ok();
+    assert_eq!([then, UnixTime::now()].map(accepts), [true, false]);
     assert_refused(&call(&stale, &node).await[1], "not valid after 978307200");
     assert_refused(&call(&node, &stale).await[0], "not valid after 978307200");
     assert_eq!(call(&node, &node).await.map(|end| end.err()), [None, None]);
     assert!(Arc::ptr_eq(&node.tls.current(), &node.tls.current()), "it is not loaded again and again");
 
-    let contents = node.tls.current().contents.clone();
-    *node.tls.loaded.lock() = Arc::new(node.tls.load(contents, then).unwrap());
     std::fs::write(node.tls.files.key.as_ref().unwrap(), "half a rotation").unwrap();
     assert_refused(&call(&stale, &node).await[1], "not valid after 978307200");
 
     let lone = party(&new, &old.pem);
-    assert_refused(&call(&stale, &lone).await[1], "every trusted authority has expired");
-    assert_refused(&call(&lone, &stale).await[0], "every trusted authority has expired");
+    assert_refused(&call(&stale, &lone).await[1], "not valid after 978307200");
+    assert_refused(&call(&lone, &stale).await[0], "not valid after 978307200");
+}
+
+#[tokio::test]
+async fn a_listed_certificate_that_is_no_authority_vouches_for_nobody_at_either_end() {
+    let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+    params.is_ca = IsCa::ExplicitNoCa;
+    let listed = Authority { pem: params.self_signed(&key).unwrap().pem(), issuer: Issuer::new(params, key) };
+    let root = Authority::new("root", None);
+    let [node, forger] = [&root, &listed].map(|issuer| Party::new(&root, &[issuer], 1));
+    node.write("root", format!("{}{}", root.pem, listed.pem).as_bytes());
+    assert_refused(&call(&forger, &node).await[1], "is no authority");
+    assert_refused(&call(&node, &forger).await[0], "is no authority");
+    assert_eq!(call(&node, &node).await.map(|end| end.err()), [None, None]);
 }
 
 #[tokio::test]

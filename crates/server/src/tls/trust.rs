@@ -1,62 +1,129 @@
-//! The trusted authorities, for as long as their own certificates last.
+//! The file of trusted certificates, and what each of them may vouch for.
 //!
-//! The library keeps only an authority's name and key. So those that have expired are left out here, as etcd leaves them out.
+//! The library keeps only the name and key of a trusted certificate, and lets that sign anything for ever. It does not ask whether
+//! an authority below it may sign certificates either. etcd reads all that in each certificate of a chain, and so does this.
 
 use super::certificates;
-use anyhow::Result;
+use anyhow::{Context, Result, bail, ensure};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, UnixTime};
+use std::cell::Cell;
 use std::sync::Arc;
-use x509_parser::extensions::ExtendedKeyUsage;
-use x509_parser::time::ASN1Time;
+use webpki::{EndEntityCert, KeyUsage, VerifiedPath};
+use x509_parser::certificate::X509Certificate;
+use x509_parser::extensions::{ParsedExtension, X509Extension};
+use x509_parser::x509::X509Version;
+
+/// What the other side's certificate is shown as.
+#[derive(Clone, Copy)]
+pub(super) enum Role {
+    Client,
+    Server,
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Trust {
-    /// The library takes no empty set. So once all have expired they are all here, and [`Trust::last_end`] refuses everybody.
     pub roots: Arc<RootCertStore>,
+    /// In the same order.
     all: Vec<CertificateDer<'static>>,
-    /// Of all in the file, in seconds since 1970.
-    ends: Vec<u64>,
-    made: UnixTime,
 }
 
 impl Trust {
-    pub fn new(pem: &[u8], now: UnixTime) -> Result<Trust> {
-        let authorities = certificates(pem)?;
-        let ends = Vec::from_iter(authorities.iter().map(end_of));
-        let (mut roots, is_any_left) = (RootCertStore::empty(), ends.iter().any(|&end| now.as_secs() <= end));
-        for (authority, &end) in authorities.iter().cloned().zip(&ends) {
-            if now.as_secs() <= end || !is_any_left {
-                roots.add(authority)?;
-            }
-        }
-        Ok(Trust { roots: Arc::new(roots), all: authorities, ends, made: now })
+    pub fn new(pem: &[u8]) -> Result<Trust> {
+        let (all, mut roots) = (certificates(pem)?, RootCertStore::empty());
+        all.iter().try_for_each(|listed| roots.add(listed.clone()))?;
+        Ok(Trust { roots: Arc::new(roots), all })
     }
 
-    /// Whether it would be made otherwise now. A clock that was wrong may also have been set back.
-    pub fn is_outdated(&self, now: UnixTime) -> bool {
-        self.ends.iter().any(|&end| (now.as_secs() <= end) != (self.made.as_secs() <= end))
-    }
-
-    /// Whether a party's certificate is itself in the file, and good now for a use. `openssl req -x509` marks a self-signed one as an
+    /// Whether a party's certificate is itself in the file, and good now for its role. `openssl req -x509` marks a self-signed one as an
     /// authority's, and the library would refuse it for that.
-    pub fn lists(&self, own: &CertificateDer, now: UnixTime, allows: fn(&ExtendedKeyUsage) -> bool) -> bool {
-        let is_good = || {
-            let (_, own) = x509_parser::parse_x509_certificate(own).ok()?;
-            let now = ASN1Time::from_timestamp(now.as_secs().try_into().ok()?).ok()?;
-            let uses = own.extended_key_usage().ok()?;
-            Some(own.validity().is_valid_at(now) && uses.is_none_or(|uses| allows(uses.value)))
-        };
-        self.all.contains(own) && is_good() == Some(true)
+    pub fn lists(&self, own: &CertificateDer, role: Role, now: UnixTime) -> bool {
+        self.all.contains(own) && parse(own).and_then(|own| check_use(&own, role, now)).is_ok()
     }
 
-    pub fn last_end(&self) -> u64 {
-        self.ends.iter().copied().max().unwrap_or_default()
+    /// For a chain that the library has accepted. Some path through it must have only signers that were allowed to sign.
+    pub fn check_signers(
+        &self,
+        own: &CertificateDer,
+        authorities: &[CertificateDer],
+        role: Role,
+        now: UnixTime,
+    ) -> Result<()> {
+        let reason = Cell::new(None);
+        let check = |path: &VerifiedPath| {
+            self.check_path(path, role, now).map_err(|error| {
+                reason.set(Some(error));
+                webpki::Error::UnknownIssuer
+            })
+        };
+        let usage = match role {
+            Role::Client => KeyUsage::client_auth(),
+            Role::Server => KeyUsage::server_auth(),
+        };
+        let (own, algorithms) =
+            (EndEntityCert::try_from(own)?, super::ring().signature_verification_algorithms.all);
+        let found =
+            own.verify_for_usage(algorithms, &self.roots.roots, authorities, now, usage, None, Some(&check));
+        found.map(drop).map_err(|error| reason.take().unwrap_or(error.into()))
+    }
+
+    fn check_path(&self, path: &VerifiedPath, role: Role, now: UnixTime) -> Result<()> {
+        let top =
+            self.roots.roots.element_offset(path.anchor()).context("its authority is not in the file")?;
+        let signers = path.intermediate_certificates().map(|it| it.der()).chain([self.all[top].clone()]);
+        signers.enumerate().try_for_each(|(below, signer)| {
+            let signer = parse(&signer)?;
+            check_use(&signer, role, now).and_then(|()| check_authority(&signer, below)).with_context(|| {
+                format!("{:?} cannot vouch for its certificate", signer.subject().to_string())
+            })
+        })
     }
 }
 
-/// One whose dates cannot be read is left to the library.
-fn end_of(authority: &CertificateDer) -> u64 {
-    let parsed = x509_parser::parse_x509_certificate(authority);
-    parsed.map_or(u64::MAX, |(_, parsed)| parsed.validity().not_after.timestamp().try_into().unwrap_or(0))
+fn parse(certificate: &[u8]) -> Result<X509Certificate<'_>> {
+    Ok(x509_parser::parse_x509_certificate(certificate)?.1)
+}
+
+/// What holds for every certificate of a chain.
+fn check_use(certificate: &X509Certificate, role: Role, now: UnixTime) -> Result<()> {
+    let (life, now) = (certificate.validity(), i64::try_from(now.as_secs())?);
+    let [start, end] = [life.not_before, life.not_after];
+    ensure!(start.timestamp() <= now, "it is not valid before {} ({start})", start.timestamp());
+    ensure!(now <= end.timestamp(), "it is not valid after {} ({end})", end.timestamp());
+    if let Some(uses) = certificate.extended_key_usage()?.map(|it| it.value).filter(|uses| !uses.any) {
+        match role {
+            Role::Client => ensure!(uses.client_auth, "its extendedKeyUsage lacks clientAuth"),
+            Role::Server => ensure!(uses.server_auth, "its extendedKeyUsage lacks serverAuth"),
+        }
+    }
+    match certificate.extensions().iter().find(|it| it.critical && !is_understood(it)) {
+        Some(unknown) => bail!("it has the unknown critical extension {}", unknown.oid),
+        None => Ok(()),
+    }
+}
+
+fn is_understood(extension: &X509Extension) -> bool {
+    use ParsedExtension::*;
+    matches!(
+        extension.parsed_extension(),
+        BasicConstraints(_)
+            | KeyUsage(_)
+            | ExtendedKeyUsage(_)
+            | NameConstraints(_)
+            | SubjectAlternativeName(_)
+            | CertificatePolicies(_)
+            | CRLDistributionPoints(_)
+    )
+}
+
+/// `below` is the number of authorities between it and the party's own certificate.
+fn check_authority(signer: &X509Certificate, below: usize) -> Result<()> {
+    let constraints = signer.basic_constraints()?.map(|it| it.value);
+    // Before version 3 there was no way to say so.
+    let is_authority = constraints.map_or(signer.version() != X509Version::V3, |it| it.ca);
+    ensure!(is_authority, "it is no authority: it lacks `basicConstraints=CA:TRUE`");
+    ensure!(signer.key_usage()?.is_none_or(|it| it.value.key_cert_sign()), "its keyUsage lacks keyCertSign");
+    let most = constraints.and_then(|it| it.path_len_constraint).unwrap_or(u32::MAX);
+    ensure!(below <= most as usize, "its pathlen allows {most} authorities below it, and there are {below}");
+    Ok(())
 }
