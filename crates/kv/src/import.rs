@@ -110,23 +110,30 @@ impl Store {
 }
 
 impl AuthUpdate {
-    /// What makes a role that allows the same as one of etcd's with these `permissions`.
-    pub fn for_role_of_etcd(role: Name, permissions: Vec<Permission>) -> Vec<AuthUpdate> {
+    /// What makes a role that allows the same as one of etcd's with these `permissions`, and a warning if any is left out.
+    pub fn for_role_of_etcd(role: Name, permissions: Vec<Permission>) -> (Vec<AuthUpdate>, Option<String>) {
         // The root role allows everything, whatever it lists.
-        let permissions = merge(permissions.into_iter().filter(|_| *role != *ROOT).filter_map(tidy));
-        let grants =
-            permissions.map(|permission| AuthUpdate::GrantPermission { role: role.clone(), permission });
-        std::iter::once(AuthUpdate::AddRole(role.clone())).chain(grants).collect()
+        let (kept, void): (Vec<_>, Vec<_>) =
+            permissions.into_iter().filter(|_| *role != *ROOT).partition(holds_a_key_in_etcd);
+        let range = |it: &Permission| {
+            format!("from \"{}\" to \"{}\"", it.keys.key.escape_ascii(), it.keys.end.escape_ascii())
+        };
+        let warning = (!void.is_empty()).then(|| {
+            format!(
+                "These permissions of the role {role:?} allow nothing in etcd, and are left out: {}. \
+                 If keys were meant, grant them with `etcdctl role grant-permission`.",
+                Vec::from_iter(void.iter().map(range)).join(", ")
+            )
+        });
+        let grants = merge(kept.into_iter())
+            .map(|permission| AuthUpdate::GrantPermission { role: role.clone(), permission });
+        (std::iter::once(AuthUpdate::AddRole(role.clone())).chain(grants).collect(), warning)
     }
 }
 
-/// Older releases of etcd took any range. One that starts at the empty key starts at the lowest, and one that
-/// holds no key is left out.
-fn tidy(Permission { access, keys: Keys { key, end } }: Permission) -> Option<Permission> {
-    let is_single = end.is_empty();
-    let key = if key.is_empty() && !is_single { vec![0].into() } else { key };
-    let holds_a_key = if is_single { !key.is_empty() } else { key < end || end[..] == [0] };
-    holds_a_key.then_some(Permission { access, keys: Keys { key, end } })
+/// Older releases of etcd took any range. To etcd the empty key comes after all others, so a range that starts there is empty.
+fn holds_a_key_in_etcd(Permission { keys: Keys { key, end }, .. }: &Permission) -> bool {
+    !key.is_empty() && (end.is_empty() || key < end || end[..] == [0])
 }
 
 /// etcd can hold one range twice, and then allows what either entry does. Here a second grant would replace the first.

@@ -2,12 +2,11 @@
 
 use crate::archive::{Archive, Moment};
 use crate::backup::{self, Stamp};
-use crate::etcd_snapshot::{self, EtcdState};
+use crate::etcd_snapshot::{self};
 use crate::restoring::Note;
 use crate::serve::open_data_dir;
 use crate::settings::{Url, parse_member};
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use caulk_node::kv::{Revision, Store};
 use caulk_node::storage::{Disk, PACKED_BACKUP};
 use caulk_node::{LONG_REVISION, MAX_VOTERS, Version};
@@ -130,7 +129,7 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
 /// Which program wrote the file.
 enum Origin {
     Caulk { version: Version, digest: Vec<u8> },
-    Etcd { orphans: Vec<Bytes> },
+    Etcd { warning: Option<String> },
     Archive,
 }
 
@@ -146,8 +145,9 @@ fn load(args: &RestoreArgs) -> Result<(Store, Option<Stamp>, Origin)> {
         "it is a directory; in etcd's, the file is member/snap/db, and one of backups needs --at"
     );
     if etcd_snapshot::is_bolt(&file) {
-        let EtcdState { store, orphans } = etcd_snapshot::load(&file, args.skip_hash_check)?;
-        return Ok((store, None, Origin::Etcd { orphans }));
+        let state = etcd_snapshot::load(&file, args.skip_hash_check)?;
+        let warning = state.warning();
+        return Ok((state.store, None, Origin::Etcd { warning }));
     }
     let backup::Backup { store, version, digest, stamp } = backup::load(&args.file)?;
     Ok((store, stamp, Origin::Caulk { version, digest }))
@@ -161,11 +161,7 @@ impl Origin {
                 "If clients have seen a revision of 16 digits, as after a restore or recover by caulk 0.1, restore again \
                  with --bump-revision {LONG_REVISION}, or it will go back."
             )),
-            Origin::Etcd { orphans } if !orphans.is_empty() => Some(format!(
-                "etcd had lost the leases of {} of the keys, such as {}. As in etcd, they stay until they are deleted.",
-                orphans.len(),
-                orphans[0].escape_ascii()
-            )),
+            Origin::Etcd { warning } => warning.clone(),
             _ => None,
         }
     }

@@ -15,6 +15,7 @@ pub struct Users {
     /// What makes the same users and roles in an empty store, none with a password.
     updates: Vec<AuthUpdate>,
     names: Vec<String>,
+    warnings: Vec<String>,
 }
 
 impl Users {
@@ -35,7 +36,9 @@ impl Users {
             let get = async || etcd.auth().role_get(pb::AuthRoleGetRequest { role: role.clone() }).await;
             let listed = retry(get).await.map_err(explain)?.perm.into_iter();
             let listed = listed.map(Permission::try_from).collect::<Result<Vec<_>, _>>().map_err(explain)?;
-            self.updates.extend(AuthUpdate::for_role_of_etcd(role.into(), listed));
+            let (updates, warning) = AuthUpdate::for_role_of_etcd(role.into(), listed);
+            self.updates.extend(updates);
+            self.warnings.extend(warning);
         }
         Ok(())
     }
@@ -96,7 +99,8 @@ impl Users {
                 others.join(", ")
             );
         }
-        (!self.is_empty()).then_some(notice)
+        notice.extend(self.warnings.iter().map(|warning| format!("\n{warning}")));
+        (!self.is_empty() || !self.warnings.is_empty()).then_some(notice)
     }
 
     pub fn is_empty(&self) -> bool {

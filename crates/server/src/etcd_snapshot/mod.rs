@@ -34,7 +34,8 @@ const KNOWN_STORAGE_VERSIONS: [&[u8]; 5] = [b"", b"3.4.0", b"3.5.0", b"3.6.0", b
 pub(crate) struct EtcdState {
     pub store: Store,
     /// Keys whose lease etcd had lost. It would never have deleted them, so here they have none.
-    pub orphans: Vec<Bytes>,
+    orphans: Vec<Bytes>,
+    warnings_of_roles: Vec<String>,
 }
 
 #[derive(Message)]
@@ -83,6 +84,21 @@ fn decode<T: Message + Default>(value: Bytes) -> Result<T> {
 }
 
 impl EtcdState {
+    /// What the operator must be told, if anything.
+    pub fn warning(&self) -> Option<String> {
+        let of_orphans = self.orphans.first().map(|first| {
+            format!(
+                "etcd had lost the leases of {} of the keys, such as {}. As in etcd, they stay until they are deleted.",
+                self.orphans.len(),
+                first.escape_ascii()
+            )
+        });
+        of_orphans
+            .into_iter()
+            .chain(self.warnings_of_roles.clone())
+            .reduce(|all, next| format!("{all}\n{next}"))
+    }
+
     fn read(file: &File) -> Result<EtcdState> {
         let (bolt, mut state) = (Bolt::open(file)?, EtcdState::default());
         let compacted = read_meta(&bolt)?;
@@ -142,7 +158,9 @@ impl EtcdState {
             let role: authpb::Role = decode(value)?;
             let permissions: Result<Vec<_>, _> =
                 role.key_permission.into_iter().map(Permission::try_from).collect();
-            updates.extend(AuthUpdate::for_role_of_etcd(name(&role.name)?, permissions?));
+            let (making, warning) = AuthUpdate::for_role_of_etcd(name(&role.name)?, permissions?);
+            updates.extend(making);
+            self.warnings_of_roles.extend(warning);
             anyhow::Ok(())
         })?;
         bolt.visit("authUsers", |_, value| {
