@@ -220,9 +220,16 @@ impl Store {
 
     /// The first revision that a watch can start from, at or after `start`.
     pub(crate) fn first_event_from(&self, start: Revision) -> Revision {
-        let start = start.max(self.compacted).max(Revision(self.trim_units.floor.0 + 1));
+        // A recovery or a restore jumps to a revision that has no events, so a watch from there lacks none.
+        let floor = self.trim_units.floor;
+        let start = start.max(self.compacted).max(Revision(floor.0 + i64::from(floor != self.history_began)));
         // A watch from the first revision of a gap has seen only what was kept.
         self.gap_at(start).filter(|gap| start.0 > gap.after.0 + 1).map_or(start, |gap| gap.end)
+    }
+
+    /// Whether the log has the entry of the current revision. What that replaced may be gone.
+    pub(crate) fn logs_last_change(&self) -> bool {
+        self.trim_units.oldest().is_none_or(|unit| unit.revision < self.revision)
     }
 
     pub(crate) fn check_readable(&self, revision: Revision) -> Result<(), Error> {

@@ -65,6 +65,10 @@ impl TrimUnits {
         self.list.iter().nth_back(REACH).map_or(self.floor, |unit| unit.revision)
     }
 
+    pub fn oldest(&self) -> Option<&TrimUnit> {
+        self.list.first()
+    }
+
     pub fn current(&self) -> Option<&TrimUnit> {
         self.list.last()
     }

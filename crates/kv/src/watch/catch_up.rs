@@ -42,6 +42,22 @@ impl CatchUp {
     }
 }
 
+impl Watcher {
+    /// The first revision that it can go on from. History may end at the very last change, which is still shown if it can be.
+    fn oldest_start(&self, store: &Store, recent: &Recent) -> Revision {
+        let is_at_hand = || self.is_served_by(recent) || !self.watch.prev_kv && store.logs_last_change();
+        if self.next == store.revision && is_at_hand() {
+            self.next
+        } else {
+            store.first_event_from(self.next)
+        }
+    }
+
+    fn is_served_by(&self, recent: &Recent) -> bool {
+        self.next > self.lacking && recent.holds_from(self.next)
+    }
+}
+
 impl Watchers {
     /// What to read from the log for the watchers that `advance` could not serve from memory. They take turns
     /// at choosing where the read begins, so that one from long ago does not hold up the rest.
@@ -71,7 +87,7 @@ impl Watchers {
         }
         let shows_previous = changes.clone().next().is_some_and(|it| it.record.revision() > self.compacted);
         let left_in_log = catch_up.left_in_log.as_ref().filter(|_| shows_previous);
-        self.show(changes.filter(|_| !outdated), left_in_log, &mut catch_up.index);
+        self.show(changes.filter(|_| !outdated), next, left_in_log, &mut catch_up.index);
         for number in catch_up.members {
             if self.watchers[&number].state == State::CatchingUp {
                 self.resume(number, next);
@@ -113,21 +129,20 @@ impl Watchers {
             let watcher = self.watchers.get_mut(&number).expect("it was ready");
             let (stream_id, watch) = (watcher.stream, watcher.watch.id);
             let stream = self.streams.get_mut(&stream_id).expect("a watcher ends with its stream");
-            let oldest = store.first_event_from(watcher.next);
+            let oldest = watcher.oldest_start(store, recent);
             if watcher.next < oldest {
-                self.remove(number);
-                self.send(stream_id, WatchNews::Compacted { watch, oldest });
+                self.end(number, WatchNews::Compacted { watch, oldest });
                 continue;
             }
-            // Revision 1 is the empty store, and no entry is to be found for it.
-            watcher.next = watcher.next.max(Revision(2));
+            // Revision 1 is the empty store, and no entry is to be found for it, nor for the first of a later history.
+            watcher.next = watcher.next.max(Revision(store.history_began.0.max(1) + 1));
             if self.room.is_full(stream) {
                 self.room.block(stream_id, stream, number);
             } else {
                 self.ready.insert(number);
             }
         }
-        if let Some(catch_up) = self.enlist(|it| it.next > it.lacking && recent.holds_from(it.next)) {
+        if let Some(catch_up) = self.enlist(|it| it.is_served_by(recent)) {
             let changes = recent.from(catch_up.first).expect("its members were chosen so");
             self.finish_catch_up(catch_up, changes, Revision(self.revision.0 + 1));
         }

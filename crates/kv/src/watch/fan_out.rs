@@ -132,10 +132,11 @@ impl Watchers {
         self.is_in_background = false;
     }
 
-    /// Shows whole revisions to the watchers of `index`. Those that become unsynced are taken out of it.
+    /// Shows whole revisions, all those before `end`, to the watchers of `index`. Those that become unsynced are taken out of it.
     pub(super) fn show<'a>(
         &mut self,
         changes: impl Iterator<Item = &'a Change> + Clone,
+        end: Revision,
         left_in_log: Option<&LeftInLog>,
         index: &mut Index,
     ) {
@@ -177,7 +178,7 @@ impl Watchers {
                     Verdict::Block => self.room.block(watcher.stream, stream, number),
                     Verdict::Show => {
                         if watcher.gathered.1 >= self.window / 4 && !watcher.has_begun(revision) {
-                            self.out.extend(watcher.take_message(self.revision, left_in_log));
+                            self.out.extend(watcher.take_message(revision, self.revision, left_in_log));
                         }
                         if watcher.gathered.0.is_empty() {
                             told.push(number);
@@ -201,7 +202,8 @@ impl Watchers {
         }
         for number in told {
             let watcher = self.watchers.get_mut(&number).expect("none ends during a pass");
-            self.out.extend(watcher.take_message(self.revision, left_in_log));
+            let next = if watcher.state == State::Unsynced { watcher.next } else { end };
+            self.out.extend(watcher.take_message(next, self.revision, left_in_log));
         }
     }
 }

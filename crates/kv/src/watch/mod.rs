@@ -4,6 +4,9 @@
 //! applied. A slow client must not make events pile up in memory. So when a stream has too much unsent, its
 //! watchers become *unsynced*, and remember only the next revision that they need. They later catch up from the
 //! changes in memory, or from a [`CatchUp`] that the caller reads from the log.
+//!
+//! Clients and proxies resume after the revision of the last message that they got, of whatever kind. So a message about a watch
+//! carries that watch's [`position`], and never simply the store's revision.
 
 mod catch_up;
 mod fan_out;
@@ -15,7 +18,7 @@ mod twins;
 
 pub use catch_up::CatchUp;
 pub use left_in_log::LeftInLog;
-pub use news::{WatchNews, WatchResponse};
+pub use news::{WatchNews, WatchResponse, position};
 
 use crate::api::{AuthError, Revision, Watch, WatchId, WatchRequest};
 use crate::auth::{Auth, Readable};
@@ -24,6 +27,7 @@ use crate::record::Change;
 use crate::store::Store;
 use bytes::Bytes;
 use index::Index;
+use news::NOW;
 use room::Room;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -164,7 +168,7 @@ impl Watchers {
                 _ if self.index.is_empty() => {}
                 Some(changes) => {
                     let mut index = std::mem::take(&mut self.index);
-                    self.show(changes, None, &mut index);
+                    self.show(changes, NOW, None, &mut index);
                     self.index = index;
                 }
                 None => self.unsync_all(first),
@@ -203,16 +207,16 @@ impl Watchers {
                     known.client = watch.client;
                     self.room.take(known, unsent);
                 }
+                let start = watch.start;
                 if let Err(why) = self.authorize(&watch) {
-                    self.send(stream, WatchNews::Denied(None, why));
+                    self.send(stream, start, WatchNews::Denied(None, why));
                 } else if let Err(reason) = self.create(stream, watch) {
-                    self.send(stream, WatchNews::Refused { reason });
+                    self.send(stream, start, WatchNews::Refused { reason });
                 }
             }
             WatchRequest::Cancel(id) => {
                 if let Some(&number) = known.watchers.get(&id) {
-                    self.remove(number);
-                    self.send(stream, WatchNews::Canceled(id));
+                    self.end(number, WatchNews::Canceled(id));
                 }
             }
             WatchRequest::Progress => _ = self.asking.insert(stream),
@@ -249,7 +253,7 @@ impl Watchers {
                 due.push((watcher.stream, watcher.watch.id));
             }
         }
-        due.into_iter().for_each(|(stream, id)| self.send(stream, WatchNews::Progress(Some(id))));
+        due.into_iter().for_each(|(stream, id)| self.send(stream, NOW, WatchNews::Progress(Some(id))));
     }
 
     /// The reasons for a refusal are etcd's words.
@@ -277,7 +281,7 @@ impl Watchers {
         }
         self.numbered += 1;
         stream.watchers.insert(watch.id, self.numbered);
-        self.send(stream_id, WatchNews::Created(watch.id));
+        self.send(stream_id, watch.start, WatchNews::Created(watch.id));
 
         let next = if watch.start.0 == 0 { Revision(self.revision.0 + 1) } else { watch.start };
         let watcher = Watcher {
@@ -296,29 +300,34 @@ impl Watchers {
 
     /// Ends the watchers that are no longer allowed, before they are shown anything of the state that forbids them.
     fn follow_auth(&mut self, auth: &Arc<Auth>) {
-        for (number, stream, news) in self.adopt(auth) {
-            self.remove(number);
-            self.send(stream, news);
+        for (number, news) in self.adopt(auth) {
+            self.end(number, news);
         }
     }
 
-    /// Returns the watchers that `auth` does not allow, each with its stream and what that is to be told.
-    fn adopt(&mut self, auth: &Arc<Auth>) -> Vec<(u64, u64, WatchNews)> {
+    /// Returns the watchers that `auth` does not allow, each with what it is to be told.
+    fn adopt(&mut self, auth: &Arc<Auth>) -> Vec<(u64, WatchNews)> {
         if Arc::ptr_eq(&self.auth, auth)
             || std::mem::replace(&mut self.auth, auth.clone()).version() == auth.version()
         {
             return Vec::new();
         }
         self.readable = Readable::default();
-        let denied = self.watchers.iter().filter_map(|(&number, Watcher { stream, watch, .. })| {
+        let denied = self.watchers.iter().filter_map(|(&number, Watcher { watch, .. })| {
             let why = auth.grants(&watch.credential).require_watch(&watch.keys, &mut self.readable).err()?;
-            Some((number, *stream, WatchNews::Denied(Some(watch.id), why)))
+            Some((number, WatchNews::Denied(Some(watch.id), why)))
         });
         denied.collect()
     }
 
     fn authorize(&mut self, watch: &Watch) -> Result<(), AuthError> {
         self.auth.grants(&watch.credential).require_watch(&watch.keys, &mut self.readable)
+    }
+
+    fn end(&mut self, number: u64, news: WatchNews) {
+        let Watcher { stream, state, next, .. } = self.watchers[&number];
+        self.remove(number);
+        self.send(stream, if state == State::Synced { NOW } else { next }, news);
     }
 
     fn remove(&mut self, number: u64) {
@@ -362,27 +371,38 @@ impl Watchers {
             {
                 self.asking.insert(id);
             } else if watchers.all(|watcher| watcher.watch.start <= self.revision) {
-                self.send(id, WatchNews::Progress(None));
+                self.send(id, NOW, WatchNews::Progress(None));
             }
         }
     }
 
-    fn send(&mut self, stream: u64, news: WatchNews) {
+    /// The news is of a watch that is owed the events from `next` on.
+    fn send(&mut self, stream: u64, next: Revision, news: WatchNews) {
         self.room.take(self.streams.entry(stream).or_default(), MESSAGE_WEIGHT);
-        let response = WatchResponse { revision: self.revision, news };
+        let response = WatchResponse { revision: position(next, self.revision), news };
         self.out.push_back(Delivery { stream, response, weight: MESSAGE_WEIGHT });
     }
 }
 
 impl Watcher {
-    fn take_message(&mut self, revision: Revision, left_in_log: Option<&LeftInLog>) -> Option<Delivery> {
+    /// After it the watcher is owed the events from `next` on.
+    fn take_message(
+        &mut self,
+        next: Revision,
+        now: Revision,
+        left_in_log: Option<&LeftInLog>,
+    ) -> Option<Delivery> {
         let (events, weight) = std::mem::take(&mut self.gathered);
         self.quiet = false;
         (!events.is_empty()).then(|| {
             let Watch { id: watch, prev_kv, .. } = self.watch;
             let left_in_log = left_in_log.filter(|_| prev_kv).cloned();
             let news = WatchNews::Events { watch, prev_kv, events, left_in_log };
-            Delivery { stream: self.stream, response: WatchResponse { revision, news }, weight }
+            Delivery {
+                stream: self.stream,
+                response: WatchResponse { revision: position(next, now), news },
+                weight,
+            }
         })
     }
 }

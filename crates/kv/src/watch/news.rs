@@ -5,10 +5,20 @@ use crate::api::{AuthError, Revision, WatchId};
 use crate::record::Change;
 use std::sync::Arc;
 
+/// As the next revision that a watch is owed: it is owed only what has yet to happen.
+pub(super) const NOW: Revision = Revision(0);
+
+/// The revision up to which a watch has had everything, if it is owed the events from `next` on and the store is at `now`.
+/// As in a request, a `next` of zero means from now on.
+pub fn position(next: Revision, now: Revision) -> Revision {
+    // Revision 1 has no events, and clients take a zero for no revision at all.
+    if next == NOW { now } else { now.min(Revision(next.0.max(2) - 1)) }
+}
+
 /// One message of a watch stream. Every create gets a `Created` or a `Refused`, in the order asked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WatchResponse {
-    /// The store's revision when the message was made.
+    /// The watch's [`position`] after this message.
     pub revision: Revision,
     /// What the message says.
     pub news: WatchNews,

@@ -58,6 +58,12 @@ impl Watching {
         while let Some(Delivery { stream, response, weight }) = self.watchers.poll() {
             self.unsent[stream as usize] += weight;
             let model = &self.run.model;
+            let about = match response.news {
+                WatchNews::Created(watch)
+                | WatchNews::Events { watch, .. }
+                | WatchNews::Compacted { watch, .. } => Some(watch),
+                _ => None,
+            };
             match response.news {
                 WatchNews::Events { watch, events, .. } => {
                     assert!(
@@ -75,6 +81,10 @@ impl Watching {
                     self.clients.get_mut(&(stream, watch)).unwrap().ended = true
                 }
                 _ => {}
+            }
+            if let Some(watch) = about {
+                let skipped = self.clients[&(stream, watch)].owed(model, response.revision);
+                assert_eq!(skipped.first(), None, "a client may resume after any header");
             }
         }
     }
@@ -389,4 +399,55 @@ fn keys_that_one_revision_changes_twice_are_found_in_a_few_passes_over_it() {
     };
     assert!(events.len() == 200 && events.iter().all(|event| event.previous.is_none()));
     assert!(visits.get() < 10 * changes.len(), "{visits:?}");
+}
+
+/// W440.
+#[test]
+fn news_of_a_watch_that_is_behind_never_says_that_it_has_got_further() {
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(WINDOW));
+    (0..8).for_each(|_| _ = cluster.op(put("a", "")));
+    watchers.advance(&cluster.follower, &cluster.recent);
+    let cancel = |id| WatchRequest::Cancel(WatchId(id));
+    for request in [watch(1, 4), watch(1, 5), cancel(1), watch(2, 0), cancel(2), watch(3, 1), watch(4, 99)] {
+        watchers.handle_request(0, request);
+    }
+    let headers = std::iter::from_fn(|| watchers.poll()).map(|delivery| delivery.response.revision.0);
+    assert_eq!(Vec::from_iter(headers), [3, 4, 3, 9, 9, 1, 9]);
+}
+
+/// W442.
+#[test]
+fn a_watch_from_the_first_revision_of_an_era_goes_on_and_an_older_one_is_sent_there() {
+    for later_writes in 0..2 {
+        let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(WINDOW));
+        let era = cluster.leader.begin_era(1, Revision(100), cluster.exec_context());
+        cluster.commit(era);
+        (0..later_writes).for_each(|_| _ = cluster.op(put("b", "")));
+        let news = exchange(&cluster, &mut watchers, vec![watch(1, 99), watch(2, 100)]);
+        assert_eq!(news[2..], [WatchNews::Compacted { watch: WatchId(1), oldest: Revision(100) }]);
+        cluster.op(put("a", "")).unwrap();
+        let news = exchange(&cluster, &mut watchers, Vec::new());
+        assert!(matches!(news[..], [WatchNews::Events { watch: WatchId(2), .. }]), "{news:?}");
+    }
+}
+
+/// W442.
+#[test]
+fn a_watch_from_a_deletion_that_ended_the_history_is_shown_it_from_memory_or_from_the_log() {
+    let mut cluster = Cluster::new();
+    cluster.op(put("a", vec![0; 65 << 20])).unwrap();
+    (0..3).for_each(|_| cluster.begin_trim_unit());
+    let start = cluster.op(delete("a", "")).unwrap().revision;
+    let news = exchange(&cluster, &mut Watchers::new(WINDOW), vec![watch(1, start.0)]);
+    assert!(matches!(news[1], WatchNews::Events { .. }));
+
+    cluster.recent.shrink_to(0);
+    let (mut watchers, plain) =
+        (Watchers::new(WINDOW), Watch { keys: keys("a", ""), start, ..Watch::default() });
+    let news = exchange(&cluster, &mut watchers, vec![watch(1, start.0), WatchRequest::Create(plain)]);
+    assert!(
+        matches!(news[2..], [WatchNews::Compacted { watch: WatchId(1), .. }]),
+        "the previous value is gone"
+    );
+    assert_eq!(watchers.start_catch_up().unwrap().first, start);
 }

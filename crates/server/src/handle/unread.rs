@@ -64,14 +64,6 @@ fn join(responses: VecDeque<Weighed>) -> Vec<Weighed> {
         }
         joined.push((response, weight));
     }
-    // The header of events says only what revision the store had reached, and must not go back.
-    let mut reached = None;
-    for response in joined.iter_mut().filter_map(|(response, _)| response.as_mut().ok()) {
-        reached = reached.max(Some(response.revision));
-        if let (WatchNews::Events { .. }, Some(reached)) = (&response.news, reached) {
-            response.revision = reached;
-        }
-    }
     joined
 }
 
@@ -105,9 +97,9 @@ mod tests {
     }
 
     #[test]
-    fn each_watchs_events_are_joined_in_order_and_no_header_goes_back() {
+    fn each_watchs_events_are_joined_in_order_under_its_own_last_header() {
         let joined = taken(1, &[(Some(1), 2), (Some(2), 2), (Some(1), 3), (Some(2), 3), (Some(1), 4)]);
-        assert_eq!(joined, [(Some(1), 4, vec![2, 3, 4]), (Some(2), 4, vec![2, 3])]);
+        assert_eq!(joined, [(Some(1), 4, vec![2, 3, 4]), (Some(2), 3, vec![2, 3])]);
     }
 
     #[test]

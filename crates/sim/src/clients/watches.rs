@@ -64,8 +64,16 @@ impl Clients {
     /// Returns how long the message takes to leave.
     pub fn handle_watch(&mut self, stream: StreamId, response: WatchResponse) -> Check<Duration> {
         let WatchResponse { revision, news } = response;
+        // These repeat where the client said that it stands, which may be in a gap, or in a history that was given up.
+        let is_echo = matches!(news, WatchNews::Created(_) | WatchNews::Compacted { .. })
+            && self
+                .watchers
+                .iter()
+                .all(|it| it.stream.is_none_or(|(_, id)| id != stream) || it.next.0 == revision.0 + 1);
         require!(
-            self.model.at(revision).is_some() || revision.0 == 0,
+            self.model.at(revision).is_some()
+                || revision.0 == 0
+                || is_echo && revision < self.model.latest().revision,
             "{stream:?} was told of uncommitted {revision:?}"
         );
         let Some(position) = self.watchers.iter().position(|w| w.stream.is_some_and(|(_, id)| id == stream))
@@ -95,16 +103,16 @@ impl Clients {
             WatchNews::Events { events, .. } => {
                 let events = Vec::from_iter(events.iter().map(|change| change.to_event()));
                 let last = self.check_events(watcher, &events)?;
+                require!(
+                    last <= revision,
+                    "{stream:?} got events of {last:?} under a header of {revision:?}"
+                );
                 self.seen = self.seen.max(last);
                 self.tally.add("watch events checked", events.len() as u64);
                 Revision(last.0 + 1)
             }
             WatchNews::Progress(_) => {
-                let missed = self.model.events(&watcher.keys, watcher.next, revision).next();
-                require!(
-                    missed.is_none(),
-                    "{stream:?} was told of progress to {revision:?}, and missed {missed:?}"
-                );
+                self.check_header(watcher, watcher.next, revision)?;
                 watcher.next.max(Revision(revision.0 + 1))
             }
             WatchNews::Compacted { .. } => {
@@ -113,6 +121,7 @@ impl Clients {
                     "{stream:?}: {:?} is not compacted",
                     watcher.next
                 );
+                self.check_header(watcher, watcher.next, revision)?;
                 self.watchers.remove(position);
                 return Ok(Duration::ZERO);
             }
@@ -121,8 +130,20 @@ impl Clients {
                 watcher.next
             }
         };
+        self.check_header(watcher, next, revision)?;
         self.watchers[position].next = next;
         Ok(self.watchers[position].slowness)
+    }
+
+    /// A client that is owed the events from `next` on, and resumes after `header`, must miss none.
+    fn check_header(&self, watcher: &Watcher, next: Revision, header: Revision) -> Check {
+        let missed = self.model.events(&watcher.keys, next, header).next();
+        require!(
+            missed.is_none(),
+            "{:?} was told that it has reached {header:?}, and lacks {missed:?}",
+            watcher.stream
+        );
+        Ok(())
     }
 
     /// Returns the revision of the last.

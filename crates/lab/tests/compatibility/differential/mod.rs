@@ -28,7 +28,7 @@ async fn random_requests_get_the_same_answers_errors_revisions_and_events() {
     let (mut refusals, mut news) = (0, 0);
     for round in 0..ROUNDS {
         let watches: Vec<_> = (0..WATCHES_A_ROUND).map(|_| requests.watch()).collect();
-        let (our_news, their_news) = (ours.watch(&watches).await, theirs.watch(&watches).await);
+        let (our_news, their_news) = (ours.watch(&watches).await, theirs.watch_as_caulk_must(&watches).await);
         for _ in 0..REQUESTS_A_ROUND {
             refusals += usize::from(compare(&mut ours, &mut theirs, &requests.next()).await);
             requests.revision = theirs.revision;

@@ -84,6 +84,23 @@ impl Side {
 
     /// Opens a stream, and returns once each of these watches has been created or refused.
     pub async fn watch(&mut self, watches: &[pb::WatchCreateRequest]) -> News {
+        self.watch_confirmed_at(watches, |_, told| told).await
+    }
+
+    /// etcd confirms every watch with the store's revision. caulk must confirm one of the past with the revision before its start.
+    pub async fn watch_as_caulk_must(&mut self, watches: &[pb::WatchCreateRequest]) -> News {
+        self.watch_confirmed_at(
+            watches,
+            |start, told| if start == 0 { told } else { (start - 1).clamp(1, told) },
+        )
+        .await
+    }
+
+    async fn watch_confirmed_at(
+        &mut self,
+        watches: &[pb::WatchCreateRequest],
+        revision: fn(i64, i64) -> i64,
+    ) -> News {
         // "From now on" means this node's now, so let it catch up first.
         self.nodes.rotate_left(1);
         let read =
@@ -96,8 +113,12 @@ impl Side {
         let heard = Arc::new(Mutex::new(Heard::new()));
         let mut answered = 0;
         while answered < watches.len() {
-            let response = responses.message().await.unwrap().unwrap();
-            answered += usize::from(response.created);
+            let mut response = responses.message().await.unwrap().unwrap();
+            if response.created {
+                let header = response.header.as_mut().unwrap();
+                header.revision = revision(watches[answered].start_revision, header.revision);
+                answered += 1;
+            }
             note(&mut heard.lock(), response);
         }
         let later = heard.clone();

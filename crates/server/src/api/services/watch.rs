@@ -55,10 +55,10 @@ struct Session {
     sender: WatchSender,
     receiver: WatchReceiver,
     /// The creates that are not yet answered. Clients pair answers with them by their order, so one for which there
-    /// was no room waits here too, as `None`, and is refused when its turn comes.
-    creating: VecDeque<Option<Admitted>>,
+    /// was no room waits here too, as its start revision, and is refused when its turn comes.
+    creating: VecDeque<Result<Admitted, Revision>>,
     watches: HashMap<WatchId, Admitted>,
-    /// Of the last response.
+    /// The newest in any response.
     revision: Option<Revision>,
     /// What is left of one response. Most are in one piece.
     fragments: VecDeque<(Response, Piece)>,
@@ -92,13 +92,13 @@ impl Session {
             if let Some(next) = self.fragments.pop_front() {
                 return Ok(next);
             }
-            if let Some(None) = self.creating.front() {
+            if let Some(&Err(start)) = self.creating.front() {
                 let news = WatchNews::Refused { reason: "etcdserver: too many requests" };
-                let revision = match self.revision {
+                let now = match self.revision {
                     Some(revision) => revision,
                     None => Box::pin(self.backend.local_revision()).await?,
                 };
-                self.convert(kv::WatchResponse { revision, news }).await?;
+                self.convert(kv::WatchResponse { revision: kv::position(start, now), news }).await?;
                 continue;
             }
             tokio::select! {
@@ -113,9 +113,10 @@ impl Session {
     async fn forward(&mut self, request: pb::WatchRequest) -> Answer<()> {
         let request = match request.request_union {
             Some(RequestUnion::CreateRequest(create)) => {
-                let wants_fragments = create.fragment;
+                let (wants_fragments, start) = (create.fragment, Revision(create.start_revision));
                 let (request, claim) = self.backend.create_watch(watch_of(create)).await?.unzip();
-                self.creating.push_back(claim.map(|_claim| Admitted { wants_fragments, _claim }));
+                self.creating
+                    .push_back(claim.map(|_claim| Admitted { wants_fragments, _claim }).ok_or(start));
                 let Some(request) = request else { return Ok(()) };
                 request
             }
@@ -129,11 +130,12 @@ impl Session {
 
     /// Into `fragments`, which must be empty.
     async fn convert(&mut self, kv::WatchResponse { revision, news }: kv::WatchResponse) -> Answer<()> {
-        self.revision = Some(revision);
+        self.revision = self.revision.max(Some(revision));
         let mut response = pb::WatchResponse { header: self.backend.header(revision), ..Default::default() };
         let watch = match news {
             WatchNews::Created(watch) => {
-                self.watches.extend(self.creating.pop_front().flatten().map(|admitted| (watch, admitted)));
+                self.watches
+                    .extend(self.creating.pop_front().and_then(Result::ok).map(|admitted| (watch, admitted)));
                 response.created = true;
                 watch
             }
