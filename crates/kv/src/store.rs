@@ -146,7 +146,12 @@ impl Store {
 
     /// The lease that ends first, and when by the lease clock.
     pub fn next_expiry(&self) -> Option<(Duration, LeaseId)> {
-        self.leases.deadlines().next().map(|(deadline, lease)| (Duration::from_millis(deadline), lease))
+        self.expiries().next()
+    }
+
+    /// The same for every lease, soonest first.
+    pub fn expiries(&self) -> impl Iterator<Item = (Duration, LeaseId)> {
+        self.leases.deadlines().map(|(deadline, lease)| (Duration::from_millis(deadline), lease))
     }
 
     /// When the countdown of a lease last began, by the lease clock. A margin puts that off.

@@ -8,7 +8,7 @@ use crate::job::{Done, Pace};
 use crate::keeper::KeeperNode;
 use crate::log::{Caller, RecoverError, RecoverReply, RecoverStep, Replica, SealedCard};
 use crate::service::Service;
-use crate::status::{Headline, Status};
+use crate::status::{Headline, LeaseKeeping, Status};
 use bytes::Bytes;
 use caulk_consensus::{Configuration, EntryId, Introduction, LeaderId, Link, Member, Tail, Time};
 use caulk_kv::{Credential, Store, WatchRequest};
@@ -272,6 +272,14 @@ impl Node {
     pub fn state(&self) -> Option<(EntryId, &Store)> {
         match &self.0 {
             Kind::Full(_, service) => service.state(),
+            Kind::Keeper(_) => None,
+        }
+    }
+
+    /// For a checker. A leader has none while it builds a batch, or waits for a fresh store.
+    pub fn lease_keeping(&self) -> Option<LeaseKeeping<'_>> {
+        match &self.0 {
+            Kind::Full(_, service) => service.lease_keeping(),
             Kind::Keeper(_) => None,
         }
     }

@@ -3,6 +3,16 @@
 use caulk_consensus::{KeeperInfo, Version, Versions};
 use serde::{Deserialize, Serialize};
 
+/// What a leader ends leases by.
+pub struct LeaseKeeping<'a> {
+    /// The leadership.
+    pub leader_id: caulk_consensus::LeaderId,
+    /// How many grants and renewals it has made.
+    pub renewals: u64,
+    /// Has their deadlines, with those that are in no entry.
+    pub store: &'a caulk_kv::Store,
+}
+
 /// The little of a [`Status`] that serving a client depends on. Unlike the whole, it is cheap enough for every step.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Headline {

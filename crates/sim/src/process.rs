@@ -2,6 +2,7 @@
 
 use super::network::Packet;
 use super::oracle::Observation;
+use crate::countdowns::Countdowns;
 use crate::nodes::NodeId;
 use caulk_consensus::{EntryId, LeaderId, Link, Member, Members};
 use caulk_node::kv::WatchRequest;
@@ -19,6 +20,7 @@ pub struct Process {
     /// It is waiting for its disk until then.
     pub busy_until: Duration,
     pub busy_steps: u32,
+    pub countdowns: Countdowns,
 }
 
 pub enum Input {

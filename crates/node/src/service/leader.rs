@@ -13,6 +13,7 @@ use super::proposer::{BatchBuilder, Inheritance, PendingReply, Proposer};
 use super::state::Fate;
 use super::write_request::WriteRequest;
 use crate::api::Error;
+use crate::status::LeaseKeeping;
 use caulk_consensus::{EntryId, LeaderId, Time};
 use caulk_kv::{Effects, Outcome, Response};
 use std::collections::VecDeque;
@@ -100,6 +101,10 @@ impl Leader {
 
     pub fn is_leading(&self) -> bool {
         self.proposer.is_some()
+    }
+
+    pub fn lease_keeping(&self) -> Option<LeaseKeeping<'_>> {
+        self.proposer.as_ref()?.lease_keeping()
     }
 
     pub fn deadline(&self) -> Time {

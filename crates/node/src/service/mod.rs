@@ -305,6 +305,10 @@ impl Service {
         self.applier.state().map(|state| (state.at, &state.store))
     }
 
+    pub fn lease_keeping(&self) -> Option<crate::status::LeaseKeeping<'_>> {
+        self.leader.lease_keeping()
+    }
+
     /// The newest that a client can have seen here. A write can be answered a moment before it is applied.
     pub fn revision(&self) -> Revision {
         self.applier.state().map(|state| state.store.revision().max(self.out.shown)).unwrap_or_default()

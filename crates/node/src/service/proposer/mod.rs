@@ -23,6 +23,7 @@ use super::lease_clock::LeaseClock;
 use super::pacer::{Pacer, SMALL_BYTES, log_bytes};
 use super::write_request::WriteRequest;
 use crate::api::Error;
+use crate::status::LeaseKeeping;
 use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time, Version};
 use caulk_kv::{Absent, Effects, HistoricalView, Keys, Outcome, Revision, Store};
 use lanes::{Kind, Lanes};
@@ -380,6 +381,11 @@ impl Proposer {
         if let Some(speculative) = &self.speculative {
             clock.confirm_if_late(speculative, || cx.replica.request_confirmation());
         }
+    }
+
+    pub fn lease_keeping(&self) -> Option<LeaseKeeping<'_>> {
+        let store = self.speculative.as_ref()?;
+        Some(LeaseKeeping { leader_id: self.leader_id, renewals: self.promises.count, store })
     }
 
     fn lacks_store(&self) -> bool {

@@ -40,11 +40,14 @@ pub(super) struct Promises {
     asked_at: Time,
     /// When the last that has come was asked for.
     led_at: Time,
+    /// Of all the grants and renewals that have been proposed.
+    pub count: u64,
 }
 
 impl Promises {
     /// A batch has been proposed, which has `renewed` so many of those that were due, and `made` these.
     pub fn proposed(&mut self, renewed: usize, made: Vec<Promise>) {
+        self.count += (renewed + made.len()) as u64;
         self.late.drain(..renewed);
         self.uncommitted.extend(made);
     }

@@ -45,6 +45,9 @@ fn a_store_that_is_made_afresh_gets_the_renewals_but_only_of_leases_that_an_elec
     renewals
         .remember(&[Promise { index, lease, margin, began: at(8), arrived: at(8), drafted: at(8) }], &logged);
     assert_eq!(renewals.add_to(logged.clone()).next_deadline(), Some(at(18)));
+    // W443.
+    logged.tick(caulk_kv::ExecContext { lease_clock: at(15), ..context });
+    assert_eq!(renewals.add_to(logged.clone()).next_deadline(), Some(at(18)));
     logged.apply_leader_change();
     assert!(logged.renew_without_entry(lease, at(9)).is_none());
     renewals.remember(&[], &Store::default());
