@@ -431,6 +431,8 @@ pub struct Watch {
     pub progress_notify: bool,
     /// Who asks. The watch lasts only for as long as they may read `keys`.
     pub credential: Credential,
+    /// A key that they must also be allowed to write, for as long.
+    pub writes: Option<Bytes>,
     /// Streams with the same number here share a limit on what they have unsent.
     pub client: u64,
 }

@@ -32,6 +32,8 @@ const STOP_STEP: Duration = Duration::from_secs(1);
 const STOP_STEP_FOR_CLIENTS: Duration = Duration::from_millis(250);
 /// How long a clean stop waits for a state that is only in memory. By default, systemd allows 90 s for it all.
 const STOP_STEP_TO_SAVE: Duration = Duration::from_secs(60);
+/// For waiting locks to leave their queues, which may take an election.
+const STOP_STEP_FOR_LOCKS: Duration = Duration::from_secs(5);
 /// The most that clients' tasks are run before the sockets are looked at, and the node may step.
 const TASKS_PER_POLL: u32 = 256;
 
@@ -318,6 +320,7 @@ async fn supervise(
 /// Before a clean stop: transfers the leadership, and waits until the pending requests are answered.
 async fn drain(handle: &Handle, listener: &Listener) {
     listener.close();
+    end_waiting_locks(handle).await;
     let status = handle.status().await;
     if status.role == Role::Leader && status.members.len() > 1 {
         tracing::info!("stopping: transferring the leadership first");
@@ -341,6 +344,18 @@ async fn drain(handle: &Handle, listener: &Listener) {
     // What the node has answered may not have been sent yet.
     let _ = let_clients_leave().await;
     wait_until_saved(handle).await;
+}
+
+/// Each takes its key out of its queue. Otherwise the lock would go to a client that is never told.
+async fn end_waiting_locks(handle: &Handle) {
+    let stopping = &handle.0.stopping;
+    stopping.send_replace(true);
+    let _ = tokio::time::timeout(STOP_STEP_FOR_LOCKS + handle.ageing().get(), stopping.closed()).await;
+    if let left @ 1.. = stopping.receiver_count() {
+        tracing::warn!(
+            "{left} waiting Lock or Campaign calls could not leave their queues. Their keys stay until their leases end"
+        );
+    }
 }
 
 /// The node gets there by itself: a peer repairs its disk, or else it writes a checkpoint.
@@ -374,13 +389,29 @@ mod tests {
     use super::*;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-    /// H310. The client reads nothing more, so it has not heard, and may yet send a call.
-    #[tokio::test]
-    async fn a_clean_stop_waits_for_a_client_that_has_not_left() {
+    fn idle_node() -> (Handle, Arc<Listener>) {
         let args = crate::settings::tests::parse("");
         let (limits, handle) =
             (ConnectionLimits::within(1024, 10).unwrap(), Handle::new(&args.roster().unwrap()));
-        let listener = Arc::new(Listener::new(&args, api::Settings::default(), limits, None, handle.clone()));
+        (handle.clone(), Arc::new(Listener::new(&args, api::Settings::default(), limits, None, handle)))
+    }
+
+    /// H446.
+    #[tokio::test]
+    async fn a_clean_stop_tells_waiting_locks_and_waits_for_them() {
+        use futures_util::FutureExt;
+        let (handle, listener) = idle_node();
+        let waiter = handle.0.stopping.subscribe();
+        assert!(drain(&handle, &listener).now_or_never().is_none() && *waiter.borrow());
+        assert!(end_waiting_locks(&handle).now_or_never().is_none());
+        drop(waiter);
+        assert!(end_waiting_locks(&handle).now_or_never().is_some());
+    }
+
+    /// H310. The client reads nothing more, so it has not heard, and may yet send a call.
+    #[tokio::test]
+    async fn a_clean_stop_waits_for_a_client_that_has_not_left() {
+        let (handle, listener) = idle_node();
         let (serving, (mut client, far)) = (listener.clone(), tokio::io::duplex(1024));
         tokio::spawn(async move { serving.serve_stream(far).await });
         client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();

@@ -8,7 +8,7 @@
 use super::Auth;
 use super::records::{End, Role, Spans, User};
 use crate::api::AuthError::{self, *};
-use crate::api::{AuthQuery, AuthUpdate, Command, Credential, Keys, LOG_KEY, LeaseId, Name, Op, ROOT};
+use crate::api::{AuthQuery, AuthUpdate, Command, Credential, Keys, LOG_KEY, LeaseId, Name, Op, ROOT, Watch};
 use crate::leases::{Lease, Leases};
 use crate::meter::BYTES_PER_VISIT;
 use std::cell::Cell;
@@ -78,12 +78,13 @@ impl Grants<'_> {
     }
 
     /// The same for watches, which are checked on the node's thread, and all again at each change to the users. Only a
-    /// user's first check takes more than one search.
-    pub(crate) fn require_watch(&self, keys: &Keys, known: &mut Readable) -> Verdict {
-        self.require(|Holder { user, .. }| {
+    /// user's first check of reading takes more than one search.
+    pub(crate) fn require_watch(&self, watch: &Watch, known: &mut Readable) -> Verdict {
+        self.require(|holder @ Holder { user, .. }| {
             let roles = user.roles.iter().filter_map(|name| self.auth.roles.get(name).map(|role| &**role));
             let spans = known.0.entry(user.name.clone()).or_insert_with(|| Spans::readable_by(roles));
-            covers(keys, |key| spans.end_of(key))
+            covers(&watch.keys, |key| spans.end_of(key))
+                && watch.writes.as_ref().is_none_or(|key| holder.reach(WRITE, key).is_some())
         })
     }
 

@@ -314,14 +314,14 @@ impl Watchers {
         }
         self.readable = Readable::default();
         let denied = self.watchers.iter().filter_map(|(&number, Watcher { watch, .. })| {
-            let why = auth.grants(&watch.credential).require_watch(&watch.keys, &mut self.readable).err()?;
+            let why = auth.grants(&watch.credential).require_watch(watch, &mut self.readable).err()?;
             Some((number, WatchNews::Denied(Some(watch.id), why)))
         });
         denied.collect()
     }
 
     fn authorize(&mut self, watch: &Watch) -> Result<(), AuthError> {
-        self.auth.grants(&watch.credential).require_watch(&watch.keys, &mut self.readable)
+        self.auth.grants(&watch.credential).require_watch(watch, &mut self.readable)
     }
 
     fn end(&mut self, number: u64, news: WatchNews) {

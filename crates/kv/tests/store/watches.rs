@@ -101,6 +101,7 @@ impl Watching {
             no_puts: random.one_in(6),
             no_deletes: random.one_in(6),
             progress_notify: false,
+            writes: None,
             client: 0,
         };
         let next = if watch.start.0 > 0 { watch.start } else { Revision(self.run.model.revision().0 + 1) };

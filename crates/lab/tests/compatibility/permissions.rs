@@ -168,6 +168,42 @@ async fn not_by_a_watch_that_was_open_before_the_role_was_revoked() {
     site.put_as_root(put("ann/after")).await;
     let last = next(&mut news).await.unwrap();
     assert!(last.canceled && last.events.is_empty() && last.cancel_reason.ends_with("permission denied"));
+    denied(next(&mut news).await);
+}
+
+/// W444. Clients resume the other watches only after this code.
+#[tokio::test]
+async fn a_stream_that_loses_one_of_its_watches_ends_as_unavailable() {
+    let site = Site::new().await;
+    site.allow_ann(Type::Read, "lent", "").await;
+    let requests = ["ann/a", "lent"].map(|key| {
+        let create = pb::WatchCreateRequest { key: key.into(), ..Default::default() };
+        pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) }
+    });
+    let mut news =
+        WatchClient::new(site.ann.clone()).watch(stream::iter(requests)).await.unwrap().into_inner();
+    for _ in 0..2 {
+        assert!(!next(&mut news).await.unwrap().canceled);
+    }
+    site.allow_ann(Type::Write, "lent", "").await;
+    let last = next(&mut news).await.unwrap();
+    assert_eq!((last.watch_id, last.canceled), (1, true));
+    assert_eq!(next(&mut news).await.unwrap_err().code(), Code::Unavailable);
+}
+
+/// S447.
+#[tokio::test]
+async fn not_by_waiting_for_a_lock_with_only_the_right_to_read_left() {
+    let site = Site::new().await;
+    let lock = || v3lockpb::LockRequest { name: "ann/lock".into(), lease: 0 };
+    LockClient::new(site.root.clone()).lock(lock()).await.unwrap();
+    let mut locks = LockClient::new(site.ann.clone());
+    let (mut queue, _) = watch(&site.root, "ann/lock/", "ann/lock0").await;
+    let waiter = tokio::spawn(async move { locks.lock(lock()).await });
+    next(&mut queue).await.unwrap();
+    site.allow_ann(Type::Read, "ann/", "ann0").await;
+    assert_eq!(next(&mut queue).await.unwrap().events[0].kv.as_ref().unwrap().version, 0);
+    denied(waiter.await.unwrap());
 }
 
 #[tokio::test]
@@ -179,6 +215,7 @@ async fn not_by_a_token_or_watch_from_before_the_password_was_changed() {
     AuthClient::new(site.root.clone()).user_change_password(change).await.unwrap();
     site.put_as_root(put("ann/after")).await;
     assert!(next(&mut news).await.unwrap().cancel_reason.ends_with("invalid auth token"));
+    assert_eq!(next(&mut news).await.unwrap_err().code(), Code::Unauthenticated);
     assert_eq!(
         KvClient::new(site.ann.clone()).put(put("ann/a")).await.unwrap_err().code(),
         Code::Unauthenticated

@@ -6,7 +6,7 @@ use crate::Handle;
 use crate::admission::Resource;
 use crate::handle::{Input, ReplySender, Watcher};
 use crate::proto::{
-    v3electionpb::{CampaignRequest, LeaderRequest},
+    v3electionpb::{CampaignRequest, LeaderKey, LeaderRequest, ProclaimRequest},
     v3lockpb::LockRequest,
 };
 use bytes::Bytes;
@@ -237,4 +237,43 @@ async fn a_call_that_was_given_up_is_charged_until_it_has_been_cleaned_up_after(
     assert!(!backend.account.has_room(Resource::RequestBytes, 1));
     cluster.settle(SLOW).await;
     assert!(backend.account.has_room(Resource::RequestBytes, 1));
+}
+
+/// H446. The stop comes at each step of the call, with the lock held by another, or free by then.
+#[tokio::test]
+async fn a_stop_leaves_a_key_in_the_queue_only_if_its_client_is_told_that_it_has_the_lock() {
+    for order in 0..2 * 2 * 3 {
+        let (mut cluster, is_released) = (Cluster::new(order & 1 == 1), order & 2 == 2);
+        let held = cluster.hold(HOLDER).await;
+        let call = cluster.call(SLOW, RETRIER);
+        cluster.serve(SLOW, order >> 2, false).await;
+        let handle = cluster.nodes[SLOW].0.0.backend.handle.clone();
+        handle.0.stopping.send_replace(true);
+        assert!(!handle.0.stopping.is_closed(), "the stop must wait for the call");
+        if is_released {
+            cluster.release(held);
+        }
+        cluster.settle(SLOW).await;
+        assert!(handle.0.stopping.is_closed());
+        let expected = if is_released { Ok("q/2".into()) } else { Err(tonic::Code::Unavailable) };
+        assert_eq!(call.await.unwrap().map_err(|error| error.code()), expected);
+        assert!(cluster.call(SLOW, RETRIER).await.unwrap().is_err());
+        assert_eq!(cluster.store.key_count(), 1);
+    }
+}
+
+/// H445.
+#[tokio::test]
+async fn a_proclaim_that_names_no_lease_leaves_no_key_without_one() {
+    let mut cluster = Cluster::new(true);
+    let held = cluster.hold(HOLDER).await;
+    for (key, rev, leads) in [(held, cluster.store.revision().0, true), ("q/9".into(), 0, false)] {
+        let leader = Some(LeaderKey { name: "q".into(), key, rev, lease: 0 });
+        let backend = cluster.nodes[QUICK].0.0.backend.clone();
+        let call = tokio::spawn(election::proclaim(backend, ProclaimRequest { leader, value: "new".into() }));
+        cluster.settle(QUICK).await;
+        assert_eq!(call.await.unwrap().is_ok(), leads);
+    }
+    cluster.execute(&Command::Revoke(LeaseId(HOLDER)));
+    assert_eq!(cluster.store.key_count(), 0);
 }

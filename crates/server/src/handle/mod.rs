@@ -80,6 +80,8 @@ pub(crate) struct Shared {
     status_renewed: Notify,
     /// Rings while the node [is hung](Published::is_hung), and ends the streams that wait for it.
     hung: Arc<Notify>,
+    /// Set as a clean stop begins. Each call that has a key in the queue of a lock holds a receiver.
+    pub stopping: tokio::sync::watch::Sender<bool>,
     pub has_listened: tokio::sync::watch::Sender<bool>,
     me: Member,
     room: Arc<Semaphore>,
@@ -203,6 +205,7 @@ impl Handle {
             }),
             status_renewed: Notify::new(),
             hung: Arc::default(),
+            stopping: Default::default(),
             has_listened: Default::default(),
             me,
             room: Arc::new(Semaphore::new(MAX_WAITING)),

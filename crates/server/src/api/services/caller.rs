@@ -99,7 +99,10 @@ impl Backend {
     /// The node checks a watch against its own state, which may be too old to know a token or role from a moment
     /// ago. So a read goes first: one that is denied waits for the state to be current.
     pub(super) async fn create_watch(&self, mut watch: Watch) -> Answer<Option<(WatchRequest, Claim)>> {
-        let bytes = WATCH_BYTES + watch.keys.key.len() + watch.keys.end.len();
+        let bytes = WATCH_BYTES
+            + watch.keys.key.len()
+            + watch.keys.end.len()
+            + watch.writes.as_ref().map_or(0, |key| key.len());
         let Some(claim) = self.account.claim(Resource::WatchBytes, bytes) else { return Ok(None) };
         watch.keys = watch.keys.detached();
         let credential = self.caller.credential.clone();

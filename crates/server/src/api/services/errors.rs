@@ -86,6 +86,19 @@ pub fn ending_a_watch(error: Error) -> Status {
     status(if matches!(error, Error::NoLeader | Error::Overloaded) { Error::TimedOut } else { error })
 }
 
+/// Ends a stream on which a watch was taken away. If it `has_other_watches`, they may still be allowed, or be so with a new token.
+/// Clients resume them only after `UNAVAILABLE`.
+pub fn after_a_denial(why: AuthError, has_other_watches: bool) -> Status {
+    let denial = auth(why);
+    if !has_other_watches {
+        return denial;
+    }
+    Status::unavailable(format!(
+        "caulk: a watch of this stream has ended ({}). Resume the others",
+        denial.message()
+    ))
+}
+
 fn kv_code(error: kv::Error) -> Code {
     use kv::Error::*;
     match error {

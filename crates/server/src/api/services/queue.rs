@@ -66,7 +66,7 @@ impl Queue {
             let result = self.join_and_wait(lease, value, &mut caller).await;
             drop(caller.send(result));
         });
-        answer.await.unwrap_or_else(|_| Err(Status::unavailable("etcdserver: server stopped")))
+        answer.await.unwrap_or_else(|_| Err(stopped()))
     }
 
     async fn join_and_wait(
@@ -75,6 +75,11 @@ impl Queue {
         value: Option<Bytes>,
         caller: &mut Caller,
     ) -> Answer<(Place, Revision)> {
+        // A clean stop waits for as long as this is held.
+        let mut stopping = self.backend.handle.0.stopping.subscribe();
+        if *stopping.borrow() {
+            return Err(stopped());
+        }
         // A write that the node still holds is then dropped. If it has been sent, its key may have to be withdrawn.
         let mut joining = pin!(self.join(lease, value));
         let (place, written) = tokio::select! {
@@ -85,12 +90,21 @@ impl Queue {
         let result = tokio::select! {
             result = self.wait(&place) => result,
             () = caller.closed() => Err(cancelled()),
+            _ = stopping.changed() => Err(stopped()),
         };
         let failure = match result {
             Ok(revision) => return Ok((place, revision)),
             Err(failure) => failure,
         };
-        Err(match self.withdraw(&place, written).await {
+        let withdrawn = self.withdraw(&place, written).await;
+        // It reached the front just as the node began to stop, and nobody else can tell its client so.
+        if matches!(withdrawn, Ok(false))
+            && *stopping.borrow()
+            && let Ok((None, revision)) = self.ahead_of(&place).await
+        {
+            return Ok((place, revision));
+        }
+        Err(match withdrawn {
             Ok(true) => errors::after_a_write(failure),
             Err(_) if failure.code() == Code::DataLoss => failure,
             // The key stays until its lease ends, and any other error would deny that.
@@ -157,7 +171,7 @@ impl Queue {
         loop {
             let (ahead, revision) = self.ahead_of(place).await?;
             let Some(ahead) = ahead else { return Ok(revision) };
-            let mut changes = Changes::after(&self.backend, one(&ahead.key), revision).await?;
+            let mut changes = Changes::after(&self.backend, one(&ahead.key), Some(place), revision).await?;
             while changes.next().await?.is_some_and(|event| !event.deleted) {}
         }
     }
@@ -183,7 +197,7 @@ impl Queue {
     }
 
     pub async fn changes_after(&self, revision: Revision) -> Answer<Changes> {
-        Changes::after(&self.backend, self.oldest().keys, revision).await
+        Changes::after(&self.backend, self.oldest().keys, None, revision).await
     }
 
     fn oldest(&self) -> Range {
@@ -200,10 +214,13 @@ impl Queue {
 
 impl Place {
     pub async fn proclaim(&self, backend: &Backend, value: Bytes) -> Answer<Revision> {
-        match self.guarded(backend, self.put(value), Vec::new()).await? {
-            (true, response) => Ok(response.revision),
-            (false, _) => Err(Status::unknown("election: not leader")),
+        // With no revision, the guard would pass for a key that does not exist.
+        if self.created != Revision(0)
+            && let (true, response) = self.guarded(backend, self.put(value), Vec::new()).await?
+        {
+            return Ok(response.revision);
         }
+        Err(Status::unknown("election: not leader"))
     }
 
     pub async fn leave(&self, backend: &Backend) -> Answer<Revision> {
@@ -214,8 +231,10 @@ impl Place {
         Op::Delete(Delete { keys: one(&self.key), prev_kv: false })
     }
 
+    /// A key without a lease would hold up the queue for ever. So if the client names none, the key keeps its own.
     fn put(&self, value: Bytes) -> Op {
-        Op::Put(Put { key: self.key.clone(), value, lease: self.lease, ..Put::default() })
+        let (lease, ignore_lease) = (self.lease, self.lease == LeaseId(0));
+        Op::Put(Put { key: self.key.clone(), value, lease, ignore_lease, ..Put::default() })
     }
 
     /// Runs `op` if the key has not been deleted since this place was taken, and says whether it ran.
@@ -236,9 +255,16 @@ pub struct Changes {
 }
 
 impl Changes {
-    async fn after(backend: &Backend, keys: Keys, revision: Revision) -> Answer<Changes> {
+    /// They end if the caller could no longer give up its `place`.
+    async fn after(
+        backend: &Backend,
+        keys: Keys,
+        place: Option<&Place>,
+        revision: Revision,
+    ) -> Answer<Changes> {
         let (sender, receiver) = backend.watch_stream();
-        let watch = Watch { keys, start: Revision(revision.0 + 1), ..Watch::default() };
+        let writes = place.map(|place| place.key.clone());
+        let watch = Watch { keys, start: Revision(revision.0 + 1), writes, ..Watch::default() };
         let (request, _claim) =
             backend.create_watch(watch).await?.ok_or_else(|| errors::status(Error::Overloaded))?;
         sender.send(request).await;
@@ -258,6 +284,10 @@ impl Changes {
         }
         Ok(self.events.pop_front().map(|change| change.to_event()))
     }
+}
+
+fn stopped() -> Status {
+    errors::etcd(Code::Unavailable, "server stopped")
 }
 
 fn cancelled() -> Status {

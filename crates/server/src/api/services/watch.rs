@@ -9,7 +9,7 @@ use crate::admission::Claim;
 use crate::proto::etcdserverpb::watch_create_request::FilterType;
 use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
 use crate::{Audience, WatchReceiver, WatchSender};
-use caulk_node::kv::{self, Keys, LeftInLog, Revision, WatchId, WatchNews, WatchRequest};
+use caulk_node::kv::{self, AuthError, Keys, LeftInLog, Revision, WatchId, WatchNews, WatchRequest};
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -36,6 +36,7 @@ pub fn watch(
         fragments: VecDeque::new(),
         left_in_log: None,
         completed: None,
+        denial: None,
     };
     stream::unfold(session, |mut session| async { Some((session.next().await, session)) })
 }
@@ -66,6 +67,8 @@ struct Session {
     left_in_log: Option<LeftInLog>,
     /// Those that were at their front, and lack nothing any more.
     completed: Option<Completed>,
+    /// Why a watch was taken away. Most libraries drop a cancellation that they did not ask for, so the stream ends after it.
+    denial: Option<AuthError>,
 }
 
 struct Admitted {
@@ -91,6 +94,12 @@ impl Session {
             }
             if let Some(next) = self.fragments.pop_front() {
                 return Ok(next);
+            }
+            if let Some(why) = self.denial {
+                return Err(errors::after_a_denial(
+                    why,
+                    !self.watches.is_empty() || !self.creating.is_empty(),
+                ));
             }
             if let Some(&Err(start)) = self.creating.front() {
                 let news = WatchNews::Refused { reason: "etcdserver: too many requests" };
@@ -146,8 +155,9 @@ impl Session {
                 NO_WATCH
             }
             WatchNews::Denied(watch, why) => {
-                if watch.is_none() {
-                    self.creating.pop_front();
+                match watch {
+                    Some(_) => self.denial = Some(why),
+                    None => _ = self.creating.pop_front(),
                 }
                 (response.created, response.canceled) = (watch.is_none(), true);
                 // Clients look for this very text, which is how Go prints a gRPC status.
