@@ -108,6 +108,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Reading an old revision without reading all that was written since](reading-old-revisions.md)
 - [Many lists in pages, each at an old revision](pages-at-old-revisions.md)
 - [Thousands of watchers of one prefix](watch-fan-out.md)
+- [A watch's header is its own position](watch-headers.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
 - [Most renewals of leases need no entry](renewals-without-entries.md)
 - [A write outlives its leader](writes-in-flight.md)
