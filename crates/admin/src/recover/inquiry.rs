@@ -5,7 +5,7 @@ use crate::waiting::{Retry, wait_for_writes};
 use crate::{Driver, Forbidden};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use caulk_node::storage::{Failure, Unsupported};
+use caulk_node::storage::{Failure, Refusal, Unsupported};
 use caulk_node::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, Status};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -115,6 +115,10 @@ impl<'a, D: Driver> Inquiry<'a, D> {
                 {
                     return Err(error);
                 }
+                Err(error) if is_disk_error(&error, Refusal::Packed) => bail!(
+                    "{endpoint} holds a backup from `caulk restore`, which a recovery would leave out. To go on from that \
+                     backup, restore it on every other member too. To do without it, start that member on an empty directory"
+                ),
                 Err(error) if error.downcast_ref() == Some(&RecoverError::Keeper) => {}
                 Err(error) => silences.push(error),
             }
@@ -232,10 +236,13 @@ impl<'a, D: Driver> Inquiry<'a, D> {
     }
 }
 
-/// A member sends only the words of its disk's failure.
 fn is_rereading(silence: &anyhow::Error) -> bool {
-    let phrase = Failure::Unreadable("").to_string();
-    matches!(silence.downcast_ref(), Some(RecoverError::Disk(words)) if words.contains(&phrase))
+    is_disk_error(silence, Failure::Unreadable(""))
+}
+
+/// A member sends only the words of its disk's failure.
+fn is_disk_error(answer: &anyhow::Error, cause: impl ToString) -> bool {
+    matches!(answer.downcast_ref(), Some(RecoverError::Disk(words)) if words.contains(&cause.to_string()))
 }
 
 async fn has_leader<D: Driver>(driver: &D, endpoints: &[D::Endpoint]) -> bool {

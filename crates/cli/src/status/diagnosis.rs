@@ -168,6 +168,8 @@ impl Heard<'_> {
         let clusters: BTreeSet<_> = self.0.iter().map(|node| node.cluster_id).filter(|&id| id != 0).collect();
         let leader = self.0.iter().filter(|node| node.takes_writes).max_by_key(|node| node.term);
         let loss = self.0.iter().filter_map(|node| node.loss.as_ref()).max_by_key(|loss| loss.certain);
+        // A member whose directory was emptied still knows the old cluster's id, from its memo.
+        let has_a_log = self.0.iter().any(|node| node.cluster_id != 0 && node.last_index > 0);
         if self.0.is_empty() {
             Finding::new(Condition::Unreachable, "No member answers.").advise(Advice::StartNodes)
         } else if clusters.len() > 1 {
@@ -183,7 +185,7 @@ impl Heard<'_> {
             self.taking_writes(leader)
         } else if let Some(loss) = loss {
             self.lost(loss)
-        } else if self.0.iter().any(|node| node.restoring) && clusters.is_empty() {
+        } else if self.0.iter().any(|node| node.restoring) && !has_a_log {
             Finding::new(Condition::Waiting, "It takes no writes: the restored cluster has not begun.")
                 .advise(Advice::FinishRestore)
         } else if self.0.iter().all(|node| node.state == State::Blank) {

@@ -26,6 +26,7 @@ mod report;
 mod restore;
 mod scrub;
 mod second_look;
+mod shown;
 mod successor;
 mod unread;
 mod unwritable;
@@ -74,7 +75,7 @@ pub struct Replica {
     life: Life,
     reserved: Option<Reservation>,
     /// The last plan that `caulk recover` has printed.
-    shown: Option<recover::Shown>,
+    shown: Option<shown::Shown>,
     /// This process has kept up with a leader, and so knows of every change of members that came before its flags.
     has_been_current: bool,
     door: Door,

@@ -4,6 +4,7 @@
 //! it fences the members, so that the old history cannot go on. It has them search their disks for more, revises the
 //! plan, and tells them to apply it. It can be interrupted at any point, and run again.
 
+use super::shown::Shown;
 use super::work::{ChunkRun, Copies, CopyStep, next_copy};
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
@@ -57,7 +58,7 @@ pub enum RecoverStep {
     Preview(ForcedRecovery, Offset),
     /// Asks which keys these entries touch, from this offset on. Changes nothing.
     Keys(Chain, Offset),
-    /// Has the member remember, until it restarts, what a person has been shown. Changes nothing else.
+    /// Has the member remember what a person has been shown. Changes nothing else.
     Remember(Shown),
     /// Halts the member until a recovery is applied.
     Fence {
@@ -76,19 +77,6 @@ pub enum RecoverStep {
     Store(ChunkRun),
     /// Has a fenced member give up whatever this recovery leaves out, and enter its era.
     Apply(ForcedRecovery),
-}
-
-/// How much a plan that was printed would keep. It is one run of the command that prints a plan, and another that accepts it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Shown {
-    /// In microseconds since 1970, and later than any that was remembered before.
-    at: u64,
-    kept: EntryId,
-    /// The same, had it gone by the disks alone.
-    kept_on_disks: EntryId,
-    keep: Option<EntryId>,
-    /// How many entries up to `kept` could not be read afterwards.
-    unreadable: u64,
 }
 
 /// What a member holds, after it has taken a [`RecoverStep`].
@@ -562,7 +550,7 @@ impl Replica {
                 Some(true)
             }
             RecoverStep::Remember(shown) => {
-                self.shown = Some(shown);
+                self.remember_shown(shown);
                 Some(true)
             }
             RecoverStep::Fence { cluster, version, era } => {
@@ -607,15 +595,13 @@ impl Replica {
         if accepted != Some(true) {
             return Err(RecoverError::NotFenced);
         }
-        // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
-        let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
         Ok(RecoverReply {
             own: self.introduction(),
             version: self.version(),
             seeds: self.lists_of_members(),
             clock: self.context.machine.clock.wall_clock(),
             preview,
-            shown: self.shown.filter(|shown| shown.at > began_at),
+            shown: self.last_shown(),
             copies: Copies {
                 held: self.consensus().map_or(Vec::new(), |it| it.log().checkpoints().to_vec()),
                 read,

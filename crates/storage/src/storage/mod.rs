@@ -5,6 +5,7 @@ mod boot;
 mod discard;
 mod examine;
 mod salvage;
+mod shown;
 
 pub use boot::{Boot, Fallback, OpenError};
 

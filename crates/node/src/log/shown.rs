@@ -1,0 +1,34 @@
+//! What a person was last shown by `caulk recover`, and so may have accepted.
+//!
+//! It is one run of the command that prints a plan, and another that accepts it. Every member may restart in between.
+
+use super::{Era, Replica};
+use caulk_consensus::EntryId;
+use serde::{Deserialize, Serialize};
+
+/// How much a plan that was printed would keep.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shown {
+    /// In microseconds since 1970, and later than any that was remembered before.
+    pub(super) at: u64,
+    pub(super) kept: EntryId,
+    /// The same, had it gone by the disks alone.
+    pub(super) kept_on_disks: EntryId,
+    pub(super) keep: Option<EntryId>,
+    /// How many entries up to `kept` could not be read afterwards.
+    pub(super) unreadable: u64,
+}
+
+impl Replica {
+    pub(super) fn remember_shown(&mut self, shown: Shown) {
+        self.shown = Some(shown);
+        self.with_open(|open, _| open.storage.mark_shown(&shown));
+    }
+
+    pub(super) fn last_shown(&self) -> Option<Shown> {
+        let saved = || self.opened()?.storage.shown::<Shown>().into_iter().max_by_key(|shown| shown.at);
+        // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
+        let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
+        self.shown.or_else(saved).filter(|shown| shown.at > began_at)
+    }
+}
