@@ -96,6 +96,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Timers, the allocator and peer links](threads-and-links.md)
 - [Finding peers while DNS is down or behind](names-and-callers.md)
 - [A fleet is two files, and has no controller](fleets.md)
+- [A port stays one cluster's](former-ports.md)
 - [What an operator sees of keepers](keepers-for-operators.md)
 - [A hold is a lease without keys](holds.md)
 - [Who a member is, when its flags do not say](identity-and-flags.md)

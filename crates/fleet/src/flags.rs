@@ -21,7 +21,7 @@ pub(crate) fn check_settable(name: &str) -> Result<(), String> {
     Err(format!("{name} cannot be set in a fleet file: {why}"))
 }
 
-/// Ports are used again by other clusters, which the token keeps apart.
+/// Unless the settings have a token, each cluster has its own, so that no member takes another cluster's for its peer.
 pub(crate) fn with_token(cluster: &str, settings: &Settings) -> Settings {
     let mut settings = settings.clone();
     settings.entry(TOKEN.into()).or_insert_with(|| cluster.into());

@@ -10,6 +10,7 @@ mod flags;
 mod lock;
 pub mod names;
 mod plan;
+mod ports;
 mod select;
 
 pub use file::FleetFile;

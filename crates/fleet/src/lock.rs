@@ -3,6 +3,7 @@
 //! It is JSON with one line for each machine and member, so that a review in version control shows just what moves.
 
 use crate::Settings;
+use crate::ports::{FORGOTTEN, FormerPorts, Socket};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,8 @@ pub struct Lock {
     pub backups: Option<Backups>,
     pub machines: BTreeMap<String, Machine>,
     pub clusters: BTreeMap<String, Cluster>,
+    #[serde(skip)]
+    pub(crate) former_ports: FormerPorts,
 }
 
 /// Paths that every machine has. They serve both ports.
@@ -115,7 +118,7 @@ impl Needs {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Founding {
-    /// It has no data, so a plan may change anything about it.
+    /// A plan may change anything about it. It has no data, unless a later lock has gone astray.
     #[default]
     Planned,
     /// `apply` has set out to found it, and has not recorded the outcome.
@@ -144,8 +147,17 @@ pub struct Member {
 
 impl Default for Lock {
     fn default() -> Lock {
-        let (machines, clusters) = Default::default();
-        Lock { format: FORMAT, serial: 0, tls: None, trial: None, backups: None, machines, clusters }
+        let (machines, clusters, former_ports) = Default::default();
+        Lock {
+            format: FORMAT,
+            serial: 0,
+            tls: None,
+            trial: None,
+            backups: None,
+            machines,
+            clusters,
+            former_ports,
+        }
     }
 }
 
@@ -156,23 +168,47 @@ impl Lock {
     }
 
     pub fn parse(text: &str) -> Result<Lock, String> {
+        let lock = Lock::decode(text)?;
+        lock.check().map_err(damaged).map(|()| lock)
+    }
+
+    /// The part that a member of `cluster` needs in order to start, so that a fault in another's entry does not keep it down.
+    /// One that is not founded must first have its ports to itself.
+    pub fn parse_for(text: &str, cluster: &str) -> Result<Lock, String> {
+        let mut lock = Lock::decode(text)?;
+        if lock.clusters.get(cluster).is_some_and(Cluster::is_founded) {
+            lock.clusters.retain(|name, _| name == cluster);
+        }
+        lock.check().map_err(damaged).map(|()| lock)
+    }
+
+    fn decode(text: &str) -> Result<Lock, String> {
         #[derive(Deserialize)]
         struct Head {
             format: u32,
         }
         let text = text.trim_start_matches('\u{feff}');
-        let damaged = |cause: String| format!("{cause}. Take it from version control again");
-        let Head { format } = serde_json::from_str(text).map_err(|error| damaged(error.to_string()))?;
+        let Head { format } = serde_json::from_str(text).map_err(damaged)?;
         if format != FORMAT {
             return Err(format!("it has format {format}, and this program knows only {FORMAT}"));
         }
-        let lock: Lock = serde_json::from_str(text).map_err(|error| damaged(error.to_string()))?;
-        lock.clusters.iter().try_for_each(|(name, cluster)| lock.check(name, cluster)).map_err(damaged)?;
+        let mut lock: Lock = serde_json::from_str(text).map_err(damaged)?;
+        for (name, entry) in lock.machines.extract_if(.., |name, _| FormerPorts::is_entry(name)) {
+            lock.former_ports.enter(&name, &entry.host).map_err(damaged)?;
+        }
         Ok(lock)
     }
 
-    /// A merge or an edit can break what a plan would not.
-    pub(crate) fn check(&self, name: &str, cluster: &Cluster) -> Result<(), String> {
+    /// What must hold of every lock that is read or written.
+    pub fn check(&self) -> Result<(), String> {
+        if self.clusters.values().map(|it| it.generation).chain([self.serial]).any(|it| it == u64::MAX) {
+            return Err("its serial, or a generation, is too high to count on from".into());
+        }
+        self.clusters.iter().try_for_each(|(name, cluster)| self.check_cluster(name, cluster))?;
+        self.check_ports()
+    }
+
+    pub(crate) fn check_cluster(&self, name: &str, cluster: &Cluster) -> Result<(), String> {
         if crate::names::expand(name)? != [name] || cluster.planned().next().is_none() {
             return Err(format!("{name} is no cluster with members"));
         }
@@ -203,7 +239,7 @@ impl Lock {
         fn json(value: &impl Serialize) -> String {
             serde_json::to_string(value).expect("every key is a string")
         }
-        let machine = |(name, machine)| format!("  {}: {}", json(name), json(machine));
+        let machine = |(name, machine)| format!("  {}: {}", json(&name), json(&machine));
         let cluster = |(name, cluster): (&String, &Cluster)| {
             let head = json(&Cluster { members: Vec::new(), keepers: Vec::new(), ..cluster.clone() });
             let head = head.strip_suffix("]}").expect("the members come last");
@@ -214,29 +250,49 @@ impl Lock {
                 (!cluster.keepers.is_empty()).then(|| format!(",\"keepers\":[{}", list(&cluster.keepers)));
             format!("  {}: {head}{}{}}}", json(name), list(&cluster.members), keepers.unwrap_or_default())
         };
-        let Lock { format, serial, tls, trial, backups, machines, clusters } = self;
+        let Lock { format, serial, tls, trial, backups, machines, clusters, former_ports } = self;
+        let former = former_ports.entries().map(|(name, host)| {
+            (
+                name,
+                Machine {
+                    host,
+                    rack: "former ports".into(),
+                    retired: Some(Retirement::Dead),
+                    loopback: None,
+                },
+            )
+        });
+        let machines = machines.clone().into_iter().chain(former);
         format!(
             "{{\n\"format\": {format},\n\"serial\": {serial},\n\"tls\": {},\n\"trial\": {},\n\"backups\": {},\n\
              \"machines\": {{\n{}\n}},\n\"clusters\": {{\n{}\n}}\n}}\n",
             json(tls),
             json(trial),
             json(backups),
-            Vec::from_iter(machines.iter().map(machine)).join(",\n"),
+            Vec::from_iter(machines.map(machine)).join(",\n"),
             Vec::from_iter(clusters.iter().map(cluster)).join(",\n"),
         )
     }
 
-    /// Raises the serial, and the generation of each cluster, if they differ from the lock that this was made from.
-    pub fn count_changes_since(&mut self, old: &Lock) {
+    /// Makes this the successor of the lock that it was made from: it remembers the ports that have been left, and has a
+    /// higher serial and generations where it differs.
+    pub fn succeed(&mut self, old: &Lock) {
+        self.remember_ports_of(old);
         for (name, cluster) in &mut self.clusters {
-            cluster.generation += u64::from(old.clusters.get(name) != Some(cluster));
+            cluster.generation =
+                cluster.generation.saturating_add((old.clusters.get(name) != Some(cluster)).into());
         }
-        self.serial += u64::from(self != old);
+        self.serial = self.serial.saturating_add((self != old).into());
     }
 
     /// Keepers too, and with the name of each one's cluster.
     pub fn members(&self) -> impl Iterator<Item = (&String, &Member)> {
         self.clusters.iter().flat_map(|(name, cluster)| cluster.everyone().map(move |it| (name, it)))
+    }
+
+    /// The members and keepers that no plan has taken off their retired machines.
+    pub fn stranded<'a>(&'a self, cluster: &'a Cluster) -> impl Iterator<Item = &'a Member> {
+        cluster.planned().chain(cluster.planned_keepers()).filter(|it| self.machine_of(it).retired.is_some())
     }
 
     pub fn machine_of(&self, member: &Member) -> &Machine {
@@ -254,6 +310,57 @@ impl Lock {
     pub fn url(&self, host: &str, port: u16) -> String {
         format!("{}://{host}:{port}", if self.tls.is_some() { "https" } else { "http" })
     }
+}
+
+impl Lock {
+    pub(crate) fn sockets_of(&self, member: &Member) -> [Socket<'_>; 2] {
+        [member.client_port, member.peer_port].map(|port| (self.machine_of(member).address(), port))
+    }
+
+    /// Those that are in use, with the name of each one's cluster.
+    fn sockets(&self) -> impl Iterator<Item = (&str, Socket<'_>)> {
+        self.members().flat_map(|(cluster, member)| self.sockets_of(member).map(|it| (cluster.as_str(), it)))
+    }
+
+    /// Remembers each port that `old` knew of, and that is not in use now.
+    pub(crate) fn remember_ports_of(&mut self, old: &Lock) {
+        let in_use = BTreeSet::from_iter(self.sockets().map(|(_, socket)| socket));
+        let is_forgotten = |name: &str| {
+            !self.clusters.contains_key(name)
+                && old.clusters.get(name).is_some_and(|it| it.state != Founding::Planned)
+        };
+        let mut former = FormerPorts::default();
+        for (cluster, socket) in old.sockets().chain(old.former_ports.sockets()) {
+            if !in_use.contains(&socket) {
+                former.insert(if is_forgotten(cluster) { FORGOTTEN } else { cluster }, socket);
+            }
+        }
+        self.former_ports = former;
+    }
+
+    pub(crate) fn check_ports(&self) -> Result<(), String> {
+        let mut owners = BTreeMap::new();
+        let clash = |one: &str, other: &str, (address, port): Socket| {
+            Err(format!("port {port} of {address} is given to both {one} and {other}"))
+        };
+        for (cluster, socket) in self.sockets() {
+            if let Some(owner) = owners.insert(socket, cluster) {
+                return clash(owner, cluster, socket);
+            }
+        }
+        for (cluster, socket) in self.former_ports.sockets() {
+            if let Some(owner) = owners.get(&socket).filter(|&&owner| owner != cluster) {
+                return clash(owner, cluster, socket);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn damaged(cause: impl std::fmt::Display) -> String {
+    format!(
+        "{cause}. Take the last lock from version control that was neither edited nor merged, and plan again"
+    )
 }
 
 impl Backups {
@@ -298,6 +405,16 @@ impl Founding {
 }
 
 impl Cluster {
+    pub fn is_founded(&self) -> bool {
+        matches!(self.state, Founding::Founded(_))
+    }
+
+    /// Of one that is not founded. The others stay as they are, in case it has data after all.
+    pub(crate) fn unplace(&mut self, must_go: impl Fn(&Member) -> bool) {
+        self.members.retain(|member| !must_go(member));
+        self.keepers.retain(|keeper| !must_go(keeper));
+    }
+
     pub fn on(&self, machine: &str) -> Option<&Member> {
         self.members.iter().find(|member| member.machine == machine)
     }

@@ -36,6 +36,7 @@ pub fn is_a_keepers(files: &[(String, u64)]) -> bool {
     cluster(files).is_some() && !is_a_voters(files)
 }
 
+/// Whether a voter or a learner has used this directory, going by the files' names alone.
 pub fn is_a_voters(files: &[(String, u64)]) -> bool {
     let prefixes = ["meta-", "log-", checkpoint::PREFIX, PACKED_BACKUP];
     files.iter().any(|(name, _)| prefixes.iter().any(|prefix| name.starts_with(prefix)))

@@ -68,8 +68,16 @@ impl Supervisor {
     }
 
     async fn follow_lock(&mut self) -> Result<()> {
-        self.lock = read_lock(&self.lock_path())?;
-        let wanted = BTreeSet::from_iter(self.lock.members().map(|(_, member)| place(member)));
+        let newest = read_lock(&self.lock_path())?;
+        let old = std::mem::replace(&mut self.lock, newest);
+        // Founders must all have been started with the same list of each other.
+        let founders = |lock: &Lock, name| {
+            lock.clusters.get(name).map(|it| Vec::from_iter(it.members.iter().map(place)))
+        };
+        let staying = self.lock.clusters.iter().filter(|&(name, cluster)| {
+            cluster.is_founded() || founders(&old, name) == founders(&self.lock, name)
+        });
+        let wanted = BTreeSet::from_iter(staying.flat_map(|(_, cluster)| cluster.everyone()).map(place));
         self.stop(Signal::TERM, |place| !wanted.contains(place)).await;
         self.take_ended().into_iter().for_each(|words| self.say(words));
         self.start_missing()

@@ -10,7 +10,7 @@ use caulk_server::dial::{DialArgs, Login};
 use caulk_server::units::parse_duration;
 use caulk_server::{Url, token_digest};
 use futures_util::future::join_all;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Before a cluster is said to wait. Together they are longer than the default `--fsync-window`.
@@ -209,6 +209,24 @@ impl<'a> Seen<'a> {
         let is_calm = self.report.condition == Condition::Healthy && self.cluster.arriving().next().is_none();
         let (leader, _) = self.leader().filter(|_| is_calm)?;
         self.cluster.planned().find(|it| it.rank == 1 && *it != leader && self.record_of(it).is_some())
+    }
+
+    /// Those that run on another directory than the lock names, each with that directory.
+    pub fn elsewhere(&self) -> impl Iterator<Item = (&'a Member, &Path)> {
+        let answers = self.answers.iter().chain(&self.keepers);
+        let dirs = answers
+            .filter_map(|(member, status)| Some((*member, Path::new(&status.as_ref().ok()?.data_dir))));
+        dirs.filter(|(member, dir)| dir.is_absolute() && *dir != Path::new(&member.dir))
+    }
+
+    /// A process runs beside its directory, where only another lock would put it. One in another folder has a `--data-dir` of its own.
+    pub fn is_of_another_lock(&self) -> bool {
+        self.elsewhere().any(|(member, dir)| dir.parent() == Path::new(&member.dir).parent())
+    }
+
+    /// See [`Lock::stranded`].
+    pub fn stranded(&self) -> impl Iterator<Item = &'a Member> {
+        self.lock.stranded(self.cluster)
     }
 
     /// A majority answers, and nobody that answers has any data.

@@ -6,7 +6,7 @@ use caulk_fleet::{FleetFile, Lock};
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// The context of an error in a file or a flag, which trying again would not cure.
 #[derive(Debug)]
@@ -28,14 +28,28 @@ pub fn read_file(path: &Path) -> Result<FleetFile> {
 }
 
 pub fn read_lock(path: &Path) -> Result<Lock> {
-    let missing = || anyhow!("there is none; `caulk fleet plan --write` makes it").context(unusable(path));
-    read_lock_if_any(path)?.ok_or_else(missing)
+    read_lock_if_any(path)?.ok_or_else(|| missing(path))
 }
 
 pub fn read_lock_if_any(path: &Path) -> Result<Option<Lock>> {
+    read_with(path, Lock::parse)
+}
+
+/// See [`Lock::parse_for`].
+pub fn read_lock_for(path: &Path, cluster: &str) -> Result<Lock> {
+    read_with(path, |text| Lock::parse_for(text, cluster))?.ok_or_else(|| missing(path))
+}
+
+fn missing(path: &Path) -> anyhow::Error {
+    let advice = "there is none. For a new fleet, `caulk fleet plan --write` makes it. If the fleet has run, take its lock from \
+                  version control or from a machine, or else make one with `caulk fleet plan --adopt`";
+    anyhow!(advice).context(unusable(path))
+}
+
+fn read_with(path: &Path, parse: impl Fn(&str) -> Result<Lock, String>) -> Result<Option<Lock>> {
     let read = || match fs::read_to_string(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => Ok(None),
-        text => Lock::parse(&text?).map(Some).map_err(anyhow::Error::msg),
+        text => parse(&text?).map(Some).map_err(anyhow::Error::msg),
     };
     read().with_context(|| unusable(path))
 }
@@ -54,6 +68,14 @@ impl Writer<'_> {
     }
 
     pub fn write(self, lock: &Lock) -> Result<()> {
+        let path = self.path.display();
+        lock.check()
+            .map_err(|cause| anyhow!("{path} was left as it is, since it would be unusable: {cause}"))?;
+        // A first lock begins another fleet, whose directories have the same names.
+        let foundings = foundings_beside(self.path);
+        if !self.path.exists() && foundings.exists() {
+            fs::remove_file(&foundings).with_context(|| format!("cannot remove {}", foundings.display()))?;
+        }
         write_whole(&self.path.canonicalize().unwrap_or(self.path.into()), &lock.to_text())
     }
 }
@@ -64,7 +86,7 @@ pub fn change_lock(path: &Path, change: impl FnOnce(&mut Lock)) -> Result<Lock> 
     let mut lock = old.clone();
     change(&mut lock);
     if lock != old {
-        lock.count_changes_since(&old);
+        lock.succeed(&old);
         writer.write(&lock)?;
     }
     Ok(lock)
@@ -88,4 +110,9 @@ pub fn write_whole(path: &Path, text: &str) -> Result<()> {
 
 fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."))
+}
+
+/// Where `apply` notes the clusters that it has founded.
+pub fn foundings_beside(lock: &Path) -> PathBuf {
+    lock.with_file_name(format!(".{}.founded", lock.file_name().unwrap_or_default().display()))
 }

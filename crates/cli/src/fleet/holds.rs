@@ -87,6 +87,9 @@ impl<'a> Remainder<'a> {
     pub fn of(seen: &Seen<'a>, holds: &[Hold], going: &[&Member]) -> Result<Remainder<'a>, Hindrance> {
         let leader = seen.leader().filter(|_| seen.identity() != Identity::Unfounded);
         let (_, leader) = leader.ok_or_else(Hindrance::no_writes)?;
+        if seen.is_of_another_lock() {
+            return Err(Hindrance::other_directories());
+        }
         if !seen.lock_knows_every_member() {
             return Err(Hindrance::other_members());
         }

@@ -1,9 +1,11 @@
 //! `caulk serve --fleet`: turns a member's entry in the lock into ordinary flags, before anything else reads them.
 
-use super::files::read_lock;
-use anyhow::{Context, Result, anyhow};
+use super::files::read_lock_for;
+use anyhow::{Context, Result, anyhow, bail};
+use caulk_fleet::{Cluster, Member};
+use caulk_node::storage::is_a_voters;
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The exit code for [`NoMember`], after which systemd does not try again. It is `EX_CONFIG`.
 pub const NO_MEMBER: u8 = 78;
@@ -46,7 +48,7 @@ pub fn with_flags_of_lock(words: Vec<String>) -> Result<Vec<String>> {
     else {
         return Ok(words);
     };
-    let lock = read_lock(&path)?;
+    let lock = read_lock_for(&path, &cluster)?;
     let name = machine.unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().to_lowercase());
     let machine = lock.find_machine(&name);
     let machine =
@@ -56,10 +58,41 @@ pub fn with_flags_of_lock(words: Vec<String>) -> Result<Vec<String>> {
         .clusters
         .get(&cluster)
         .and_then(|it| if is_keeper { it.keeper_on(machine) } else { it.on(machine) });
-    let mut flags =
-        lock.flags(&cluster, member.ok_or_else(|| anyhow!(NoMember(format!("{cluster} on {machine}"))))?);
+    let member = member.ok_or_else(|| anyhow!(NoMember(format!("{cluster} on {machine}"))))?;
+    let mut flags = lock.flags(&cluster, member);
     flags.retain(|name, _| words.iter().all(|word| flag_name(word) != Some(name)));
+    if flags.contains_key("data-dir") {
+        check_directory(&cluster, &lock.clusters[&cluster], member)?;
+    }
     Ok(flags.iter().map(|(name, value)| format!("--{name}={value}")).chain(words).collect())
+}
+
+/// Refuses to start blank beside data of the same cluster that the lock cannot account for. It accounts only for what a founded
+/// cluster's earlier member has left.
+fn check_directory(name: &str, cluster: &Cluster, member: &Member) -> Result<()> {
+    let serial =
+        |dir: &Path| dir.file_name()?.to_str()?.strip_prefix(name)?.strip_prefix('.')?.parse::<u64>().ok();
+    let list = |dir: &Path| dir.read_dir().into_iter().flatten().flatten();
+    let has_data = |dir: &Path| {
+        is_a_voters(&Vec::from_iter(
+            list(dir).map(|file| (file.file_name().to_string_lossy().into_owned(), 0)),
+        ))
+    };
+    let own = Path::new(&member.dir);
+    let Some(folder) = own.parent().filter(|_| serial(own).is_some() && !has_data(own)) else {
+        return Ok(());
+    };
+    let is_unknown = |dir: &Path| serial(dir) > serial(own).filter(|_| cluster.is_founded());
+    if let Some(other) = list(folder).map(|entry| entry.path()).find(|dir| is_unknown(dir) && has_data(dir)) {
+        bail!(
+            "{} has data of {name} that the lock knows nothing of, so this member does not start blank on {}. No data was \
+             touched. Give this machine the lock on which {name} last ran. If that is lost, start each member with --data-dir, \
+             and run `caulk fleet plan --adopt`. If the data is no longer wanted, move it away",
+            other.display(),
+            own.display()
+        );
+    }
+    Ok(())
 }
 
 fn flag_name(word: &str) -> Option<&str> {

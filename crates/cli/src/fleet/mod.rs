@@ -5,6 +5,7 @@ mod apply;
 mod backup;
 pub mod census;
 pub mod files;
+mod foundings;
 mod holds;
 mod leading;
 mod maintenance;

@@ -1,12 +1,14 @@
 //! `caulk fleet plan`: makes the next lock, and says what it changes.
 
-use super::census::Reach;
-use super::files::{Writer, read_file, read_lock_if_any, unusable};
+use super::census::{Reach, see};
+use super::files::{Misuse, Writer, read_file, read_lock_if_any, unusable};
+use super::foundings::Foundings;
 use super::scope::{Exit, Scope, count, some_of};
 use super::settings::ThisProgram;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use caulk_fleet::{Consent, Founding, Lock, Move, Plan, Reason, Retirement, is_quick, names};
 use caulk_server::units::format_size;
+use futures_util::future::join_all;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -23,7 +25,7 @@ pub struct PlanArgs {
     // There is no gain to measure. Off so that a plan can be read first. See journal/fleets.md.
     #[arg(long)]
     write: bool,
-    /// Take in the running clusters that this file lists, as for `caulk status --clusters`. Only this asks any member
+    /// Take in the running clusters that this file lists, as for `caulk status --clusters`
     #[arg(long, value_name = "FILE")]
     adopt: Option<PathBuf>,
     /// Every member of these clusters is stopped, so a setting on which they must agree may change
@@ -32,7 +34,10 @@ pub struct PlanArgs {
     /// Take these clusters, which the file no longer has, out of the lock. Their data stays on the machines
     #[arg(long, value_name = "CLUSTERS", value_parser = names::expand)]
     forget: Option<Names>,
-    #[command(flatten, next_help_heading = "For --adopt")]
+    #[command(
+        flatten,
+        next_help_heading = "For --adopt, and to see that a cluster which the lock has as not founded is blank"
+    )]
     reach: Reach,
 }
 
@@ -51,7 +56,9 @@ impl PlanArgs {
             [&self.stopped, &self.forget].map(|names| names.as_deref().unwrap_or_default());
         let consent = Consent { stopped, forget, adopt: &running };
         let plan = caulk_fleet::plan(&file, &old, scope.selection(), consent, &ThisProgram::default());
-        let plan = plan.with_context(|| unusable(&self.file))?;
+        let mut plan = plan.with_context(|| unusable(&self.file))?;
+        let presumed = Vec::from_iter(plan.presumed_blank(&old).filter(|name| !forget.contains(name)));
+        plan.notes.extend(self.check_blank(scope, &old, &presumed).await?);
 
         let (path, serial, changed) = (scope.lock.display(), plan.lock.serial, plan.lock != old);
         let ending = match writer {
@@ -68,6 +75,36 @@ impl PlanArgs {
             "keepers_changed": plan.keepers_changed, "dropped": plan.dropped, "afterwards": outcome, "notes": plan.notes,
         });
         scope.print(&Vec::from_iter(lines).join("\n"), &json).map(|()| Exit::Done)
+    }
+
+    /// Fails if one of these clusters has been founded since `old` was written. Returns a note on those that cannot say.
+    async fn check_blank(&self, scope: &Scope, old: &Lock, names: &[&String]) -> Result<Option<String>> {
+        let foundings = Foundings::beside(&scope.lock)?;
+        for name in names {
+            if let Some(words) = foundings.missed(name, &old.clusters[*name]) {
+                bail!(Misuse(format!("nothing was changed: {name} has been {words}")));
+            }
+        }
+        // A fleet is often planned where there are no certificates, and before there are machines.
+        let clusters = match self.reach.asker(old.tls.as_ref()) {
+            Ok(asker) => join_all(names.iter().map(|name| see(&asker, old, name))).await,
+            Err(_) => Vec::new(),
+        };
+        let live = clusters.iter().filter(|seen| seen.heard().any(|(_, status)| status.last_index > 0));
+        let live = some_of(live.map(|seen| seen.name));
+        ensure!(
+            live.is_empty(),
+            Misuse(format!(
+                "nothing was changed: the members of {live} have data, but this lock records no founding. Take the newest \
+                 lock, or run `caulk fleet apply` first"
+            ))
+        );
+        let is_blank =
+            |name: &String| clusters.iter().any(|seen| seen.name == name && seen.is_mostly_blank());
+        let silent = some_of(names.iter().copied().filter(|name| !is_blank(name)));
+        Ok((!silent.is_empty()).then(|| {
+            format!("Taken to be blank on the lock's word, since too few members answer: {silent}.")
+        }))
     }
 }
 

@@ -23,6 +23,11 @@ const MAX_CLUSTERS_AT_ONCE: usize = 128;
 /// On average. It varies, so that two operators who have both given way do not meet again.
 const PAUSE: Duration = Duration::from_millis(300);
 
+/// Advice that `status` gives too.
+pub const OTHER_DIRECTORIES: &str = "if those have the cluster's data, restart none of them on this lock, but take the newest, or run \
+     `caulk fleet plan --adopt`. If they are blank or a forgotten cluster's, stop them, and start this lock's";
+pub const STRANDED: &str = "delete nothing there. See that the fleet file has each cluster, run `caulk fleet plan --write` without --only, and apply";
+
 #[derive(clap::Args)]
 pub struct WorkArgs {
     /// How long to keep trying a step that cannot be taken yet
@@ -64,6 +69,16 @@ impl Hindrance {
 
     pub fn other_members() -> Hindrance {
         Hindrance::for_a_person("the members are not those of this lock. Is it the newest?")
+    }
+
+    pub fn other_directories() -> Hindrance {
+        Hindrance::for_a_person(format!(
+            "members run on other directories than this lock's; {OTHER_DIRECTORIES}"
+        ))
+    }
+
+    pub fn stranded() -> Hindrance {
+        Hindrance::for_a_person(format!("left on retired machines; {STRANDED}"))
     }
 
     pub fn for_a_person(words: impl Into<String>) -> Hindrance {

@@ -56,7 +56,7 @@ pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> R
         let (generation, Profile { disk, memory, .. }) =
             (known.map_or(0, |it| it.generation), &wanted.profile);
         let cluster = Cluster { state, generation, settings, disk: *disk, memory: *memory, members, keepers };
-        lock.check(name, &cluster)
+        lock.check_cluster(name, &cluster)
             .map_err(|cause| refuse(format!("{cause}. Move one with `caulk replace`")))?;
         // Moves that an earlier adoption planned are still to be made.
         if known.is_none_or(|known| known.state != cluster.state || places(known) != places(&cluster)) {
@@ -64,7 +64,18 @@ pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> R
             adopted.push(name.clone());
         }
     }
+    make_way(lock, &adopted);
     Ok(adopted)
+}
+
+/// A cluster that is only planned gives up the ports on which an `adopted` one runs.
+fn make_way(lock: &mut Lock, adopted: &[String]) {
+    let before = lock.clone();
+    let running = before.members().filter(|(name, _)| adopted.contains(name));
+    let taken = BTreeSet::from_iter(running.flat_map(|(_, member)| before.sockets_of(member)));
+    for cluster in lock.clusters.values_mut().filter(|it| it.state == Founding::Planned) {
+        cluster.unplace(|member| before.sockets_of(member).iter().any(|it| taken.contains(it)));
+    }
 }
 
 fn places(cluster: &Cluster) -> BTreeSet<(&String, u16, &String)> {

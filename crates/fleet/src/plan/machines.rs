@@ -19,8 +19,7 @@ pub(super) fn updated(file: &FleetFile, old: &Lock) -> Result<Lock, Refusal> {
         let unlisted = cluster.everyone().find(|member| !lock.machines.contains_key(&member.machine));
         let cause = match unlisted {
             Some(_) if cluster.state == Founding::Planned => {
-                cluster.members.clear();
-                cluster.keepers.clear();
+                cluster.unplace(|member| !lock.machines.contains_key(&member.machine));
                 continue;
             }
             Some(member) => format!(

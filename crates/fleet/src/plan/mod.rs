@@ -57,8 +57,17 @@ pub fn plan(
     let mut plan = Plan { lock: machines::updated(file, old)?, ..Plan::default() };
     plan.adopted = adoption::adopt(file, &mut plan.lock, consent.adopt)?;
     plan.drop_unlisted(file, old, selection, consent.forget)?;
-    let mut wanted =
-        Vec::from_iter(file.clusters.iter().filter(|(name, _)| selection.takes(&plan.lock, name)));
+    // It may have lost the very members by which it is selected.
+    let is_selected = |name: &str| selection.takes(&plan.lock, name) || selection.takes(old, name);
+    let mut wanted = Vec::from_iter(file.clusters.iter().filter(|(name, _)| is_selected(name)));
+    let is_left_short = |&(name, cluster): &(&String, &Cluster)| {
+        cluster.state == Founding::Planned
+            && old.clusters.get(name) != Some(cluster)
+            && !(file.clusters.contains_key(name) && is_selected(name))
+    };
+    if let Some((name, _)) = plan.lock.clusters.iter().find(is_left_short) {
+        return Err(Refusal::at(None, format!("{name} must be placed anew, so plan without --only")));
+    }
     let needs_tls = plan.lock.tls.is_none() && !machines::are_on_loopback(&plan.lock);
     for &(name, wanted) in &wanted {
         if needs_tls && wanted.settings.get("allow-plain-text").is_none_or(|value| value != "true") {
@@ -74,8 +83,8 @@ pub fn plan(
                     format!("{name} has {voters} voters, which a plan cannot change"),
                 ));
             }
-            cluster.members.clear();
-            cluster.keepers.clear();
+            cluster.members.truncate(wanted.voters);
+            plan.placed.push(name.clone());
         } else if cluster.settings != wanted.settings {
             if cluster.state != Founding::Planned && !consent.stopped.contains(name) {
                 check_agreement(name, cluster, wanted, server)?;
@@ -87,7 +96,9 @@ pub fn plan(
     }
     // The small ones can fill the gaps that the large ones leave.
     wanted.sort_by_key(|(_, wanted)| Reverse((wanted.profile.memory, wanted.profile.disk)));
+    plan.lock.remember_ports_of(old);
     plan.place(file, &wanted)?;
+    plan.note_stranded();
     let touched = plan.placed.iter().chain(plan.moves.iter().map(|it| &it.cluster));
     let selected = wanted.iter().map(|(name, _)| *name);
     leaders::spread(&mut plan.lock, &BTreeSet::from_iter(touched), &BTreeSet::from_iter(selected));
@@ -95,11 +106,26 @@ pub fn plan(
         .check(&plan.lock)
         .or_else(|_| selection.check(old))
         .map_err(|cause| Refusal::at(None, cause))?;
-    plan.lock.count_changes_since(old);
+    plan.lock.succeed(old);
+    plan.lock.check().map_err(|cause| Refusal::at(None, format!("the lock would be unusable: {cause}")))?;
     Ok(plan)
 }
 
 impl Plan {
+    /// The clusters that this drops or changes freely because `old` has them as not founded. Only their members know if that is so.
+    pub fn presumed_blank<'a>(&self, old: &'a Lock) -> impl Iterator<Item = &'a String> {
+        let essence = |lock: &Lock, cluster: &Cluster| {
+            let places = Vec::from_iter(cluster.everyone().map(|it| (lock.peer_url(it), it.dir.clone())));
+            (places, cluster.settings.clone())
+        };
+        let is_changed = move |&(name, before): &(&String, &Cluster)| {
+            let after = self.lock.clusters.get(name);
+            before.state == Founding::Planned
+                && after.is_none_or(|it| !it.is_founded() && essence(&self.lock, it) != essence(old, before))
+        };
+        old.clusters.iter().filter(is_changed).map(|(name, _)| name)
+    }
+
     /// A slip in the file must not stop a cluster, nor let it be founded a second time.
     fn drop_unlisted(
         &mut self,
@@ -130,9 +156,20 @@ impl Plan {
         Ok(())
     }
 
+    fn note_stranded(&mut self) {
+        let is_stranded = |(_, cluster): &(_, &Cluster)| self.lock.stranded(cluster).next().is_some();
+        let names = abbreviate(self.lock.clusters.iter().filter(is_stranded).map(|(name, _)| name));
+        if !names.is_empty() {
+            self.notes.push(format!(
+                "Left on retired machines, since the file or --only leaves them out: {names}."
+            ));
+        }
+    }
+
     fn place(&mut self, file: &FleetFile, wanted: &[(&String, &Wanted)]) -> Result<(), Refusal> {
-        let Lock { machines, clusters, trial, serial, .. } = &mut self.lock;
-        let mut floor = Floor::new(&file.capacity, machines, trial.as_ref(), *serial + 1);
+        let Lock { machines, clusters, trial, serial, former_ports, .. } = &mut self.lock;
+        let mut floor = Floor::new(&file.capacity, machines, trial.as_ref(), serial.saturating_add(1));
+        floor.reserve(former_ports);
         clusters.values().for_each(|cluster| floor.count(cluster));
         floor.check_room()?;
         for &(name, wanted) in wanted {

@@ -595,13 +595,15 @@ impl Replica {
         if accepted != Some(true) {
             return Err(RecoverError::NotFenced);
         }
+        // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
+        let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
         Ok(RecoverReply {
             own: self.introduction(),
             version: self.version(),
             seeds: self.lists_of_members(),
             clock: self.context.machine.clock.wall_clock(),
             preview,
-            shown: self.last_shown(),
+            shown: self.last_shown().filter(|shown| shown.at > began_at),
             copies: Copies {
                 held: self.consensus().map_or(Vec::new(), |it| it.log().checkpoints().to_vec()),
                 read,

@@ -2,7 +2,7 @@
 //!
 //! It is one run of the command that prints a plan, and another that accepts it. Every member may restart in between.
 
-use super::{Era, Replica};
+use super::Replica;
 use caulk_consensus::EntryId;
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +27,6 @@ impl Replica {
 
     pub(super) fn last_shown(&self) -> Option<Shown> {
         let saved = || self.opened()?.storage.shown::<Shown>().into_iter().max_by_key(|shown| shown.at);
-        // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
-        let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
-        self.shown.or_else(saved).filter(|shown| shown.at > began_at)
+        self.shown.or_else(saved)
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::fleet::census::{Identity, Seen, client_url, see};
 use crate::fleet::files::change_lock;
+use crate::fleet::foundings::Foundings;
 use crate::fleet::work::{Hindrance, STEP_TIMEOUT, Work};
 use anyhow::Result;
 use caulk_fleet::{Cluster, Founding, Lock};
@@ -12,9 +13,10 @@ use std::path::Path;
 /// Returns how many have newly been recorded, and the lock.
 pub async fn found_and_record(
     work: &Work<'_>,
-    clusters: &[Seen<'_>],
+    clusters: &[&Seen<'_>],
     may_found: bool,
     path: &Path,
+    foundings: &Foundings,
 ) -> Result<(usize, Lock)> {
     // First, so that no plan takes a cluster for an empty one if this is killed before it has recorded the id.
     let begun = change_lock(path, |lock| {
@@ -49,16 +51,17 @@ pub async fn found_and_record(
         };
         work.note(seen.name, outcome)
     };
-    let (ids, mut recorded) = (join_all(clusters.iter().map(id)).await, 0);
+    let (ids, mut recorded) = (join_all(clusters.iter().copied().map(id)).await, Vec::new());
     let lock = change_lock(path, |lock| {
         for (seen, id) in clusters.iter().zip(ids) {
             if let Some((cluster, id)) = unrecorded(lock, seen).zip(id) {
                 cluster.state = Founding::with_id(id);
-                recorded += 1;
+                recorded.push((seen.name, seen.cluster));
             }
         }
     })?;
-    Ok((recorded, lock))
+    foundings.add(&recorded)?;
+    Ok((recorded.len(), lock))
 }
 
 /// The cluster's entry, unless another command has meanwhile recorded its id or placed it anew.

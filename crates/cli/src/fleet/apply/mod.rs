@@ -8,8 +8,9 @@ mod founding;
 mod keepers;
 mod moving;
 
-use super::census::census;
+use super::census::{Identity, Seen, census};
 use super::files::change_lock;
+use super::foundings::Foundings;
 use super::leading;
 use super::scope::{Exit, Scope, count};
 use super::work::{Hindrance, WorkArgs};
@@ -40,13 +41,19 @@ pub struct Apply {
 
 impl Apply {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
+        let foundings = Foundings::beside(&scope.lock)?;
         let first = scope.read_lock()?;
         let work = self.work.begin(&first)?;
-        let clusters = census(&work.asker, &first, scope).await;
-        let (founded, lock) = founding::found_and_record(&work, &clusters, self.found, &scope.lock).await?;
+        let all = census(&work.asker, &first, scope).await;
+        let clusters = Vec::from_iter(
+            all.iter().filter(|seen| work.note(seen.name, check_lock(seen, &foundings)).is_some()),
+        );
+        let (founded, lock) =
+            founding::found_and_record(&work, &clusters, self.found, &scope.lock, &foundings).await?;
 
         let (outgrown, clusters): (Vec<_>, Vec<_>) =
-            clusters.iter().partition(|seen| seen.has_outgrown_the_lock());
+            clusters.into_iter().partition(|seen| seen.has_outgrown_the_lock());
+        let fits_all = clusters.len() == all.len();
         for seen in &outgrown {
             work.note::<()>(seen.name, Err(Hindrance::other_members()));
         }
@@ -81,6 +88,10 @@ impl Apply {
         );
         let (moved, changed, led) = (moved.concat().len(), changed.concat().len(), changes(led.await));
 
+        for seen in all.iter().filter(|seen| seen.stranded().next().is_some()) {
+            work.note::<()>(seen.name, Err(Hindrance::stranded()));
+        }
+
         let [clusters, members, leaders] =
             [(founded, "cluster"), (moved, "member"), (led, "leader")].map(|(n, it)| count(n, it));
         let mut text = format!("Founded {clusters}, and moved {members} and {leaders}.");
@@ -92,7 +103,7 @@ impl Apply {
         }
         if lock != first {
             // A machine stops the members that its lock lacks.
-            let advice = if outgrown.is_empty() { "commit it, and copy it" } else { "do not copy it" };
+            let advice = if fits_all { "commit it, and copy it" } else { "do not copy it" };
             text += &format!(
                 " Recorded that in {}, serial {}: {advice} to the machines.",
                 scope.lock.display(),
@@ -108,6 +119,15 @@ impl Apply {
             }),
         )
     }
+}
+
+/// Nothing is founded, recorded or moved by a lock that is wrong about where the cluster's data is.
+fn check_lock(seen: &Seen, foundings: &Foundings) -> Result<(), Hindrance> {
+    if seen.is_of_another_lock() {
+        return Err(Hindrance::other_directories());
+    }
+    let missed = foundings.missed(seen.name, seen.cluster).filter(|_| seen.identity() == Identity::Unfounded);
+    missed.map_or(Ok(()), |words| Err(Hindrance::for_a_person(words)))
 }
 
 fn changes(outcomes: Vec<Option<bool>>) -> usize {

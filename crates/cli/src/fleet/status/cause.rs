@@ -7,7 +7,7 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Section {
-    /// Clusters take no writes, and will not until somebody acts.
+    /// Clusters take no writes, or would not outlast a restart, until somebody acts.
     NeedsYou,
     Degraded,
     Mending,
@@ -49,7 +49,7 @@ pub struct Cause {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rack: Option<String>,
     pub machines: Vec<String>,
-    /// Under [`Section::NeedsYou`], only those that have stopped.
+    /// Under [`Section::NeedsYou`], only those that need a person.
     pub clusters: Vec<String>,
 }
 

@@ -14,7 +14,13 @@ pub fn causes(clusters: &[Seen]) -> Vec<Cause> {
     let answers = clusters.iter().flat_map(|seen| seen.answers.iter().chain(&seen.keepers));
     let members =
         Vec::from_iter(answers.filter_map(|(member, status)| Some((*member, status.as_ref().ok()?))));
-    let found = [settings(clusters), certificates(&members), builds(&members), leaders(clusters)];
+    let found = [
+        settings(clusters),
+        directories(clusters),
+        certificates(&members),
+        builds(&members),
+        leaders(clusters),
+    ];
     found.into_iter().flatten().chain(warnings(clusters)).collect()
 }
 
@@ -48,6 +54,20 @@ fn settings(clusters: &[Seen]) -> Option<Cause> {
     let cause = Cause::new(Section::Drift, "settings", what)
         .advise("You: give each machine this lock and restart its members, one machine at a time.");
     (!machines.is_empty()).then(|| Cause { machines: Vec::from_iter(machines), ..cause })
+}
+
+/// Only a note, since a command line may override the lock. A process of another lock is a trouble besides.
+fn directories(clusters: &[Seen]) -> Option<Cause> {
+    let astray =
+        Vec::from_iter(clusters.iter().filter_map(|seen| Some((seen.name, seen.elsewhere().next()?))));
+    let (name, (Member { machine, dir, .. }, used)) = astray.first()?;
+    let clusters = Vec::from_iter(astray.iter().map(|&(name, _)| name.clone()));
+    let what = format!(
+        "The lock alone would start members of {} on other directories than they use.",
+        some_of(&clusters)
+    );
+    let example = format!("{name} on {machine} uses {}, and the lock has {dir}.", used.display());
+    Some(Cause { clusters, ..Cause::new(Section::Note, "directories", what).advise(example) })
 }
 
 fn certificates(members: &[(&Member, &Status)]) -> Option<Cause> {

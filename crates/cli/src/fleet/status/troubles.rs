@@ -4,16 +4,18 @@ use super::cause::{Cause, Section};
 use super::outages::waits_for_the_silent;
 use crate::fleet::census::{Identity, Seen};
 use crate::fleet::scope::some_of;
+use crate::fleet::work::{OTHER_DIRECTORIES, STRANDED};
 use crate::status::{Advice, Condition};
 use caulk_fleet::Stage;
 use caulk_node::State;
 use caulk_server::units::format_size;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Trouble {
     Emptied,
     OtherCluster,
+    OtherDirectories,
     /// With the kind of the first advice.
     Diagnosed(Condition, String),
     Recovering,
@@ -21,6 +23,7 @@ enum Trouble {
     IdleKeeper,
     Unfounded,
     Unrecorded,
+    Stranded,
     Moving,
     ChangingKeepers,
     /// Its members are not those of the lock.
@@ -30,7 +33,8 @@ enum Trouble {
 pub fn causes(clusters: &[Seen]) -> Vec<Cause> {
     let mut groups = BTreeMap::<Trouble, Vec<&Seen>>::new();
     for seen in clusters {
-        for trouble in [health(seen), idle_keeper(seen), membership(seen)].into_iter().flatten() {
+        let stranded = seen.stranded().next().map(|_| Trouble::Stranded);
+        for trouble in [health(seen), idle_keeper(seen), membership(seen), stranded].into_iter().flatten() {
             groups.entry(trouble).or_default().push(seen);
         }
     }
@@ -44,6 +48,7 @@ fn health(seen: &Seen) -> Option<Trouble> {
     Some(match (seen.identity(), own_advice(seen).next()) {
         (Identity::Emptied, _) => Trouble::Emptied,
         (Identity::Other, _) => Trouble::OtherCluster,
+        (Identity::Unfounded, _) if seen.is_of_another_lock() => return None,
         (Identity::Unfounded, _) => Trouble::Unfounded,
         _ if waits_for_the_silent(seen) => return None,
         _ if condition == Condition::Recovering => Trouble::Recovering,
@@ -71,6 +76,9 @@ fn own_advice<'a>(seen: &'a Seen) -> impl Iterator<Item = &'a Advice> {
 }
 
 fn membership(seen: &Seen) -> Option<Trouble> {
+    if seen.is_of_another_lock() {
+        return Some(Trouble::OtherDirectories);
+    }
     if let Identity::Unrecorded(_) = seen.identity() {
         return Some(Trouble::Unrecorded);
     }
@@ -97,6 +105,13 @@ fn cause(trouble: &Trouble, clusters: &[&Seen]) -> Cause {
             .advise("You: look for a missing mount, or else restore from a backup. Do not found them again."),
         Trouble::OtherCluster => new(Section::NeedsYou, "other_cluster", "with members of another cluster than the lock's")
             .advise("You: check each member's disk. After a restore, `caulk fleet plan --adopt` takes in the new cluster."),
+        Trouble::OtherDirectories => new(Section::NeedsYou, "other_directories", "with members on other directories than the lock's")
+            .advise(format!("You: {OTHER_DIRECTORIES}.")),
+        Trouble::Stranded => {
+            let machines = BTreeSet::from_iter(clusters.iter().flat_map(|seen| seen.stranded()).map(|it| it.machine.clone()));
+            let cause = new(Section::ToApply, "stranded", &format!("left on the retired {}", some_of(&machines)));
+            Cause { machines: Vec::from_iter(machines), ..cause.advise(format!("You: {STRANDED}.")) }
+        }
         Trouble::Diagnosed(condition, _) => {
             let (section, kind) = match condition {
                 Condition::Lost => (Section::NeedsYou, "lost"),

@@ -72,7 +72,7 @@ impl<'a> Floor<'a> {
         let is_allowed = |&(machine, load): &(&&str, &Load)| {
             load.machine.retired.is_none()
                 && cluster.everyone().map(|it| &it.machine).chain(others).all(|taken| taken != machine)
-                && self.shortage(load, Needs::OF_A_KEEPER).is_none()
+                && self.shortage(load, name, Needs::OF_A_KEEPER).is_none()
         };
         let seed = xxh3_64(name.as_bytes());
         let merit = |&(machine, load): &(&&str, &Load)| {

@@ -5,11 +5,13 @@ mod keepers;
 use crate::Refusal;
 use crate::file::{Capacity, Wanted};
 use crate::lock::{Cluster, Machine, Member, Needs, Retirement, Trial};
+use crate::ports::FormerPorts;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const DATA_ROOT: &str = "/var/lib/caulk";
+const PORTS: &str = "ports";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Move {
@@ -48,7 +50,16 @@ struct Load<'a> {
     keepers: usize,
     disk: u64,
     memory: u64,
+    /// Those of the file's range that some cluster has, or has had.
     ports: BTreeSet<u16>,
+    /// Those of them that are not in use, each with the one cluster that may have it again.
+    former_ports: BTreeMap<u16, &'a str>,
+}
+
+impl Load<'_> {
+    fn former_ports_of(&self, cluster: &str) -> impl Iterator<Item = u16> {
+        self.former_ports.iter().filter(move |(_, owner)| **owner == cluster).map(|(port, _)| *port)
+    }
 }
 
 /// Of its machines that are not retired.
@@ -67,13 +78,25 @@ impl<'a> Floor<'a> {
     ) -> Floor<'a> {
         let mut floor = Floor { capacity, trial, serial, machines: BTreeMap::new(), racks: BTreeMap::new() };
         for (name, machine) in machines {
+            let (ports, former_ports) = Default::default();
             floor.machines.insert(
                 name,
-                Load { machine, members: 0, keepers: 0, disk: 0, memory: 0, ports: BTreeSet::new() },
+                Load { machine, members: 0, keepers: 0, disk: 0, memory: 0, ports, former_ports },
             );
             floor.racks.entry(&machine.rack).or_default().machines += usize::from(machine.retired.is_none());
         }
         floor
+    }
+
+    pub fn reserve(&mut self, former: &'a FormerPorts) {
+        let mut loads =
+            BTreeMap::from_iter(self.machines.values_mut().map(|load| (load.machine.address(), load)));
+        for (cluster, (address, port)) in former.sockets() {
+            if let Some(load) = loads.get_mut(address).filter(|_| self.capacity.ports.contains(&port)) {
+                load.ports.insert(port);
+                load.former_ports.insert(port, cluster);
+            }
+        }
     }
 
     pub fn count(&mut self, cluster: &Cluster) {
@@ -108,10 +131,9 @@ impl<'a> Floor<'a> {
         let mut staying = Vec::from_iter(cluster.planned().map(|member| member.machine.clone()));
         let before = self.shape(&staying);
         let mut leaving = self.evict(&mut staying, wanted);
-        let keepers = Vec::from_iter(cluster.planned_keepers().map(|keeper| keeper.machine.clone()));
         let mut arriving = Vec::new();
         while staying.len() < wanted.voters {
-            let machine = self.choose(name, &staying, &keepers, wanted)?;
+            let machine = self.choose(name, cluster, &staying, wanted)?;
             staying.push(machine.into());
             let member = self.new_member(name, cluster, machine, staying.len() as u8);
             self.occupy(cluster, &member);
@@ -150,21 +172,24 @@ impl<'a> Floor<'a> {
         leaving
     }
 
-    /// The machine with the fewest members, of those that the rules allow. It keeps clear of the cluster's `keepers` if it can.
+    /// The machine with the fewest members, of those that the rules allow. It keeps clear of the cluster's keepers if it can.
     fn choose(
         &self,
         cluster: &str,
+        present: &Cluster,
         others: &[String],
-        keepers: &[String],
         wanted: &Wanted,
     ) -> Result<&'a str, Refusal> {
+        let keepers = &Vec::from_iter(present.planned_keepers().map(|keeper| keeper.machine.clone()));
         let racks = Vec::from_iter(others.iter().map(|other| self.rack(other)));
         let neighbours = |load: &Load| racks.iter().filter(|&&rack| rack == load.machine.rack).count();
-        let allowed = self.machines.iter().filter(|&(name, load)| {
+        let mut fitting = self.machines.iter().filter(|&(name, load)| {
             load.machine.retired.is_none()
                 && neighbours(load) < most_in_a_rack(wanted)
                 && others.iter().all(|other| other != name)
         });
+        // A member that is to be replaced keeps its machine until then, even if that is no longer retired.
+        let allowed = fitting.clone().filter(|(name, _)| present.on(name).is_none());
         let seed = xxh3_64(cluster.as_bytes());
         let merit = |&(name, load): &(&&str, &Load)| {
             let rack = &self.racks[&*load.machine.rack];
@@ -176,17 +201,26 @@ impl<'a> Floor<'a> {
             (crowds_a_keeper, load.members, neighbours(load), (rack.members << 16) / rack.machines, chance)
         };
         let needs = Needs { disk: wanted.profile.disk, memory: wanted.profile.memory };
-        let roomy = allowed.clone().filter(|(_, load)| self.shortage(load, needs).is_none());
+        let roomy = allowed.clone().filter(|(_, load)| self.shortage(load, cluster, needs).is_none());
         if let Some((name, _)) = roomy.min_by_key(merit) {
             return Ok(name);
         }
-        let cause = match allowed.min_by_key(merit).and_then(|(_, load)| self.shortage(load, needs)) {
+        let cause = match allowed.min_by_key(merit).and_then(|(_, load)| self.shortage(load, cluster, needs))
+        {
+            Some(PORTS) => format!(
+                "there is no room for {cluster}: the machines that could take a member are out of ports. Each member needs \
+                 two that no other cluster has ever had there. Widen `ports`, or add machines"
+            ),
             Some(shortage) => format!(
                 "there is no room for {cluster}: the machines that could take a member are out of {shortage}. Each \
-                 member needs {} of disk, {} of memory and two ports. Add machines, or lower retain-bytes and \
+                 member needs {} of disk and {} of memory. Add machines, or lower retain-bytes and \
                  quota-backend-bytes",
                 gigabytes(wanted.profile.disk),
                 gigabytes(wanted.profile.memory)
+            ),
+            None if let Some((machine, _)) = fitting.next() => format!(
+                "{cluster} could get a new member only on {machine}, which its old one has yet to leave. Let \
+                 `caulk fleet apply` finish that move first, or add a machine"
             ),
             None if self.racks.values().map(|rack| rack.machines).sum::<usize>() < wanted.voters => {
                 format!("{cluster} would have two members on a machine. It needs {} machines", wanted.voters)
@@ -202,20 +236,22 @@ impl<'a> Floor<'a> {
     }
 
     /// What a machine lacks for one more member.
-    fn shortage(&self, load: &Load, needs: Needs) -> Option<&'static str> {
+    fn shortage(&self, load: &Load, cluster: &str, needs: Needs) -> Option<&'static str> {
         let Capacity { disk, memory, ports, .. } = self.capacity;
         if load.disk.saturating_add(needs.disk) > *disk {
             Some("disk")
         } else if load.memory.saturating_add(needs.memory) > *memory {
             Some("memory")
         } else {
-            (load.ports.len() + 2 > ports.len()).then_some("ports")
+            let unused = ports.len() - load.ports.len();
+            (unused < 2 && unused + load.former_ports_of(cluster).count() < 2).then_some(PORTS)
         }
     }
 
     fn new_member(&self, name: &str, cluster: &Cluster, machine: &str, rank: u8) -> Member {
-        let mut free =
-            self.capacity.ports.clone().filter(|port| !self.machines[machine].ports.contains(port));
+        let load = &self.machines[machine];
+        let unused = self.capacity.ports.clone().filter(|port| !load.ports.contains(port));
+        let mut free = load.former_ports_of(name).chain(unused);
         let [client_port, peer_port] = [(); 2].map(|()| free.next().expect("it was chosen for its room"));
         let root = self.trial.map_or(DATA_ROOT.into(), |trial| trial.disk(machine));
         // Only a member that was adopted can bear another machine's name.
@@ -238,6 +274,7 @@ impl<'a> Floor<'a> {
         (load.disk, load.memory) = (load.disk.saturating_add(disk), load.memory.saturating_add(memory));
         load.keepers += usize::from(member.keeper.is_some());
         let ports = [member.client_port, member.peer_port];
+        load.former_ports.retain(|port, _| !ports.contains(port));
         load.ports.extend(ports.into_iter().filter(|port| self.capacity.ports.contains(port)));
     }
 

@@ -5,6 +5,7 @@ mod consent;
 mod keepers;
 mod kubernetes;
 mod trial;
+mod wrong_locks;
 
 use crate::{Running, outcome};
 use anyhow::{Context, Result, ensure};

@@ -1,5 +1,8 @@
 //! What a plan promises, on fleets of the size that it is made for.
 
+mod corrections;
+mod histories;
+
 use caulk_fleet::{
     Consent, FleetFile, Founding, Lock, Plan, Profile, Reason, Refusal, Selection, Server, Settings, Stage,
 };
