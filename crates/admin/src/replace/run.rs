@@ -222,7 +222,9 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
         tell: impl FnOnce(&News),
     ) -> Result<Round> {
         let Options { old: wanted, new: address, allow_shared_machine, .. } = self.options;
-        let Some(old) = old else {
+        // A plan mistypes no name, and wants its new member even if a person has removed the old one.
+        let was_gone = self.options.newcomer == Newcomer::Planned && !self.has_seen_old;
+        if old.is_none() && !was_gone {
             let status = self.driver.status(&self.endpoints[0], STATUS_TIMEOUT).await.unwrap_or_default();
             ensure!(
                 status.keepers.iter().all(|it| ![&it.name, &it.address].contains(&wanted)),
@@ -230,8 +232,10 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
                  `caulk keeper add`"
             );
             bail!("there is no member {wanted}; nothing was changed");
-        };
-        if let Some(warning) = check_machine(address, old, members, *allow_shared_machine)? {
+        }
+        if let Some(old) = old
+            && let Some(warning) = check_machine(address, old, members, *allow_shared_machine)?
+        {
             tell(&News::Words(warning));
         }
         // A lone voter's leader may refuse to promote anyone. It says so at once if it is asked for a voter.
@@ -246,7 +250,10 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
             answer => answer?,
         }
         self.has_added = true;
-        Ok(Round::Advanced(format!("Added a learner at {address}, to take {}'s place.", old.name)))
+        Ok(Round::Advanced(format!(
+            "Added a learner at {address}, to take {}'s place.",
+            old.map_or(wanted, |old| &old.name)
+        )))
     }
 
     fn how_to_start(&self, members: &[Listed], old: Option<&Listed>) -> String {

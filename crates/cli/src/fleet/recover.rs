@@ -9,7 +9,8 @@ use super::work::{Hindrance, Work};
 use crate::status::Condition;
 use anyhow::{Context, Result, anyhow};
 use caulk_admin::recover::{Consent, Failure, Options, Outcome, Reason, Summary};
-use caulk_fleet::{Founding, Lock, Retirement, Selector};
+use caulk_fleet::{Founding, Lock, Member, Retirement, Selector};
+use caulk_node::Status;
 use caulk_server::admin::Remote;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -143,8 +144,11 @@ fn read_review(path: &Path) -> Result<Review> {
 
 async fn propose(work: &Work<'_>, seen: &Seen<'_>, gone: &BTreeSet<String>) -> Result<Summary, Hindrance> {
     let check_absent = |what: &str, names: Vec<&String>| {
-        let machine =
-            |name: &String| seen.cluster.everyone().find(|it| it.name == *name).map(|it| &it.machine);
+        // A learner has no name on record at first, and goes by its address.
+        let machine = |name: &String| {
+            let mut everyone = seen.cluster.everyone();
+            everyone.find(|it| it.name == *name || seen.lock.peer_url(it) == *name).map(|it| &it.machine)
+        };
         let awaited =
             BTreeSet::from_iter(names.into_iter().map(|name| machine(name).unwrap_or(name).clone()));
         match some_of(awaited.difference(gone)) {
@@ -211,10 +215,14 @@ async fn carry_out(work: &Work<'_>, lock: &Lock, scope: &Scope, review: &Review)
 
 async fn recover(work: &Work<'_>, seen: &Seen<'_>, consent: Consent) -> Result<Outcome, Hindrance> {
     let _turn = work.turns.acquire().await;
-    let urls = seen.cluster.members.iter().map(|member| client_url(seen.lock, member));
-    // Without a newcomer that has not been added.
+    // Without a newcomer that has not been added. One is taught the log before it is on record.
+    let is_asked = |(member, status): &&(&Member, Result<Status, String>)| {
+        let url = client_url(seen.lock, member).to_string();
+        seen.report.nodes.iter().any(|it| it.endpoint == url)
+            || status.as_ref().is_ok_and(|it| it.last_index > 0)
+    };
     let endpoints =
-        Vec::from_iter(urls.filter(|url| seen.report.nodes.iter().any(|it| it.endpoint == url.to_string())));
+        Vec::from_iter(seen.answers.iter().filter(is_asked).map(|(member, _)| client_url(seen.lock, member)));
     let (driver, options) = (
         Remote::new(work.asker.dialer.clone()),
         Options { consent, timeout: STEP_TIMEOUT, ..Options::default() },

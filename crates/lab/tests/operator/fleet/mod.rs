@@ -1,6 +1,7 @@
 //! A small fleet through its life: planned, founded, cut off, moved, restarted and rendered.
 
 mod backups;
+mod broken_moves;
 mod consent;
 mod keepers;
 mod kubernetes;

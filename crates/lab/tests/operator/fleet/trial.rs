@@ -106,6 +106,11 @@ impl Trial {
         self.caulk(0, &format!("dev --dir . {order}")).map(drop)
     }
 
+    pub fn dial(&self, members: &[(String, String)]) -> Result<DialArgs> {
+        let [cacert, cert, key] = ["ca", "cert", "key"].map(|it| Some(self.path(format!("tls/{it}.pem"))));
+        Ok(DialArgs { cacert, cert, key, ..plain(&urls(members))? })
+    }
+
     /// Each cluster's members, as a machine and a client URL.
     pub fn members(&self) -> Result<BTreeMap<String, Vec<(String, String)>>> {
         let mut clusters = BTreeMap::<_, Vec<_>>::new();
@@ -142,10 +147,7 @@ impl Load<'_> {
     pub fn start(trial: &Trial) -> Result<Load<'_>> {
         let mut clusters = BTreeMap::new();
         for (name, members) in trial.members()? {
-            let [cacert, cert, key] =
-                ["ca", "cert", "key"].map(|it| Some(trial.path(format!("tls/{it}.pem"))));
-            let dial = DialArgs { cacert, cert, key, ..plain(&urls(&members))? };
-            let mut clients = Clients::idle_with(dial, Duration::from_millis(100))?;
+            let mut clients = Clients::idle_with(trial.dial(&members)?, Duration::from_millis(100))?;
             clients.start();
             clients.wait_for_write()?;
             clusters.insert(name, (clients, members));
