@@ -1,6 +1,7 @@
 //! Generates the wire's types from `proto/`, without `protoc`.
 
 use prost::Message;
+use protox::prost_reflect::prost_types::field_descriptor_proto::Type;
 use std::path::PathBuf;
 
 const FILES: [&str; 8] = [
@@ -23,6 +24,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let out = PathBuf::from(std::env::var("OUT_DIR")?);
     std::fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
+    // In gRPC, etcd takes any bytes for a password, and prost would refuse those that are not UTF-8. In JSON it stays text.
+    let fields = descriptors.file.iter_mut().flat_map(|it| &mut it.message_type).flat_map(|it| &mut it.field);
+    fields.filter(|field| field.name() == "password").for_each(|field| field.set_type(Type::Bytes));
     tonic_prost_build::configure().bytes(".").build_server(false).compile_fds(descriptors)?;
     Ok(())
 }

@@ -45,7 +45,9 @@ impl Session {
 
     async fn authenticate(&self) -> Result<Token, StdError> {
         let Some(Login { name, password }) = self.login.clone() else { return Ok(Token::Unnecessary) };
-        match AuthClient::new(self.channel.clone()).authenticate(AuthenticateRequest { name, password }).await
+        match AuthClient::new(self.channel.clone())
+            .authenticate(AuthenticateRequest { name, password: password.into() })
+            .await
         {
             Ok(response) => Ok(Token::Held(response.into_inner().token.try_into()?)),
             Err(error) if error.message() == NOT_ENABLED => Ok(Token::Unnecessary),

@@ -16,6 +16,9 @@ use crate::tree::Item;
 use bytes::Bytes;
 use std::sync::{Arc, OnceLock};
 
+/// An answer is charged only once it has been made, so it must share any longer key with the store.
+const LONGEST_COPIED_KEY: usize = 256;
+
 /// Where in the log an entry was written.
 pub type LogOffset = u64;
 
@@ -47,6 +50,14 @@ pub(crate) struct Borrowed<'a> {
 
 /// Lends a record's value to a [`Bytes`].
 struct ValueOf(Record);
+
+struct KeyOf(Record);
+
+impl AsRef<[u8]> for KeyOf {
+    fn as_ref(&self) -> &[u8] {
+        self.0.key()
+    }
+}
 
 impl AsRef<[u8]> for ValueOf {
     fn as_ref(&self) -> &[u8] {
@@ -319,7 +330,11 @@ impl Record {
     }
 
     pub(crate) fn to_key_only(&self) -> KeyValue {
-        self.describe(Bytes::copy_from_slice(self.key()), Bytes::new())
+        let key = match self.key() {
+            short if short.len() <= LONGEST_COPIED_KEY => Bytes::copy_from_slice(short),
+            _ => Bytes::from_owner(KeyOf(self.clone())),
+        };
+        self.describe(key, Bytes::new())
     }
 
     fn describe(&self, key: Bytes, value: Bytes) -> KeyValue {
@@ -437,6 +452,16 @@ mod tests {
             assert_eq!(record.bytes() as usize, KEY_AT + 3 + value.len());
             record.encode(&mut encoded);
             assert_eq!(Record::decode(&mut Source(&encoded)), Ok(record));
+        }
+    }
+
+    #[test]
+    fn a_long_key_is_not_copied_into_an_answer() {
+        for value_length in [1, 1 << 20] {
+            let record = Record::new(record(b"v").header(), &[7; 100_000], &vec![0; value_length]);
+            for shown in [record.to_key_only(), record.to_key_value()] {
+                assert_eq!(shown.key.as_ptr_range(), record.key().as_ptr_range());
+            }
         }
     }
 

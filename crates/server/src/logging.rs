@@ -7,6 +7,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::io::{self, Write};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 /// Further lines are left out, and counted.
 const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
@@ -88,11 +90,13 @@ pub(crate) fn start(args: &LoggingArgs) -> io::Result<()> {
     std::thread::Builder::new().name("log".into()).spawn(|| LINES.write_for_ever(io::stderr()))?;
     let lines = tracing_subscriber::fmt().with_writer(LINES.clone()).with_max_level(args.log_level);
     let lines = lines.with_target(false).log_internal_errors(false);
+    // A library may log once for each frame that a stranger sends, and knows no `Throttle`.
+    let ours = Targets::new().with_target("caulk", args.log_level);
     // It fails only if the program around this library has a logger already.
     let _ = if args.log_format == "json" {
-        lines.json().flatten_event(true).try_init()
+        lines.json().flatten_event(true).finish().with(ours).try_init()
     } else {
-        lines.try_init()
+        lines.finish().with(ours).try_init()
     };
     Ok(())
 }

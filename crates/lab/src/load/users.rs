@@ -15,7 +15,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn log_in(endpoints: &[Endpoint], user: &Login, compactor: &Login) -> Result<Vec<Endpoint>> {
     let pool = pool(endpoints).await;
     let token = async |Login { name, password }: &Login| {
-        let request = pb::AuthenticateRequest { name: name.clone(), password: password.clone() };
+        let request = pb::AuthenticateRequest { name: name.clone(), password: password.clone().into() };
         let response = pool.call(&request).await;
         anyhow::Ok(HeaderValue::try_from(response.with_context(|| format!("authenticating {name}"))?.token)?)
     };
@@ -29,7 +29,8 @@ pub async fn require_user(endpoints: &[Endpoint]) -> Result<Vec<Endpoint>> {
     let pool = pool(endpoints).await;
     let [root, user] = ["root", "bench"].map(|name| Login { name: name.into(), password: "bench".into() });
     for Login { name, password } in [root.clone(), user.clone()] {
-        let add = pb::AuthUserAddRequest { name: name.clone(), password, ..Default::default() };
+        let add =
+            pb::AuthUserAddRequest { name: name.clone(), password: password.into(), ..Default::default() };
         pool.call(&add).await?;
         pool.call(&pb::AuthRoleAddRequest { name: name.clone() }).await?;
         let grant = pb::AuthUserGrantRoleRequest { user: name.clone(), role: name };

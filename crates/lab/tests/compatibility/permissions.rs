@@ -466,7 +466,8 @@ async fn not_by_an_empty_password_for_a_user_who_was_added_with_a_hash() {
     let add = pb::AuthUserAddRequest { name: "bob".into(), hashed_password, ..Default::default() };
     AuthClient::new(site.root.clone()).user_add(add).await.unwrap();
     let mut auth = AuthClient::new(connect(site.endpoint.clone()).await);
-    let with = |password: &str| pb::AuthenticateRequest { name: "bob".into(), password: password.into() };
+    let with =
+        |password: &str| pb::AuthenticateRequest { name: "bob".into(), password: password.to_owned().into() };
     auth.authenticate(with("")).await.unwrap_err();
     auth.authenticate(with("abc")).await.unwrap();
 }

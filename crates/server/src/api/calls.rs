@@ -16,7 +16,7 @@ pub fn all() -> Vec<Call> {
         Call::unary("etcdserverpb.KV/Compact", &["kv/compaction"], kv::compact),
         Call::stream("etcdserverpb.KV/RangeStream", &[], range_stream::range_stream),
 
-        Call::duplex("etcdserverpb.Watch/Watch", &["watch"], watch::watch),
+        Call::duplex("etcdserverpb.Watch/Watch", &["watch"], watch::watch).outlined(outline::Outline::OneOf),
 
         Call::unary("etcdserverpb.Lease/LeaseGrant", &["lease/grant"], lease::grant),
         Call::unary("etcdserverpb.Lease/LeaseRevoke", &["lease/revoke", "kv/lease/revoke"], lease::revoke),

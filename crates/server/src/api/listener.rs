@@ -28,13 +28,17 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
-/// For how long a client's machine may leave sent bytes unacknowledged, or its socket full.
-const TCP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How often a quiet client's machine is asked whether it is there.
+const PROBE_EVERY: Duration = Duration::from_secs(20);
+/// For how long it may leave sent bytes unacknowledged, or its socket full. In HTTP/1 a full socket is a client's only way to
+/// pause a stream, and it may do that for one of the [`Deadlines`]' periods.
+const TCP_TIMEOUT: Duration = Duration::from_secs(75);
 /// Within this time of connecting, a client is not displaced by another at its own address.
 const CLIENT_GRACE: Duration = Duration::from_secs(1);
 /// On one connection to a metrics port, which anybody may reach.
 const MAX_PROBE_STREAMS: u32 = 8;
-const MONITORING_PATHS: [&str; 6] = ["/metrics", "/status", "/health", "/livez", "/readyz", "/version"];
+/// With the checks below them, such as `/readyz/keeper`.
+const MONITORING_PAGES: [&str; 6] = ["metrics", "status", "health", "livez", "readyz", "version"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Routes {
@@ -211,7 +215,8 @@ impl Listener {
         most_streams: u32,
         slot: &Slot,
     ) -> io::Result<()> {
-        net::tune(&stream, TCP_TIMEOUT)?;
+        net::tune(&stream, PROBE_EVERY)?;
+        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(TCP_TIMEOUT))?;
         let (stream, common_name): (Box<dyn Stream>, _) = match &tls {
             Some(tls) => {
                 let account = self.ports[routes as usize].pools.account(from.into());
@@ -402,7 +407,8 @@ impl Listener {
 
     async fn route(&self, connection: &Connection, request: Request<impl RequestBody>) -> Response<Body> {
         let (path, client) = (request.uri().path(), &connection.client);
-        if connection.routes == Routes::Monitoring && !MONITORING_PATHS.contains(&path) {
+        let page = path.split('/').nth(1).unwrap_or_default();
+        if connection.routes == Routes::Monitoring && !MONITORING_PAGES.contains(&page) {
             text(StatusCode::NOT_FOUND, "").map(|_| Body::default())
         } else if !path.starts_with(admin::PREFIX) {
             connection.service.call(request).await

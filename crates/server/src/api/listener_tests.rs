@@ -19,6 +19,10 @@ const NEVER: Duration = Duration::from_secs(3600);
 const LENIENT: Deadlines = Deadlines { greeting: SHORT, period: NEVER, idle_periods: 1 };
 
 fn listen(flags: &str, deadlines: Deadlines) -> Url {
+    listen_for(Routes::Everything, flags, deadlines)
+}
+
+fn listen_for(routes: Routes, flags: &str, deadlines: Deadlines) -> Url {
     let args = crate::settings::tests::parse(flags);
     let (limits, handle) =
         (ConnectionLimits::within(1024, 10).unwrap(), Handle::new(&args.roster().unwrap()));
@@ -27,7 +31,7 @@ fn listen(flags: &str, deadlines: Deadlines) -> Url {
     listener.deadlines = deadlines;
     let port = Port::bind(&Url::loopback(0), false).unwrap();
     let url = port.url();
-    tokio::spawn(Arc::new(listener).listen(port, Routes::Everything));
+    tokio::spawn(Arc::new(listener).listen(port, routes));
     url
 }
 
@@ -60,6 +64,28 @@ async fn a_body_that_never_ends_is_refused() {
         let request = format!("POST /v3/{path} HTTP/1.1\r\nContent-Length: 9\r\nConnection: close\r\n\r\n{{");
         assert!(exchange(&url, &request).await.starts_with("HTTP/1.1 408"), "{path}");
     }
+}
+
+#[tokio::test]
+async fn the_metrics_port_has_the_checks_below_its_pages_and_no_keys() {
+    let url = listen_for(Routes::Monitoring, "", Deadlines { greeting: NEVER, ..LENIENT });
+    for (line, status) in
+        [("GET /livez/process", 200), ("POST /v3/kv/put", 404), ("POST /readyz/../v3/kv/put", 405)]
+    {
+        let answer = exchange(&url, &format!("{line} HTTP/1.1\r\nConnection: close\r\n\r\n")).await;
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{line}: {answer}");
+    }
+}
+
+#[tokio::test]
+async fn head_gets_no_body_in_http2() {
+    let url = listen("", Deadlines { greeting: NEVER, ..LENIENT });
+    let (mut sender, connection) = h2::client::handshake(net::connect(&url).await.unwrap()).await.unwrap();
+    tokio::spawn(connection);
+    let request = http::Request::head(format!("{url}/livez")).body(()).unwrap();
+    let mut response = in_time(sender.send_request(request, true).unwrap().0).await.unwrap();
+    assert_eq!(response.headers()["content-length"], "3");
+    assert!(in_time(response.body_mut().data()).await.is_none());
 }
 
 /// The second call names all its fields by their places in the table.

@@ -78,6 +78,34 @@ async fn malformed_messages_are_refused_before_the_node_sees_them() {
 }
 
 #[tokio::test]
+async fn two_members_of_a_oneof_are_not_merged() {
+    let service = port_of_a_member();
+    // A deletion from `a` to the end, and then one of `b` alone. Then the same with watches.
+    let deletions = b"\0\0\0\0\x0f\x12\x0d\x1a\x06\x0a\x01a\x12\x01\0\x1a\x03\x0a\x01b";
+    let watches = b"\0\0\0\0\x0d\x0a\x06\x0a\x01a\x12\x01\0\x0a\x03\x0a\x01b";
+    for (call, body) in [("KV/Txn", &deletions[..]), ("Watch/Watch", watches)] {
+        let answer =
+            tokio::time::timeout(Duration::from_secs(60), refusal(&service, grpc(call, body.into())));
+        assert!(answer.await.unwrap().1.ends_with("it is malformed"), "{call}");
+    }
+}
+
+#[tokio::test]
+async fn the_health_check_fails_once_the_node_has_stopped_taking_steps() {
+    use crate::proto::health::health_check_response::ServingStatus::{NotServing, Serving};
+    let (backend, now, long) =
+        (port(Settings::default()).0.backend, std::time::Instant::now(), Duration::from_secs(60));
+    for (last_step, expected) in [(now + long, Serving), (now - long, NotServing)] {
+        let led = caulk_node::Headline { leader_silence: Some(Duration::ZERO), ..Default::default() };
+        backend.handle.publish_step(led, last_step);
+        assert_eq!(
+            services::health::check(backend.clone(), Default::default()).await.unwrap().status(),
+            expected
+        );
+    }
+}
+
+#[tokio::test]
 async fn requests_and_streams_past_their_bounds_are_shed_until_there_is_room_again() {
     let service = std::sync::Arc::new(port(Settings::default()));
     let account = &service.0.client.account;

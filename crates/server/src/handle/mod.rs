@@ -307,7 +307,9 @@ impl Handle {
     }
 
     pub fn header_info(&self) -> HeaderInfo {
-        self.0.published.lock().header_info
+        let known = self.0.published.lock().header_info;
+        // A node whose disk hangs takes no step, and so would never take back that it has a leader.
+        HeaderInfo { has_leader: known.has_leader && !self.is_stuck(), ..known }
     }
 
     pub(crate) fn name_and_address(&self) -> String {

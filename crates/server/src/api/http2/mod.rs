@@ -21,7 +21,7 @@ use bytes::Bytes;
 use call_set::CallSet;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use h2::server::{Builder, Connection};
-use http::Request;
+use http::{Method, Request};
 use inbox::Filling;
 use kept_room::KeptRoom;
 use std::future::poll_fn;
@@ -145,9 +145,10 @@ fn exchange<S: Stream>(
 ) -> Poll<()> {
     wire.begin_exchange();
     while let Poll::Ready(accepted) = http.poll_accept(context) {
-        let Some(Ok((request, responder))) = accepted else { return Poll::Ready(()) };
+        let Some(Ok((request, sender))) = accepted else { return Poll::Ready(()) };
         wire.stop_reading();
-        begin(request.map(Received), Responder(responder));
+        let is_for_head = request.method() == Method::HEAD;
+        begin(request.map(Received), Responder { sender, is_for_head });
     }
     match wire.end_exchange(context) {
         Poll::Ready(Err(_)) => Poll::Ready(()),

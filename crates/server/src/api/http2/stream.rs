@@ -44,7 +44,11 @@ impl http_body::Body for Received {
     }
 }
 
-pub(in crate::api) struct Responder(pub(super) SendResponse<Bytes>);
+pub(in crate::api) struct Responder {
+    pub(super) sender: SendResponse<Bytes>,
+    /// The request's method is HEAD, so the body is left out.
+    pub(super) is_for_head: bool,
+}
 
 /// A response whose head has been sent.
 struct Rest {
@@ -58,7 +62,7 @@ impl Responder {
     pub async fn send(mut self, mut response: Pin<&mut impl Future<Output = Response<Body>>>) {
         let rest = poll_fn(|context| match response.as_mut().poll(context) {
             Poll::Ready(response) => Poll::Ready(self.send_what_is_ready(response)),
-            Poll::Pending => self.0.poll_reset(context).map(|_| None),
+            Poll::Pending => self.sender.poll_reset(context).map(|_| None),
         });
         if let Some(mut rest) = rest.await {
             rest.send().await;
@@ -71,7 +75,9 @@ impl Responder {
         if let Some(length) = body.size_hint().exact() {
             head.headers.insert(CONTENT_LENGTH, length.into());
         }
-        let mut stream = self.0.send_response(Response::from_parts(head, ()), body.is_end_stream()).ok()?;
+        let body = if self.is_for_head { Body::Empty } else { body };
+        let mut stream =
+            self.sender.send_response(Response::from_parts(head, ()), body.is_end_stream()).ok()?;
         match body {
             Body::Empty => {}
             Body::Whole(data) => stream.send_data(data, true).ok()?,

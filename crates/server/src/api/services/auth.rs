@@ -162,7 +162,7 @@ pub async fn role_revoke_permission(
 }
 
 /// The update is checked again in its turn. This first check only spares the hashing for a caller who would fail.
-async fn new_hash(backend: &Backend, password: String) -> Answer<PasswordHash> {
+async fn new_hash(backend: &Backend, password: bytes::Bytes) -> Answer<PasswordHash> {
     query(backend, AuthQuery::RequireRoot).await?;
     backend.caller.hasher.hash(&backend.account, password).await
 }

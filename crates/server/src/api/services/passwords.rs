@@ -7,6 +7,7 @@ use super::{Answer, errors};
 use crate::admission::{Account, HASHING_THREADS, Resource};
 use crate::password::hash_password;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
 use caulk_node::Error;
 use caulk_node::kv::PasswordHash;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ impl Hasher {
         Hasher { cost, threads: Arc::new(Semaphore::new(HASHING_THREADS)) }
     }
 
-    pub async fn hash(&self, account: &Arc<Account>, password: String) -> Answer<PasswordHash> {
+    pub async fn hash(&self, account: &Arc<Account>, password: Bytes) -> Answer<PasswordHash> {
         if password.len() > MAX_PASSWORD_BYTES {
             return Err(Status::unknown("bcrypt: password length exceeds 72 bytes"));
         }
@@ -37,12 +38,7 @@ impl Hasher {
     }
 
     /// Takes as long when there is no hash to match, so that the time does not tell which users exist.
-    pub async fn verify(
-        &self,
-        account: &Arc<Account>,
-        password: String,
-        hash: &PasswordHash,
-    ) -> Answer<bool> {
+    pub async fn verify(&self, account: &Arc<Account>, password: Bytes, hash: &PasswordHash) -> Answer<bool> {
         let (hash, cost) = (String::from_utf8_lossy(&hash.0).into_owned(), self.cost);
         self.run(account, move || {
             bcrypt::verify(&password, &hash).unwrap_or_else(|_| {
@@ -99,7 +95,7 @@ mod tests {
         let hash = hasher.hash(&account, "secret".into()).await.unwrap();
         assert!(hasher.verify(&account, "secret".into(), &hash).await.unwrap());
         assert!(!hasher.verify(&account, "Secret".into(), &hash).await.unwrap());
-        assert!(!hasher.verify(&account, String::new(), &PasswordHash::default()).await.unwrap());
+        assert!(!hasher.verify(&account, Bytes::new(), &PasswordHash::default()).await.unwrap());
     }
 
     #[test]

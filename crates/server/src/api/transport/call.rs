@@ -188,7 +188,7 @@ impl Call {
         Call::new(name, paths, function)
     }
 
-    /// For a unary call whose request has lists within lists.
+    /// For a call whose request has lists within lists, or a `oneof` of messages.
     pub fn outlined(self, outline: Outline) -> Call {
         Call { outline, ..self }
     }

@@ -28,6 +28,8 @@ const PREFIXES: [&str; 2] = ["/v3/", "/v3beta/"];
 const MAX_STREAMED_OBJECT_BYTES: usize = 64 << 10;
 const TRANSLATED_AT_A_TIME: usize = 64 << 10;
 const MAX_ERROR_CHARACTERS: usize = 500;
+/// A float is sure to keep 15 digits.
+const MAY_BE_ROUNDED: f64 = 1e15;
 /// How many bytes of protobuf a byte that is translated counts for, in deciding what is done [`offload`].
 const JSON_COST: usize = 16;
 
@@ -216,32 +218,43 @@ impl Input {
         }
         // Unknown fields are ignored, as in etcd. The decoder's own option for that also ignores an enum's unknown name, which
         // would turn a misspelt guard into another.
-        let parser = || serde_json::Deserializer::from_slice(json);
-        let message = DynamicMessage::deserialize(self.kind.clone(), &mut parser()).or_else(|_| {
-            let mut value = Value::deserialize(&mut parser())?;
-            drop_ignored(&mut value, &self.kind);
-            DynamicMessage::deserialize(self.kind.clone(), value)
-        });
-        Ok(message.map_err(malformed)?.encode_to_vec().into())
+        let mut value =
+            Value::deserialize(&mut serde_json::Deserializer::from_slice(json)).map_err(malformed)?;
+        prepare(&mut value, &self.kind)?;
+        Ok(DynamicMessage::deserialize(self.kind.clone(), value).map_err(malformed)?.encode_to_vec().into())
     }
 }
 
-/// Drops unknown fields, and line breaks in base64, which Go's decoder skips. The parser has bounded the nesting, and with it
-/// this recursion.
-fn drop_ignored(value: &mut Value, kind: &MessageDescriptor) {
-    match value {
-        Value::Array(items) => items.iter_mut().for_each(|item| drop_ignored(item, kind)),
-        Value::Object(fields) => fields.retain(|name, value| {
-            let field = kind.get_field_by_json_name(name).or_else(|| kind.get_field_by_name(name));
-            match (field.as_ref().map(|field| field.kind()), value) {
-                (Some(Kind::Message(inner)), value) => drop_ignored(value, &inner),
-                (Some(Kind::Bytes), Value::String(text)) => text.retain(|each| !matches!(each, '\r' | '\n')),
-                _ => {}
+/// Drops unknown fields, and line breaks in base64, which Go's decoder skips. Refuses what our decoder would guess at. The parser has
+/// bounded the nesting, and with it this recursion.
+fn prepare(value: &mut Value, kind: &MessageDescriptor) -> Answer<()> {
+    let fields = match value {
+        Value::Array(items) => return items.iter_mut().try_for_each(|item| prepare(item, kind)),
+        Value::Object(fields) => fields,
+        _ => return Ok(()),
+    };
+    for (name, mut value) in std::mem::take(fields) {
+        let Some(field) = kind.get_field_by_json_name(&name).or_else(|| kind.get_field_by_name(&name)) else {
+            continue;
+        };
+        let refusal =
+            |why| Err(Status::invalid_argument(format!("caulk: the field {:?} {why}", field.name())));
+        match (field.kind(), &mut value) {
+            (_, Value::Null) => continue,
+            (Kind::Message(inner), value) => prepare(value, &inner)?,
+            (Kind::Bytes, Value::String(text)) => text.retain(|each| !matches!(each, '\r' | '\n')),
+            (_, number)
+                if number.is_f64() && number.as_f64().is_some_and(|it| it.abs() >= MAY_BE_ROUNDED) =>
+            {
+                return refusal("may have been rounded; write it with no point or exponent");
             }
-            field.is_some()
-        }),
-        _ => {}
+            _ => {}
+        }
+        if fields.insert(field.name().into(), value).is_some_and(|other| other != fields[field.name()]) {
+            return refusal("is given in both spellings, with different values");
+        }
     }
+    Ok(())
 }
 
 /// The objects, and no fewer than the values inside objects and arrays. What is malformed is left to the parser.
@@ -354,6 +367,30 @@ mod tests {
         }
         let filtered = br#"{"create_request":{"filters":["NOPUTS"]}}"#;
         assert!(input("etcdserverpb.WatchRequest").translate(filtered).is_err());
+    }
+
+    #[test]
+    fn a_number_is_never_rounded() {
+        let put = |lease: &str| {
+            input("etcdserverpb.PutRequest").translate(format!(r#"{{"lease":{lease}}}"#).as_bytes()).ok()
+        };
+        assert_eq!(put("6.0e1"), Some(put("60").unwrap()));
+        assert_eq!(put("9007199254740993"), Some(put(r#""9007199254740993""#).unwrap()));
+        for inexact in ["9.007199254740993e15", "-9007199254740993.0", r#""9.007199254740993e15""#] {
+            assert_eq!(put(inexact), None, "{inexact}");
+        }
+    }
+
+    #[test]
+    fn a_field_in_both_spellings_must_have_one_value() {
+        let txn = |ends: &str| {
+            let json = format!(r#"{{"success":[{{"request_delete_range":{{"key":"YQ==",{ends}}}}}]}}"#);
+            input("etcdserverpb.TxnRequest").translate(json.as_bytes()).ok()
+        };
+        let plain = Some(txn(r#""range_end":"Yg==""#).unwrap());
+        assert_eq!(txn(r#""rangeEnd":"Yg==","range_end":"Yg==""#), plain);
+        assert_eq!(txn(r#""rangeEnd":"Yg==","range_end":null"#), plain);
+        assert_eq!(txn(r#""rangeEnd":"Yg==","range_end":"AA==""#), None);
     }
 
     #[test]

@@ -191,7 +191,9 @@ impl Transports {
             match self.check_leader(needs_leader).and_then(|()| client.open(Resource::Streams)) {
                 Ok(open) => {
                     let requests = reader::in_turns(record.received_all(requests));
-                    (function(backend, requests), Some(open))
+                    let (outline, max_txn_ops) = (call.outline, self.settings.max_txn_ops);
+                    let check = move |request: Bytes| outline.weigh(&request, max_txn_ops).map(|_| request);
+                    (function(backend, requests.map(move |request| check(request?)).boxed()), Some(open))
                 }
                 Err(error) => (stream::once(async { Err(error) }).boxed(), None),
             };
