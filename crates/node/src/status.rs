@@ -78,7 +78,7 @@ pub struct Status {
     pub change: Option<ChangeStep>,
     /// It follows the log without counting: it is no voter, or its directory is not yet the one on record.
     pub learner: bool,
-    /// It is serving, is a voter on the directory on record, and its leader counts it.
+    /// It is serving, is a voter on the directory on record, lacks none of the log, and its leader counts it.
     pub counts: bool,
     /// Its directory holds a backup that the members have yet to unpack.
     pub restoring: bool,

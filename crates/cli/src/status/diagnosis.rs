@@ -264,8 +264,15 @@ impl Heard<'_> {
             ));
         }
         // The next member of a rolling restart must not be stopped before these can stand in for it.
-        let uncounted =
-            self.names(|node| node.state == State::Serving && self.is_voter(node) && !node.counts);
+        let is_unready = |node: &Status| node.state == State::Serving && self.is_voter(node) && !node.counts;
+        let fetching = self.names(|node| is_unready(node) && node.lacking_bytes > 0);
+        if !fetching.is_empty() {
+            finding.note_trouble(format!(
+                "Older log is still being fetched by {}, so replace no other member yet.",
+                list(&fetching)
+            ));
+        }
+        let uncounted = self.names(|node| is_unready(node) && node.lacking_bytes == 0);
         if !uncounted.is_empty() {
             finding.note_trouble(format!("The leader does not count {} in quorums yet.", list(&uncounted)));
         }

@@ -99,6 +99,7 @@ impl Consensus {
             Request::Survey { loss, .. } => {
                 cx.peers.report_loss(from, loss, cx.now + cx.config.election_timeout * 3);
                 cx.save_what_was_passed_on();
+                self.repair.doubts.on_survey(from, &cx.log);
                 Some(self.answer().into())
             }
             _ if cx.is_halted() => None,
@@ -286,6 +287,7 @@ impl Consensus {
             }
             Note::Halt(halt) => self.halt(halt),
             Note::Fetch { request, pin, urgent } => {
+                self.repair.doubts.on_fetch(from, &request, &self.cx.log);
                 self.source.on_fetch(from, request, pin, urgent, &mut self.cx)
             }
             Note::Fetched(response) => {

@@ -408,6 +408,12 @@ impl Consensus {
         self.takes_writes() || self.is_serving() && self.cx.is_voter() && is_counted
     }
 
+    /// R9: whether another member may now be stopped or wiped. This node must count, and be one more copy of all the log. Only it knows the
+    /// latter for sure, whoever leads.
+    pub fn can_stand_in(&self) -> bool {
+        self.counts() && self.cx.log.is_complete()
+    }
+
     /// How much committed log its leader has yet to send it. It is zero unless this node follows one.
     pub fn lag_bytes(&self) -> u64 {
         self.follower.leader().map_or(0, |_| self.repair.pace.lag_bytes(&self.cx))

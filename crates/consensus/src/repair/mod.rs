@@ -2,9 +2,10 @@
 //!
 //! This file asks the peers and takes their replies. `plan` says what to ask for, `fetcher` keeps track of who has been
 //! asked, and `holes` and `checkpoints` put what arrives in its place. `pace` says when the leader must slow down.
-//! `renewal` keeps the peers from deleting what is still to come.
+//! `renewal` keeps the peers from deleting what is still to come, and `doubts` says what may be lost.
 
 mod checkpoints;
+mod doubts;
 mod fetcher;
 mod holes;
 mod pace;
@@ -23,6 +24,7 @@ use crate::{
     ChunkSet, Config, EntryId, EntryRange, FetchRequest, FetchResponse, Index, Member, Members, Stage, Task,
     Time,
 };
+use doubts::Doubts;
 use fetcher::Fetcher;
 use pace::Pace;
 use renewal::Renewal;
@@ -34,6 +36,7 @@ const ELECTION_WAITS: Duration = Duration::from_secs(5);
 pub struct Repair {
     fetcher: Fetcher,
     pub pace: Pace,
+    pub doubts: Doubts,
     renewal: Renewal,
     /// Checkpoints, or the empty state, that no peer could complete or link to the trim point.
     hopeless: Vec<EntryId>,
@@ -77,6 +80,7 @@ impl Repair {
         Repair {
             fetcher,
             pace: Pace::default(),
+            doubts: Doubts::default(),
             renewal: Renewal::default(),
             hopeless: Vec::new(),
             witnesses: Members::default(),
@@ -179,6 +183,7 @@ impl Repair {
             self.renewal = Renewal::default();
         }
         self.fetcher.expire(cx.book.members(), cx.now);
+        self.doubts.retain(cx.book.members());
         self.say_if_far_behind(leader, cx);
         self.renewal.advance(leader.is_some(), self.progress_at, cx);
         let outcome = self.ask_peers(leader, evidence.is_none(), cx);

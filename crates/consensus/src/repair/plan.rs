@@ -8,7 +8,7 @@ use super::checkpoints::MAX_UNFINISHED;
 use super::fetcher::MAX_REFUSALS;
 use crate::context::Context;
 use crate::message::Pin;
-use crate::{ChunkSet, Config, EntryId, EntryRange, FetchRequest, LeaderId, Log, Offset, Stage};
+use crate::{ChunkSet, Config, EntryId, EntryRange, FetchRequest, LeaderId, Log, MAX_VOTERS, Offset, Stage};
 use std::ops::Range;
 
 /// Fetching this much that is not needed takes less time than another round trip and three more syncs.
@@ -19,7 +19,7 @@ const MANY_HOLES: usize = 6;
 /// How many requests of each kind are considered at a time.
 const LOOKAHEAD: usize = 16;
 // Otherwise a peer's first refusal is forgotten before its last, and the requests after those are never made.
-const _: () = assert!((MAX_UNFINISHED + 4) * LOOKAHEAD < MAX_REFUSALS);
+const _: () = assert!((MAX_UNFINISHED + 4) * LOOKAHEAD + MAX_VOTERS < MAX_REFUSALS);
 
 impl Repair {
     /// What to fetch next: first the state, then the log, unless trimming may gain on it. Last comes what was skipped
@@ -61,7 +61,16 @@ impl Repair {
             let rest = if end <= log.trim().end { &mut below_trim } else { &mut owed };
             rest.extend((split < end).then_some((leader_id, split..end)));
         }
-        for holes in [below_trim, owed, skipped] {
+        let doubted = Vec::from_iter(
+            self.doubts
+                .sought()
+                .filter_map(|at| {
+                    let (leader_id, span) = skipped.iter().find(|(_, span)| span.contains(&at))?;
+                    Some((*leader_id, split(at..span.end, config.io_unit_bytes).next()?))
+                })
+                .take(MAX_VOTERS),
+        );
+        for holes in [below_trim, owed, doubted, skipped] {
             let are_many = holes.len() >= MANY_HOLES;
             let max_gap = match (self.fetcher.may_span_gaps(), are_many) {
                 (false, _) => 0,

@@ -183,7 +183,7 @@ impl Open {
             Step::Switch => Some(ChangeStep::Switch),
             Step::Finish => None,
         };
-        status.counts = consensus.counts();
+        status.counts = consensus.can_stand_in();
         status.removed = consensus.was_removed(contacts.me());
         let records = consensus.records();
         let describe = |it: &caulk_consensus::Roster| crate::RosterStatus {

@@ -77,6 +77,13 @@ fn a_member_that_is_back_and_does_not_count_yet_is_not_healthy() {
 }
 
 #[test]
+fn a_member_that_lacks_older_log_holds_up_a_replacement() {
+    let report = report(5, |nodes| (nodes[4].counts, nodes[4].lacking_bytes) = (false, 48_000_000));
+    assert_eq!((report.condition, report.takes_writes), (Condition::Degraded, true));
+    assert!(report.summary.contains("fetched by n5, so replace no other member yet."));
+}
+
+#[test]
 fn a_failing_disk_needs_a_person() {
     let damage = vec![Damage::Disk { error: "a write failed".into() }];
     let report = report(5, |nodes| (nodes[2].state, nodes[2].damage) = (State::Repairing, damage));

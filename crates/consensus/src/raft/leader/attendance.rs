@@ -111,7 +111,7 @@ impl Leader {
             && follower.lags_less_than(cx.patience(), cx.now)
             && !self.shunned.contains(peer)
             && !self.is_third_with_a_mark(peer, cx)
-            && (!follower.is_refilling() || self.has_history_to_spare(cx))
+            && (follower.fitness().has_history || self.has_history_to_spare(cx))
     }
 
     /// R6: a quorum of four has room for two that have just been restarted. A third is not ready, so that a rolling restart waits for it.

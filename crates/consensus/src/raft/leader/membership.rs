@@ -96,7 +96,7 @@ impl Leader {
         self.followers.retain(cx.log.configuration().everyone().without(cx.config.me));
         for peer in cx.log.configuration().everyone().without(cx.config.me).iter() {
             if before.directory(peer) != cx.voters().directory(peer) {
-                self.followers[peer] = Progress::of_newcomer(cx.log.end(), cx.now);
+                self.followers[peer] = Progress::new(cx.log.end(), cx.now);
                 if !before.all().contains(peer) {
                     self.followers[peer].on_heard(cx.now);
                 }

@@ -65,23 +65,12 @@ pub struct Progress {
     stalls: [Option<Time>; STALLS],
     unsteady_until: Time,
     learner: Option<Learner>,
-    /// Its directory began to count under this leader, and has yet to fetch all the log that it skipped.
-    is_refilling: bool,
 }
 
 impl Progress {
     /// As in Raft, a new leader assumes that the follower has its whole log, and steps back if not.
     pub fn new(end: EntryId, now: Time) -> Progress {
         Progress { sent: end, landed: end.end, is_due: true, goal: (end.end, now), ..Progress::default() }
-    }
-
-    /// For a directory that has just begun to count.
-    pub fn of_newcomer(end: EntryId, now: Time) -> Progress {
-        Progress { is_refilling: true, ..Progress::new(end, now) }
-    }
-
-    pub fn is_refilling(&self) -> bool {
-        self.is_refilling
     }
 
     /// Gives it the benefit of the doubt until its first reply is overdue.
@@ -235,7 +224,6 @@ impl Progress {
         self.on_reply(now);
         self.marked_since = self.marked_since.or(Some(now)).filter(|_| ack.conditions.may_show_mark);
         (self.fitness, self.learner, self.offered) = (ack.fitness, None, (ack.upto.index, ack.aged.index));
-        self.is_refilling &= !ack.fitness.has_history;
         if ack.upto.end > self.landed {
             (self.landed, self.is_stuck) = (ack.upto.end, false);
         }
