@@ -40,11 +40,4 @@ impl Store {
     pub fn has_all_values(&self) -> bool {
         !self.keys.iter().any(Record::is_absent)
     }
-
-    /// What is absent among the first `count` keys of the leases that end soonest. The entry that ends one may carry them.
-    pub fn absent_in_next_leases(&self, count: usize) -> Option<Absent> {
-        let leases = self.leases.deadlines().take(count).filter_map(|(_, lease)| self.leases.get(lease));
-        let keys = leases.flat_map(|lease| lease.keys.iter()).take(count);
-        Absent::check(keys.filter_map(|key| self.keys.get(key))).err()
-    }
 }

@@ -68,9 +68,6 @@ pub struct Config {
     /// The index gets a delta for this much log, or more with a large state. A node that would read less than this anyway has no
     /// index. With `None`, index files are neither written nor read.
     pub index_bytes: Option<u64>,
-    /// If a node that starts from its index has passed over no more than this of checkpoint and log, it reads all of that before it
-    /// takes a write as leader. So no write is acknowledged on top of an entry that is lost there (K4).
-    pub quick_load_bytes: u64,
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
     /// A node that lacks more than this many I/O units of the log may pass over them, and fetch them later.
@@ -115,11 +112,6 @@ impl Config {
     /// memory counts for more than time. The usual state is smaller.
     pub(crate) fn old_version_bytes(&self) -> u64 {
         64 * self.io_unit_bytes
-    }
-
-    /// For a start from an index that has passed over so many `bytes` of checkpoint and log.
-    pub(crate) fn reads_before_writing(&self, bytes: u64) -> bool {
-        bytes <= self.quick_load_bytes || self.verify_on_start == VerifyOnStart::Full
     }
 
     /// For a start that would otherwise read so many `bytes` of checkpoint and log.
@@ -194,7 +186,6 @@ impl Config {
             large_state_bytes: 100_000_000,
             replay_bytes: 600_000_000,
             index_bytes: Some(16 << 20),
-            quick_load_bytes: 600_000_000,
             pin_bytes: 1 << 30,
             far_units: 8,
             io_unit_bytes: 1 << 20,

@@ -164,11 +164,6 @@ impl Applier {
         self.warmer.is_some()
     }
 
-    /// Whether a leader must read more of its disk before it takes a write.
-    pub fn withholds_writes(&self) -> bool {
-        self.warmer.as_ref().is_some_and(Warmer::withholds_writes)
-    }
-
     pub fn warm_state(&self) -> Option<&State> {
         self.state().filter(|_| !self.is_cold())
     }
@@ -299,7 +294,7 @@ impl Applier {
         out: &mut Outbox,
     ) {
         (self.working, self.wake) = (false, Time::ZERO);
-        let Some(Started { cold, owed, last, unread_bytes }) = started.map(|started| *started) else {
+        let Some(Started { cold, owed, last }) = started.map(|started| *started) else {
             return;
         };
         let text = format!(
@@ -308,15 +303,7 @@ impl Applier {
         );
         out.push(Output::Notice { level: Level::Info, text });
         out.starts_from_index += 1;
-        let withholds_writes = config.reads_before_writing(unread_bytes);
-        self.warmer = Some(Warmer::new(
-            last.at,
-            cold.store.bytes(),
-            cold.absent,
-            owed,
-            withholds_writes,
-            self.leads.clone(),
-        ));
+        self.warmer = Some(Warmer::new(last.at, cold.store.bytes(), cold.absent, owed, self.leads.clone()));
         self.adopt(State::new(cold.store, last.at, config.io_unit_bytes));
         self.index.resume(last);
         self.go_on_unseen(config, replica, out);

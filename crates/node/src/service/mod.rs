@@ -331,7 +331,7 @@ impl Service {
         status.loaded = self.applier.is_loaded() && !self.applier.is_cold();
         status.loading = self.applier.progress();
         // A leader executes each write against its state.
-        status.takes_writes &= self.applier.is_loaded() && !self.applier.withholds_writes();
+        status.takes_writes &= status.loaded;
         (status.revision, status.auth_enabled) = (self.revision().0, self.is_auth_enabled());
         status.writing_checkpoint = replica.is_writing_checkpoint();
         status.quota_bytes = self.config.quota_bytes;

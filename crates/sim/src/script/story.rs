@@ -64,7 +64,6 @@ impl Story {
         config.io_unit_bytes = args.number("io-unit")?.unwrap_or(config.io_unit_bytes);
         config.segments_in_stock = args.number("stock")?.unwrap_or(config.segments_in_stock);
         config.index_bytes = args.number("index")?.or(config.index_bytes);
-        config.quick_load_bytes = args.number("quick-load")?.unwrap_or(0);
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
         config.retain_time = args.time("retain-time")?.unwrap_or(config.retain_time);

@@ -30,8 +30,6 @@ pub(in crate::service) struct Started {
     /// The state at the last checkpoint point, if the node has yet to write that checkpoint.
     pub owed: Option<(EntryId, Store)>,
     pub last: Written,
-    /// The checkpoint and log that a start without the index would have read to get this far.
-    pub unread_bytes: u64,
 }
 
 impl Attempt {
@@ -61,22 +59,15 @@ impl Attempt {
         let (point, whole_bytes) = (first.label, first.end.bytes());
         let last = Written { at: last.label.at, end: last.end.clone(), whole_bytes };
         let base = self.committed.start();
-        let checkpoint_bytes = if base == EntryId::GENESIS { 0 } else { self.reader.checkpoint_bytes(base) };
-        let unread_bytes = checkpoint_bytes + last.at.end.saturating_sub(base.end);
         let sections = Vec::from_iter(sections.into_iter().map(|section| section.chunks));
         if !point.is_checkpoint_point || point.at == base {
-            return Some(Started {
-                cold: self.merge(&sections, None, pace).ok()?,
-                owed: None,
-                last,
-                unread_bytes,
-            });
+            return Some(Started { cold: self.merge(&sections, None, pace).ok()?, owed: None, last });
         }
         let (whole, deltas) = sections.split_at(1);
         let earlier = self.merge(whole, None, pace).ok()?;
         let owed = Some((point.at, earlier.store.clone()));
         let cold = if deltas.is_empty() { earlier } else { self.merge(deltas, Some(earlier), pace).ok()? };
-        Some(Started { cold, owed, last, unread_bytes })
+        Some(Started { cold, owed, last })
     }
 
     fn merge(

@@ -1,7 +1,7 @@
 //! Gives a cold state its values.
 //!
-//! A *sweep* reads them all, in the order in which they lie on the disk. That is a fixed amount of work, whatever clients write
-//! meanwhile. What a command *asks* for is read at once. Jobs put each value straight into its record, which all snapshots share.
+//! A *sweep* reads the whole checkpoint and the log after it. A leader takes no write until that has ended, lest one rest on an entry that is
+//! lost. What a command *asks* for is read at once. Jobs put each value straight into its record, which all snapshots share.
 //!
 //! A read that fails is reported for repair and tried again, and its value stays absent until then. The state counts as warm only once a
 //! job has looked at every key of it.
@@ -22,7 +22,7 @@ use std::sync::atomic::AtomicBool;
 
 /// A job's priority is fixed, so the sweep is done by many.
 const IO_UNITS_PER_JOB: u64 = 16;
-/// A command that asks for more values than this has another job, so that writes do not wait behind a list.
+/// A command that asks for more values than this has another job, so that small reads do not wait behind a list.
 const FEW_VALUES: usize = 256;
 /// A job for commands gives up after this many failed reads.
 const MOST_FAILURES: usize = 16;
@@ -46,8 +46,6 @@ pub(in crate::service) struct Warmer {
     /// The last checkpoint point that the state has passed. That checkpoint waits until it is warm.
     pub owed: Option<(EntryId, Store)>,
     warmth: Warmth,
-    /// The sweep is thorough, and a leader takes no write until it has ended. See `Config::quick_load_bytes`.
-    withholds_writes: bool,
     /// For the job to see.
     leads: Arc<AtomicBool>,
 }
@@ -88,17 +86,15 @@ impl Warmer {
         bytes: u64,
         absent: Vec<Record>,
         owed: Option<(EntryId, Store)>,
-        withholds_writes: bool,
         leads: Arc<AtomicBool>,
     ) -> Warmer {
         let sought = Sought::new(absent);
         Warmer {
             loaded_at,
             bytes,
-            withholds_writes,
             leads,
             counts: (sought.len(), sought.len()),
-            sweep: Some(if withholds_writes { sought.thoroughly() } else { sought }),
+            sweep: Some(sought.thoroughly()),
             sweep_at: Time::ZERO,
             lanes: Default::default(),
             places: Places::default(),
@@ -106,10 +102,6 @@ impl Warmer {
             owed,
             warmth: Warmth::Cold,
         }
-    }
-
-    pub fn withholds_writes(&self) -> bool {
-        self.withholds_writes
     }
 
     pub fn warmth(&self) -> Warmth {

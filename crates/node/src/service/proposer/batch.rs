@@ -100,9 +100,6 @@ impl Proposer {
     fn propose(&mut self, mut builder: BatchBuilder, cx: &mut Context) {
         let expired = builder.expire_leases(Kind::Ordinary.limit());
         self.has_costly_expiry = matches!(expired, Err(NotRun::Refused(_)));
-        if expired.is_err() && !builder.absent.is_empty() {
-            self.expiry_at = cx.now + cx.config.heartbeat_interval / 4;
-        }
         cx.out.absent.append(&mut builder.absent);
         self.return_to_lanes(&mut builder, cx);
         let BatchBuilder {

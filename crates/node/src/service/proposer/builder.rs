@@ -163,24 +163,19 @@ impl BatchBuilder {
         self.costly_work_left = MAX_WORK;
         self.fill(|_, _| false, |_, _, _| Found::Later);
         self.costly_work_left = 0;
-        // There is no limit to pass, and what is absent has been noted.
+        // There is no limit to pass, and a leader has every value.
         _ = self.expire_leases(Cost::UNLIMITED);
     }
 
     /// Call it after the commands, so that renewals which were held up in the queue still count.
-    /// It stops at a lease whose end costs more than `limit`, or needs absent values.
+    /// It stops at a lease whose end costs more than `limit`.
     pub(super) fn expire_leases(&mut self, limit: Cost) -> Result<(), NotRun> {
         let mut expired = 0;
         let most = if self.clock.is_overdue(&self.speculative) { MAX_OVERDUE_KEYS } else { MAX_EXPIRED_KEYS };
         while let Some(lease) = self.clock.expired(&self.speculative).filter(|_| expired < most) {
             let (revoke, meter) = (Command::Revoke(lease), &mut Meter::new(limit));
             let executed = self.speculative.execute_within(&revoke, &[], self.exec_context(), meter);
-            let (_, effects) = executed.inspect_err(|not_run| {
-                if let NotRun::Absent(absent) = not_run {
-                    self.absent.push(absent.clone());
-                    self.absent.extend(self.speculative.absent_in_next_leases(MAX_EXPIRED_KEYS));
-                }
-            })?;
+            let (_, effects) = executed?;
             let effects = effects.expect("a lease has ended");
             expired += effects.changes().len().max(1);
             self.push(effects);

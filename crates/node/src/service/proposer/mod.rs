@@ -53,8 +53,6 @@ pub(super) struct Proposer {
     lanes: Lanes,
     /// The next lease to expire has too many keys to be revoked on the node's own thread.
     has_costly_expiry: bool,
-    /// Its end waits for values. It is tried again when those have been read, or at this time.
-    expiry_at: Time,
     /// In the order of execution.
     pending: VecDeque<PendingReply>,
     /// The effects of entries that are proposed and not yet applied, so that the applier need not decode them.
@@ -132,7 +130,6 @@ impl Proposer {
             queue: Queue::default(),
             lanes: Lanes::default(),
             has_costly_expiry: false,
-            expiry_at: Time::ZERO,
             pending: VecDeque::new(),
             effects: VecDeque::new(),
             read_index_requests: VecDeque::new(),
@@ -201,7 +198,6 @@ impl Proposer {
     }
 
     pub fn unblock(&mut self) {
-        self.expiry_at = Time::ZERO;
         self.queue.parked.drain(..).rev().for_each(|work| self.queue.ready.push_front(work));
     }
 
@@ -359,7 +355,8 @@ impl Proposer {
     }
 
     fn follow_state(&mut self, cx: &mut Context) {
-        let Some(state) = cx.applier.state().filter(|_| !cx.applier.withholds_writes()) else {
+        // A cold state is not verified. If an entry under it were lost, `caulk recover` would give up every later write.
+        let Some(state) = cx.applier.warm_state() else {
             self.speculative = None;
             return;
         };
@@ -412,11 +409,7 @@ impl Proposer {
             || speculative.leaps_in_doubt() > 0
             || builder::trim_point(speculative, cx).is_some()
             || self.promises.due().len() > 0;
-        let wanted = if has_writes || has_housekeeping {
-            Time::ZERO
-        } else {
-            clock.due(speculative).max(self.expiry_at)
-        };
+        let wanted = if has_writes || has_housekeeping { Time::ZERO } else { clock.due(speculative) };
         wanted.max(self.pacer.due(self.queue.log_bytes(), self.proposed > cx.replica.commit().index))
     }
 }
