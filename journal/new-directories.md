@@ -22,7 +22,8 @@ is damage is a question about the directory, and an empty one that a leader call
 
 **The older log must keep its copies.** An operator replaces disks one after another, each as soon as `/readyz` passes. Were every new member ready after 10 s, five such steps would
 leave no copy of the older log. So one without it is ready, or is promoted, only while the voters that have it all would be a majority among one more. A leader knows which members are new
-only if it admitted them itself. After a change of leader, one that is still fetching passes for a member that had been away, and is ready.
+only if it admitted them itself. After a change of leader, one that is still fetching passes for a member that had been away, and is ready. That lost logs, and was
+[L420](bugs/l420-a-refilling-member-was-ready.md): a member that lacks log is now never ready.
 
 ## What failed
 

@@ -7,9 +7,7 @@ reaches the entry.
 
 **Cause.** A start [verifies only the newest log](../lazy-verification.md).
 
-Since nodes [start from an index](../local-index.md), the same holds for the checkpoint and the log after it, if those come to more than 600 MB. A leader used to read them before its first
-write. It now reads the values in them while it takes writes, and leaves the rest to the scrubber. If one is lost everywhere, `caulk recover` gives those writes up too.
-Below that size, or with `--verify-on-start full`, a leader still reads all of them first.
+In 0.2 a leader also took writes before it had read a checkpoint and log of over 600 MB. That was [L422](l422-a-large-leader-wrote-before-it-verified.md), and is fixed.
 
 **Why no fix can exist.** Nobody knows of a flipped bit before reading it, and one can flip just after it was read.
 `--verify-on-start full` closes the case at a start. But that takes 100 s on a full machine, and so breaks promise 5.

@@ -111,8 +111,8 @@ pub(crate) fn write(
 /// Writes a backup of `store`, at the newest version. The same store gives the same bytes.
 pub fn write_store(store: &Store, stamp: Option<&Stamp>, file: &mut File) -> io::Result<()> {
     let chunks =
-        Box::new(stamp.map(Stamp::to_chunk).into_iter().chain(made_ahead(store.chunks(CHUNK_BYTES))));
-    made_ahead(write(Versions::SUPPORTED.newest, store.revision(), chunks))
+        Box::new(stamp.map(Stamp::to_chunk).into_iter().chain(made_ahead(store.chunks(CHUNK_BYTES))?));
+    made_ahead(write(Versions::SUPPORTED.newest, store.revision(), chunks))?
         .try_for_each(|piece| file.write_all(&piece))
 }
 
@@ -137,8 +137,8 @@ impl Draft {
         let part = path.with_added_extension("part");
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(part)?;
         let (last_chunk, later) = mpsc::channel();
-        let chunks = Box::new(made_ahead(store.chunks(CHUNK_BYTES)).chain([Vec::new()]).chain(later));
-        let mut rest = Box::new(made_ahead(write(Versions::SUPPORTED.newest, store.revision(), chunks)));
+        let chunks = Box::new(made_ahead(store.chunks(CHUNK_BYTES))?.chain([Vec::new()]).chain(later));
+        let mut rest = Box::new(made_ahead(write(Versions::SUPPORTED.newest, store.revision(), chunks))?);
         for piece in &mut rest {
             file.write_all(&piece)?;
             if piece == 0_u32.to_le_bytes() {
@@ -202,16 +202,17 @@ fn is_from_import(mut file: File) -> io::Result<bool> {
 /// The same items, made on a thread of their own.
 fn made_ahead<T: Send + 'static>(
     mut items: impl Iterator<Item = T> + Send + 'static,
-) -> impl Iterator<Item = T> {
+) -> io::Result<impl Iterator<Item = T>> {
     let (sender, receiver) = mpsc::sync_channel(CHUNKS_AHEAD);
-    let mut maker = Some(thread::spawn(move || _ = items.try_for_each(|item| sender.send(item))));
-    std::iter::from_fn(move || {
+    let mut maker =
+        Some(thread::Builder::new().spawn(move || _ = items.try_for_each(|item| sender.send(item)))?);
+    Ok(std::iter::from_fn(move || {
         // A thread that has panicked must not pass for one that has finished.
         receiver
             .recv()
             .inspect_err(|_| _ = maker.take().map(|maker| maker.join().expect("it made every item")))
             .ok()
-    })
+    }))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -261,7 +262,7 @@ pub(crate) fn peek(path: &Path) -> Result<Option<(Revision, Stamp)>, BackupError
 pub fn load(path: &Path) -> Result<Backup, BackupError> {
     let file = File::open(path)?;
     let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
-    let reader = thread::spawn(move || read(file, |chunk| _ = sender.send(chunk)));
+    let reader = thread::Builder::new().spawn(move || read(file, |chunk| _ = sender.send(chunk)))?;
     let (mut loader, mut chunks) = (Loader::default(), chunks.into_iter().peekable());
     let stamp = chunks.next_if_map(|chunk: Vec<u8>| Stamp::from_chunk(&chunk).ok_or(chunk));
     let (state, mut loaded) = (chunks.by_ref().take_while(|chunk| !chunk.is_empty()), Ok(()));

@@ -16,33 +16,50 @@ pub(crate) fn usual_decoders() -> usize {
     thread::available_parallelism().map_or(0, |count| count.get() - 1).min(MOST_DECODERS)
 }
 
-/// Goes on until `apply` returns false. With no `decoders`, the thread that applies also decodes.
+/// Goes on until `apply` returns false. With no `decoders`, the thread that applies also decodes. If the system has too few
+/// threads to give, the caller does it all.
 pub(crate) fn run<T: Send, U: Send>(
-    reads: impl Iterator<Item = T>,
+    mut reads: impl Iterator<Item = T>,
     decoders: usize,
     decode: impl Fn(T) -> U + Sync,
-    apply: impl FnMut(U) -> bool + Send,
+    mut apply: impl FnMut(U) -> bool + Send,
 ) {
-    let decode = &decode;
+    if run_on_threads(&mut reads, decoders, &decode, &mut apply).is_err() {
+        reads.map(decode).all(apply);
+    }
+}
+
+/// Fails, before it has read anything, if a thread cannot be started.
+fn run_on_threads<T: Send, U: Send>(
+    reads: impl Iterator<Item = T>,
+    decoders: usize,
+    decode: &(impl Fn(T) -> U + Sync),
+    apply: impl FnMut(U) -> bool + Send,
+) -> std::io::Result<()> {
     thread::scope(|scope| {
         let mut lanes = Vec::new();
         if decoders == 0 {
             let (lane, raw) = sync_channel(READS_AHEAD);
-            scope.spawn(move || raw.into_iter().map(decode).all(apply));
+            thread::Builder::new().spawn_scoped(scope, move || raw.into_iter().map(decode).all(apply))?;
             lanes.push(lane);
         } else {
             // Reads are dealt to the lanes in turn, and collected in the same turn.
             let mut ends = Vec::new();
             for _ in 0..decoders {
                 let ((lane, raw), (sender, end)) = (sync_channel(READS_AHEAD / decoders), sync_channel(1));
-                scope.spawn(move || raw.into_iter().all(|read| sender.send(decode(read)).is_ok()));
+                thread::Builder::new().spawn_scoped(scope, move || {
+                    raw.into_iter().all(|read| sender.send(decode(read)).is_ok())
+                })?;
                 lanes.push(lane);
                 ends.push(end);
             }
-            scope.spawn(move || ends.iter().cycle().map_while(|end| end.recv().ok()).all(apply));
+            thread::Builder::new().spawn_scoped(scope, move || {
+                ends.iter().cycle().map_while(|end| end.recv().ok()).all(apply)
+            })?;
         }
         _ = reads.zip(lanes.iter().cycle()).try_for_each(|(read, lane)| lane.send(read));
-    });
+        Ok(())
+    })
 }
 
 #[test]

@@ -259,7 +259,10 @@ fn runtime(threads: usize, naps: Arc<Naps>) -> std::io::Result<Runtime> {
     let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     // A few more than the jobs need: for looking up names, encoding large answers, and sending much to a peer.
     builder.worker_threads(threads).max_blocking_threads(Jobs::MAX_THREADS + 32).thread_name("job");
-    builder.event_interval(TASKS_PER_POLL).on_thread_park(move || naps.take()).enable_all().build()
+    let runtime =
+        builder.event_interval(TASKS_PER_POLL).on_thread_park(move || naps.take()).enable_all().build()?;
+    Jobs::keep_a_thread(runtime.handle().clone());
+    Ok(runtime)
 }
 
 fn run(

@@ -198,29 +198,52 @@ fn heartbeat(after: EntryId) -> Request {
     }))
 }
 
+/// n1, which is elected at 5 s, and proposes its first entry so many seconds later.
+fn opened_after(frozen_for: u64) -> Consensus {
+    let (mut n1, now) = (boot(disk(), Some(memo(3))), Time::from_secs(5));
+    for _ in 0..3 {
+        n1.advance(now);
+        while n1.poll_write().is_some() {}
+        n1.handle_synced(now);
+        for (peer, message) in Vec::from_iter(std::iter::from_fn(|| n1.poll_message())) {
+            if let Body::Request { round, request: Request::Vote(vote), .. } = message.body {
+                let reply = Reply::Granted { pre_vote: vote.pre_vote, conditions: Default::default() };
+                n1.handle_message(now, peer, Message { body: Body::Reply { round, reply }, ..message });
+            }
+        }
+    }
+    let leader_id = n1.may_propose().expect("it leads");
+    let range = EntryRange { after: e(3), last: EntryId { leader_id, ..e(4) } };
+    let configurations = vec![LoggedConfiguration { at: range.last, configuration: founders(5).into() }];
+    n1.propose(
+        now + Time::from_secs(frozen_for),
+        Batch { range, bytes: vec![0; 100].into(), configurations },
+    );
+    n1
+}
+
+/// H423. A slow sync between a draft and its proposal can lower the limit on the backlog.
+#[test]
+fn a_batch_is_taken_though_the_backlog_has_come_to_its_limit_since_the_draft() {
+    let (mut n1, mut was_at_limit) = (opened_after(0), false);
+    while !was_at_limit {
+        was_at_limit = n1.may_propose().is_none();
+        let (after, bytes) = (n1.log().end(), vec![0; 1 << 20]);
+        let last =
+            EntryId { index: crate::Index(after.index.0 + 1), end: after.end + bytes.len() as u64, ..after };
+        n1.propose(
+            Time::from_secs(5),
+            Batch { range: EntryRange { after, last }, bytes: bytes.into(), configurations: Vec::new() },
+        );
+        assert_eq!(n1.log().end(), last);
+    }
+}
+
 /// n1 leads, and is frozen for a minute between making a batch and proposing it. A forced recovery may have come meanwhile.
 #[test]
 fn a_leader_that_was_frozen_with_a_batch_in_hand_does_not_date_it() {
     let in_use_after = |frozen_for| {
-        let (mut n1, now) = (boot(disk(), Some(memo(3))), Time::from_secs(5));
-        for _ in 0..3 {
-            n1.advance(now);
-            while n1.poll_write().is_some() {}
-            n1.handle_synced(now);
-            for (peer, message) in Vec::from_iter(std::iter::from_fn(|| n1.poll_message())) {
-                if let Body::Request { round, request: Request::Vote(vote), .. } = message.body {
-                    let reply = Reply::Granted { pre_vote: vote.pre_vote, conditions: Default::default() };
-                    n1.handle_message(now, peer, Message { body: Body::Reply { round, reply }, ..message });
-                }
-            }
-        }
-        let leader_id = n1.may_propose().expect("it leads");
-        let range = EntryRange { after: e(3), last: EntryId { leader_id, ..e(4) } };
-        let configurations = vec![LoggedConfiguration { at: range.last, configuration: founders(5).into() }];
-        n1.propose(
-            now + Time::from_secs(frozen_for),
-            Batch { range, bytes: vec![0; 100].into(), configurations },
-        );
+        let mut n1 = opened_after(frozen_for);
         let memo = |write| if let Write::Memo(file) = write { file.memo } else { None };
         let memo = std::iter::from_fn(|| n1.poll_write()).filter_map(memo).last().expect("it leaves a memo");
         Time::from_micros(memo.hard_state.in_use_at)

@@ -51,7 +51,8 @@ pub(crate) fn load(file: &File, may_lack_hash: bool) -> Result<EtcdState> {
     let length = file.metadata()?.len();
     match length % SECTOR_BYTES {
         DIGEST_BYTES => thread::scope(|scope| {
-            let hashed = scope.spawn(|| check_hash(file, length - DIGEST_BYTES));
+            let hashed =
+                thread::Builder::new().spawn_scoped(scope, || check_hash(file, length - DIGEST_BYTES))?;
             let state = EtcdState::read(file);
             hashed.join().expect("hashing does not panic").and(state)
         }),

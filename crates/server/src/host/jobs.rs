@@ -7,12 +7,15 @@
 use super::Budget;
 use super::schedule::{CLASSES, class_of};
 use caulk_node::{Done, Job, Priority};
-use std::cell::OnceCell;
+use std::io;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 use tokio::sync::Semaphore;
 
 const THREADS_PER_CLASS: usize = 4;
 const THREADS_FOR_PAGES: usize = 8;
+/// Under the 10 s after which an idle thread ends, so that two take turns, and one of them is free.
+const KEPT_THREADS_TURN: Duration = Duration::from_secs(6);
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -21,27 +24,37 @@ pub(crate) struct Jobs {
     /// The last is for clients. What queues here is bounded by the node, which counts its jobs.
     threads: [Arc<Semaphore>; CLASSES + 1],
     pages: Arc<Semaphore>,
-    batches: OnceCell<mpsc::Sender<Task>>,
+    batches: mpsc::Sender<Task>,
 }
 
 impl Jobs {
     /// What the runtime's pool of blocking threads must be able to give.
     pub const MAX_THREADS: usize = (CLASSES + 1) * THREADS_PER_CLASS + THREADS_FOR_PAGES;
 
-    pub fn new(budget: Budget) -> Jobs {
+    /// If the system refuses the runtime's pool a thread, the task waits for one that the pool has. With none, tokio panics. So there is
+    /// always a task in the pool, which gives its thread up now and then to whatever has queued.
+    pub fn keep_a_thread(runtime: tokio::runtime::Handle) {
+        runtime.clone().spawn_blocking(move || {
+            std::thread::sleep(KEPT_THREADS_TURN);
+            Jobs::keep_a_thread(runtime);
+        });
+    }
+
+    pub fn new(budget: Budget) -> io::Result<Jobs> {
         let threads = std::array::from_fn(|_| Arc::new(Semaphore::new(THREADS_PER_CLASS)));
-        Jobs { budget, threads, pages: Arc::new(Semaphore::new(THREADS_FOR_PAGES)), batches: OnceCell::new() }
+        Ok(Jobs {
+            budget,
+            threads,
+            pages: Arc::new(Semaphore::new(THREADS_FOR_PAGES)),
+            batches: batch_thread()?,
+        })
     }
 
     pub fn start(&self, job: Job, finish: impl FnOnce(Done) + Send + 'static) {
         let (priority, budget) = (job.priority, self.budget.clone());
         let run = move || finish(job.run(&mut budget.claim(priority)));
         if priority == Priority::Batch {
-            return self
-                .batches
-                .get_or_init(batch_thread)
-                .send(Box::new(run))
-                .expect("a panic ends the process");
+            return self.batches.send(Box::new(run)).expect("a panic ends the process");
         }
         let threads = match priority {
             Priority::Page => self.pages.clone(),
@@ -57,9 +70,9 @@ impl Jobs {
     }
 }
 
-fn batch_thread() -> mpsc::Sender<Task> {
+fn batch_thread() -> io::Result<mpsc::Sender<Task>> {
     let (sender, tasks) = mpsc::channel::<Task>();
     let thread = std::thread::Builder::new().name("batch".into());
-    thread.spawn(move || tasks.into_iter().for_each(|task| task())).expect("the system has another thread");
-    sender
+    thread.spawn(move || tasks.into_iter().for_each(|task| task()))?;
+    Ok(sender)
 }

@@ -10,6 +10,7 @@ use super::private_dir::PrivateDir;
 use anyhow::{Context, Result, bail};
 use caulk_node::storage::Memory;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -103,10 +104,17 @@ impl RunDir {
         }
     }
 
-    fn read(&self, name: &str) -> Option<Vec<u8>> {
+    /// Fails only for a shortage, which says nothing of the file.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let mut bytes = Vec::new();
-        self.directory.lock().read(name).ok()?.read_to_end(&mut bytes).ok()?;
-        Some(bytes)
+        let Err(error) = self.directory.lock().read(name).and_then(|mut file| file.read_to_end(&mut bytes))
+        else {
+            return Ok(Some(bytes));
+        };
+        match Errno::from_io_error(&error) {
+            Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(error),
+            _ => Ok(None),
+        }
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -121,8 +129,8 @@ impl RunDir {
         homes::name_elsewhere(&self.path, name)
     }
 
-    fn tag(&self, name: &str) -> Option<[u8; 16]> {
-        self.read(name)?.first_chunk().copied()
+    fn tag(&self, name: &str) -> io::Result<Option<[u8; 16]>> {
+        Ok(self.read(name)?.and_then(|bytes| bytes.first_chunk().copied()))
     }
 
     fn new_tag(&self, name: &str) -> io::Result<[u8; 16]> {
@@ -222,7 +230,7 @@ impl Memo {
     /// Whether somebody has deleted a file that the next start would need. It would take that for a power loss.
     pub(super) fn is_deleted(&self) -> bool {
         let is_unlinked = |file: &File| file.metadata().is_ok_and(|found| found.nlink() == 0);
-        let is_gone = |name: &String| self.read(name).is_none();
+        let is_gone = |name: &String| matches!(self.read(name), Ok(None));
         self.file.as_ref().is_some_and(|kept| {
             is_unlinked(&kept.file)
                 || is_unlinked(&self.claim)
@@ -248,9 +256,10 @@ impl Memo {
     }
 
     /// The memo that was last used at this address, if that is another path's.
-    fn stand_in(&self) -> Option<String> {
-        let last = self.read(self.last_at_address.as_ref()?)?;
-        (last != self.name.as_bytes()).then(|| String::from_utf8_lossy(&last).into())
+    fn stand_in(&self) -> io::Result<Option<String>> {
+        let Some(pointer) = &self.last_at_address else { return Ok(None) };
+        let other = self.read(pointer)?.filter(|last| last != self.name.as_bytes());
+        Ok(other.map(|name| String::from_utf8_lossy(&name).into()))
     }
 
     fn erase(&self, name: &str) -> io::Result<()> {
@@ -262,7 +271,7 @@ impl Memo {
             Keeper::RunDir => self.run_dir.remove(name),
             Keeper::Default { default, .. } => default.remove(&self.run_dir.name_elsewhere(name)),
             // An earlier run's memo may come within reach again. Without its tag, it will not count.
-            Keeper::Nobody if self.run_dir.tag(name).is_some() => self.run_dir.remove(name),
+            Keeper::Nobody if self.run_dir.tag(name)?.is_some() => self.run_dir.remove(name),
             Keeper::Nobody => Ok(()),
         }
     }
@@ -271,16 +280,16 @@ impl Memo {
         self.last_at_address.iter().try_for_each(|pointer| self.open(pointer)?.write(self.name.as_bytes()))
     }
 
-    fn read(&self, name: &str) -> Option<Vec<u8>> {
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let Memo { run_dir, keeper, .. } = self;
-        let (bytes, tag) = match keeper {
-            Keeper::RunDir => (run_dir.read(name)?, Vec::new()),
+        let tagged = match keeper {
+            Keeper::RunDir => run_dir.read(name)?.map(|bytes| (bytes, Vec::new())),
             Keeper::Default { default, .. } => {
-                (default.read(&run_dir.name_elsewhere(name))?, run_dir.tag(name)?.into())
+                default.read(&run_dir.name_elsewhere(name))?.zip(run_dir.tag(name)?.map(Vec::from))
             }
-            Keeper::Nobody => return None,
+            Keeper::Nobody => None,
         };
-        Some(bytes.strip_prefix(&self.prefix(&tag)[..])?.into())
+        Ok(tagged.and_then(|(bytes, tag)| Some(bytes.strip_prefix(&self.prefix(&tag)[..])?.into())))
     }
 
     fn open(&self, name: &str) -> io::Result<Kept> {
@@ -288,7 +297,7 @@ impl Memo {
         match keeper {
             Keeper::RunDir => Ok(Kept { file: run_dir.file(name)?, prefix: self.prefix(&[]) }),
             Keeper::Default { default, .. } => {
-                let tag = run_dir.tag(name).map_or_else(|| run_dir.new_tag(name), Ok)?;
+                let tag = run_dir.tag(name)?.map_or_else(|| run_dir.new_tag(name), Ok)?;
                 Ok(Kept { file: default.file(&run_dir.name_elsewhere(name))?, prefix: self.prefix(&tag) })
             }
             Keeper::Nobody => {
@@ -302,17 +311,30 @@ impl Memo {
     }
 }
 
+/// A memo that cannot be read for now must not pass for none, which means a power loss.
+fn outwait_shortage<T>(read: impl Fn() -> io::Result<T>) -> T {
+    let mut result =
+        read().inspect_err(|error| tracing::warn!("cannot read its memo, and waits until it can: {error}"));
+    loop {
+        match result {
+            Ok(found) => return found,
+            Err(_) => std::thread::sleep(std::time::Duration::from_millis(100)),
+        }
+        result = read();
+    }
+}
+
 impl Memory for Memo {
     fn machine(&self) -> u64 {
         self.machine
     }
 
     fn load(&mut self) -> Option<Vec<u8>> {
-        self.read(&self.stand_in().unwrap_or_else(|| self.name.clone()))
+        outwait_shortage(|| self.read(&self.stand_in()?.unwrap_or_else(|| self.name.clone())))
     }
 
     fn is_inherited(&self) -> bool {
-        self.read(&self.name).is_none()
+        outwait_shortage(|| self.read(&self.name)).is_none()
     }
 
     fn store(&mut self, memo: &[u8]) -> io::Result<()> {
@@ -330,13 +352,35 @@ impl Memory for Memo {
         self.file = None;
         self.erase(&self.name)?;
         // Or the other path's would be loaded again, however stale it has become.
-        self.stand_in().map_or(Ok(()), |other| self.take_address().or_else(|_| self.erase(&other)))
+        self.stand_in()?.map_or(Ok(()), |other| self.take_address().or_else(|_| self.erase(&other)))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The limit on files is the whole process's, so the test runs itself in one of its own.
+    #[test]
+    fn a_memo_is_awaited_while_no_file_can_be_opened() {
+        use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+        if std::env::var_os("RUNS_ALONE").is_none() {
+            let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+            return assert!(
+                alone.arg("a_memo_is_awaited").env("RUNS_ALONE", "1").status().unwrap().success()
+            );
+        }
+        let root = tempfile::tempdir().unwrap();
+        let mut memo = RunDir::open(Some(&root.path().join("run"))).unwrap().memory(root.path()).unwrap();
+        memo.store(b"promised").unwrap();
+        let usual = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            setrlimit(Resource::Nofile, usual).unwrap();
+        });
+        assert_eq!(memo.load().unwrap(), b"promised");
+    }
 
     #[test]
     fn a_memo_outlasts_a_process_and_a_wipe_but_not_a_boot() {

@@ -79,7 +79,7 @@ impl NodeThread {
         let mut driver = Driver {
             node,
             links: Links::start(handshaker, ports, limits, names, naps.clone()),
-            jobs: Jobs::new(budget),
+            jobs: Jobs::new(budget)?,
             timer,
             naps,
             crowding: Crowding::new(),

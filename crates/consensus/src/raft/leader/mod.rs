@@ -240,7 +240,8 @@ impl Leader {
     }
 
     pub fn propose(&mut self, batch: Batch, cx: &mut Context) {
-        assert!(self.may_propose(cx));
+        // The rest of `may_propose` is flow control, which a sync since the draft may have changed.
+        assert!(self.has_opened(cx) || self.may_open(cx));
         assert_eq!((batch.range.leader_id(), self.id.term), (self.id, cx.term()));
         let (stated, wanted) =
             (batch.configurations.last().map(|logged| &logged.configuration), self.wanted_entry(cx));
