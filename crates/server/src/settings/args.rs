@@ -203,7 +203,7 @@ pub struct TuningArgs {
     /// How often a leader shows that it lives
     #[arg(long, value_name = "MS", value_parser = parse_millis, default_value = "100")]
     pub heartbeat_interval: Duration,
-    /// How long a leader may be silent before it is replaced
+    /// How long an idle leader may be silent before it is replaced. A busy one is replaced sooner
     #[arg(long, value_name = "MS", value_parser = parse_millis, default_value = "1000")]
     pub election_timeout: Duration,
     /// How long a request may wait for its answer. Three times --fsync-window is added, for commits that must age

@@ -12,7 +12,7 @@ pub struct AuthArgs {
     /// `simple` or `jwt,OPTION=...`. Both give caulk's own tokens, and of the options only `ttl` has an effect
     #[arg(long, value_name = "TYPE", default_value = "simple", value_parser = parse_token_type)]
     auth_token: TokenType,
-    /// A token ends once it has not been used for this long
+    /// An unused token lasts at least this long
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TTL_SECONDS)]
     auth_token_ttl: u64,
     /// How slow a password is to verify: each step doubles the time
