@@ -1,0 +1,13 @@
+# H534: with keepers and `--survive-power-loss-of rack`, a clean shutdown reports a loss
+
+**Status: open.** A test of outages on real processes found it.
+
+**How it shows.** Three voters and two keepers run with --survive-power-loss-of rack. n3 loses power. Much later the rest are shut down, and all five
+boot on untouched disks. A loss is reported.
+
+**Cause.** `Leader::runs_on_keepers` sets its flag only if the live voters are exposed, and under `rack` two racks are not. But their rosters go on
+naming the keepers, and one voter's clean stop clears a majority only if it was made with that flag.
+
+**Lead.** Set the flag whenever a bare majority's rosters name keepers.
+
+**Test,** expected to fail: [`h534_a_clean_shutdown_under_survive_rack`](../../bug-tests/open/h534_a_clean_shutdown_under_survive_rack.py).

@@ -1,0 +1,13 @@
+# W540: `recover` gives up writes that are intact in a segment that was put back
+
+**Status: open.** A test of outages on real processes found it.
+
+**How it shows.** n1's recycled segment goes missing, and n1 begins a new file for it. One of its entries is ruined on both peers. A blackout takes
+n1's metadata, and the old file is put back. No intact copy is said to be left, and `caulk recover` gives up the write.
+
+**Cause.** `Storage::salvage` takes only entries of the node's own chain, although the peers' chains name this one. Nothing tells the operator of the
+file that was passed over.
+
+**Lead.** Salvage by the peers' chains too, and name such files in the plan.
+
+**Test,** expected to fail: [`w540_recover_passes_over_a_returned_segment`](../../bug-tests/open/w540_recover_passes_over_a_returned_segment.py).
