@@ -9,3 +9,5 @@
 **Fix.** It is still the same blackout while some voter's term has leapt past the best chain. [L125](l125-a-kept-commit-just-after-a-leap.md) followed from that.
 
 **Test.** Script `keepers/the_first_to_recover_from_a_blackout_makes_no_loss_of_it`. Model `StragglersReport`.
+
+**Since [L400](l400-a-staggered-blackout-lost-kept-writes.md)** a blackout is reported whenever no keeper vouches. The planted bugs and the model's variants that only widened the exception went with it.

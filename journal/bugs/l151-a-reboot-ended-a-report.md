@@ -11,3 +11,5 @@ No seed failed, because the oracle takes any later power loss for part of the sa
 **Fix.** A voter that is named in its own report saves that it is on keepers. Its next acknowledgement, or `caulk recover`, clears that.
 
 **Tests.** `keepers/a_report_outlasts_the_reboot_of_a_survivor`, `a_report_outlasts_a_blackout` and `a_report_outlasts_a_survivor_that_saves_nothing`. Planted `kept-report-forgotten`. Model `ReportForgotten`.
+
+**Since [L400](l400-a-staggered-blackout-lost-kept-writes.md)** a blackout is reported whenever no keeper vouches. The planted bugs and the model's variants that only widened the exception went with it.

@@ -11,3 +11,5 @@ By default the cluster reported a possible loss. With `--strict-recovery` it res
 reason enough, under every setting.
 
 **Test.** The script `keepers/strict_recovery_reports_no_less`, and the planted bug `strict-hides-what-was-kept`. Model `StrictHidesKept`.
+
+**Since [L400](l400-a-staggered-blackout-lost-kept-writes.md)** a blackout is reported whenever no keeper vouches. The planted bugs and the model's variants that only widened the exception went with it.

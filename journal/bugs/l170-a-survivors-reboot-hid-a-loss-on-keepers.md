@@ -38,3 +38,5 @@ A member of a bare majority that is restarted cleanly holds up quick writes for 
 
 **Tests.** The scripts `keepers/a_survivor_*`, `a_stop_on_keepers_that_comes_back_hides_nothing`, `a_slow_shutdown_of_everything_needs_no_person` and `trusting_disks_from_now_on_reports_no_less`.
 Planted `survivor-ignored`, `stops-show-nothing`, `survivors-save-nothing`, `lost-records-show-nothing` and `keeps-after-a-stop`, and [the model's variants](../../crates/model/RULES.md#keepers).
+
+**Since [L400](l400-a-staggered-blackout-lost-kept-writes.md)** a blackout is reported whenever no keeper vouches. The planted bugs and the model's variants that only widened the exception went with it.

@@ -99,11 +99,6 @@ impl Answer {
         self.records.has_stopped() && self.acked_at_most <= AckBound::of(end)
     }
 
-    /// Whether it started with no metadata that it could believe, and so cannot tell what it had saved.
-    pub(crate) fn has_lost_metadata(&self) -> bool {
-        self.records.is_void() && self.term_may_be_old
-    }
-
     /// The disk has forgotten more than any power loss could take, so it denies nothing. Its copies are as good as any.
     pub(crate) fn distrust(&mut self) {
         (self.acked_at_most, self.aged_at_most) = (AckBound::OPEN_ENDED, AckBound::OPEN_ENDED);

@@ -42,6 +42,10 @@ pub struct Metadata {
     /// The highest commit beyond `synced_to` that the node has passed on to a client, so that a loss which that shows outlasts a reboot. It follows the record.
     #[serde(skip)]
     pub passed_on: TermIndex,
+    /// The highest entry beyond `synced_to` on evidence of which the node has reported a loss. It takes no target short of that. This
+    /// follows `passed_on`, which is never lower, since release 0.2 reads only that.
+    #[serde(skip)]
+    pub reported: TermIndex,
 }
 
 impl Metadata {
@@ -62,6 +66,7 @@ impl Metadata {
             commit: EntryId::GENESIS,
             checkpoints: Vec::new(),
             passed_on: TermIndex::default(),
+            reported: TermIndex::default(),
         }
     }
 

@@ -48,7 +48,8 @@ pub struct Tail {
     pub run: RunId,
     /// The highest entry that it knows of. This run has acknowledged none beyond.
     pub end: EntryId,
-    /// The highest that it knows to be committed.
+    /// The highest that it knows to be committed. It names none if its directory is blank, or is not wholly read. A survey has then not
+    /// heard its disk.
     pub commit: EntryId,
     /// What it can hand out.
     pub entries: Unchained,

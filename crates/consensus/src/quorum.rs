@@ -84,10 +84,6 @@ impl Members {
     pub(crate) fn is_trio(self) -> bool {
         self.len() == 3
     }
-
-    pub(crate) fn outlast_any_three(self) -> bool {
-        self.len() >= ENOUGH_MACHINES
-    }
 }
 
 /// What a configuration means for quorums, worked out once.

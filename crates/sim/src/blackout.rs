@@ -17,11 +17,10 @@ impl World {
             self.await_normal_operation()?;
             self.work()?;
             self.cut_power_within_a_batch()?;
-            let has_needed_keepers = self.oracle.has_needed_keepers();
             match self.everyone_resumes() {
-                // The power took so long to fail everywhere that the last voters ran on their keepers.
-                Err(Stop::Excused(Excuse::NoKeeperVouches)) if has_needed_keepers => {
-                    self.tally.add("blackouts so slow that the last voters ran on keepers", 1);
+                // The keepers lost power too, so none can deny that the last voters ran on them. No write may be given up for that.
+                Err(Stop::Excused(Excuse::NoKeeperVouches)) => {
+                    self.tally.add("blackouts after which no keeper could vouch", 1);
                     return self.recover_from_false_loss();
                 }
                 // Of three voters, two tears that look like damage are a majority's. Keepers have no part in that.

@@ -9,7 +9,7 @@ use super::world::World;
 use crate::disk::Remains;
 use crate::nodes::{NodeId, NodeSet};
 use caulk_consensus::Outage;
-use caulk_node::{Loss, Role, State};
+use caulk_node::{Damage, Loss, Role, State};
 use std::time::Duration;
 
 /// Promise 5.
@@ -348,6 +348,13 @@ impl World {
         }
     }
 
+    /// Whether a node has yet to answer, because it is still trying to read its disk. That may have the entry that is reported lost.
+    fn is_retrying_a_disk(&self) -> bool {
+        let is_retried =
+            |it: &Damage| matches!(it, Damage::Disk { error } if error.contains("if that lasts"));
+        !self.those(|status| status.damage.iter().any(is_retried)).is_empty()
+    }
+
     /// Reads that failed for a while may have widened it. It has the usual time to be put right.
     fn is_report_too_wide(&self, group: NodeSet) -> bool {
         let loss = self.reported_loss(group);
@@ -382,7 +389,8 @@ impl World {
             }
             self.run_for(beat)?;
             // A refusal that is due is not watched for the whole time. But no write may pass meanwhile.
-            let refuses = self.reports_refusal() && self.oracle.why_refuse().is_some();
+            let refuses =
+                self.reports_refusal() && self.oracle.why_refuse().is_some() && !self.is_retrying_a_disk();
             refusing_since = refusing_since.or(Some(self.now)).filter(|_| refuses);
             if let Some(since) = refusing_since.filter(|&since| self.now > since + self.patience() * 2)
                 && self.clients.newest_acknowledged_write() < Some(since + self.patience())

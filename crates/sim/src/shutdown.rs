@@ -18,9 +18,6 @@ impl World {
             note!(self, Story, "{member:?} is told to stop");
             self.tally.add("clean stops", 1);
             self.turn(member, |_| {})?;
-            if let Some(status) = self.status(member).cloned() {
-                self.oracle.handle_clean_stop(member, &status);
-            }
         }
         self.kill(member, Kill::Crash)
     }

@@ -164,9 +164,25 @@ fn the_drills_outage_needs_no_person_when_keepers_die_too() {
 }
 
 #[test]
-fn keepers_hold_up_no_cluster_after_a_blackout_or_by_misbehaving() {
+fn keepers_cost_no_write_in_a_blackout_and_hold_up_no_cluster_by_misbehaving() {
     simulate_with_keepers(Climate::Blackout, 20, &["power losses of a keeper"]);
     simulate_with_keepers(Climate::Unruly, 20, &["entries committed with keepers"]);
+}
+
+#[test]
+fn ragged_outages_lose_no_write_that_has_a_copy() {
+    let report = simulate(Climate::Ragged, 0, 100);
+    ceilings::check(&report);
+    assert!(report.tally.contains_key("ragged blackouts") && report.tally.contains_key("ragged shutdowns"));
+}
+
+#[test]
+fn ragged_outages_with_keepers_lose_no_write_that_has_a_copy_or_rested_on_them() {
+    let report =
+        simulate_with_keepers(Climate::Ragged, 200, &["ragged blackouts while commits rested on keepers"]);
+    ceilings::check(&report);
+    let needless = report.tally.get("ragged shutdowns after which no keeper could vouch").unwrap_or(&0);
+    assert!(needless * 8 <= report.tally["ragged shutdowns"], "{needless} clean shutdowns needed a person");
 }
 
 /// They are new with each change of the code that they run, and the same wherever it runs. One that fails becomes a script.

@@ -20,7 +20,7 @@ const HASH_BYTES: usize = 16;
 const VERSION_AT: usize = HASH_BYTES + MAGIC.len();
 const LENGTH_AT: usize = VERSION_AT + 1;
 const RECORD_AT: usize = LENGTH_AT + 8;
-/// No record comes near this. It keeps a garbled length from exhausting memory.
+/// No record comes near this, but for a keeper's batch, which its file bounds. It keeps a garbled length from exhausting memory.
 const MAX_BYTES: u64 = 256 << 20;
 
 /// What an envelope is for. It seeds the hash, so that a block which lands in the wrong file fails its check.
@@ -102,8 +102,7 @@ pub fn unpadded_length(value: &impl Serialize) -> u64 {
 /// The length of the envelope that `bytes` appear to begin with. Its hash has not been checked.
 pub fn length(bytes: &[u8]) -> Option<u64> {
     let length = u64::from_le_bytes(*bytes.get(LENGTH_AT..)?.first_chunk()?);
-    (bytes[HASH_BYTES..VERSION_AT] == *MAGIC && (RECORD_AT as u64..MAX_BYTES).contains(&length))
-        .then_some(length)
+    (bytes[HASH_BYTES..VERSION_AT] == *MAGIC && length >= RECORD_AT as u64).then_some(length)
 }
 
 /// The envelope that `bytes` begin with, if its hash is right.
@@ -142,7 +141,8 @@ pub fn open_with_rest<T: DeserializeOwned>(purpose: Purpose, bytes: &[u8]) -> Op
 /// The bytes of the envelope at `offset` in `file`, unchecked. `None` if none is there.
 pub fn read(file: &dyn File, offset: u64, block_bytes: u64) -> io::Result<Option<Vec<u8>>> {
     let Some(first) = read_unless_short(file, offset, block_bytes)? else { return Ok(None) };
-    let Some(rest) = length(&first).and_then(|length| length.checked_sub(block_bytes)) else {
+    let length = length(&first).filter(|&length| length < MAX_BYTES);
+    let Some(rest) = length.and_then(|length| length.checked_sub(block_bytes)) else {
         return Ok(None);
     };
     Ok(read_unless_short(file, offset + block_bytes, rest)?.map(|rest| [first, rest].concat()))

@@ -62,7 +62,7 @@ pub use guard::Guard;
 pub use identify::{HINTS, Membership, PACKED_BACKUP, Refusal};
 pub use index::{IndexEnd, IndexLabel, IndexSection, Indexes};
 pub use inspect::{Inspection, inspect};
-pub use keeper::KeeperStore;
+pub use keeper::{BadBatch, KeeperStore};
 pub use keeper_names::is_a_voters;
 pub use metadata::Owner;
 pub use reader::{ReadError, Reader, Suspect};

@@ -152,6 +152,26 @@ impl Context {
         }
     }
 
+    /// R5: this node reports a loss on evidence of `entry`.
+    pub fn save_report(&mut self, entry: TermIndex) {
+        if entry > self.reported_lost {
+            (self.reported_lost, self.remembered) = (entry, self.remembered.max(entry));
+            self.out.save();
+        }
+    }
+
+    /// The highest such entry, unless a forced recovery has come since.
+    pub fn reported_lost(&self) -> TermIndex {
+        Some(self.reported_lost).filter(|it| it.term >= self.hard.era().term).unwrap_or_default()
+    }
+
+    /// For a node that is proven: once its log reaches that entry, the report has ended for good.
+    pub fn review_report(&mut self) {
+        if self.log.end().term_index() >= self.reported_lost {
+            self.reported_lost = TermIndex::default();
+        }
+    }
+
     pub fn learn_trim(&mut self, trim: EntryId) {
         if self.log.learn_trim(trim) {
             self.schedule.save_soon(self.now);
@@ -230,6 +250,7 @@ impl Context {
                 Some(written) => Chain::at(written),
             };
         let named = synced_to.end().term_index();
+        let if_unnamed = |entry| Some(entry).filter(|&it| it > named).unwrap_or_default();
         // Until a checkpoint has aged, a power loss could still take it, so the next boot must read it again.
         let durable = |checkpoint: &Checkpoint| match checkpoint.stage {
             Stage::Verified { .. } => Checkpoint { stage: Stage::Written, ..*checkpoint },
@@ -249,7 +270,8 @@ impl Context {
             trim: self.log.trim(),
             commit: self.log.commit(),
             checkpoints: self.log.checkpoints().iter().map(durable).collect(),
-            passed_on: Some(self.passed_on).filter(|&it| it > named).unwrap_or_default(),
+            passed_on: if_unnamed(self.passed_on.max(self.reported_lost())),
+            reported: if_unnamed(self.reported_lost()),
         })
     }
 

@@ -85,6 +85,8 @@ pub(crate) struct Context {
     pub passed_on: TermIndex,
     /// The last of those that has called for a save.
     saved_passed_on: TermIndex,
+    /// See [`crate::Metadata::reported`].
+    pub reported_lost: TermIndex,
     /// What the node around consensus says of itself. What depends on the log is filled in when it is sent.
     pub fitness: Fitness,
     pub loaded: Loaded,
@@ -121,6 +123,7 @@ impl Context {
             remembered: TermIndex::default(),
             passed_on: TermIndex::default(),
             saved_passed_on: TermIndex::default(),
+            reported_lost: TermIndex::default(),
             fitness,
             loaded: Loaded::No,
             can_grow: true,

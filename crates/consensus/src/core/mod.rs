@@ -178,7 +178,7 @@ impl Consensus {
         self.cx.wait.observe(commit, Index(end.0.saturating_add(is_blocked.into())), self.cx.now);
     }
 
-    /// R16: a majority may have gone on with keepers, and lost power. If this voter is rebooted later, that must not pass for one blackout.
+    /// R16: a majority may have gone on with keepers, and lost power. A voter of release 0.2 reports that after a blackout only on this sign.
     fn watch_for_a_leader(&mut self) {
         let (is_leaderless, cx) = (self.is_proven() && self.leader().is_none(), &mut self.cx);
         self.leaderless_since = self.leaderless_since.or(Some(cx.now)).filter(|_| is_leaderless);

@@ -69,6 +69,7 @@ impl Consensus {
         log.set_unread(found.unread);
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
         (cx.remembered, cx.passed_on) = (start.remembered.max(start.passed_on), start.passed_on);
+        cx.reported_lost = start.reported;
         // Nothing tells how long ago that was, or whether the disk has lost power since.
         if was_retracting && start.proven.is_none() {
             cx.retract(start.evidence.written_at_least);
@@ -242,7 +243,9 @@ impl Consensus {
             serving: self.is_serving().then(|| log.chain().clone()),
             is_repairing: self.is_repairing(),
             written_at_least: evidence.written_at_least.term_index(),
-            remembered: Some(self.cx.remembered).filter(|it| it.term >= hard.era().term).unwrap_or_default(),
+            remembered: Some(self.cx.remembered.max(self.cx.reported_lost))
+                .filter(|it| it.term >= hard.era().term)
+                .unwrap_or_default(),
             acked_at_most: evidence.acked_at_most,
             aged_at_most: evidence.aged_at_most.min(evidence.acked_at_most),
             term_may_be_old: evidence.term_may_be_old,
@@ -374,7 +377,7 @@ impl Consensus {
             self.tails.ask(&mut self.cx);
             return self.spread_halt(halt);
         }
-        let Some(recovery) = &mut self.recovery else { return };
+        let Some(recovery) = &mut self.recovery else { return self.cx.review_report() };
         if self.health.role().is_some() {
             // R2: it was proven all along, and its holes are filled.
             self.recovery = None;

@@ -13,7 +13,7 @@ use crate::answer::lacking_everywhere;
 use crate::revision::first_of_era;
 use crate::{
     AckBound, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Introduction,
-    LeaderId, Stage, Term,
+    LeaderId, Member, Stage, Term,
 };
 use std::collections::BTreeMap;
 
@@ -36,8 +36,8 @@ pub struct RecoveryPlan {
     pub absent: Vec<String>,
     /// The learners whose directories did not answer. One may have the last copy of a commit, which is given up too.
     pub absent_learners: Vec<String>,
-    /// The keepers, if a majority of the voters is unproven, and no keeper is known to have run ever since. Only such a one is
-    /// sure to have the commits that they made with keepers, and may have dropped.
+    /// If a majority of the voters is unproven, each keeper that does not vouch for them all. It may have had a commit that they
+    /// have dropped, and may still have it if it is down, or cannot read its disk.
     pub keepers_relied_on: Vec<String>,
     /// The voters that answered from another address or another directory than the one on record.
     pub moved: Vec<String>,
@@ -156,8 +156,9 @@ pub fn plan_recovery(
     // One that must be pieced together never counts as aged, but its chunks are older than the fences.
     let may_forget_fence = all().any(|report| report.may_forget_fence);
     let will_age = copies().any(|copy| copy.lacking().is_none()) || may_forget_fence;
-    let lacks_a_keeper = may_have_dropped_kept_commits(present, call.absent.len(), call.needed, end);
-    let keepers = call.configuration.keepers().iter().filter(|_| lacks_a_keeper);
+    let keepers = call.configuration.keepers().iter();
+    let keepers =
+        keepers.filter(|it| fails_to_vouch(it.member(), present, call.absent.len(), call.needed, end));
     RecoveryPlan {
         keepers_relied_on: keepers.map(|info| info.name.clone()).collect(),
         discarded_to,
@@ -192,7 +193,8 @@ pub fn plan_recovery(
 }
 
 /// See [`RecoveryPlan::keepers_relied_on`]. Fenced records may be from an old image, so a keeper must vouch for every unproven node.
-fn may_have_dropped_kept_commits(
+fn fails_to_vouch(
+    keeper: Member,
     present: &[(Introduction, Option<MemberReport>)],
     absent: usize,
     majority: usize,
@@ -202,7 +204,7 @@ fn may_have_dropped_kept_commits(
     let mut unproven = answers.filter(|answer| answer.is_none_or(|it| !it.is_proven()));
     unproven.clone().count() + absent >= majority
         && (absent > 0
-            || unproven.any(|it| it.is_none_or(|it| !it.records.always_name_a_keeper(end.term_index()))))
+            || unproven.any(|it| it.is_none_or(|it| !it.records.always_name(keeper, end.term_index()))))
 }
 
 /// The damaged checkpoints from which the log would lead beyond `end`, newest first.

@@ -59,6 +59,7 @@ pub struct Start {
     /// The highest entry that the memo names, if the disk cannot answer for it.
     pub remembered: TermIndex,
     pub passed_on: TermIndex,
+    pub reported: TermIndex,
     /// The history up to `evidence.written_at_least`.
     pub synced_to: Chain,
     pub configurations: Configurations,
@@ -125,6 +126,7 @@ pub fn weigh(config: &Config, found: &Found) -> Start {
         seen_term: remembered_term.max(hard_state.records.floor.term),
         remembered: found.memo.as_ref().map(remembered).unwrap_or_default(),
         passed_on: metadata.passed_on,
+        reported: metadata.reported,
         hard_state,
         synced_to: metadata.synced_to,
         configurations,

@@ -5,7 +5,7 @@
 //! Three need two denials: that they acted alone, and that they acted with keepers (R16).
 
 use super::answers::{Answers, on_named_directories, who};
-use super::keepers::vouches;
+use super::keepers::has_voucher;
 use crate::answer::Answer;
 use crate::quorum::Voters;
 use crate::rules::Rules;
@@ -93,7 +93,7 @@ impl<'a> Denials<'a> {
 
     /// R16: whether `trio` has done nothing beyond the target with keepers. Its logs cannot show that, since nothing had to age.
     fn deny_keepers(&self, trio: Members) -> bool {
-        let has_voucher = |runs: Runs| runs.iter().any(|run| vouches(run, self.end, self.answers));
+        let has_voucher = |runs: Runs| has_voucher(runs, self.end, self.answers);
         let denying = self.those(|it| it.records.confine_keepers(trio, self.end.term_index(), has_voucher));
         !self.minds_keepers || trio.iter().any(|member| denying.contains(member))
     }

@@ -10,24 +10,41 @@ use crate::quorum::Voters;
 use crate::rules::Rules;
 use crate::{Configuration, EntryId, Members, Run, Runs};
 
-/// Whether the keeper has answered in that `run`, which has acknowledged nothing beyond `end`.
-pub fn vouches(run: Run, end: EntryId, answers: &Answers) -> bool {
-    answer_of(run, answers).is_some_and(|answer| answer.written_at_least <= end.term_index())
+/// Whether one of these `runs` has answered, and has acknowledged nothing beyond `end`.
+pub fn has_voucher(runs: Runs, end: EntryId, answers: &Answers) -> bool {
+    runs.iter()
+        .filter_map(|run| answer_of(run, answers))
+        .any(|answer| answer.written_at_least <= end.term_index())
 }
 
 fn answer_of(run: Run, answers: &Answers) -> Option<&Answer> {
     answers[run.keeper].as_ref().filter(|answer| answer.run == Some(run.id))
 }
 
-/// The keepers that have not answered, unless another has, in a run that has outlasted the voters' outage. That one knows as much.
+/// The keepers that have not answered, unless another has, in a run that has outlasted the voters' outage. That one knows as much,
+/// if a majority still name it.
 pub fn missed(configuration: &Configuration, answers: &Answers) -> Members {
-    let mut named = all(answers).flat_map(|it| it.records.rosters()).flat_map(|roster| roster.keepers.iter());
-    let has_survivor = named.any(|run| answer_of(run, answers).is_some());
+    let names_a_survivor = |answer: &&Answer| {
+        let mut named = answer.records.rosters().iter().flat_map(|roster| roster.keepers.iter());
+        named.any(|run| answer_of(run, answers).is_some())
+    };
+    let has_survivor = all(answers).filter(names_a_survivor).count() >= configuration.voters().majority();
     let started = configuration.keepers().iter().filter(|info| info.rack.is_some()).map(|info| info.member());
     started.filter(|&keeper| !has_survivor && answers[keeper].is_none()).collect()
 }
 
-/// The majorities that may have committed something beyond a chain with keepers, and may all have dropped it.
+/// What is owed to a majority that may have committed something with keepers. The later outweighs the earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    /// A machine that the commit needed cannot have forgotten it, and denies it.
+    Cleared,
+    /// Nobody is left who could deny it.
+    Reported,
+    /// A keeper that it needed has not answered.
+    Awaited,
+}
+
+/// The majorities that have no proven voter, and so may all have dropped what they did beyond a chain.
 pub struct KeptMajorities<'a> {
     configuration: &'a Configuration,
     end: EntryId,
@@ -45,62 +62,84 @@ impl<'a> KeptMajorities<'a> {
         end: EntryId,
         answers: &'a Answers,
     ) -> Self {
-        let none = KeptMajorities { configuration, end, answers, majorities: Vec::new(), awaits_all: false };
+        let (majorities, awaits_all) = (Vec::new(), rules.is_strict());
+        let none = KeptMajorities { configuration, end, answers, majorities, awaits_all };
         if configuration.keepers().is_empty() || !rules.may_drop_what_was_kept() {
             return none;
         }
         let proven = none.those(Answer::is_proven);
         let among = |voters: Members| Voters::among(configuration, voters).majorities(voters.except(proven));
-        let stopped = none.those(|it| it.has_stopped_within(end));
-        let is_denied =
-            |majority| none.on_record(majority, |runs| runs.iter().any(|it| vouches(it, end, answers)));
-        let mut all = configuration.voter_sets().into_iter().flat_map(among).peekable();
-        let awaits_all = rules.is_strict() && all.peek().is_some();
         KeptMajorities {
-            majorities: all
-                .filter(|&majority| !is_denied(majority) && !stopped.contains_all(majority))
-                .collect(),
-            awaits_all,
+            majorities: configuration.voter_sets().into_iter().flat_map(among).collect(),
             ..none
         }
     }
 
-    pub fn any(&self) -> Option<Members> {
-        self.majorities.first().copied()
-    }
-
-    /// One to report even after a blackout, because not every voter lost power while it was at work with no need of keepers.
-    pub fn shown(&self) -> Option<Members> {
-        let voters = self.configuration.voters().union(self.configuration.other_voters());
-        let any_voter =
-            |test: &dyn Fn(&Answer) -> bool| self.those(test).iter().any(|it| voters.contains(it));
-        if any_voter(&|it| it.is_proven() && !self.has_leapt(it)) {
-            return self.any();
-        }
-        let has_sign =
-            |it: &Answer| it.records.is_on_keepers() || it.records.has_stopped() || it.has_lost_metadata();
-        let is_shown = any_voter(&|it| !it.is_proven() && has_sign(it));
-        let stopped = self.those(|it| it.records.is_on_keepers() && it.has_stopped_within(self.end));
-        self.majorities.iter().copied().find(|&majority| is_shown && majority.except(stopped) == majority)
-    }
-
-    /// Whether they are merely the last to recover from a blackout: another voter has leapt, and nothing has been written since.
-    pub fn are_left_from_a_blackout(&self) -> bool {
-        self.any().is_some() && !self.those(|it| self.has_leapt(it)).is_empty()
-    }
-
-    fn has_leapt(&self, answer: &Answer) -> bool {
-        answer.term.has_leapt_since(self.end.leader_id.term)
-    }
-
-    /// Row 3: the silent keepers, until each majority has been heard on four disks. No outage of three machines takes all those.
+    /// Row 3: the silent keepers, while any majority is awaited.
     pub fn awaited(&self) -> Members {
-        let is_heard = |&majority: &Members| {
-            let heard = |runs: Runs| runs.keepers().filter(|keeper| self.answers[keeper].is_some());
-            self.on_record(majority, |runs| majority.union(heard(runs)).outlast_any_three())
-        };
-        let are_heard = !self.awaits_all && self.majorities.iter().all(is_heard);
-        self.configuration.keeper_set().filter(|keeper| !are_heard && self.answers[keeper].is_none())
+        self.first_that_is(Standing::Awaited).map(|_| self.silent()).unwrap_or_default()
+    }
+
+    /// Row 4: a majority that is not cleared.
+    pub fn uncleared(&self) -> Option<Members> {
+        self.first_that_is(Standing::Reported)
+    }
+
+    /// Row 4a: the keepers whose disks have not been heard, if one of them may have been sent entries. Even a commit that needed no keeper
+    /// may have its last copy there.
+    pub fn may_hold_more(&self) -> Members {
+        let unheard = self.unheard();
+        let needs_none =
+            |&majority: &Members| self.has_stopped(majority) || self.did_without(majority, unheard);
+        unheard.filter(|_| !self.majorities.iter().all(needs_none))
+    }
+
+    pub fn silent(&self) -> Members {
+        self.configuration.keeper_set().filter(|keeper| self.answers[keeper].is_none())
+    }
+
+    fn first_that_is(&self, at_least: Standing) -> Option<Members> {
+        self.majorities.iter().copied().find(|&majority| self.standing_of(majority) >= at_least)
+    }
+
+    /// The whole rule. It makes no exception for a blackout, since the disks that drop a commit also drop every sign that keepers were in use.
+    fn standing_of(&self, majority: Members) -> Standing {
+        let is_vouched_for = self.on_record(majority, |runs| has_voucher(runs, self.end, self.answers));
+        match () {
+            () if self.awaits_all && !self.silent().is_empty() => Standing::Awaited,
+            () if is_vouched_for || self.has_stopped(majority) => Standing::Cleared,
+            () if !self.did_without(majority, self.silent()) => Standing::Awaited,
+            () if self.is_denied_by_one_mark(majority) => Standing::Cleared,
+            () => Standing::Reported,
+        }
+    }
+
+    fn has_stopped(&self, majority: Members) -> bool {
+        self.those(|it| it.has_stopped_within(self.end)).contains_all(majority)
+    }
+
+    /// A voter that stops on keepers acts with none while that mark could come back. But one disk may be an old image. So its word is
+    /// taken only once the keepers' disks have been heard, and only if no voter has kept its power.
+    fn is_denied_by_one_mark(&self, majority: Members) -> bool {
+        let voters = self.configuration.voters().union(self.configuration.other_voters());
+        // One that has leapt has merely recovered first.
+        let survivors = self.those(|it| it.is_proven() && !it.term.has_leapt_since(self.end.leader_id.term));
+        let stopped = self.those(|it| it.records.is_on_keepers() && it.has_stopped_within(self.end));
+        majority.except(stopped) != majority
+            && voters.except(survivors) == voters
+            && self.did_without(majority, self.unheard())
+    }
+
+    /// Those that are silent, or whose directories are blank or not wholly read. See [`crate::Tail::commit`].
+    fn unheard(&self) -> Members {
+        let heard = who(self.answers, |it| it.commit != EntryId::GENESIS);
+        self.configuration.keeper_set().except(heard)
+    }
+
+    /// Whether `majority` is known to have used none of these `keepers`. Void records may have named any.
+    fn did_without(&self, majority: Members, keepers: Members) -> bool {
+        keepers.is_empty()
+            || self.on_record(majority, |runs| runs.iter().all(|run| !keepers.contains(run.keeper)))
     }
 
     /// Whether one of `majority` has records by which it can have acted only with keepers that pass `test`.

@@ -36,7 +36,7 @@ pub struct Recovery {
     is_doubtful: bool,
     /// A target has made the term leap. This node has been in no quorum since, so once is enough.
     has_leapt: bool,
-    /// The loss that this node reports. It stands until there is a target, whoever goes away meanwhile.
+    /// The loss that this node reports. It stands until there is a target, whoever goes away meanwhile. See [`survey::entry_shown`].
     loss: Option<Loss>,
     waiting_for: Option<Condition>,
     /// When a survey last gave a target.
@@ -298,6 +298,7 @@ impl Recovery {
         let is_settled = survey.began_at.is_some_and(|at| at + cx.config.heartbeat_interval * 3 <= cx.now);
         let may_hear_more = !is_settled && known.iter().any(|member| survey.answers[member].is_none());
         let verdict = survey::decide(&cx.config, cx.recovery_rules(), known, &survey.answers);
+        let verdict = survey::uphold_report(verdict, cx.config.me, cx.reported_lost(), &survey.answers);
         self.is_doubtful |= matches!(verdict, Verdict::Doubtful(_));
         match survey.await_learners(verdict, cx) {
             Verdict::NotAdmitted => {
@@ -376,11 +377,16 @@ impl Recovery {
     }
 
     fn suspect(&mut self, loss: Loss, cx: &mut Context) {
+        // Whoever showed that it was committed may have gone away.
+        let was_certain = self.loss.is_some_and(|old| old.certain && old.first == loss.first);
+        let is_still_shown = matches!(loss.cause, LossCause::Written(_));
+        let loss = Loss { certain: loss.certain || was_certain && is_still_shown, ..loss };
         let Some(survey) = self.survey.as_mut().filter(|_| self.loss != Some(loss)) else { return };
         if survey.suspected.replace(loss) == Some(loss) {
             (self.loss, survey.ask_at) = (Some(loss), cx.now);
             cx.out.tell(Event::Lost(loss));
-            // R16: if another voter lost power later, this outage would pass for part of a blackout.
+            survey::entry_shown(loss, &survey.answers).into_iter().for_each(|entry| cx.save_report(entry));
+            // R16: without this sign, a voter of release 0.2 could take the outage for a blackout, and go on.
             if matches!(loss.cause, LossCause::Kept(voters) if voters.contains(cx.config.me)) {
                 cx.hard.edit_records(|records| records.set_on_keepers(true));
             }

@@ -6,9 +6,9 @@
 //! |---|---|---|
 //! | 1 | All the voters, and fewer than a majority from their named directories | `Lost` |
 //! | 2 | Enough that every quorum has a *witness*, or is *denied* | The highest of the witnesses' logs, or else the best chain |
-//! | 3 | Not all the voters, or too few keepers | `Waiting` |
+//! | 3 | Not all the voters, or not every keeper that a majority may have used | `Waiting` |
 //! | 4 | All, and something shows that an entry outside the *best chain* may have been committed | `Lost` |
-//! | 4a | All, after a *blackout*, but some from other directories than the named ones | `Unmounted` |
+//! | 4a | All, after a *blackout*, but some from other directories than the named ones, or a keeper's disk is unheard | `Unmounted` |
 //! | 5 | All | The best chain: the highest that can be pieced together from everyone's intact entries |
 //!
 //! Who the voters are is read from the log that the row would give, never from the asker's own disk (R11).
@@ -24,7 +24,7 @@ use crate::quorum::Voters;
 use crate::rules::Rules;
 use crate::{
     AckBound, Chain, Config, Configuration, Configurations, EntryId, Grounds, Index, Loss, LossCause, Member,
-    Members, Step,
+    Members, Step, TermIndex,
 };
 
 #[derive(Debug, PartialEq, Eq)]
@@ -40,7 +40,7 @@ pub enum Verdict {
     Doubtful(Members),
     /// For those who have not answered.
     Waiting(Members),
-    /// These voters answer from other directories, and the named ones may have the only copy of a commit.
+    /// These voters or keepers answer without their own directories, which may have the only copy of a commit.
     Unmounted(Members),
 }
 
@@ -99,7 +99,9 @@ impl Table<'_> {
         }
         let kept = KeptMajorities::beyond(rules, configuration, self.best.end(), answers);
         if let Some(keepers) = any(kept.awaited()).filter(|_| denying.is_none()) {
-            return Ok(Verdict::Waiting(keepers));
+            // A keeper may never return, so the wait for one must not hide that a known commit is gone.
+            let certain = self.row_4_written(false).err().filter(|loss| loss.certain);
+            return certain.map_or(Ok(Verdict::Waiting(keepers)), Err);
         }
         self.row_4_later_voters()?;
         let is_blackout = is_blackout(rules, configuration, self.best.end(), answers);
@@ -107,11 +109,12 @@ impl Table<'_> {
             self.row_4_written(is_blackout)?;
             self.row_4_may_be_acked()?;
             self.row_4_lone_voter()?;
-            self.row_4_kept(&kept, is_blackout)?;
+            self.row_4_kept(&kept)?;
         }
         let chain = from_a_base(self.trim, &self.best, answers)?;
         let wait = (self.unheard_by_a_lone_voter().map(Verdict::Waiting))
             .or_else(|| self.row_4a_unmounted(is_blackout).map(Verdict::Unmounted))
+            .or_else(|| row_4a_keepers(&kept).filter(|_| is_blackout))
             .or_else(|| self.unsearched(is_blackout).map(Verdict::Doubtful));
         Ok(wait.unwrap_or_else(|| self.row_5_target(chain, grounds)))
     }
@@ -129,8 +132,10 @@ impl Table<'_> {
     /// An entry that a node finished writing may have been dropped without a trace by the rest of its quorum.
     fn row_4_written(&self, is_blackout: bool) -> Result<(), Loss> {
         let (end, answers) = (self.best.end(), self.answers);
-        let written = written_beyond(&self.best, answers).union(told_beyond(end, answers));
+        let written = written_beyond(&self.best, answers);
         let written = if is_blackout { written.union(past_a_synced_gap(end, answers)) } else { written };
+        // All who report a loss remember its evidence, so they are named only if nobody has that at first hand.
+        let written = any(written).unwrap_or(told_beyond(end, answers));
         self.lost_if(!written.is_empty(), LossCause::Written(written))
     }
 
@@ -160,11 +165,9 @@ impl Table<'_> {
         self.lost_if(is_left_alone && !is_witness, LossCause::MayBeAcked(next))
     }
 
-    /// R16: a commit that rested on keepers must not vanish in silence, where one that had to age would have survived. That leaves
-    /// only a blackout that took every voter at once, if no disk shows that keepers were in use.
-    fn row_4_kept(&self, kept: &KeptMajorities, is_blackout: bool) -> Result<(), Loss> {
-        let majority = if is_blackout { kept.shown() } else { kept.any() };
-        majority.map_or(Ok(()), |voters| self.lost_if(true, LossCause::Kept(voters)))
+    /// R16: a commit that rested on keepers must not vanish in silence, where one that had to age would have survived.
+    fn row_4_kept(&self, kept: &KeptMajorities) -> Result<(), Loss> {
+        kept.uncleared().map_or(Ok(()), |voters| self.lost_if(true, LossCause::Kept(voters)))
     }
 
     fn row_4a_unmounted(&self, is_blackout: bool) -> Option<Members> {
@@ -259,12 +262,38 @@ pub fn is_blackout(rules: Rules, configuration: &Configuration, end: EntryId, an
             answers,
         )
         .is_none()
-        || KeptMajorities::beyond(rules, configuration, end, answers).are_left_from_a_blackout()
 }
 
 /// The one that has not answered may have the only copy of a commit.
 fn row_3_silent(voters: Members, answers: &Answers) -> Option<Members> {
     any(voters.filter(|voter| answers[voter].is_none()))
+}
+
+fn row_4a_keepers(kept: &KeptMajorities) -> Option<Verdict> {
+    let unheard = any(kept.may_hold_more())?;
+    Some(any(kept.silent()).map_or(Verdict::Unmounted(unheard), Verdict::Waiting))
+}
+
+/// The entry that `loss` has evidence of. Its report then stands until a target reaches that, whatever becomes of the evidence.
+/// `None` for a mere doubt, which ends when it is disproved.
+pub fn entry_shown(loss: Loss, answers: &Answers) -> Option<TermIndex> {
+    let is_shown =
+        matches!((loss.cause, loss.certain), (LossCause::Written(_), _) | (LossCause::MayBeAcked(_), true));
+    let end = best_chain(highest_trim(answers), answers).end().term_index();
+    let named = all(answers).flat_map(|it| [it.written_at_least, it.commit.term_index(), it.remembered]);
+    // Of the entries past a gap, the highest may be of a write that was torn.
+    let held = all(answers).flat_map(Answer::intact).map(|range| range.last.term_index());
+    named.filter(|&it| it > end).max().or(held.filter(|&it| it > end).min()).filter(|_| is_shown)
+}
+
+/// `me` has `reported` the loss of that entry. The table hears of that from its answer, but the witnesses' logs heed no such evidence.
+pub fn uphold_report(verdict: Verdict, me: Member, reported: TermIndex, answers: &Answers) -> Verdict {
+    match verdict {
+        Verdict::Target { chain, .. } if chain.end().term_index() < reported => {
+            Verdict::Lost(loss_after(&chain, answers, LossCause::Written(Members::default().with(me))))
+        }
+        verdict => verdict,
+    }
 }
 
 /// A report of loss ends clients' watches and wakes a person, so it waits for those who may yet answer or become witnesses.

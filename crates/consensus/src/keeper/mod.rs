@@ -14,8 +14,8 @@ use crate::keeping::{Keep, Kept, QUIET_TIMEOUTS, Tail};
 use crate::message::{Body, Note, Reply, Request};
 use crate::nonces::{Nonces, ReceiverNonce};
 use crate::{
-    Batch, Card, Config, Configurations, EntryId, FetchRequest, FetchResponse, LeaderId, Link, Member,
-    Message, Rng, RunId, Standing, Term, Time, Unchained,
+    Batch, Card, Config, Configurations, EntryId, EntryRange, FetchRequest, FetchResponse, LeaderId, Link,
+    Member, Message, Rng, RunId, Standing, Term, Time, Unchained,
 };
 
 /// A keeper's share of the protocol.
@@ -30,6 +30,7 @@ pub struct Keeper {
     stream: Option<(LeaderId, EntryId)>,
     leader: Option<Following>,
     disk: KeeperDisk,
+    is_partly_unread: bool,
     outbox: Vec<(Member, Message)>,
 }
 
@@ -62,9 +63,10 @@ pub enum KeeperWork {
 impl Keeper {
     /// Begins a run. `state` is whatever the disk still had.
     pub fn boot(config: Config, seed: u64, state: KeeperState) -> Keeper {
-        let (run, nonces, book, stream, leader, outbox) = Default::default();
+        let (run, nonces, book, stream, leader, is_partly_unread, outbox) = Default::default();
         let (rng, disk) = (Rng::new(seed), KeeperDisk::Works);
-        let mut keeper = Keeper { config, rng, run, state, nonces, book, stream, leader, disk, outbox };
+        let mut keeper =
+            Keeper { config, rng, run, state, nonces, book, stream, leader, disk, is_partly_unread, outbox };
         keeper.begin_run();
         keeper.update_book();
         keeper
@@ -72,7 +74,13 @@ impl Keeper {
 
     /// The disk has lost something, or may have. So what this run has yet to send is void, and the next vouches for nothing of it.
     pub fn begin_run(&mut self) {
-        (self.run, self.stream) = (RunId(self.rng.draw()), None);
+        self.run = RunId(self.rng.draw());
+        self.void_replies();
+    }
+
+    /// What was not synced is gone, so what this run has yet to send is void. It has forgotten nothing that it did send, and still vouches.
+    pub fn void_replies(&mut self) {
+        self.stream = None;
         self.nonces.draw_own(&mut self.rng);
         self.outbox.clear();
         if let Some(following) = self.leader.take() {
@@ -83,6 +91,16 @@ impl Keeper {
     /// Call it whenever that changes.
     pub fn set_disk(&mut self, disk: KeeperDisk) {
         self.disk = disk;
+    }
+
+    /// Whether the disk may have entries that could not be read. Call it whenever that changes.
+    pub fn set_partly_unread(&mut self, is_partly_unread: bool) {
+        self.is_partly_unread = is_partly_unread;
+    }
+
+    /// A batch that a leader of `term` sent has turned out to be readable after all.
+    pub fn handle_found(&mut self, term: Term, range: &EntryRange) {
+        self.state.on_found(term, range);
     }
 
     /// News of the connection to `peer`.
@@ -259,6 +277,10 @@ impl Keeper {
             stated.for_each(|logged| configurations.insert(logged.clone()));
         }
         let KeeperState { end, commit, .. } = self.state;
+        let (end, commit) = match self.is_partly_unread {
+            true => (std::cmp::max_by_key(end, commit, EntryId::term_index), EntryId::GENESIS),
+            false => (end, commit),
+        };
         Tail { run: self.run, end, commit, entries: Unchained::joining(ranges), configurations }
     }
 

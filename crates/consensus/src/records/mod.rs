@@ -22,7 +22,7 @@ pub use runs::{Run, RunId, Runs};
 
 pub(crate) use version_1::{PermitWriter, Permits, Releases, Standpoint};
 
-use crate::{Members, Term, TermIndex, Time, Version};
+use crate::{Member, Members, Term, TermIndex, Time, Version};
 use mark::MarkWriter;
 use serde::{Deserialize, Serialize};
 
@@ -162,9 +162,10 @@ impl Records {
         self.rosters = Rosters::of(self.rosters.all().iter().map(thinned));
     }
 
-    /// Whether every roster that it has had above `target` names a keeper. A fence, which voids the records, does not change that.
-    pub(crate) fn always_name_a_keeper(&self, target: TermIndex) -> bool {
-        target >= self.floor && self.rosters.all().iter().all(|roster| !roster.keepers.is_empty())
+    /// Whether every roster that it has had above `target` names `keeper`. A fence, which voids the records, does not change that.
+    pub(crate) fn always_name(&self, keeper: Member, target: TermIndex) -> bool {
+        target >= self.floor
+            && self.rosters.all().iter().all(|roster| roster.keepers.keepers().contains(keeper))
     }
 
     /// Whether all that the node has promised above `target` was promised on this disk, and under its present settings (R6).

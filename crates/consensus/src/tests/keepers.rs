@@ -196,13 +196,21 @@ fn logs_do_not_deny_what_was_kept_but_marks_do() {
 }
 
 #[test]
-fn a_majority_is_heard_on_four_disks() {
-    let blackout = |voters: &str, tails| Survey::of(voters).verdict(voters.chars().map(|_| whole(2)), tails);
-    assert_eq!(blackout("aaabc", [None, None]), waiting(&[6, 7]));
-    assert_eq!(blackout("aaabc", [tail(SECOND, 3), None]), by_everyone(chain(3)));
-    assert_eq!(blackout("abc", [tail(SECOND, 1), None]), waiting(&[7]));
-    assert_eq!(blackout("abc", [tail(SECOND, 1), tail(SECOND, 1)]), by_everyone(chain(2)));
-    assert_eq!(blackout("abc", [tail(FIRST, 1), None]), by_everyone(chain(2)));
+fn after_a_blackout_every_majority_is_cleared_or_awaited_or_reported() {
+    let blank = || tail(SECOND, 1).map(|tail| Tail { end: e(0), commit: e(0), ..tail });
+    for voters in ["abc", "aaabc"] {
+        let blackout = |tails| Survey::of(voters).verdict(voters.chars().map(|_| whole(2)), tails);
+        assert_eq!(blackout([None, None]), waiting(&[6, 7]));
+        assert_eq!(blackout([tail(SECOND, 3), None]), waiting(&[7]));
+        for other in [tail(SECOND, 1), blank()] {
+            let verdict = blackout([tail(SECOND, 1), other]);
+            assert!(matches!(verdict, Verdict::Lost(loss) if matches!(loss.cause, LossCause::Kept(_))));
+        }
+        // One vouches. The other may still have the last copy of a commit that needed neither.
+        assert_eq!(blackout([tail(FIRST, 1), None]), waiting(&[7]));
+        assert_eq!(blackout([tail(FIRST, 1), blank()]), Verdict::Unmounted(members(&[7])));
+        assert_eq!(blackout([tail(FIRST, 1), tail(SECOND, 3)]), by_everyone(chain(3)));
+    }
 }
 
 #[test]
@@ -232,10 +240,19 @@ fn strict_recovery_waits_for_every_keeper_and_then_needs_only_one_that_survived(
 }
 
 #[test]
-fn the_last_three_to_recover_from_a_blackout_report_nothing() {
-    let term = e(2).leader_id.term.leap();
-    let answers = three_return().map(|it| if it.serving.is_some() { Answer { term, ..it } } else { it });
-    assert_eq!(Survey::of("aaabc").verdict(answers, [tail(SECOND, 1), None]), by_everyone(chain(2)));
+fn one_stop_on_keepers_is_believed_once_they_are_heard_and_no_voter_kept_its_power() {
+    let stopped = Records { mark: Mark::Stopped, is_on_keepers: true, ..of(both()) };
+    let survey = Survey { records: stopped, ..Survey::of("abc") };
+    let verdict = |third, second_tail| {
+        let unbounded = Answer { acked_at_most: crate::AckBound::OPEN_ENDED, ..whole(2) };
+        survey.verdict([whole(2), unbounded, third], [tail(SECOND, 1), second_tail])
+    };
+    let leapt = || Answer { term: e(2).leader_id.term.leap(), ..serving(2) };
+    let blank = tail(SECOND, 1).map(|tail| Tail { commit: e(0), ..tail });
+    assert_eq!(verdict(leapt(), tail(SECOND, 1)), by_everyone(chain(2)));
+    assert_eq!(verdict(leapt(), None), waiting(&[7]));
+    assert_eq!(verdict(leapt(), blank), perhaps_lost(&[1, 2]));
+    assert_eq!(verdict(serving(2), tail(SECOND, 1)), perhaps_lost(&[1, 2]));
 }
 
 #[test]
@@ -296,9 +313,9 @@ fn recover_has_no_doubt_of_a_keeper_that_has_run_all_along() {
         report(Answer { records, configurations, ..whole(4) }, chain(4))
     };
     let doubts = |survivors, floor| {
-        let reports = [fenced(&[7], 4), fenced(&[6, 7], 0), fenced(survivors, floor)];
+        let reports = [fenced(&[6, 7], 4), fenced(&[6, 7], 0), fenced(survivors, floor)];
         plan(reports, Default::default()).keepers_relied_on.len()
     };
-    assert_eq!([doubts(&[7], 4), doubts(&[], 4), doubts(&[7], 5)], [0, 2, 2]);
+    assert_eq!([doubts(&[6, 7], 4), doubts(&[7], 4), doubts(&[], 4), doubts(&[7], 5)], [0, 1, 2, 2]);
     assert_eq!(plan([fenced(&[7], 4), fenced(&[7], 4)], Default::default()).keepers_relied_on.len(), 2);
 }

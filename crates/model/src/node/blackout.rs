@@ -10,9 +10,8 @@ impl Node {
     pub(super) fn is_blackout(&self, best: EntryId, env: &Environment) -> bool {
         let config = env.tree.config(best);
         let proven = set_of(|n| self.answers[n].is_some_and(|a| a.proven && a.name == config.names[n]));
-        // Where a majority with keepers is reported, it passes for a blackout only if it is the last to recover from one.
-        let has_leapt = self.who(best, env, |a| leaps(env.tree.term_index(best).0, a.term) > 0) != 0;
-        let minds_keepers = !env.switch.reports_kept() || has_leapt && !env.on(Switch::StragglersReport);
+        // Where a majority with keepers is reported, it needs no leap.
+        let minds_keepers = !env.switch.reports_kept();
         let commits_at_once = |voters: NodeSet| {
             let others = voters & !proven;
             let with_keepers =

@@ -126,14 +126,17 @@ impl Node {
         of(config.voters).chain(of(config.other))
     }
 
-    /// All the voters have answered. A majority that may have used keepers must still be heard on four disks.
+    /// All the voters have answered. A majority that may have used keepers must still be heard on all its disks.
     pub(super) fn awaits_keeper(&self, best: EntryId, env: &Environment) -> bool {
         let answered = keeper_set(|k| self.tails[k].is_some());
         let is_heard = |q: NodeSet| {
-            let disks =
-                |r: Roster| q.count_ones() + (answered & keeper_set(|k| r.keepers[k] != 0)).count_ones();
-            self.is_kept_denied(q, best, env)
-                || self.on_record(q, best, env, |r| r.keepers == NO_RUNS || disks(r) >= 4)
+            let is_whole = |r: Roster| {
+                let named = keeper_set(|k| r.keepers[k] != 0);
+                named & !answered == 0
+                    || env.on(Switch::FourDisksSuffice)
+                        && q.count_ones() + (answered & named).count_ones() >= 4
+            };
+            self.is_kept_denied(q, best, env) || self.on_record(q, best, env, is_whole)
         };
         env.prompt_keepers & !answered != 0
             || answered != env.keepers
@@ -141,24 +144,21 @@ impl Node {
                 && !self.majorities_without_a_witness(best, env).all(is_heard)
     }
 
-    /// Whether some voter cannot say that it lost power while it was at work, in a cluster that needed no keepers.
-    fn is_kept_shown(&self, q: NodeSet, best: EntryId, env: &Environment) -> bool {
+    /// Whether a member of `q` stopped cleanly while it was on keepers, and no voter has kept its power since.
+    fn is_denied_by_one_mark(&self, q: NodeSet, best: EntryId, env: &Environment) -> bool {
         let (config, end) = (env.tree.config(best), env.tree.term_index(best));
-        let any =
-            |test: &dyn Fn(&Answer) -> bool| (config.voters | config.other) & self.who(best, env, test) != 0;
-        let heeds_survivors = !matches!(
-            env.switch,
-            Switch::SurvivorIgnored | Switch::StrictHidesKept | Switch::ReportsOnlyShown
-        );
-        let has_sign = |a: &Answer| {
-            a.on_keepers
-                || a.has_stopped && !env.on(Switch::StopsShowNothing)
-                || a.lost_term && !env.on(Switch::LostRecordsShowNothing)
-        };
-        let stopped_on_keepers =
-            self.who(best, env, |a| a.on_keepers && a.has_stopped && a.acked_at_most <= end);
-        heeds_survivors && any(&|a| a.proven && leaps(end.0, a.term) == 0)
-            || any(&|a| !a.proven && has_sign(a)) && q & stopped_on_keepers == 0
+        let survivors = self.who(best, env, |a| a.proven && leaps(end.0, a.term) == 0);
+        let stopped = self.who(best, env, |a| a.on_keepers && a.has_stopped && a.acked_at_most <= end);
+        q & stopped != 0 && (config.voters | config.other) & survivors == 0
+    }
+
+    /// Saves the highest entry beyond `best` that any answer has evidence of, and returns whether there is one.
+    pub(super) fn save_report(&mut self, best: EntryId, env: &Environment) -> bool {
+        let of_voters = self.answers.iter().flatten().map(|a| a.written_at_least.max(a.reported));
+        let of_keepers = self.tails.iter().flatten().map(|t| env.tree.term_index(t.1.end));
+        let shown = of_voters.chain(of_keepers).max().filter(|&it| it > env.tree.term_index(best));
+        self.disk.reported = self.disk.reported.max(shown.unwrap_or_default());
+        shown.is_some()
     }
 
     pub fn reports_kept(&self, env: &Environment) -> bool {
@@ -173,10 +173,9 @@ impl Node {
                 && q & self.who(best, env, |a| a.rosters.name(q)) != 0
         };
         let was_kept = |q: NodeSet| {
-            let is_shown = self.is_kept_shown(q, best, env) && !env.on(Switch::BlackoutHidesKeepers);
-            env.switch.reports_kept()
-                && (is_shown || !self.is_blackout(best, env) && !env.on(Switch::ReportsOnlyShown))
-                && !self.is_kept_denied(q, best, env)
+            let is_hidden = env.on(Switch::BlackoutHidesKeepers) && self.is_blackout(best, env);
+            let is_cleared = || self.is_denied_by_one_mark(q, best, env) || self.is_kept_denied(q, best, env);
+            env.switch.reports_kept() && !is_hidden && !is_cleared()
         };
         self.tails.iter().flatten().any(is_beyond) && !env.on(Switch::KeeperEndIgnored)
             || self.majorities_without_a_witness(best, env).any(|q| was_quick(q) || was_kept(q))

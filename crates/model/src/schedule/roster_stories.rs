@@ -196,7 +196,6 @@ fn reboot_survivors(w: &mut World, few: NodeSet, others: NodeSet) -> Check {
         }
     };
     w.tick(if outlived == 0 { 0 } else { W });
-    w.outlived = outlived;
     let size = w.rng.pick(&[1, 2, 2]);
     let rebooted = w.rng.subset(others, size);
     if w.rng.percent(40) {
@@ -204,7 +203,6 @@ fn reboot_survivors(w: &mut World, few: NodeSet, others: NodeSet) -> Check {
     } else {
         members(rebooted).try_for_each(|n| w.power_loss(n, true))?;
     }
-    w.outlived = 0;
     Ok(())
 }
 

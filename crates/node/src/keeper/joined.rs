@@ -6,15 +6,15 @@ use super::Context;
 use crate::api::Level;
 use crate::packet::Packet;
 use caulk_consensus::{
-    Batch, FetchRequest, Keeper, KeeperDisk, KeeperState, KeeperWork, Member, Message, Time,
+    Batch, FetchRequest, Keeper, KeeperDisk, KeeperState, KeeperWork, Member, Message, TermIndex, Time,
 };
-use caulk_storage::{self as storage, Failure, KeeperStore};
+use caulk_storage::{self as storage, BadBatch, Failure, KeeperStore};
 
 /// How long news of commits may wait to be saved, in election timeouts.
 const SAVE_TIMEOUTS: u32 = 2;
 /// How long empty shelves are kept for the next entries, in election timeouts.
 const SPARE_TIMEOUTS: u32 = 60;
-/// The longest pause before a failed disk is tried again, in election timeouts. Each new run makes the voters save a roster.
+/// The longest pause before a failed disk is tried again, in election timeouts. Each return makes the voters save a roster.
 const MOST_RETRY_TIMEOUTS: u32 = 8;
 
 pub struct Joined {
@@ -31,15 +31,33 @@ pub struct Joined {
     /// How many there have been since entries were last synced.
     failures: u32,
     has_put: bool,
+    unread: Option<Unread>,
+}
+
+/// A spell in which the store has shelves that it cannot read.
+struct Unread {
+    retry_at: Time,
+    /// Once this entry is released, so is all that those shelves were counted for.
+    needed_to: Option<TermIndex>,
 }
 
 impl Joined {
     /// It saves at once, so that the directory names its cluster, and a disk that cannot be written is known before it is needed.
     pub fn new(keeper: Keeper, store: KeeperStore, context: &mut Context) -> Joined {
-        let (saved, save_at, has_free_space, failure, failures, has_put) = Default::default();
+        let (saved, save_at, has_free_space, failure, failures, has_put, unread) = Default::default();
         let tidy_at = Time::MAX;
-        let mut joined =
-            Joined { keeper, store, saved, save_at, tidy_at, has_free_space, failure, failures, has_put };
+        let mut joined = Joined {
+            keeper,
+            store,
+            saved,
+            save_at,
+            tidy_at,
+            has_free_space,
+            failure,
+            failures,
+            has_put,
+            unread,
+        };
         joined.step(context);
         joined
     }
@@ -51,7 +69,7 @@ impl Joined {
     }
 
     pub fn deadline(&self) -> Time {
-        self.save_at.min(self.tidy_at)
+        self.save_at.min(self.tidy_at).min(self.unread.as_ref().map_or(Time::MAX, |it| it.retry_at))
     }
 
     pub fn on_message(&mut self, context: &mut Context, from: Member, mut message: Message) {
@@ -82,6 +100,7 @@ impl Joined {
         if let Err(failure) = self.flush(context) {
             self.fail(context, failure);
         }
+        self.review_unread(context);
         self.tidy(context);
         self.review_disk();
         for (to, message) in self.keeper.take_messages() {
@@ -114,6 +133,32 @@ impl Joined {
         Ok(())
     }
 
+    fn review_unread(&mut self, context: &mut Context) {
+        if !self.store.is_partly_unread() {
+            return self.unread = None;
+        }
+        let (now, state) = (context.now(), self.keeper.state());
+        let retry_at = now + context.config.election_timeout;
+        let unread = self.unread.get_or_insert_with(|| {
+            context.notice(Level::Warning, unread_shelves(&self.store));
+            Unread { retry_at, needed_to: None }
+        });
+        // A leader that counts on this run has done with the acknowledgements of earlier ones.
+        if self.keeper.counts(now) && state.commit.leader_id.term == state.term {
+            unread.needed_to.get_or_insert(state.end.term_index());
+        }
+        if unread.needed_to.is_some_and(|entry| entry <= state.released) {
+            self.store.give_up_unread();
+        } else if unread.retry_at <= now {
+            unread.retry_at = retry_at;
+            self.store
+                .read_again(state)
+                .iter()
+                .for_each(|(term, range)| self.keeper.handle_found(*term, range));
+        }
+        self.unread.take_if(|_| !self.store.is_partly_unread());
+    }
+
     /// On a full disk, the spare shelves may be what fills it.
     fn tidy(&mut self, context: &Context) {
         let now = context.now();
@@ -135,16 +180,19 @@ impl Joined {
             self.fail(context, failure);
         }
         loop {
-            match self.store.read(*leader_id, span) {
+            let (range, fault) = match self.store.read(*leader_id, span) {
                 Ok(batch) => return batch,
-                Err(damaged) => {
-                    let (first, last) = (damaged.after.index.0 + 1, damaged.last.index.0);
-                    context.counters.damage_found += 1;
-                    context
-                        .notice(Level::Warning, format!("its copy of entries {first} to {last} is damaged"));
+                // This run still knows how far it has acknowledged, so it can vouch once the error has passed.
+                Err(BadBatch::Unreadable(range)) => (range, "cannot be read"),
+                Err(BadBatch::Damaged(range)) => {
                     self.keeper.begin_run();
+                    (range, "is damaged")
                 }
-            }
+            };
+            let (first, last) = (range.after.index.0 + 1, range.last.index.0);
+            self.unread.iter_mut().for_each(|unread| unread.needed_to = None);
+            context.counters.damage_found += 1;
+            context.notice(Level::Warning, format!("its copy of entries {first} to {last} {fault}"));
         }
     }
 
@@ -152,7 +200,7 @@ impl Joined {
         if self.failure.is_none() {
             context
                 .notice(Level::Error, format!("this keeper counts no more until its disk works: {failure}"));
-            self.keeper.begin_run();
+            self.keeper.void_replies();
         }
         (self.failure, self.failures, self.has_put) = (Some(failure), self.failures.saturating_add(1), false);
         self.save_at =
@@ -160,10 +208,18 @@ impl Joined {
     }
 
     fn review_disk(&mut self) {
+        self.keeper.set_partly_unread(self.store.is_partly_unread());
         self.keeper.set_disk(match self.failure {
             Some(_) => KeeperDisk::Failed,
             None if self.is_full() => KeeperDisk::Full,
             None => KeeperDisk::Works,
         });
     }
+}
+
+pub fn unread_shelves(store: &KeeperStore) -> String {
+    let files = Vec::from_iter(store.unread()).join(", ");
+    format!(
+        "not all of {files} can be read; the keeper leaves that in place and keeps trying, until the voters need none of it"
+    )
 }

@@ -1,5 +1,6 @@
 //! Puts a keeper into words: its `/status`.
 
+use super::joined::unread_shelves;
 use super::{Context, Joined, KeeperNode, Life};
 use crate::status::{Damage, Headline, KeeperStatus, Role, State, Status};
 
@@ -74,6 +75,9 @@ impl KeeperNode {
         (status.state, status.detail) = (state, detail.into());
         if let Some(failure) = failure {
             report_failure(failure.to_string(), status);
+        } else if store.is_partly_unread() {
+            (status.state, status.detail) = (State::Repairing, unread_shelves(store));
+            status.damage.push(Damage::Disk { error: status.detail.clone() });
         } else if let Some(peer) = self.foreign_peer {
             status.state = State::Waiting;
             status.detail = format!("its directory is of another cluster than {}", contacts.name(peer));

@@ -26,8 +26,10 @@ impl Oracle {
         let mut sets = self.unnamed_voters().into_iter();
         // A majority whose keepers have stopped too may have dropped a commit just as well.
         let is_unvouched = self.why_refuse() == Some(Stop::Excused(Excuse::NoKeeperVouches));
+        let is_a_keeper_harmed = !self.keepers_that(|it| it.harmed_at.is_some()).is_empty();
         sets.any(|(voters, unnamed)| {
-            !unnamed.is_empty() && (is_unvouched || self.is_blackout(voters, proven.except(unnamed)))
+            (!unnamed.is_empty() || is_a_keeper_harmed)
+                && (is_unvouched || self.is_blackout(voters, proven.except(unnamed)))
         })
     }
 

@@ -63,22 +63,15 @@ impl Oracle {
         for (&keeper, known) in &mut self.keepers {
             known.at_hand_since = known.at_hand_since.or(Some(now)).filter(|_| at_hand.contains(keeper));
         }
-        self.in_doubt().iter().for_each(|voter| self.survival[voter].handle_unproven(now));
     }
 
     pub(super) fn note_rosters(&mut self, voter: NodeId, status: &Status) {
-        self.nodes[voter].on_keepers = status.on_keepers;
         let is_current = status.rosters.len() == 1 && status.leader.is_some() && status.counts;
         for (&keeper, known) in self.keepers.iter_mut().filter(|_| status.proven) {
             let since = known.named[voter].map_or(self.now, |(since, _)| since);
             known.named[voter] = (is_current && known.counts && named_by(status).contains(keeper))
                 .then_some((since, self.now));
         }
-    }
-
-    /// Whether some voter said, when it was last seen, that too few keep up to do without keepers.
-    pub fn has_needed_keepers(&self) -> bool {
-        self.nodes.0.iter().any(|known| known.on_keepers)
     }
 
     /// The voters that have yet to recover.

@@ -103,7 +103,6 @@ impl Oracle {
         member: NodeId,
         Effect { cause, reopened_end, lost, disguised, .. }: Effect,
     ) {
-        self.survival[member].handle_fault(&cause);
         disguised.iter().for_each(|entry| entry.fate.set(Fate { destroyed: true, ..entry.fate.get() }));
         // Zeros, also where the fill is taken back, or a misplaced block can happen to complete an entry that was torn.
         if let Cause::DiskDamage(DiskDamage::At(Harm::Zero | Harm::Misplace(_), _))
@@ -390,7 +389,8 @@ impl Oracle {
         };
         if beyond.any(|entry| {
             self.ledger.branch(entry.id).any(was_finished_and_is_gone) && self.is_pointed_to(entry, voters)
-                || self.ledger.branch(entry.id).any(is_gone) && self.may_be_left_by_a_cut(entry, voters)
+                || self.ledger.branch(entry.id).any(is_gone)
+                    && (self.may_be_left_by_a_cut(entry, voters) || self.was_reported_lost(entry))
         }) {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }

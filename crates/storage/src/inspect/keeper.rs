@@ -35,7 +35,7 @@ pub fn inspect(disk: &dyn Disk, files: &[(String, u64)], supported: Versions) ->
     let mut first = None;
     for (shelf, length) in names::shelves(files, cluster) {
         let mut places = Vec::new();
-        shelf::scan(
+        let is_whole = shelf::scan(
             &*open(&Name::Shelf(shelf).of(cluster))?,
             length,
             disk.block_bytes(),
@@ -54,6 +54,8 @@ pub fn inspect(disk: &dyn Disk, files: &[(String, u64)], supported: Versions) ->
         let damaged = places.last().map_or(0, |(_, place)| place.end - intact);
         if damaged > 0 {
             report.damage.push(format!("{damaged} bytes of the keeper's shelf {shelf} are damaged"));
+        } else if !is_whole {
+            report.damage.push(format!("a part of the keeper's shelf {shelf} cannot be read"));
         }
         report.segments += 1;
     }

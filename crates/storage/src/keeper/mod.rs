@@ -1,7 +1,9 @@
 //! A keeper's files: two copies of its state, and *shelves* of entries.
 //!
 //! A shelf is a series of envelopes, each with one batch, and is only appended to. Once all its entries are released it is filled
-//! again from its start, so that a sync need not wait for the file system's journal. Nothing is repaired: what cannot be read is passed over.
+//! again from its start, so that a sync need not wait for the file system's journal. Nothing is repaired.
+//!
+//! A shelf that cannot be read may have the last copy of a commit. It is *unread*: tried again, and neither filled nor removed.
 
 pub mod shelf;
 
@@ -33,11 +35,13 @@ pub struct KeeperStore {
     sequence: u64,
     /// The version whose marker is known to be synced, with the names of both copies of the state.
     prepared_at: Option<Version>,
-    /// In the order in which they came.
+    /// The oldest is first.
     held: VecDeque<Held>,
     held_bytes: u64,
     /// Every shelf that has a file.
     shelves: BTreeSet<u32>,
+    /// Those that may have batches which are not among the held.
+    unread: BTreeSet<u32>,
     filling: Option<Filling>,
     /// The number of the last filling, of any shelf.
     round: u64,
@@ -47,6 +51,15 @@ struct Held {
     batch: KeptBatch,
     shelf: u32,
     place: Range<u64>,
+}
+
+/// A batch that could not be handed out. It is not held until [`KeeperStore::read_again`] finds it.
+#[derive(Debug, PartialEq, Eq)]
+pub enum BadBatch {
+    /// The disk gave an error.
+    Unreadable(EntryRange),
+    /// It gave other bytes.
+    Damaged(EntryRange),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,7 +91,8 @@ impl KeeperStore {
         let newest = copies.into_iter().filter_map(|(_, file)| file).max_by_key(|file| file.sequence);
         let (sequence, mut state) = newest.map(|file| (file.sequence, file.state)).unwrap_or_default();
 
-        let (prepared_at, held, held_bytes, shelves, filling, round) = Default::default();
+        let shelves = BTreeSet::from_iter(names::shelves(&files, cluster).map(|(shelf, _)| shelf));
+        let (prepared_at, held, held_bytes, filling, round) = Default::default();
         let mut store = KeeperStore {
             disk,
             cluster,
@@ -88,33 +102,63 @@ impl KeeperStore {
             prepared_at,
             held,
             held_bytes,
+            unread: shelves.clone(),
             shelves,
             filling,
             round,
         };
-        let mut found = Vec::new();
-        for (shelf, length) in names::shelves(&files, cluster) {
-            store.shelves.insert(shelf);
-            let Ok(file) = store.open_shelf(shelf) else { continue };
-            shelf::scan(
-                &*file,
-                length,
-                store.disk.block_bytes(),
-                cluster,
-                |place, Record { round, term, batch }| {
-                    store.round = store.round.max(round);
-                    state.on_found(term, &batch.range);
-                    if state.needed_part(&batch.range).is_some() {
-                        let batch =
-                            KeptBatch { range: batch.range, configurations: crate::configurations(&batch) };
-                        found.push((round, Held { batch, shelf, place }));
-                    }
-                },
-            );
-        }
-        found.sort_by_key(|&(round, _)| round);
-        store.set_held(found.into_iter().map(|(_, held)| held).collect());
+        store.scan_unread(&files, &state).iter().for_each(|(term, range)| state.on_found(*term, range));
         Ok(Some((store, state)))
+    }
+
+    /// The files of the shelves that are unread.
+    pub fn unread(&self) -> impl Iterator<Item = String> {
+        self.unread.iter().map(|&shelf| Name::Shelf(shelf).of(self.cluster))
+    }
+
+    /// Whether there are any.
+    pub fn is_partly_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Tries them again. Returns the batches that this adds to the held, each with the term of the leader who sent it.
+    pub fn read_again(&mut self, state: &KeeperState) -> Vec<(Term, EntryRange)> {
+        self.scan_unread(&self.disk.list().unwrap_or_default(), state)
+    }
+
+    /// Whatever they may have has been released, so they are shelves like any other.
+    pub fn give_up_unread(&mut self) {
+        self.unread.clear();
+    }
+
+    fn scan_unread(&mut self, files: &[(String, u64)], state: &KeeperState) -> Vec<(Term, EntryRange)> {
+        let (mut held, mut found) = (std::mem::take(&mut self.held), Vec::new());
+        let known = BTreeSet::from_iter(held.iter().map(|held| (held.shelf, held.place.start)));
+        let mut last_round = self.round;
+        for (shelf, length) in names::shelves(files, self.cluster) {
+            let Some(Ok(file)) = self.unread.contains(&shelf).then(|| self.open_shelf(shelf)) else {
+                continue;
+            };
+            let length = self.filling.as_ref().filter(|it| it.shelf == shelf).map_or(length, |it| it.synced);
+            let on_record = |place: Range<u64>, Record { round, term, batch }| {
+                last_round = last_round.max(round);
+                if state.needed_part(&batch.range).is_some() && !known.contains(&(shelf, place.start)) {
+                    found.push((term, batch.range));
+                    let batch =
+                        KeptBatch { range: batch.range, configurations: crate::configurations(&batch) };
+                    held.push_back(Held { batch, shelf, place });
+                }
+            };
+            if shelf::scan(&*file, length, self.disk.block_bytes(), self.cluster, on_record) {
+                self.unread.remove(&shelf);
+            }
+        }
+        if self.filling.is_none() {
+            self.round = last_round;
+        }
+        held.make_contiguous().sort_by_key(|held| held.batch.range.last.term_index());
+        self.set_held(held);
+        found
     }
 
     /// The cluster that the files are of.
@@ -196,14 +240,14 @@ impl KeeperStore {
         }
     }
 
-    /// Whether it has shelves, and holds nothing.
+    /// Whether it has shelves, and is known to hold nothing.
     pub fn has_only_spare_shelves(&self) -> bool {
-        self.held.is_empty() && !self.shelves.is_empty()
+        self.held.is_empty() && self.unread.is_empty() && !self.shelves.is_empty()
     }
 
     /// Gives the space of one such shelf back. If that fails, the next start finds it again.
     pub fn remove_a_spare_shelf(&mut self) {
-        if self.held.is_empty()
+        if self.has_only_spare_shelves()
             && let Some(shelf) = self.shelves.pop_last()
         {
             self.filling = None;
@@ -212,9 +256,8 @@ impl KeeperStore {
         }
     }
 
-    /// About an I/O unit of that leader's entries, from the first batch that touches `span`. An error names a batch that
-    /// is damaged, and is no longer held.
-    pub fn read(&mut self, leader_id: LeaderId, span: &Range<Offset>) -> Result<Option<Batch>, EntryRange> {
+    /// About an I/O unit of that leader's entries, from the first batch that touches `span`.
+    pub fn read(&mut self, leader_id: LeaderId, span: &Range<Offset>) -> Result<Option<Batch>, BadBatch> {
         let is_wanted =
             |held: &&Held| held.batch.range.leader_id() == leader_id && held.batch.range.touches(span);
         let wanted = self.held.iter().enumerate().filter(|(_, held)| is_wanted(held));
@@ -232,19 +275,23 @@ impl KeeperStore {
             run.push(next);
         }
         // One bad block fails a whole read.
-        if let Some(batch) = self.read_run(&run).or_else(|| self.read_run(&run[..1])) {
-            return Ok(Some(batch));
+        let read = self.read_run(&run).or_else(|_| self.read_run(&run[..1]));
+        if read.is_err() {
+            let bad = self.held.remove(at).expect("it was just found");
+            self.held_bytes -= bad.place.end - bad.place.start;
+            self.unread.insert(bad.shelf);
         }
-        let damaged = self.held.remove(at).expect("it was just found");
-        self.held_bytes -= damaged.place.end - damaged.place.start;
-        Err(damaged.batch.range)
+        read.map(Some)
     }
 
-    /// As much as is intact of batches that follow each other, both in the log and on their shelf.
-    fn read_run(&self, run: &[&Held]) -> Option<Batch> {
-        let (first, last) = (run.first()?, run.last()?);
-        let file = self.open_shelf(first.shelf).ok()?;
-        let stored = envelope::read_exactly(&*file, first.place.start, last.place.end - first.place.start)?;
+    /// As much as is intact of batches that follow each other, both in the log and on their shelf. An error is about the first.
+    fn read_run(&self, run: &[&Held]) -> Result<Batch, BadBatch> {
+        let (first, last) = (run[0], run[run.len() - 1]);
+        let stored = (self.open_shelf(first.shelf).ok())
+            .and_then(|file| {
+                envelope::read_exactly(&*file, first.place.start, last.place.end - first.place.start)
+            })
+            .ok_or(BadBatch::Unreadable(first.batch.range))?;
         let (mut bytes, mut end) = (Vec::new(), first.batch.range.after);
         for held in run {
             let record =
@@ -255,8 +302,9 @@ impl KeeperStore {
             bytes.extend_from_slice(&batch.bytes);
             end = batch.range.last;
         }
-        let range = EntryRange::between(first.batch.range.after, end)?;
-        Some(Batch { range, bytes: bytes.into(), configurations: Vec::new() })
+        let range =
+            EntryRange::between(first.batch.range.after, end).ok_or(BadBatch::Damaged(first.batch.range))?;
+        Ok(Batch { range, bytes: bytes.into(), configurations: Vec::new() })
     }
 
     fn open_shelf(&self, shelf: u32) -> std::io::Result<Box<dyn File>> {
@@ -281,7 +329,7 @@ impl KeeperStore {
 
     fn begin_shelf(&mut self) -> Result<(), Failure> {
         self.sync()?;
-        let in_use = BTreeSet::from_iter(self.held.iter().map(|held| held.shelf));
+        let in_use = BTreeSet::from_iter(self.held.iter().map(|held| held.shelf).chain(self.unread.clone()));
         let shelf = (0..).find(|shelf| !in_use.contains(shelf)).expect("only so many are in use");
         let file = self.disk.create(&Name::Shelf(shelf).of(self.cluster))?;
         // Even a known name may just have been made again, if somebody removed its file.

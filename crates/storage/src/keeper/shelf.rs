@@ -84,27 +84,34 @@ impl Filling {
 }
 
 /// Tells of every intact record in a file of this `length`, and where it lies. Any block may begin one.
+///
+/// Returns whether every read worked. If not, the file may have more.
+#[must_use]
 pub fn scan(
     file: &dyn File,
     length: u64,
     block: u64,
     cluster: ClusterId,
     mut found: impl FnMut(Range<u64>, Record),
-) {
+) -> bool {
     let length = length - length % block;
-    let mut at = 0;
+    let (mut at, mut is_whole) = (0, true);
     while at < length {
         let (start, end) = (at, length.min(at + SCAN_BLOCKS * block));
         // If a block of this stretch cannot be read, each record is read by itself.
         let stretch = envelope::read_exactly(file, start, end - start).unwrap_or_default();
-        let read =
+        let mut read =
             |at: u64, bytes: u64| match stretch.get((at - start) as usize..(at - start + bytes) as usize) {
                 Some(part) => Some(std::borrow::Cow::Borrowed(part)),
-                None => envelope::read_exactly(file, at, bytes).map(std::borrow::Cow::Owned),
+                None => {
+                    let part = envelope::read_exactly(file, at, bytes);
+                    is_whole &= part.is_some();
+                    part.map(std::borrow::Cow::Owned)
+                }
             };
         while at < end {
             let bytes = read(at, block).and_then(|first| envelope::length(&first));
-            let bytes = bytes.filter(|bytes| bytes.is_multiple_of(block) && at + bytes <= length);
+            let bytes = bytes.filter(|&bytes| bytes.is_multiple_of(block) && bytes <= length - at);
             match bytes.and_then(|bytes| Some((bytes, Record::open(cluster, &read(at, bytes)?)?))) {
                 Some((bytes, record)) => {
                     found(at..at + bytes, record);
@@ -114,4 +121,5 @@ pub fn scan(
             }
         }
     }
+    is_whole
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::tests::disk::Call;
-use crate::{KeeperStore, Refusal, inspect};
+use crate::{BadBatch, KeeperStore, Refusal, inspect};
 use caulk_consensus::KeeperState;
 
 fn open_store(disk: &TestDisk) -> Result<(KeeperStore, KeeperState), OpenError> {
@@ -68,8 +68,37 @@ fn damage_that_a_read_finds_is_no_longer_offered() {
     let batches = batches(2);
     let (disk, mut store) = holding(&batches);
     disk.change(&disk.list().unwrap()[0].0, |shelf| shelf[200] ^= 1);
-    assert_eq!(store.read(LEADER, &(0..Offset::MAX)), Err(batches[0].range));
+    assert_eq!(store.read(LEADER, &(0..Offset::MAX)), Err(BadBatch::Damaged(batches[0].range)));
     assert_eq!(store.read(LEADER, &(0..Offset::MAX)).unwrap().unwrap().bytes, batches[1].bytes);
+}
+
+#[test]
+fn a_shelf_that_cannot_be_read_is_neither_filled_nor_removed_and_is_found_later() {
+    let batches = batches(3);
+    for is_at_a_start in [true, false] {
+        let (disk, mut store) = holding(&batches[..1]);
+        disk.state().unreadable = Some("keeper-shelf-0");
+        if is_at_a_start {
+            store = open_store(&disk).unwrap().0;
+        } else {
+            assert_eq!(store.read(LEADER, &(0..Offset::MAX)), Err(BadBatch::Unreadable(batches[0].range)));
+        }
+        assert!(store.read_again(&KeeperState::default()).is_empty() && store.is_partly_unread());
+        store.remove_a_spare_shelf();
+        store.put(LEADER.term, batches[2].clone()).and_then(|()| store.sync()).unwrap();
+
+        disk.state().unreadable = None;
+        assert_eq!(store.read_again(&KeeperState::default()), [(LEADER.term, batches[0].range)]);
+        assert!(!store.is_partly_unread());
+        assert_eq!(ranges(&store), [batches[0].range, batches[2].range]);
+    }
+}
+
+#[test]
+fn a_batch_of_over_256_mib_is_read_back() {
+    let batch = Batch { bytes: vec![0; 257 << 20].into(), ..batches(1).remove(0) };
+    let (_, mut store) = holding(std::slice::from_ref(&batch));
+    assert!(store.read(LEADER, &batch.range.span()).unwrap().unwrap().bytes == batch.bytes);
 }
 
 #[test]

@@ -191,7 +191,7 @@ impl Leader {
         self.feed.release = self.feed.release.max(safe.term_index());
         for keeper in keepers.iter() {
             self.feed.lines[keeper].owes_since = self.feed.silent_since(keeper, cx);
-            if self.feed.sends_entries_to(keeper, cx) {
+            if self.feed.sends_entries_to(keeper, cx) && self.may_need(keeper, cx) {
                 self.send_entries_to_keeper(keeper, cx);
             }
             if self.feed.lines[keeper].heartbeat_at(self.news_for(keeper, cx), cx) <= cx.now {

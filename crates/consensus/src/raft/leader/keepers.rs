@@ -27,7 +27,16 @@ impl Leader {
         self.alive(cx).with(cx.config.me).iter().all(|voter| names_it(self.expected_of(voter, cx)))
     }
 
-    /// The first commit after a leap does without them. Until then a survey would take their outage for the rest of that blackout.
+    /// Whether a majority have rosters in force by which they could commit with `keeper`. No other is sent entries: it could end up
+    /// with the only copy of a commit, and no recovery would wait for it.
+    pub(super) fn may_need(&self, keeper: Member, cx: &Context) -> bool {
+        let named_by = |voter| self.expected_of(voter, cx).roster.keepers.keepers();
+        let naming = self.alive(cx).with(cx.config.me).filter(|voter| !named_by(voter).is_empty());
+        naming.has_majority_of(cx.voters().all())
+            && naming.iter().any(|voter| named_by(voter).contains(keeper))
+    }
+
+    /// The first commit after a leap does without them. Until then a survey of release 0.2 would take their outage for the rest of that blackout.
     pub(super) fn may_commit_with_keepers(&self, cx: &Context) -> bool {
         cx.rules.uses_keepers() && !self.id.term.has_leapt_since(cx.log.commit().leader_id.term)
     }
