@@ -100,6 +100,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A port stays one cluster's](former-ports.md)
 - [What an operator sees of keepers](keepers-for-operators.md)
 - [A hold is a lease without keys](holds.md)
+- [A command pins its cluster](pinning-the-cluster.md)
 - [Who a member is, when its flags do not say](identity-and-flags.md)
 
 ## Keys and clients

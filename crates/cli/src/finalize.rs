@@ -24,8 +24,9 @@ pub struct Finalize {
 
 impl Finalize {
     pub async fn run(mut self) -> Result<()> {
-        let channel = connect_to_any(&self.dial.dialer()?, &mut self.dial.endpoints).await?;
-        let version = finalize(Session::new(channel, self.dial.user), self.to).await?;
+        crate::pin::pin(&mut self.dial, Duration::ZERO).await?;
+        let session = connect_to_any(&self.dial.dialer()?, &mut self.dial.endpoints, self.dial.user).await?;
+        let version = finalize(session, self.to).await?;
         Ok(writeln!(
             stdout(),
             "The cluster is at version {version}. A caulk that does not support it cannot take part."

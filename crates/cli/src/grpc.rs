@@ -1,24 +1,23 @@
-//! A gRPC connection to whichever endpoint answers.
+//! A gRPC connection to whichever endpoint answers for the cluster that is meant.
 
+use crate::identity::{CONNECT_TIMEOUT, check, endpoint};
 use crate::session::Session;
 use anyhow::{Result, anyhow, bail};
-use caulk_server::Url;
-use caulk_server::dial::{DialArgs, Dialer};
+use caulk_server::dial::{DialArgs, Dialer, Login};
+use caulk_server::{Stream, Url};
 use hyper_util::rt::TokioIo;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tonic::Code;
-use tonic::transport::{Channel, Endpoint};
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+use tonic::transport::Channel;
 
 /// Leaves the one that answered first in `endpoints`.
-pub async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url]) -> Result<Channel> {
+pub async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url], login: Option<Login>) -> Result<Session> {
     let mut failures = Vec::new();
     for _ in 0..endpoints.len() {
         match connect(dialer.clone(), endpoints[0].clone()).await {
-            Ok(channel) => return Ok(channel),
+            Ok(channel) => return Ok(Session::new(channel, dialer.cluster(), login)),
             Err(error) => failures.push(format!("{}: {}", endpoints[0], error.root_cause())),
         }
         endpoints.rotate_left(1);
@@ -27,21 +26,27 @@ pub async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url]) -> Result<Ch
 }
 
 async fn connect(dialer: Dialer, url: Url) -> Result<Channel> {
-    // The dialer does the TLS, so tonic is told of none.
-    let endpoint = Endpoint::try_from(format!("http://{}", url.authority()))?;
-    let endpoint = endpoint.http2_keep_alive_interval(CONNECT_TIMEOUT);
+    let endpoint = endpoint(&url)?.http2_keep_alive_interval(CONNECT_TIMEOUT);
     let connector = tower::service_fn(move |_| {
         let (dialer, url) = (dialer.clone(), url.clone());
-        async move { dialer.connect_within(&url, CONNECT_TIMEOUT).await.map(TokioIo::new) }
+        async move { dial_checked(&dialer, &url).await }
     });
     Ok(endpoint.connect_with_connector(connector).await?)
+}
+
+/// An etcd, or caulk 0.2, carries out calls that are meant for another cluster. So each connection is checked, also
+/// one that tonic makes by itself. The check comes second: if the port changes hands in between, the connection is dead.
+async fn dial_checked(dialer: &Dialer, url: &Url) -> Result<TokioIo<Box<dyn Stream>>> {
+    let stream = dialer.connect_within(url, CONNECT_TIMEOUT).await?;
+    check(dialer, url).await?;
+    Ok(TokioIo::new(stream))
 }
 
 /// For copying a whole cluster, which may be an etcd. If the connection breaks, the next call dials whichever
 /// endpoint answers then. Each time adds one to `dials`.
 pub async fn connect_for_bulk(dial: &DialArgs, dials: Arc<AtomicU64>) -> Result<Session> {
     let (dialer, urls) = (dial.dialer_offering(&["h2"])?, dial.endpoints.clone());
-    let endpoint = Endpoint::try_from(format!("http://{}", urls[0].authority()))?
+    let endpoint = endpoint(&urls[0])?
         // etcd hangs up on a client that pings more often than every five seconds.
         .http2_keep_alive_interval(Duration::from_secs(10))
         .keep_alive_timeout(Duration::from_secs(10))
@@ -54,8 +59,8 @@ pub async fn connect_for_bulk(dial: &DialArgs, dials: Arc<AtomicU64>) -> Result<
         async move {
             let mut failures = Vec::new();
             for url in &urls {
-                match dialer.connect_within(url, CONNECT_TIMEOUT).await {
-                    Ok(stream) => return Ok(TokioIo::new(stream)),
+                match dial_checked(&dialer, url).await {
+                    Ok(stream) => return Ok(stream),
                     Err(error) => failures.push(format!("{url}: {error}")),
                 }
             }
@@ -64,7 +69,7 @@ pub async fn connect_for_bulk(dial: &DialArgs, dials: Arc<AtomicU64>) -> Result<
     });
     let connected = endpoint.connect_with_connector(connector).await;
     let channel = connected.map_err(|error| anyhow!("{}", anyhow::Error::from(error).root_cause()))?;
-    Ok(Session::new(channel, dial.user.clone()))
+    Ok(Session::new(channel, dial.cluster, dial.user.clone()))
 }
 
 /// Whether a call that failed so is worth repeating. tonic reports a broken connection with one of the last two codes.

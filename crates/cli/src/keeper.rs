@@ -101,10 +101,9 @@ pub struct Run {
 
 impl Run {
     pub async fn begin(mut dial: DialArgs, timeout: Duration) -> Result<Run> {
-        let dialer = dial.dialer()?;
-        // An endpoint that is mistyped should not be waited for.
-        connect_to_any(&dialer, &mut dial.endpoints).await?;
-        Ok(Run { dialer, dial, timeout, began: Instant::now() })
+        let began = Instant::now();
+        crate::pin::pin(&mut dial, timeout).await?;
+        Ok(Run { dialer: dial.dialer()?, dial, timeout, began })
     }
 
     /// Puts a keeper on record, and returns its address there.
@@ -184,7 +183,8 @@ impl Run {
     /// What a person must do, if the keeper will not come to count by itself.
     async fn advice(&self, keeper: &KeeperStatus, leader: &Status) -> Option<String> {
         let own = match keeper.client_urls.first().and_then(|url| url.parse().ok()) {
-            Some(url) => self.dialer.status(&url, STATUS_TIMEOUT).await.ok(),
+            // That it is of another cluster may be the very trouble.
+            Some(url) => self.dialer.clone().pinned_to(None).status(&url, STATUS_TIMEOUT).await.ok(),
             None => None,
         };
         match own
@@ -203,25 +203,26 @@ impl Run {
     ) -> Result<T> {
         loop {
             self.leader().await;
-            let why = match connect_to_any(&self.dialer, &mut self.dial.endpoints).await {
-                Ok(channel) => {
-                    let client = KeepersClient::new(Session::new(channel, self.dial.user.clone()));
-                    let answer = tokio::time::timeout(CALL_TIMEOUT.min(self.timeout), call(client)).await;
-                    match answer.unwrap_or_else(|_| Err(tonic::Status::unavailable("no answer"))) {
-                        Ok(response) => return Ok(response.into_inner()),
-                        Err(error) if error.code() == tonic::Code::Unimplemented => bail!(
-                            "{} knows nothing of keepers. Upgrade every member, and run `caulk finalize`",
-                            self.dial.endpoints[0]
-                        ),
-                        Err(error) => {
-                            let words = error.message().trim_start_matches("caulk: ").to_owned();
-                            ensure!(may_pass(&error), words);
-                            words
+            let why =
+                match connect_to_any(&self.dialer, &mut self.dial.endpoints, self.dial.user.clone()).await {
+                    Ok(session) => {
+                        let client = KeepersClient::new(session);
+                        let answer = tokio::time::timeout(CALL_TIMEOUT.min(self.timeout), call(client)).await;
+                        match answer.unwrap_or_else(|_| Err(tonic::Status::unavailable("no answer"))) {
+                            Ok(response) => return Ok(response.into_inner()),
+                            Err(error) if error.code() == tonic::Code::Unimplemented => bail!(
+                                "{} knows nothing of keepers. Upgrade every member, and run `caulk finalize`",
+                                self.dial.endpoints[0]
+                            ),
+                            Err(error) => {
+                                let words = error.message().trim_start_matches("caulk: ").to_owned();
+                                ensure!(may_pass(&error), words);
+                                words
+                            }
                         }
                     }
-                }
-                Err(error) => error.to_string(),
-            };
+                    Err(error) => error.to_string(),
+                };
             self.dial.endpoints.rotate_left(1);
             self.pause(&format!("{why}. The change may still be made")).await?;
         }
@@ -233,8 +234,7 @@ impl Run {
         let ask = async |url: &Url| {
             let status = self.dialer.status(url, STATUS_TIMEOUT).await.map_err(drop)?;
             let urls = status.members.iter().filter_map(|it| it.client_urls.first()?.parse::<Url>().ok());
-            // A member that advertises a wildcard or loopback address may be another cluster's, seen from here.
-            told.borrow_mut().extend(urls.map(|url| (url, status.cluster_id)));
+            told.borrow_mut().extend(urls);
             if status.takes_writes { Ok((url.clone(), status)) } else { Err(()) }
         };
         let asked = select_ok(self.dial.endpoints.iter().map(|url| Box::pin(ask(url)))).await;
@@ -242,10 +242,8 @@ impl Run {
             self.dial.endpoints.sort_by_key(|url| *url != endpoint);
             return Some(leader);
         }
-        for (url, cluster) in told.into_inner() {
-            if !self.dial.endpoints.contains(&url)
-                && self.dialer.status(&url, STATUS_TIMEOUT).await.is_ok_and(|it| it.cluster_id == cluster)
-            {
+        for url in told.into_inner() {
+            if !self.dial.endpoints.contains(&url) && self.dialer.status(&url, STATUS_TIMEOUT).await.is_ok() {
                 self.dial.endpoints.push(url);
             }
         }

@@ -3,6 +3,7 @@
 //! A receipt is written `index:hash`. A record is printed on one line after its receipt, with control
 //! characters and stray bytes escaped, or else exactly as it came.
 
+use crate::pin::{RollCall, pin};
 use crate::session::{Session, signed_in};
 use anyhow::{Context, Result, anyhow};
 use caulk_server::Url;
@@ -84,8 +85,10 @@ type Client = LogClient<Session>;
 
 impl Log {
     pub async fn run(self) -> Result<ExitCode> {
-        let Log { dial: args, action } = self;
-        let (dialer, mut endpoints) = (args.dialer()?, args.endpoints);
+        let Log { dial: mut args, action } = self;
+        let patience = if matches!(action, Action::Tail(_)) { Duration::MAX } else { Duration::ZERO };
+        pin(&mut args, patience).await?;
+        let (dialer, mut endpoints) = (args.dialer()?, args.endpoints.clone());
         let mut client = connect_to_any(&dialer, &mut endpoints, &args.user).await?;
         match action {
             Action::Append { record, raw, after } => append(&mut client, record, raw, after).await?,
@@ -95,11 +98,25 @@ impl Log {
                 eprintln!("{}: {interruption}; trying again", endpoints[0]);
                 tokio::time::sleep(RETRY_PAUSE).await;
                 endpoints.rotate_left(1);
-                client = connect_to_any(&dialer, &mut endpoints, &args.user).await.unwrap_or(client);
+                match connect_to_any(&dialer, &mut endpoints, &args.user).await {
+                    Ok(next) => client = next,
+                    Err(_) => ensure_not_replaced(args.clone()).await?,
+                }
             },
             Action::Check { receipt } => return check(&mut client, receipt).await,
         }
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// To wait for a cluster that has been restored would be to wait for ever.
+async fn ensure_not_replaced(mut dial: DialArgs) -> Result<()> {
+    let meant = dial.cluster;
+    match RollCall::of(&dial).await?.pin(&mut dial, meant) {
+        Ok(now) if Some(now) != meant => Err(anyhow!(
+            "the endpoints are of another cluster now, as after a restore, so all receipts are contradicted"
+        )),
+        _ => Ok(()),
     }
 }
 
@@ -216,8 +233,8 @@ impl Reader {
 
 /// Leaves the endpoint that answered at the front.
 async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url], user: &Option<Login>) -> Result<Client> {
-    let channel = crate::grpc::connect_to_any(dialer, endpoints).await?;
-    Ok(LogClient::new(Session::new(channel, user.clone())).max_decoding_message_size(usize::MAX))
+    let session = crate::grpc::connect_to_any(dialer, endpoints, user.clone()).await?;
+    Ok(LogClient::new(session).max_decoding_message_size(usize::MAX))
 }
 
 /// The node or the connection failed, which says nothing about the request.

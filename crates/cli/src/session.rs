@@ -1,6 +1,7 @@
-//! `--user`: a gRPC channel that puts a token on every call, and gets a new one when the cluster refuses it.
+//! A gRPC channel that puts on every call the cluster that it is meant for, and the token of `--user`. It gets a new token when
+//! the cluster refuses one.
 
-use caulk_server::dial::Login;
+use caulk_server::dial::{CLUSTER_HEADER, Login};
 use caulk_server::proto::etcdserverpb::{AuthenticateRequest, auth_client::AuthClient};
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -8,6 +9,7 @@ use tokio::sync::Mutex;
 use tonic::body::Body;
 use tonic::codegen::http::{HeaderValue, Request, Response};
 use tonic::codegen::{BoxFuture, Service, StdError};
+use tonic::service::{Interceptor, interceptor::InterceptedService};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 use tower::ServiceExt;
@@ -16,7 +18,7 @@ const NOT_ENABLED: &str = "etcdserver: authentication is not enabled";
 
 #[derive(Clone)]
 pub struct Session {
-    channel: Channel,
+    channel: InterceptedService<Channel, MeantFor>,
     login: Option<Login>,
     token: Arc<Mutex<Token>>,
 }
@@ -29,9 +31,28 @@ enum Token {
     Held(HeaderValue),
 }
 
+#[derive(Clone)]
+struct MeantFor(Option<u64>);
+
+impl Interceptor for MeantFor {
+    fn call(&mut self, mut request: tonic::Request<()>) -> tonic::Result<tonic::Request<()>> {
+        if let Some(cluster) = self.0 {
+            let id = format!("{cluster:x}").parse().expect("digits may be in a header");
+            request.metadata_mut().insert(CLUSTER_HEADER.as_str(), id);
+        }
+        Ok(request)
+    }
+}
+
 impl Session {
-    pub fn new(channel: Channel, login: Option<Login>) -> Session {
+    pub fn new(channel: Channel, cluster: Option<u64>, login: Option<Login>) -> Session {
+        let channel = InterceptedService::new(channel, MeantFor(cluster));
         Session { channel, login, token: Arc::new(Mutex::new(Token::Wanted)) }
+    }
+
+    /// The first call would do this too. It is a write, so it may take far longer than a read.
+    pub async fn sign_in(&self) -> Result<(), Status> {
+        self.token().await.map(drop).map_err(Status::from_error)
     }
 
     /// The lock is held meanwhile, so that many calls at once cost the cluster one password check.
@@ -61,7 +82,7 @@ impl Session {
         if let Token::Held(token) = &used {
             request.headers_mut().insert("token", token.clone());
         }
-        let response = self.channel.oneshot(request).await?;
+        let response = self.channel.oneshot(request).await?.map(Body::new);
         if Status::from_header_map(response.headers())
             .is_some_and(|error| error.code() == Code::Unauthenticated)
         {

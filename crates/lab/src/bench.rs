@@ -88,7 +88,7 @@ impl fmt::Display for Report {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<Report> {
     let Args { endpoints, cacert, cert, key, .. } = args;
-    let mut endpoints = Endpoint::all(&DialArgs { endpoints, cacert, cert, key, user: None })?;
+    let mut endpoints = Endpoint::all(&DialArgs { endpoints, cacert, cert, key, user: None, cluster: None })?;
     if let Some(user) = &args.user {
         endpoints = load::log_in(&endpoints, user, args.compact_as.as_ref().unwrap_or(user)).await?;
     }

@@ -37,7 +37,38 @@ pub struct DialArgs {
     /// The user to act as, where authentication is on. Others can see a command line, so prefer the variable
     #[arg(long, global = true, env = "CAULK_USER", value_name = "NAME:PASSWORD", hide_env_values = true)]
     pub user: Option<Login>,
+    /// The id of the cluster that is meant, once that is known. An endpoint of any other then counts as silent.
+    #[arg(skip)]
+    pub cluster: Option<u64>,
 }
+
+/// Names the cluster that a call is meant for, in hexadecimal. A node of any other refuses it.
+pub static CLUSTER_HEADER: header::HeaderName = header::HeaderName::from_static("caulk-cluster");
+
+/// A node is not of the cluster that is meant.
+#[derive(Debug)]
+pub struct WrongCluster {
+    pub meant: u64,
+    /// Zero if it knows of none.
+    pub found: u64,
+}
+
+impl WrongCluster {
+    pub fn check(meant: u64, found: u64) -> Result<(), WrongCluster> {
+        if meant == found { Ok(()) } else { Err(WrongCluster { meant, found }) }
+    }
+}
+
+impl std::fmt::Display for WrongCluster {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.found {
+            0 => write!(f, "this node knows of no cluster yet"),
+            found => write!(f, "this node is of another cluster, {found:x}, and not of {:x}", self.meant),
+        }
+    }
+}
+
+impl std::error::Error for WrongCluster {}
 
 /// A user's name and password.
 #[derive(Clone)]
@@ -87,7 +118,7 @@ impl DialArgs {
     fn dialer_with(&self, tls: impl FnOnce(Files) -> Result<Tls>) -> Result<Dialer> {
         let DialArgs { cacert, cert, key, .. } = self.clone();
         let files = Files { certificate: cert, key, authorities: cacert, revoked: None };
-        Ok(Dialer { tls: Some(Arc::new(tls(files)?)), secret: None })
+        Ok(Dialer { tls: Some(Arc::new(tls(files)?)), secret: None, cluster: self.cluster })
     }
 }
 
@@ -96,6 +127,8 @@ pub struct Dialer {
     tls: Option<Arc<Tls>>,
     /// The value of [`SECRET_HEADER`].
     secret: Option<String>,
+    /// See [`DialArgs::cluster`].
+    cluster: Option<u64>,
 }
 
 /// Shows a node that the caller can write in its `--run-dir`.
@@ -108,7 +141,15 @@ pub(crate) fn secret_header(secret: &[u8]) -> String {
 impl Dialer {
     /// For `http` URLs only.
     pub fn plain() -> Dialer {
-        Dialer { tls: None, secret: None }
+        Dialer { tls: None, secret: None, cluster: None }
+    }
+
+    pub fn pinned_to(self, cluster: Option<u64>) -> Dialer {
+        Dialer { cluster, ..self }
+    }
+
+    pub fn cluster(&self) -> Option<u64> {
+        self.cluster
     }
 
     /// Shows the administrator's `secret` with every request.
@@ -144,12 +185,17 @@ impl Dialer {
         }
     }
 
+    /// It fails for a node of another cluster than the pinned one, but not for a blank one.
     pub async fn status(&self, url: &Url, timeout: Duration) -> Result<Status> {
         let (code, body) =
             self.exchange(MAX_ANSWER_BYTES, url, Method::GET, "/status", Bytes::new(), timeout).await?;
-        serde_json::from_slice(&body)
+        let status: Status = serde_json::from_slice(&body)
             .ok()
-            .with_context(|| format!("not a caulk node: /status answers {code}"))
+            .with_context(|| format!("not a caulk node: /status answers {code}"))?;
+        if let (Some(meant), found @ 1..) = (self.cluster, status.cluster_id) {
+            WrongCluster::check(meant, found)?;
+        }
+        Ok(status)
     }
 
     /// The members whose client URL the node at `url` knows, by peer address.
@@ -187,6 +233,10 @@ impl Dialer {
         let request = request.header(header::USER_AGENT, concat!("caulk/", env!("CARGO_PKG_VERSION")));
         let request =
             self.secret.iter().fold(request, |request, secret| request.header(SECRET_HEADER, secret));
+        let request = self
+            .cluster
+            .iter()
+            .fold(request, |request, id| request.header(&CLUSTER_HEADER, format!("{id:x}")));
         let request = request.body(Full::new(body)).map_err(io::Error::other)?;
         Dialer::look_up(url).await?;
         net::within(timeout, async {

@@ -1,6 +1,7 @@
 //! One cluster's backups: taking one, verifying it, and only then deleting the oldest.
 
 use crate::grpc::connect_for_bulk;
+use crate::pin::RollCall;
 use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::kv::{Revision, Store};
 use caulk_server::archive::Archive;
@@ -17,6 +18,7 @@ use std::time::{Duration, SystemTime};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The download has this name until it has been verified. The next `take` overwrites one that is left.
 const UNVERIFIED: &str = "unverified.part";
+const NONE_TAKEN: &str = "no backup was taken, and none was deleted";
 
 pub struct Folder {
     pub dir: PathBuf,
@@ -27,15 +29,19 @@ pub struct Folder {
 }
 
 impl Folder {
-    pub async fn take(&self, dial: DialArgs, out: &mut impl Write) -> Result<()> {
+    pub async fn take(&self, mut dial: DialArgs, out: &mut impl Write) -> Result<()> {
         let dir = self.dir.clone();
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&dir);
         let folder =
             made.and_then(|()| File::open(&dir)).with_context(|| format!("cannot use {}", dir.display()))?;
         folder.try_lock().with_context(|| format!("another backup is being taken into {}", dir.display()))?;
 
+        let cluster = match dial.cluster {
+            Some(cluster) => cluster,
+            None => RollCall::of(&dial).await?.pin(&mut dial, self.cluster()?).context(NONE_TAKEN)?,
+        };
         let part = dir.join(UNVERIFIED);
-        let (cluster, store) =
+        let store =
             Folder::fetch_from_any(dial, &part).await.inspect_err(|_| drop(fs::remove_file(&part)))?;
         let history = format!("c{cluster:x}-h{}", store.history_began().0);
         let file = dir.join(name(SystemTime::now(), &history, store.revision()));
@@ -46,21 +52,31 @@ impl Folder {
         self.rotate(&file, &history, store.revision(), out)
     }
 
-    /// Also returns the cluster's id.
-    async fn fetch_from_any(mut dial: DialArgs, part: &Path) -> Result<(u64, Store)> {
+    /// The one whose changes it has last, or else the only one that it has backups of.
+    pub fn cluster(&self) -> Result<Option<u64>> {
+        let followed = Archive::open(&self.dir)?.runs.last().map(|run| run.last_file().head.cluster);
+        let of = |path: &Path| {
+            u64::from_str_radix(parse_name(path)?.0.strip_prefix('c')?.split_once('-')?.0, 16).ok()
+        };
+        let all = Vec::from_iter(fs::read_dir(&self.dir)?.flatten().filter_map(|entry| of(&entry.path())));
+        Ok(followed.or(all.first().copied().filter(|first| all.iter().all(|it| it == first))))
+    }
+
+    async fn fetch_from_any(mut dial: DialArgs, part: &Path) -> Result<Store> {
         let mut failures = Vec::new();
         for url in std::mem::take(&mut dial.endpoints) {
             dial.endpoints = vec![url.clone()];
             let fetched = async {
-                let (cluster, part) = (download(&dial, part).await?, part.to_owned());
-                anyhow::Ok((cluster, tokio::task::spawn_blocking(move || backup::load(&part)).await??))
+                download(&dial, part).await?;
+                let part = part.to_owned();
+                anyhow::Ok(tokio::task::spawn_blocking(move || backup::load(&part)).await??)
             };
             match fetched.await {
-                Ok((cluster, backup)) => return Ok((cluster, backup.store)),
+                Ok(backup) => return Ok(backup.store),
                 Err(error) => failures.push(format!("{url}: {}", error.root_cause())),
             }
         }
-        Err(anyhow!("no backup was taken, and none was deleted\n{}", failures.join("\n")))
+        Err(anyhow!("{NONE_TAKEN}\n{}", failures.join("\n")))
     }
 
     /// Only a backup of the same history makes an older one needless. Another cluster, or this one after a forced
@@ -102,8 +118,7 @@ impl Folder {
     }
 }
 
-/// Returns the id of the cluster that sent it.
-async fn download(dial: &DialArgs, part: &Path) -> Result<u64> {
+async fn download(dial: &DialArgs, part: &Path) -> Result<()> {
     let mut client = MaintenanceClient::new(connect_for_bulk(dial, Default::default()).await?)
         .max_decoding_message_size(usize::MAX);
     let mut pieces = within_patience(client.snapshot(SnapshotRequest {})).await?.into_inner();
@@ -116,10 +131,9 @@ async fn download(dial: &DialArgs, part: &Path) -> Result<u64> {
     file.sync_all()?;
     // So that what is verified is what the disk has, and not what the kernel remembers of it.
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
-    header
-        .map(|header| header.cluster_id)
-        .filter(|&id| id != 0)
-        .context("it does not say which cluster it is of")
+    let sender = header.map(|header| header.cluster_id);
+    ensure!(sender == dial.cluster, "the backup that it sent is not of the cluster that is meant");
+    Ok(())
 }
 
 async fn within_patience<T>(call: impl Future<Output = Result<T, tonic::Status>>) -> Result<T> {

@@ -31,12 +31,13 @@ struct Follower {
 
 /// It returns only with an error.
 pub async fn follow(folder: Folder, manner: Manner, dial: DialArgs) -> Result<()> {
-    let (dir, source) = (folder.dir.clone(), Source::new(dial, manner.label.clone())?);
+    let dir = folder.dir.clone();
     let made = DirBuilder::new().recursive(true).mode(0o700).create(&dir);
     let lock = made.and_then(|()| File::create(dir.join("follow.lock")));
     let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
     lock.try_lock().with_context(|| format!("another `caulk backup follow` writes to {}", dir.display()))?;
 
+    let source = Source::new(dial, folder.cluster()?, manner.label.clone())?;
     let mut follower = Follower {
         dir,
         label: manner.label.clone(),

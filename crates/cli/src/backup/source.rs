@@ -1,6 +1,7 @@
 //! Fetches a cluster's changes from whichever member answers, for as long as that takes.
 
 use crate::grpc::connect_for_bulk;
+use crate::pin::RollCall;
 use crate::session::Session;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use caulk_node::{Receipt, RedoPage, Version};
@@ -9,10 +10,14 @@ use caulk_server::dial::DialArgs;
 use caulk_server::proto::caulk::{
     ChangesRequest, ChangesResponse, backup_client::BackupClient, check_response::Verdict,
 };
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
+use tokio::time::timeout;
 use tonic::{Code, Status};
 
-/// Three silent members cost less than ten seconds. It doubles while none answers, since one entry may be very large.
+/// Three silent members cost less than ten seconds.
+const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+/// For a page. It doubles while members that can be reached are too slow, since one entry may be very large.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const MOST_PATIENCE: Duration = Duration::from_secs(32);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -21,8 +26,17 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub struct Source {
     /// The first endpoint is the one in use.
     pub dial: DialArgs,
-    client: Option<BackupClient<Session>>,
+    session: Option<Session>,
+    /// `None` if the cluster was given, and so is never left.
+    choice: Option<Choice>,
     label: String,
+}
+
+/// What decides whether another cluster has taken the place of the one that was followed, as after a restore.
+struct Choice {
+    of_the_folder: Option<u64>,
+    /// These have run beside it, which a restored cluster does not.
+    strangers: BTreeSet<u64>,
 }
 
 pub struct Fetched {
@@ -32,9 +46,10 @@ pub struct Fetched {
 }
 
 impl Source {
-    pub fn new(dial: DialArgs, label: String) -> Result<Source> {
+    pub fn new(dial: DialArgs, of_the_folder: Option<u64>, label: String) -> Result<Source> {
         dial.dialer_offering(&["h2"])?;
-        Ok(Source { dial, client: None, label })
+        let choice = dial.cluster.is_none().then(|| Choice { of_the_folder, strangers: BTreeSet::new() });
+        Ok(Source { dial, session: None, choice, label })
     }
 
     /// It fails only if waiting cannot help.
@@ -42,20 +57,24 @@ impl Source {
         let (began, mut patience, mut warn_after) = (Instant::now(), FIRST_PATIENCE, WARN_EVERY);
         let mut all_have_refused = false;
         loop {
-            let (mut failures, mut all_refuse, mut all_are_slow) = (Vec::new(), true, true);
-            for _ in 0..self.dial.endpoints.len() {
-                let asked_at = SystemTime::now();
-                let answer = tokio::time::timeout(patience, self.ask(after)).await;
-                all_are_slow &= answer.is_err() || self.client.is_none();
-                let error = match answer {
-                    Ok(Ok(answer)) => return fetched(answer, asked_at),
-                    Ok(Err(error)) => error,
-                    Err(_) => anyhow!("no answer within {patience:?}"),
+            let mut failures = Vec::from_iter(self.choose_cluster().await?);
+            let (mut all_refuse, mut one_is_slow) = (self.dial.cluster.is_some(), false);
+            for _ in 0..self.dial.cluster.map_or(0, |_| self.dial.endpoints.len()) {
+                let error = match self.connect().await {
+                    Ok(session) => match timeout(patience, self.ask(session, after)).await {
+                        Ok(Ok((answer, asked_at))) => return fetched(answer, asked_at),
+                        Ok(Err(error)) => error,
+                        Err(_) => {
+                            one_is_slow = true;
+                            anyhow!("no answer within {patience:?}")
+                        }
+                    },
+                    Err(error) => error,
                 };
                 let status = error.chain().filter_map(|cause| cause.downcast_ref::<Status>()).next_back();
                 all_refuse &= status.is_some_and(is_for_good);
                 failures.push(format!("{}: {}", self.dial.endpoints[0], describe(&error, status)));
-                self.client = None;
+                self.session = None;
                 self.dial.endpoints.rotate_left(1);
             }
             // The first refusal may be of a connection from before authentication was turned on.
@@ -70,24 +89,49 @@ impl Source {
                 );
                 warn_after = began.elapsed() + WARN_EVERY;
             }
-            patience = if all_are_slow && patience < MOST_PATIENCE { 2 * patience } else { FIRST_PATIENCE };
+            patience = if one_is_slow && patience < MOST_PATIENCE { 2 * patience } else { FIRST_PATIENCE };
             tokio::time::sleep(PAUSE).await;
         }
     }
 
-    async fn ask(&mut self, after: Option<Receipt>) -> Result<ChangesResponse> {
-        let client = match &mut self.client {
-            Some(client) => client,
+    /// At the start, and whenever no member has answered. Returns why it cannot choose yet.
+    async fn choose_cluster(&mut self) -> Result<Option<String>> {
+        let (Some(choice), None) = (&mut self.choice, &self.session) else { return Ok(None) };
+        let roll = RollCall::of(&self.dial).await?;
+        let (found, usual) = (roll.clusters(), self.dial.cluster.or(choice.of_the_folder));
+        if self.dial.cluster.is_some() && found.is_subset(&choice.strangers) {
+            return Ok(None);
+        }
+        match roll.pin(&mut self.dial, usual) {
+            Ok(own) => choice.strangers.extend(found.into_iter().filter(|&it| it != own)),
+            // To wait would be to follow whichever outlasts the other.
+            Err(error) if found.len() > 1 && self.dial.cluster.is_none() => return Err(error),
+            Err(error) => return Ok(Some(error.to_string())),
+        }
+        Ok(None)
+    }
+
+    async fn connect(&mut self) -> Result<Session> {
+        let session = match &mut self.session {
+            Some(session) => session,
             None => {
                 let first = DialArgs { endpoints: self.dial.endpoints[..1].into(), ..self.dial.clone() };
-                let session =
-                    tokio::time::timeout(FIRST_PATIENCE, connect_for_bulk(&first, Default::default()));
-                let session =
-                    session.await.map_err(|_| anyhow!("no connection within {FIRST_PATIENCE:?}"))??;
-                self.client.insert(BackupClient::new(session).max_decoding_message_size(usize::MAX))
+                let session = timeout(CONNECT_WITHIN, connect_for_bulk(&first, Default::default())).await;
+                self.session.insert(session.map_err(|_| anyhow!("no connection within {CONNECT_WITHIN:?}"))??)
             }
         };
-        Ok(client.changes(ChangesRequest { after: after.map(Into::into) }).await?.into_inner())
+        let signed_in = timeout(MOST_PATIENCE, session.sign_in()).await;
+        signed_in.map_err(|_| anyhow!("not signed in within {MOST_PATIENCE:?}"))??;
+        Ok(session.clone())
+    }
+
+    /// Also returns when it asked.
+    async fn ask(&self, session: Session, after: Option<Receipt>) -> Result<(ChangesResponse, SystemTime)> {
+        let mut client = BackupClient::new(session).max_decoding_message_size(usize::MAX);
+        let asked_at = SystemTime::now();
+        let answer = client.changes(ChangesRequest { after: after.map(Into::into) }).await?.into_inner();
+        ensure!(Some(answer.cluster_id) == self.dial.cluster, "it answers for another cluster");
+        Ok((answer, asked_at))
     }
 }
 

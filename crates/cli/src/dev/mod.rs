@@ -196,8 +196,14 @@ impl Dev {
 
     /// The cluster is of use without it, so a failure is only reported.
     async fn add_keeper(&self, node: u16, endpoints: &[Url]) {
-        let dial =
-            DialArgs { endpoints: endpoints.to_vec(), cacert: None, cert: None, key: None, user: None };
+        let dial = DialArgs {
+            endpoints: endpoints.to_vec(),
+            cacert: None,
+            cert: None,
+            key: None,
+            user: None,
+            cluster: None,
+        };
         let (name, url) = (self.name(node), self.peer_url(node));
         let add = async { keeper::Run::begin(dial, START_TIMEOUT).await?.add(&name, &[url], |_| ()).await };
         if let Err(error) = add.await {

@@ -140,7 +140,8 @@ impl Supervisor {
             .map(|tls| [tls.ca, tls.cert, tls.key].map(|it| Some(it.into())))
             .unwrap_or_default();
         Ok(Asker::new(
-            DialArgs { endpoints: Vec::new(), cacert, cert, key, user: None }.dialer_for_many()?,
+            DialArgs { endpoints: Vec::new(), cacert, cert, key, user: None, cluster: None }
+                .dialer_for_many()?,
             4 * PAUSE,
         ))
     }

@@ -43,6 +43,7 @@ impl Reach {
             cert: self.cert.clone().or(tls.map(|tls| (&tls.cert).into())),
             key: self.key.clone().or(tls.map(|tls| (&tls.key).into())),
             user: self.user.clone(),
+            cluster: None,
         }
     }
 
@@ -183,6 +184,14 @@ impl<'a> Seen<'a> {
     /// A cluster's other members are asked too, since its health depends on them.
     pub fn is_selected(&self, member: &Member) -> bool {
         self.selection.takes_member(self.lock, self.name, &member.machine)
+    }
+
+    /// The cluster that calls are meant for: the lock's, or else the one that answers. No node has the id zero.
+    pub fn id(&self) -> u64 {
+        match &self.cluster.state {
+            Founding::Founded(id) => u64::from_str_radix(id, 16).unwrap_or(0),
+            _ => self.heard().map(|(_, it)| (it.takes_writes, it.cluster_id)).max().map_or(0, |(_, id)| id),
+        }
     }
 
     pub fn identity(&self) -> Identity {

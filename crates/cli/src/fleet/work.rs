@@ -136,21 +136,22 @@ impl<'a> Work<'a> {
         }
     }
 
-    /// With the members that answered, and the leader first.
+    /// Pinned to the cluster, with the members that answered, and the leader first.
     pub fn dial_args(&self, seen: &Seen) -> DialArgs {
         let mut heard = Vec::from_iter(seen.heard().filter(|(_, status)| status.cluster_id != 0));
         heard.sort_by_key(|(_, status)| !status.takes_writes);
         let endpoints = heard.iter().map(|(member, _)| client_url(seen.lock, member));
-        self.reach.dial_args(seen.lock.tls.as_ref(), endpoints.collect())
+        DialArgs {
+            cluster: Some(seen.id()),
+            ..self.reach.dial_args(seen.lock.tls.as_ref(), endpoints.collect())
+        }
     }
 
     /// Makes some `calls` on one connection, to the leader if it answers.
     pub async fn call<T>(&self, seen: &Seen<'_>, calls: impl AsyncFnOnce(Session) -> Result<T>) -> Result<T> {
         let (_turn, mut dial) = (self.turns.acquire().await?, self.dial_args(seen));
-        let all = async {
-            calls(Session::new(connect_to_any(&self.asker.dialer, &mut dial.endpoints).await?, dial.user))
-                .await
-        };
+        let dialer = self.asker.dialer.clone().pinned_to(dial.cluster);
+        let all = async { calls(connect_to_any(&dialer, &mut dial.endpoints, dial.user).await?).await };
         tokio::time::timeout(STEP_TIMEOUT, all).await.context("its leader does not answer")?
     }
 

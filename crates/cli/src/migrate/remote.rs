@@ -39,8 +39,13 @@ pub struct Remote {
 
 impl Remote {
     pub async fn connect(dial: &DialArgs) -> Result<Remote> {
-        let dials = Arc::default();
-        Ok(Remote { session: crate::grpc::connect_for_bulk(dial, Arc::clone(&dials)).await?, dials })
+        let (mut dial, dials) = (dial.clone(), Arc::default());
+        let roll = crate::pin::RollCall::of(&dial).await?;
+        // etcd's proxy names no cluster.
+        if !roll.is_nameless() {
+            roll.pin(&mut dial, None)?;
+        }
+        Ok(Remote { session: crate::grpc::connect_for_bulk(&dial, Arc::clone(&dials)).await?, dials })
     }
 
     /// A number that changes before any answer comes over a new connection.

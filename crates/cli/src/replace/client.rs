@@ -22,8 +22,7 @@ impl MemberCalls<Url> for Client {
     type Connection = ClusterClient<Session>;
 
     async fn connect(&self, at: &Url) -> Result<Self::Connection> {
-        let channel = connect_to_any(&self.dialer, &mut [at.clone()]).await?;
-        Ok(ClusterClient::new(Session::new(channel, self.login.clone())))
+        Ok(ClusterClient::new(connect_to_any(&self.dialer, &mut [at.clone()], self.login.clone()).await?))
     }
 
     async fn list(&self, over: &Self::Connection) -> Result<Vec<(Listed, Vec<Url>)>, CallError> {

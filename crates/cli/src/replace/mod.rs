@@ -2,7 +2,7 @@
 
 mod client;
 
-use crate::grpc::connect_to_any;
+use crate::pin::pin;
 use anyhow::Result;
 use caulk_admin::replace::{Newcomer, News, Options};
 use caulk_server::Url;
@@ -64,9 +64,8 @@ pub async fn as_planned(dial: DialArgs, old: String, new: &str, timeout: Duratio
 }
 
 async fn replace(mut dial: DialArgs, options: &Options, tell: impl FnMut(&News)) -> Result<()> {
+    pin(&mut dial, options.timeout).await?;
     let dialer = dial.dialer()?;
-    // An endpoint that is mistyped should not be waited for.
-    connect_to_any(&dialer, &mut dial.endpoints).await?;
     let client = Client { dialer: dialer.clone(), login: dial.user };
     caulk_admin::replace(&Remote::new(dialer), &client, &dial.endpoints, options, tell).await
 }

@@ -6,6 +6,7 @@ use super::listing::Listed;
 use crate::asker::{Answer, Asker};
 use caulk_node::{KeeperStatus, MemberStatus, Role};
 use caulk_server::Url;
+use caulk_server::dial::WrongCluster;
 use futures_util::future::join_all;
 use std::time::Duration;
 
@@ -35,9 +36,10 @@ async fn look(asker: &Asker, cluster: &Listed) -> Report {
             .flat_map(|answer| &answer.status)
             .take(1)
             .flat_map(|keeper| keeper.members.iter().filter(|member| member.address != keeper.address));
-        let urls = members.filter_map(|member| member.client_urls.first()?.parse().ok());
-        let urls = urls.filter(|url| answers.iter().all(|answer| answer.endpoint != *url));
-        answers.extend(join_all(urls.map(|url| asker.status(url))).await);
+        let found = members.filter_map(|member| Some((member, member.client_urls.first()?.parse().ok()?)));
+        let found = found.filter(|(_, url)| answers.iter().all(|answer| answer.endpoint != *url));
+        let meant = cluster_of(&keepers);
+        answers.extend(join_all(found.map(|(member, url)| ask_found(asker, meant, member, url))).await);
     }
     let (known, known_keepers) = (client_urls(asker, &answers).await, keeper_urls(&answers));
     let was_asked = |member: &MemberStatus, url: &Url| {
@@ -46,7 +48,14 @@ async fn look(asker: &Asker, cluster: &Listed) -> Report {
     };
     let others = known.iter().filter(|_| lacks_some(&answers)).chain(&known_keepers);
     let others = others.filter(|(member, url)| !was_asked(member, url));
-    answers.extend(join_all(others.map(|(_, url)| asker.status(url.clone()))).await);
+    let meant = cluster_of(&answers);
+    // Of two clusters, it is not known whose members to look for.
+    let is_one = answers
+        .iter()
+        .flat_map(|it| &it.status)
+        .all(|it| it.cluster_id == 0 || it.removed || Some(it.cluster_id) == meant);
+    let others = others.filter(|_| is_one).map(|(member, url)| ask_found(asker, meant, member, url.clone()));
+    answers.extend(join_all(others).await);
     answers.append(&mut keepers);
     let mut report = diagnose(cluster.name.clone(), answers);
     for node in report.nodes.iter_mut().filter(|node| node.status.is_none()) {
@@ -54,6 +63,27 @@ async fn look(asker: &Asker, cluster: &Listed) -> Report {
         node.member = found.map(|(member, _)| member.name_or_address().to_owned());
     }
     report
+}
+
+fn cluster_of(answers: &[Answer]) -> Option<u64> {
+    let heard = answers.iter().flat_map(|answer| &answer.status).filter(|status| status.cluster_id != 0);
+    heard.min_by_key(|status| status.removed).map(|status| status.cluster_id)
+}
+
+/// The URL that `member` advertises may lead to another cluster from here, or have passed to one. That counts as silence.
+async fn ask_found(asker: &Asker, meant: Option<u64>, member: &MemberStatus, url: Url) -> Answer {
+    let Answer { endpoint, status } = asker.status(url).await;
+    let status =
+        status.and_then(|status| match (meant, status.cluster_id, status.address == member.address) {
+            // There is advice for a keeper on another cluster's directory.
+            (.., true) if status.role == Role::Keeper => Ok(status),
+            (Some(meant), found @ 1.., _) => {
+                WrongCluster::check(meant, found).map(|()| status).map_err(|wrong| wrong.to_string())
+            }
+            (.., true) => Ok(status),
+            _ => Err(format!("another node answers there, whose peer URL is {}", status.address)),
+        });
+    Answer { endpoint, status }
 }
 
 /// Their endpoints must not pass for those of members.

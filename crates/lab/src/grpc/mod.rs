@@ -50,7 +50,7 @@ pub struct Endpoint {
 /// How to reach `urls` with no certificates.
 pub fn plain(urls: &[String]) -> Result<DialArgs> {
     let endpoints = urls.iter().map(|url| url.parse().map_err(anyhow::Error::msg)).collect::<Result<_>>()?;
-    Ok(DialArgs { endpoints, cacert: None, cert: None, key: None, user: None })
+    Ok(DialArgs { endpoints, cacert: None, cert: None, key: None, user: None, cluster: None })
 }
 
 impl Endpoint {

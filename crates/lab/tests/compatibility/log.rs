@@ -115,14 +115,17 @@ fn a_restored_cluster_contradicts_the_old_ones_receipts_even_after_a_trim_and_a_
 fn a_tail_that_comes_to_another_history_fails_and_skips_nothing() {
     use std::io::BufRead;
     let one = || start(Cluster::new(&Options { nodes: 1, ..Options::default() }).unwrap());
-    let (mut old, new) = (one(), one());
+    let (mut old, mut new) = (one(), one());
     let receipt = succeed(&mut log(&old, 0, "append old"), "");
     let receipts = succeed(&mut log(&new, 0, "append"), &"new\n".repeat(20));
-    let mut tail = log(&new, 0, &format!("tail --endpoints {}", old[0].endpoint()));
+    let mut tail = log(&old, 0, "tail");
     let mut tail = tail.stdout(std::process::Stdio::piped()).spawn().unwrap();
     let mut lines = std::io::BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
     let first = lines.next();
     old[0].crash();
+    new[0].crash();
+    new[0].client_address = old[0].client_address;
+    new.start(&[0]).and_then(|()| new.wait_for_leader()).unwrap();
     let second = lines.next();
     if second.is_some() {
         tail.kill().unwrap();

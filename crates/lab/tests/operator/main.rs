@@ -14,6 +14,7 @@ mod monitoring;
 mod mounts;
 mod names;
 mod old_certificates;
+mod other_clusters;
 mod other_paths;
 mod scrubbing;
 mod starting;

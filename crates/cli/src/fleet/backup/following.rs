@@ -6,8 +6,9 @@ use crate::backup::manner::Manner;
 use crate::fleet::census::{Identity, Reach, client_url, see};
 use crate::fleet::work::{Hindrance, Work};
 use anyhow::Result;
-use caulk_fleet::{Backups, Lock};
+use caulk_fleet::{Backups, Founding, Lock};
 use caulk_server::Url;
+use caulk_server::dial::DialArgs;
 use futures_util::future::join_all;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub struct Followers {
 }
 
 struct Follower {
+    id: Founding,
     endpoints: Vec<Url>,
     backups: Backups,
     complete_at: watch::Receiver<Option<SystemTime>>,
@@ -59,6 +61,7 @@ impl Followers {
         let is_over = |name: &String, it: &mut Follower| {
             it.task.is_finished()
                 || !clusters.contains(&name)
+                || it.id != lock.clusters[name].state
                 || it.endpoints != endpoints(name)
                 || lock.backups.as_ref() != Some(&it.backups)
         };
@@ -86,10 +89,17 @@ impl Followers {
             };
             let complete_at = manner.complete_at.subscribe();
             let dial = reach.dial_args(lock.tls.as_ref(), endpoints(seen.name));
+            let dial = DialArgs { cluster: Some(seen.id()), ..dial };
             let task = tokio::spawn(follow(folder(backups, seen.name), manner, dial));
             self.running.insert(
                 seen.name.clone(),
-                Follower { endpoints: endpoints(seen.name), backups: backups.clone(), complete_at, task },
+                Follower {
+                    id: seen.cluster.state.clone(),
+                    endpoints: endpoints(seen.name),
+                    backups: backups.clone(),
+                    complete_at,
+                    task,
+                },
             );
         }
         has_failed

@@ -4,6 +4,7 @@ use super::trial::{FILE, Trial, WAIT};
 use crate::{Running, post, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{PROMISED_RECOVERY, poll};
+use serde_json::Value;
 use std::fs;
 use std::time::UNIX_EPOCH;
 
@@ -81,4 +82,27 @@ fn the_changes_are_followed_from_one_set_of_members_to_the_next() -> Result<()> 
     .context("the metrics do not say that the write is saved")?;
     ensure!(gauge("caulk_backup_changes_interval_seconds") == Some(1));
     Ok(())
+}
+
+#[test]
+fn a_port_that_has_passed_to_another_cluster_is_not_followed() -> Result<()> {
+    let file = FILE.replace("voters: 3", "voters: 3, keepers: 0").replace("tls:", "#");
+    let file = file.replace("cell-[1-2]: {}", "other: {voters: 3, keepers: 0}");
+    let trial = &Trial::found(&(file + "backups: {to: /mnt/backups, changes: 1s}\n"))?;
+    let mut lock: Value = serde_json::from_str(&fs::read_to_string(trial.path("fleet.lock"))?)?;
+    let other = lock["clusters"].as_object_mut().and_then(|all| all.remove("other")).context("no other")?;
+    let small = &mut lock["clusters"]["small"];
+    let is_free = |it: &&Value| (0..3).all(|own| small["members"][own]["machine"] != it["machine"]);
+    let stranger = (0..3).map(|it| &other["members"][it]).find(is_free).context("no machine is free")?;
+    small["members"].as_array_mut().context("no members")?.insert(0, stranger.clone());
+    small["members"][0]["peer_port"] = 30099.into();
+    let id = small["state"]["founded"].as_str().context("no id")?.to_owned();
+    fs::write(trial.path("stale.lock"), lock.to_string())?;
+
+    let log = trial.path("backup.log");
+    let _service =
+        Running(trial.command("fleet backup --lock stale.lock")?.stdout(fs::File::create(&log)?).spawn()?);
+    wait_for_words(&log, "Saved and verified")?;
+    trial.comes_to_say(0, "backup list --dir backups/small", "Any moment")?;
+    trial.says(0, "backup extract --dir backups/small --at latest moment", &format!("It is cluster {id} "))
 }

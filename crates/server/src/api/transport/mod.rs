@@ -25,6 +25,7 @@ pub(super) use to_json::LARGEST_DECODED;
 
 use super::services::{Answer, Backend, Piece, errors};
 use crate::admission::{Claim, Resource};
+use crate::dial::{CLUSTER_HEADER, WrongCluster};
 use crate::tls::Tls;
 use bytes::Bytes;
 use call::{Dialect, Messages, Pieces, StreamFn, UnaryFn};
@@ -107,9 +108,23 @@ impl Transports {
         if self.settings.is_keeper {
             return Err(errors::keeper());
         }
+        if let Some(meant) = headers.get(&CLUSTER_HEADER) {
+            self.check_cluster(meant)?;
+        }
         let needs_leader = headers.get(has_leader).is_some_and(|value| value == "true");
         let backend = if call.waits_for_others { &self.backend } else { &self.backend_with_room };
         Ok(Head { backend: backend.for_request(headers), needs_leader, deadline: Deadline::of(headers)? })
+    }
+
+    /// The code makes a client go on to its next endpoint.
+    fn check_cluster(&self, meant: &http::HeaderValue) -> Answer<()> {
+        let meant = meant.to_str().ok().and_then(|id| u64::from_str_radix(id, 16).ok()).ok_or_else(|| {
+            Status::invalid_argument(format!(
+                "caulk: {CLUSTER_HEADER} must be a cluster's id, in hexadecimal"
+            ))
+        })?;
+        WrongCluster::check(meant, self.backend.handle.header_info().cluster_id)
+            .map_err(|wrong| Status::unavailable(format!("caulk: {wrong}; the call had no effect")))
     }
 
     /// Nothing larger is even read.
