@@ -37,7 +37,7 @@ pub async fn follow(folder: Folder, manner: Manner, dial: DialArgs) -> Result<()
     let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
     lock.try_lock().with_context(|| format!("another `caulk backup follow` writes to {}", dir.display()))?;
 
-    let source = Source::new(dial, folder.cluster()?, manner.label.clone())?;
+    let source = Source::new(dial, Archive::open(&dir)?.cluster(), manner.label.clone())?;
     let mut follower = Follower {
         dir,
         label: manner.label.clone(),
@@ -67,13 +67,13 @@ pub async fn follow(folder: Folder, manner: Manner, dial: DialArgs) -> Result<()
 impl Follower {
     async fn resume(&mut self) -> Result<(u64, Place)> {
         let (archive, label) = (Archive::open(&self.dir)?, &self.label);
-        archive.unreadable.iter().for_each(|error| eprintln!("{label}Warning: {error:#}"));
+        archive
+            .unreadable()
+            .chain(&archive.check_end().err())
+            .for_each(|error| eprintln!("{label}Warning: {error:#}"));
         match archive.last_file() {
             Ok(Some(file)) => {
-                let (end, read) = file.end();
-                read.unwrap_or_else(|error| {
-                    eprintln!("{label}Warning: {error:#}. The rest is fetched again.")
-                });
+                let (end, _) = file.end();
                 println!("{label}Going on from {end}.");
                 Ok((file.head.cluster, end))
             }

@@ -58,15 +58,17 @@ impl FullBackups {
 
     /// By the times in the files' names, which are by this machine's clock.
     fn time_left(&self) -> Result<Duration> {
-        let has_one = Archive::open(&self.folder.dir)?.runs.last().is_some_and(|run| !run.backups.is_empty());
+        let has_one = Archive::open(&self.folder.dir)?.has_backup_of_last_run();
         let age =
             super::folder::newest(&self.folder.dir).filter(|_| has_one).and_then(|at| at.elapsed().ok());
         Ok(age.map_or(Duration::ZERO, |age| self.manner.every.saturating_sub(age)))
     }
 
     fn delete_needless_changes(&self) -> Result<()> {
-        for path in Archive::open(&self.folder.dir)?.needless_files() {
-            std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
+        let archive = Archive::open(&self.folder.dir)?;
+        archive.unreadable().for_each(|error| eprintln!("{}Warning: {error:#}", self.manner.label));
+        for path in archive.needless_files()? {
+            std::fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
         }
         Ok(())
     }

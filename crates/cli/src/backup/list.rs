@@ -3,77 +3,91 @@
 use anyhow::{Result, ensure};
 use caulk_node::Redo;
 use caulk_node::kv::Effects;
-use caulk_server::archive::{Archive, ChangesFile, Run};
+use caulk_server::archive::{ChangesFile, Inventory, Run, Span};
 use humantime::format_rfc3339_millis;
 use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 #[derive(clap::Args)]
 pub struct List {
     /// The folder of one cluster's backups
     #[arg(long, env = "CAULK_BACKUP_DIR", value_name = "DIR")]
     dir: PathBuf,
-    /// List instead each revision that deleted keys with this prefix. It reads all the changes
+    /// List instead each revision that deleted keys with this prefix
     #[arg(long, value_name = "PREFIX")]
     deleted: Option<std::ffi::OsString>,
 }
 
 impl List {
-    /// Returns whether all that it needed could be read.
+    /// Returns whether nothing is damaged or missing.
     pub fn run(self) -> Result<bool> {
-        let Archive { runs, lone_backups, unreadable: mut failures, .. } = Archive::open(&self.dir)?;
-        let out = &mut BufWriter::new(stdout());
-        if self.deleted.is_some() {
-            ensure!(!runs.is_empty(), "{} has no changes from `caulk backup follow`", self.dir.display());
-        } else {
-            ensure!(
-                runs.len() + lone_backups.len() + failures.len() > 0,
-                "{} has no backups",
-                self.dir.display()
-            );
-            lone_backups.iter().try_for_each(|path| writeln!(out, "Only as it is: {}", path.display()))?;
-        }
-        let mut deletions = 0;
-        for run in &runs {
-            if let Some(gap) = run.gap {
-                writeln!(out, "A gap before {}: {gap}.", run.files[0].head.after)?;
-            }
-            let listed = match &self.deleted {
-                None => describe(run, out),
-                Some(prefix) => {
-                    for file in &run.files {
-                        deletions += list_deletions(file, prefix.as_encoded_bytes(), out)?;
-                    }
-                    run.verify()
+        let (inventory, out) = (Inventory::of(&self.dir)?, &mut BufWriter::new(stdout()));
+        let (Inventory { archive, lone_backups, flaws, .. }, dir) = (&inventory, self.dir.display());
+        if let Some(prefix) = self.deleted {
+            ensure!(!archive.runs.is_empty(), "{dir} has no changes from `caulk backup follow`");
+            let mut deletions = 0;
+            for run in &archive.runs {
+                describe_gap(run, out)?;
+                for file in &run.files {
+                    deletions += list_deletions(file, prefix.as_encoded_bytes(), out)?;
                 }
-            };
-            failures.extend(listed.err());
-        }
-        if self.deleted.is_some() && deletions == 0 {
-            writeln!(out, "None of the changes that were read deletes such a key.")?;
+            }
+            if deletions == 0 {
+                writeln!(out, "None of the changes that were read deletes such a key.")?;
+            }
+        } else {
+            ensure!(archive.backups.len() + flaws.len() > 0, "{dir} has no backups");
+            lone_backups.iter().try_for_each(|path| writeln!(out, "Only as it is: {}", path.display()))?;
+            describe_changes(&inventory, out)?;
         }
         out.flush()?;
-        failures.iter().for_each(|error| eprintln!("{error:#}"));
-        Ok(failures.is_empty())
+        describe_flaws(&inventory, &mut std::io::stderr())?;
+        Ok(flaws.is_empty())
     }
 }
 
-fn describe(run: &Run, out: &mut impl Write) -> Result<()> {
-    let (end, read) = run.last_file().end();
-    let cluster = run.last_file().head.cluster;
-    match run.backups.first().filter(|first| first.stamp.entry.index <= end.entry.index) {
-        Some(first) => {
-            let (revision, at) =
-                (first.revision.0, format_rfc3339_millis(first.stamp.at.min(end.complete_at)));
-            writeln!(out, "Any moment of cluster {cluster:x} from revision {revision} ({at}) to {end}.")?
-        }
-        None => writeln!(
-            out,
-            "Changes of cluster {cluster:x} up to {end}, but no full backup that leads to them."
-        )?,
+pub fn describe_changes(Inventory { archive, spans, .. }: &Inventory, out: &mut impl Write) -> Result<()> {
+    for (run, spans) in archive.runs.iter().zip(spans) {
+        describe_gap(run, out)?;
+        spans.iter().try_for_each(|span| describe_span(run.cluster, span, out))?;
     }
-    run.backups.iter().try_for_each(|backup| writeln!(out, "  {}", backup.path.display()))?;
-    read
+    if let Some(error) = archive.check_latest().err().filter(|_| !archive.runs.is_empty()) {
+        writeln!(out, "`--at latest` is refused: {error:#}.")?;
+    }
+    Ok(())
+}
+
+pub fn describe_flaws(Inventory { flaws, .. }: &Inventory, out: &mut impl Write) -> Result<()> {
+    flaws.iter().try_for_each(|flaw| writeln!(out, "{flaw:#}"))?;
+    if !flaws.is_empty() {
+        writeln!(
+            out,
+            "What is listed can still be restored. Put the rest back from a copy, if you have one. Otherwise take a new \
+             backup, and delete those before it once you can spare them. `caulk backup follow` mends the end of the \
+             changes when it starts, and after each of its backups deletes those that no backup leads to."
+        )?;
+    }
+    Ok(())
+}
+
+fn describe_gap(run: &Run, out: &mut impl Write) -> std::io::Result<()> {
+    run.gap.iter().try_for_each(|gap| writeln!(out, "A gap before {}: {gap}.", run.files[0].head.after))
+}
+
+fn describe_span(cluster: u64, span: &Span, out: &mut impl Write) -> std::io::Result<()> {
+    let Span { from, since, to, unwatched, backups } = span;
+    let rounded_up = |time: SystemTime| time + Duration::from_nanos(999_999);
+    let since = match rounded_up(*since) {
+        since if rounded_up(since) <= to.complete_at => format_rfc3339_millis(since).to_string(),
+        _ => "not by time".into(),
+    };
+    writeln!(out, "Any moment of cluster {cluster:x} from revision {} ({since}) to {to}.", from.0)?;
+    for times in unwatched {
+        let [start, end] = [times.start, rounded_up(times.end)].map(format_rfc3339_millis);
+        writeln!(out, "  Only by revision between {start} and {end}, when `follow` was away or behind.")?;
+    }
+    backups.iter().try_for_each(|path| writeln!(out, "  {}", path.display()))
 }
 
 /// Of the pages that can be read. Returns how many revisions it has listed.

@@ -9,8 +9,8 @@ mod list;
 pub mod manner;
 mod source;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use caulk_server::archive::{Archive, Gap, Moment};
+use anyhow::{Context, Result, ensure};
+use caulk_server::archive::{Archive, Inventory, Moment};
 use caulk_server::backup;
 use caulk_server::dial::DialArgs;
 use caulk_server::units::parse_duration;
@@ -117,20 +117,16 @@ fn verify_file(file: &Path) -> Result<bool> {
 }
 
 fn verify_folder(dir: &Path) -> Result<bool> {
-    let Archive { runs, lone_backups: mut backups, unreadable: mut failures, .. } = Archive::open(dir)?;
-    for (earlier, run) in runs.into_iter().enumerate() {
-        match (run.gap.filter(|_| earlier > 0), run.files[0].head.after) {
-            (Some(gap @ Gap::Unreadable), end) => failures.push(anyhow!("A gap before {end}: {gap}.")),
-            (Some(gap), end) => writeln!(stdout(), "A gap before {end}: {gap}.")?,
-            (None, _) => {}
+    let inventory = Inventory::of(dir)?;
+    let whole = inventory.archive.backups.iter().filter(|backup| backup.check().is_ok());
+    let all_load = verify(&Vec::from_iter(whole.map(|backup| backup.path.clone())))?;
+    list::describe_changes(&inventory, &mut stdout())?;
+    if inventory.flaws.is_empty() {
+        for run in &inventory.archive.runs {
+            writeln!(stdout(), "The changes after {}: whole", run.files[0].head.after)?;
         }
-        match run.verify() {
-            Ok(()) => writeln!(stdout(), "The changes after {}: whole", run.files[0].head.after)?,
-            Err(error) => failures.push(error),
-        }
-        backups.extend(run.backups.into_iter().map(|backup| backup.path));
     }
-    failures.iter().try_for_each(|error| writeln!(stdout(), "{error:#}"))?;
-    ensure!(!backups.is_empty(), "{} has no backups", dir.display());
-    Ok(verify(&backups)? && failures.is_empty())
+    list::describe_flaws(&inventory, &mut stdout())?;
+    ensure!(!inventory.archive.backups.is_empty(), "{} has no backups", dir.display());
+    Ok(all_load && inventory.flaws.is_empty())
 }

@@ -236,7 +236,11 @@ fn a_forced_recovery_is_a_gap_that_is_told_and_what_came_before_it_is_kept() -> 
 fn follow_signs_in_while_writes_are_slow_and_one_endpoint_refuses_at_once() -> Result<()> {
     let cluster = Cluster::found(&Options { nodes: 3, links: true, ..Options::default() })?;
     let root = || "root".to_owned();
-    cluster[0].call(&pb::AuthUserAddRequest { name: root(), password: root(), ..Default::default() })??;
+    cluster[0].call(&pb::AuthUserAddRequest {
+        name: root(),
+        password: root().into(),
+        ..Default::default()
+    })??;
     cluster[0].call(&pb::AuthUserGrantRoleRequest { user: root(), role: root() })??;
     cluster[0].call(&pb::AuthEnableRequest {})??;
     let apart = cluster.all_but(&[cluster.wait_for_leader()?])[0];

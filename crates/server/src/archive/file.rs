@@ -7,12 +7,13 @@
 //!
 //! Numbers are little-endian, and bodies are in postcard's format.
 //!
-//! A file that has lost its last pages looks whole. So one more frame, an [`Extent`], lies in a file of its own.
+//! A file that has lost its last pages looks whole. So one more frame, an [`Extent`], lies in a file of its own. And a folder
+//! that has lost whole files looks pruned. So a list of [`Saved`] may follow a head in its body, where caulk 0.2 passes over it.
 
 use anyhow::{Context, Result, ensure};
 use caulk_node::kv::Revision;
 use caulk_node::storage::Unsupported;
-use caulk_node::{Receipt, Redo, RedoPage, Version, Versions};
+use caulk_node::{Index, Receipt, Redo, RedoPage, Version, Versions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -49,6 +50,16 @@ pub struct Head {
     pub gap: Option<Gap>,
 }
 
+/// The changes of this run were all saved.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Saved {
+    pub run: u64,
+    pub cluster: u64,
+    pub from: Place,
+    /// `None` while it goes on.
+    pub to: Option<Place>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Gap {
     Trimmed,
@@ -65,16 +76,28 @@ pub struct Page {
 
 /// The last file of changes has at least this number and length.
 ///
-/// It is written after them and never synced, so it may be behind or torn, but is never ahead.
+/// It is written after them and synced only with a new file, so it may be behind, but is never ahead.
 #[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub(super) struct Extent {
     pub number: u64,
     pub bytes: u64,
 }
 
+/// Of two moments of one cluster, the later has the greater. Indexes alone are used again after a recovery.
+pub(super) type Order = (Option<Revision>, Option<Index>);
+
+impl Place {
+    pub(super) fn order(&self) -> Order {
+        (Some(self.revision), Some(self.entry.index))
+    }
+}
+
 impl Extent {
+    /// A read that meets a write may see half of it, so one failure proves nothing.
     pub fn read(dir: &Path) -> Option<Extent> {
-        read_frame(&mut File::open(dir.join(EXTENT)).ok()?).ok()?
+        (0..3)
+            .find_map(|_| read_frame(&mut &fs::read(dir.join(EXTENT)).ok()?[..]).ok()?)
+            .and_then(|it| decode(&it).ok())
     }
 }
 
@@ -88,29 +111,36 @@ pub struct Writer {
 
 impl Writer {
     /// No file ever has the name without its head.
-    pub(super) fn create(path: &Path, number: u64, version: Version, head: &Head) -> io::Result<Writer> {
+    pub(super) fn create(
+        path: &Path,
+        number: u64,
+        version: Version,
+        head: &Head,
+        saved: &[Saved],
+    ) -> io::Result<Writer> {
         let part = path.with_file_name("changes.part");
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
         file.write_all(&[&MAGIC[..], &[version.0]].concat())?;
         let (extent, bytes) = (path.with_file_name(EXTENT), MAGIC.len() as u64 + 1);
         let mut writer = Writer { file, number, extent, version, bytes };
-        writer.write(head)?;
+        if saved.is_empty() { writer.write(head) } else { writer.write(&(head, saved)) }?;
         fs::rename(part, path)?;
         File::open(path.with_file_name("."))?.sync_all()?;
-        writer.note_extent()?;
+        writer.note_extent()?.sync_all()?;
         Ok(writer)
     }
 
     /// It is synced. After an error, nothing more may be appended.
     pub fn append(&mut self, page: &Page) -> io::Result<()> {
         self.write(page)?;
-        self.note_extent()
+        self.note_extent().map(drop)
     }
 
-    fn note_extent(&self) -> io::Result<()> {
+    fn note_extent(&self) -> io::Result<File> {
         let mut file =
             File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.extent)?;
-        file.write_all(&frame(&Extent { number: self.number, bytes: self.bytes })?)
+        file.write_all(&frame(&Extent { number: self.number, bytes: self.bytes })?)?;
+        Ok(file)
     }
 
     fn write(&mut self, body: &impl Serialize) -> io::Result<()> {
@@ -143,16 +173,22 @@ fn sum_of_length(length: &[u8]) -> [u8; 4] {
 /// Yields the pages, and nothing after an error. One that its writer had not finished is not there.
 pub struct Reader {
     file: Option<BufReader<File>>,
+    /// Up to the end of the last whole frame.
+    pub(super) bytes: u64,
 }
 
 impl Reader {
-    pub(super) fn open(path: &Path) -> Result<(Head, Reader)> {
+    pub(super) fn open(path: &Path) -> Result<(Head, Vec<Saved>, Reader)> {
         let mut file = BufReader::new(File::open(path)?);
         let start = take(&mut file, MAGIC.len() + 1)?.unwrap_or_default();
         let version = start.strip_prefix(MAGIC).context("it is damaged, or is no file of changes")?[0];
         Unsupported::check("it", Version(version), Versions::SUPPORTED)?;
-        let head = read_frame(&mut file)?.context("it is cut short")?;
-        Ok((head, Reader { file: Some(file) }))
+        let body = read_frame(&mut file)?.context("it is cut short")?;
+        let (head, saved) = match postcard::take_from_bytes(&body) {
+            Ok((head, [])) => (head, Vec::new()),
+            _ => decode(&body)?,
+        };
+        Ok((head, saved, Reader { file: Some(file), bytes: (start.len() + FRAME_BYTES + body.len()) as u64 }))
     }
 }
 
@@ -160,19 +196,26 @@ impl Iterator for Reader {
     type Item = Result<Page>;
 
     fn next(&mut self) -> Option<Result<Page>> {
-        let page = read_frame(self.file.as_mut()?).transpose();
+        let mut count =
+            |body: Vec<u8>| decode(&body).inspect(|_| self.bytes += (FRAME_BYTES + body.len()) as u64);
+        let page = read_frame(self.file.as_mut()?).transpose().map(|body| count(body?));
         self.file.take_if(|_| !matches!(page, Some(Ok(_))));
         page
     }
 }
 
-fn read_frame<T: DeserializeOwned>(file: &mut impl Read) -> Result<Option<T>> {
+/// Returns its body.
+fn read_frame(file: &mut impl Read) -> Result<Option<Vec<u8>>> {
     let Some(frame) = take(file, FRAME_BYTES)? else { return Ok(None) };
     let (length, sums) = frame.split_first_chunk::<4>().expect("it is longer");
     ensure!(sums[..4] == sum_of_length(length), "it is damaged");
     let Some(body) = take(file, u32::from_le_bytes(*length) as usize)? else { return Ok(None) };
     ensure!(sums[4..] == xxh3_64(&body).to_le_bytes(), "it is damaged");
-    postcard::from_bytes(&body).map(Some).context("its checksum is right, but it cannot be read")
+    Ok(Some(body))
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    postcard::from_bytes(body).context("its checksum is right, but it cannot be read")
 }
 
 /// `None` if the file ends first.

@@ -1,14 +1,12 @@
 //! What `--at` names, and which entry of an archive that is.
 
-use super::{Archive, ChangesFile, Place, Run};
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use super::changes::MOST_LAG;
+use super::{Archive, ChangesFile, FullBackup, Place, Run};
+use anyhow::{Result, anyhow, bail};
 use caulk_node::Redo;
 use caulk_node::kv::{Effects, Revision};
 use std::str::FromStr;
-use std::time::{Duration, SystemTime};
-
-/// A state stands for a time only if it has every write from longer before that than this.
-const MOST_LAG: Duration = Duration::from_secs(10);
+use std::time::SystemTime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
@@ -16,6 +14,14 @@ pub enum Moment {
     /// The last moment at which the store had this revision.
     Revision(Revision),
     Time(SystemTime),
+}
+
+/// Where the store of a moment can come from.
+pub(super) enum Way<'a> {
+    /// One that was taken while nobody followed the cluster is a moment by itself.
+    Backup(&'a FullBackup),
+    /// A place in this file of the run.
+    Changes(&'a Run, usize, Place),
 }
 
 impl FromStr for Moment {
@@ -43,39 +49,39 @@ impl Moment {
         }
     }
 
-    pub(super) fn find(self, archive: &Archive) -> Result<(&Run, Place)> {
-        if self == Moment::Latest && (archive.last_file().is_err() || archive.has_lost_its_end) {
-            bail!("the last changes cannot be read, so give a revision or a time");
+    /// Where the changes have it, newest first. A revision may last from one file into the next.
+    pub(super) fn find(self, archive: &Archive) -> Vec<Result<Way<'_>>> {
+        let files = archive.runs.iter().flat_map(|run| (0..run.files.len()).map(move |at| (run, at)));
+        let mut ways = Vec::new();
+        for (run, at) in files.rev().filter(|&(run, at)| !self.is_before(&run.files[at].head.after)) {
+            ways.push(self.find_in(run, at));
+            if self != Moment::Revision(run.files[at].head.after.revision) {
+                break;
+            }
         }
-        ensure!(
-            !archive.runs.is_empty(),
-            "it has no changes from `caulk backup follow`; name one backup's file"
-        );
-        let mut files = archive.runs.iter().flat_map(|run| run.files.iter().map(move |file| (run, file)));
-        let (run, file) =
-            files.rfind(|(_, file)| !self.is_before(&file.head.after)).context("its changes begin later")?;
-        let place = self.last_place_in(file)?;
+        ways
+    }
+
+    fn find_in(self, run: &Run, at: usize) -> Result<Way<'_>> {
+        let ((end, read), place) = (run.files[at].end(), self.last_place_in(&run.files[at])?);
         let is_reached = match self {
             Moment::Latest => true,
             Moment::Revision(revision) => place.revision == revision,
             Moment::Time(time) => {
-                let is_past_the_end =
-                    time > place.read_at && file.path == run.last_file().path && file.end().0 == place;
-                time <= place.complete_at + MOST_LAG && !is_past_the_end
+                time < place.complete_at + MOST_LAG && (time <= end.read_at || run.goes_on_from(at))
             }
         };
-        ensure!(is_reached, "it does not show the store at that moment; the nearest before it is {place}");
-        Ok((run, place))
+        if !is_reached {
+            let damage = read.err().map(|error| format!("\n{error:#}")).unwrap_or_default();
+            bail!("it does not show the store at that moment; the nearest before it is {place}{damage}");
+        }
+        Ok(Way::Changes(run, at, place))
     }
 
+    /// Of the pages that can be read.
     fn last_place_in(self, file: &ChangesFile) -> Result<Place> {
         let mut place = file.head.after;
-        for page in file.pages()? {
-            let page = match page {
-                Ok(page) => page,
-                Err(_) if self == Moment::Revision(place.revision) => break,
-                Err(error) => return Err(error.context(format!("its changes are whole only up to {place}"))),
-            };
+        for page in file.pages()?.flatten() {
             if !self.is_before(&page.end) {
                 place = page.end;
                 continue;

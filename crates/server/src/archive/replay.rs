@@ -1,96 +1,168 @@
 //! Makes the store of a moment from a full backup and the changes since.
 
-use super::{Archive, FullBackup, Moment, Run};
-use crate::backup::{self, Stamp};
+use super::moment::Way;
+use super::{Archive, ChangesFile, FullBackup, Moment, Place, Run};
+use crate::backup::Stamp;
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use caulk_node::Receipt;
 use caulk_node::kv::{Revision, Store};
-use caulk_node::{Index, Receipt};
+use std::time::Duration;
+
+const NO_CHANGES: &str = "it has no changes from `caulk backup follow`; name one backup's file";
+const NO_BASE: &str =
+    "it has no full backup from before that moment, or changes since are damaged or missing";
 
 impl Archive {
     /// If the newest backup that could be used is damaged, an older one is.
     pub fn state_at(&self, moment: Moment) -> Result<(Store, Stamp)> {
-        self.replay_to(moment).map_err(|error| {
-            let unreadable = String::from_iter(self.unreadable.iter().map(|error| format!("\n{error:#}")));
-            anyhow!("{error:#}{unreadable}\n`caulk backup list` shows what can be restored")
+        let state = match moment {
+            Moment::Latest => self.latest().and_then(|way| self.take(way)),
+            Moment::Revision(revision) => self.state_at_revision(revision),
+            Moment::Time(_) => self.first_of(moment.find(self)),
+        };
+        state.map_err(|error| {
+            let holes = String::from_iter(self.holes.values().map(|error| format!("\n{error:#}")));
+            anyhow!(
+                "{error:#}{holes}\n`caulk backup list` shows the revisions and times that can be restored"
+            )
         })
     }
 
-    fn stamped_backups(&self) -> impl Iterator<Item = FullBackup> {
-        let lone = self.lone_backups.iter().filter_map(|path| {
-            let (revision, stamp) = backup::peek(path).ok()??;
-            Some(FullBackup { path: path.clone(), revision, stamp })
-        });
-        lone.chain(self.runs.iter().flat_map(|run| run.backups.clone()))
-    }
-
-    fn replay_to(&self, moment: Moment) -> Result<(Store, Stamp)> {
-        let found = moment.find(self);
-        let is_it = |backup: &FullBackup| match (moment, &found) {
-            (Moment::Latest, Ok((_, end))) => backup.order() > (end.revision, end.entry.index),
-            (Moment::Revision(revision), Err(_)) => backup.revision == revision,
-            _ => false,
+    /// It is refused if anything in the folder, or missing from it, may be later.
+    pub(super) fn latest(&self) -> Result<Way<'_>> {
+        self.check_end()?;
+        let run = self.runs.last().context(NO_CHANGES)?;
+        let end = run.last_file().end().0;
+        let is_own = |it: &FullBackup| it.cluster == Some(run.cluster);
+        let is_after_end = |it: &&FullBackup| is_own(it) && it.order() > end.order() && it.check().is_ok();
+        let (way, order, time) = match self.backups.iter().rfind(is_after_end) {
+            Some(it @ FullBackup { stamp: Some(stamp), .. }) => {
+                (Way::Backup(it), it.order(), it.name.map_or(stamp.at, |name| name.at))
+            }
+            _ => (Way::Changes(run, run.files.len() - 1, end), end.order(), end.complete_at),
         };
-        // One that was taken while nobody followed the cluster is a moment by itself.
-        if let Some(alone) = self.stamped_backups().filter(is_it).max_by_key(FullBackup::order) {
-            let backup = backup::load(&alone.path).with_context(|| super::cannot_read(&alone.path))?;
-            return Ok((backup.store, alone.stamp));
-        }
-        let (run, place) = found?;
-        let mut first_failure = None;
-        for base in run.backups.iter().rev().filter(|base| base.stamp.entry.index <= place.entry.index) {
-            match backup::load(&base.path).with_context(|| super::cannot_read(&base.path)) {
-                Ok(backup::Backup { mut store, .. }) => {
-                    run.replay(base, &mut store, place.entry)?;
-                    ensure!(store.revision() == place.revision, "its changes do not lead to their revision");
-                    return Ok((
-                        store,
-                        Stamp { entry: place.entry, at: place.complete_at, ..base.stamp.clone() },
-                    ));
-                }
-                Err(error) => _ = first_failure.get_or_insert(error),
+        for other in &self.backups {
+            let (path, saved_at) = (other.path.display(), other.name.map(|name| name.at));
+            if let Some(cluster) = other.cluster.filter(|_| !is_own(other)) {
+                // Revisions of two clusters say nothing about which is later, unless one has followed the other.
+                let is_former = self.is_of(cluster) && other.revision <= order.0;
+                ensure!(
+                    is_former || saved_at.max(other.stamp.as_ref().map(|stamp| stamp.at)) < Some(time),
+                    "its changes are of cluster {:x}, but {path} is later, and of cluster {cluster:x}. Give a revision \
+                     for the one, or name that file for the other",
+                    run.cluster
+                );
+                continue;
+            }
+            // Leases and users change without a new revision.
+            let is_recent = saved_at.is_none_or(|at| at + Duration::from_secs(1) > time);
+            let may_be_later = other.revision.is_none()
+                || other.revision > order.0
+                || other.revision == order.0 && is_recent;
+            if may_be_later && run.files_joining(other).next().is_none() {
+                other.check().context("a backup that may be the latest is of no use")?;
+                ensure!(
+                    other.revision <= order.0,
+                    "{path} may be the latest, but has no stamp; name that file"
+                );
             }
         }
-        Err(first_failure.unwrap_or_else(|| anyhow!("it has no full backup from before that moment")))
+        Ok(way)
+    }
+
+    /// A backup of any other cluster has strayed here.
+    pub(super) fn is_of(&self, cluster: u64) -> bool {
+        self.cluster() == Some(cluster)
+            || self.runs.iter().any(|run| run.cluster == cluster)
+            || self.saved.values().any(|it| it.cluster == cluster)
+    }
+
+    fn state_at_revision(&self, revision: Revision) -> Result<(Store, Stamp)> {
+        let is_it =
+            |it: &&FullBackup| it.revision == Some(revision) && it.cluster.is_some_and(|it| self.is_of(it));
+        let mut ways = Moment::Revision(revision).find(self);
+        ways.extend(self.backups.iter().filter(is_it).map(|backup| Ok(Way::Backup(backup))));
+        ways.sort_by_key(|way| {
+            std::cmp::Reverse(way.as_ref().ok().map(|way| match way {
+                Way::Backup(backup) => backup.order(),
+                Way::Changes(.., place) => place.order(),
+            }))
+        });
+        self.first_of(ways)
+    }
+
+    fn first_of(&self, ways: Vec<Result<Way>>) -> Result<(Store, Stamp)> {
+        let none = if self.runs.is_empty() { NO_CHANGES } else { "its changes begin later" };
+        first_success(ways.into_iter().map(|way| self.take(way?)), none)
+    }
+
+    fn take(&self, way: Way) -> Result<(Store, Stamp)> {
+        let (run, last, place) = match way {
+            Way::Backup(backup) => return backup.load(),
+            Way::Changes(run, last, place) => (run, last, place),
+        };
+        let from = |(first, base): (usize, &FullBackup)| {
+            let (mut store, stamp) = base.load()?;
+            replay(&run.files[first..=last], &mut store, stamp.entry, place.entry)?;
+            ensure!(store.revision() == place.revision, "its changes do not lead to their revision");
+            Ok((store, Stamp { entry: place.entry, at: place.complete_at, ..stamp }))
+        };
+        first_success(self.bases(run, last, place).map(from), NO_BASE)
+    }
+
+    /// The backups from which whole changes lead to `place` in the file `last`, newest first. Each has the file that it joins.
+    fn bases<'a>(
+        &'a self,
+        run: &'a Run,
+        last: usize,
+        place: Place,
+    ) -> impl Iterator<Item = (usize, &'a FullBackup)> {
+        let files = (0..=last).rev().take_while(move |&at| at == last || run.goes_on_from(at));
+        files.flat_map(move |at| {
+            let earlier = self.backups.iter().rev().filter(move |it| it.order().1 <= Some(place.entry.index));
+            earlier.filter(move |it| run.files[at].joins(it).is_some()).map(move |it| (at, it))
+        })
+    }
+
+    /// Fails if `--at latest` would, but loads nothing.
+    pub fn check_latest(&self) -> Result<()> {
+        match self.latest()? {
+            Way::Backup(_) => Ok(()),
+            Way::Changes(run, last, place) => {
+                first_success(self.bases(run, last, place).map(|(_, base)| base.check()), NO_BASE)
+            }
+        }
     }
 }
 
-impl FullBackup {
-    fn order(&self) -> (Revision, Index) {
-        (self.revision, self.stamp.entry.index)
+/// Or else the first failure.
+fn first_success<T>(attempts: impl Iterator<Item = Result<T>>, none: &'static str) -> Result<T> {
+    let mut first_failure = None;
+    for attempt in attempts {
+        match attempt {
+            Ok(success) => return Ok(success),
+            Err(error) => _ = first_failure.get_or_insert(error),
+        }
     }
+    Err(first_failure.unwrap_or_else(|| anyhow!(none)))
 }
 
-impl Run {
-    fn replay(&self, base: &FullBackup, store: &mut Store, target: Receipt) -> Result<()> {
-        let mut reached = base.stamp.entry;
-        for file in &self.files[self.file_of(base)..] {
-            let (mut pages, mut before) = (file.pages()?, file.head.after.entry);
-            while reached != target {
-                // A writer that lost power leaves a damaged end. The next file then goes on from before that.
-                let Some(Ok(page)) = pages.next() else { break };
-                for (entry, redo) in page.entries {
-                    if std::mem::replace(&mut before, entry) == reached && reached != target {
-                        redo.apply(store).with_context(|| super::cannot_read(&file.path))?;
-                        reached = entry;
-                    }
+fn replay(files: &[ChangesFile], store: &mut Store, mut reached: Receipt, target: Receipt) -> Result<()> {
+    for file in files {
+        let (mut pages, mut before) = (file.pages()?, file.head.after.entry);
+        while reached != target {
+            // A writer that lost power leaves a damaged end. The next file then goes on from before that.
+            let Some(Ok(page)) = pages.next() else { break };
+            for (entry, redo) in page.entries {
+                if std::mem::replace(&mut before, entry) == reached && reached != target {
+                    redo.apply(store).with_context(|| super::cannot_read(&file.path))?;
+                    reached = entry;
                 }
             }
-            if reached == target {
-                return Ok(());
-            }
         }
-        bail!("the changes after revision {} are damaged or missing", store.revision().0)
-    }
-
-    /// Reads all its changes.
-    pub fn verify(&self) -> Result<()> {
-        for pair in self.files.windows(2) {
-            let (end, read) = pair[0].end();
-            if end.entry != pair[1].head.after.entry {
-                read?;
-                bail!("{} is cut short after {end}", pair[0].path.display());
-            }
+        if reached == target {
+            return Ok(());
         }
-        self.last_file().end().1
     }
+    bail!("the changes after revision {} are damaged or missing", store.revision().0)
 }

@@ -1,16 +1,20 @@
 //! Archives with damage and gaps, and the moments that can still be restored from them.
 
 use super::*;
-use caulk_node::kv::{Command, ExecContext, Op, Put, Store};
+use crate::backup::{self, Stamp};
+use caulk_node::kv::{Command, ExecContext, Op, Put, Revision, Store};
 use caulk_node::{Hash, Index, Receipt, Redo, Versions};
 use std::time::{Duration, SystemTime};
 
 /// A cluster that takes two writes a second, and its follower.
-struct Followed {
-    dir: tempfile::TempDir,
-    store: Store,
-    place: Place,
-    writer: Option<Writer>,
+pub(super) struct Followed {
+    pub dir: tempfile::TempDir,
+    pub store: Store,
+    pub place: Place,
+    pub writer: Option<Writer>,
+    pub cluster: u64,
+    /// How often its history has been cut back.
+    era: u8,
 }
 
 fn second(number: u64) -> SystemTime {
@@ -18,50 +22,99 @@ fn second(number: u64) -> SystemTime {
 }
 
 impl Followed {
-    fn new() -> Followed {
+    pub fn new() -> Followed {
         let entry = Receipt { index: Index(1), hash: Hash([1; 16]) };
         let place = Place { entry, revision: Revision(1), complete_at: second(0), read_at: second(0) };
         let dir = tempfile::tempdir().unwrap();
-        let mut followed = Followed { dir, store: Store::default(), place, writer: None };
+        let mut followed = Followed { dir, store: Store::default(), place, writer: None, cluster: 7, era: 0 };
         followed.begin_file(None);
         followed.back_up();
         followed
     }
 
-    fn archive(&self) -> Archive {
+    pub fn archive(&self) -> Archive {
         Archive::open(self.dir.path()).unwrap()
     }
 
-    fn begin_file(&mut self, gap: Option<Gap>) {
-        self.writer =
-            Some(self.archive().begin_file(Versions::SUPPORTED.newest, 7, self.place, gap).unwrap());
+    pub fn begin_file(&mut self, gap: Option<Gap>) {
+        self.writer = Some(
+            self.archive().begin_file(Versions::SUPPORTED.newest, self.cluster, self.place, gap).unwrap(),
+        );
     }
 
-    fn back_up(&self) -> PathBuf {
-        let path = self.dir.path().join(format!("backup-{}.caulk", self.store.revision().0));
-        let stamp =
-            Stamp { cluster: 7, member: "n1".into(), at: self.place.read_at, entry: self.place.entry };
-        backup::write_store(&self.store, Some(&stamp), &mut fs::File::create(&path).unwrap()).unwrap();
+    pub fn back_up(&self) -> PathBuf {
+        self.write_backup(format!("backup-{}.caulk", self.store.revision().0), self.cluster, &self.store)
+    }
+
+    /// Under the name that `caulk backup take` would give it.
+    pub fn take(&self) -> PathBuf {
+        self.take_of(self.cluster, &self.store)
+    }
+
+    pub fn take_of_a_stranger(&self, revisions_ahead: i64) -> Revision {
+        let mut store = Store::default();
+        store.detach_from_log(Revision(self.place.revision.0 + revisions_ahead));
+        self.take_of(0xbad, &store);
+        store.revision()
+    }
+
+    fn take_of(&self, cluster: u64, store: &Store) -> PathBuf {
+        let (history, revision) = (store.history_began(), store.revision());
+        self.write_backup(
+            Name { at: self.place.read_at, cluster, history, revision }.to_string(),
+            cluster,
+            store,
+        )
+    }
+
+    fn write_backup(&self, name: String, cluster: u64, store: &Store) -> PathBuf {
+        let path = self.dir.path().join(name);
+        let stamp = Stamp { cluster, member: "n1".into(), at: self.place.read_at, entry: self.place.entry };
+        backup::write_store(store, Some(&stamp), &mut fs::File::create(&path).unwrap()).unwrap();
         path
+    }
+
+    /// As a recovery or a restore does: the indexes since are used again, and the revision leaps.
+    pub fn go_back_to(&mut self, mut store: Store, place: Place) {
+        store.detach_from_log(Revision(self.place.revision.0 + 100));
+        (self.place.entry, self.place.revision) = (place.entry, store.revision());
+        (self.store, self.writer, self.era) = (store, None, self.era + 1);
+        self.put();
     }
 
     fn run_for(&mut self, seconds: usize) {
         for _ in 0..seconds {
             let entries = vec![self.put(), self.put()];
-            self.place.read_at += Duration::from_secs(1);
-            self.place.complete_at = self.place.read_at;
-            if let Some(writer) = &mut self.writer {
-                writer.append(&Page { entries, end: self.place }).unwrap();
-            }
+            self.save(entries);
         }
     }
 
-    fn put(&mut self) -> (Receipt, Redo) {
+    pub fn wait(&mut self, seconds: u64) {
+        self.place.read_at += Duration::from_secs(seconds);
+        self.place.complete_at = self.place.read_at;
+    }
+
+    pub fn save(&mut self, entries: Vec<(Receipt, Redo)>) {
+        self.wait(1);
+        if let Some(writer) = &mut self.writer {
+            writer.append(&Page { entries, end: self.place }).unwrap();
+        }
+    }
+
+    fn flaws(&self) -> Vec<String> {
+        Inventory::of(self.dir.path()).unwrap().flaws.iter().map(|flaw| format!("{flaw:#}")).collect()
+    }
+
+    pub fn put(&mut self) -> (Receipt, Redo) {
         let (index, mut payload) = (self.place.entry.index.0 + 1, Vec::new());
-        let put = Command::Op(Op::Put(Put { key: index.to_string().into(), ..Put::default() }));
+        let put = Command::Op(Op::Put(Put {
+            key: (index + 1000 * u64::from(self.era)).to_string().into(),
+            ..Put::default()
+        }));
         let context = ExecContext { offset: index, lease_clock: Duration::ZERO, salt: 0 };
         self.store.execute(&put, &[], context).unwrap().1.unwrap().encode(&mut payload);
         self.place.entry = Receipt { index: Index(index), hash: Hash([index as u8; 16]) };
+        self.place.entry.hash.0[0] ^= self.era;
         self.place.revision = self.store.revision();
         (self.place.entry, Redo::Effects(payload.into()))
     }
@@ -146,6 +199,7 @@ fn a_backup_from_after_the_end_of_the_changes_is_the_latest() {
 fn a_backup_of_another_history_is_not_joined_to_the_changes() {
     let mut followed = Followed::new();
     followed.run_for(1);
+    fs::remove_file(followed.dir.path().join("backup-1.caulk")).unwrap();
     followed.place.entry.hash = Hash([0xee; 16]);
     followed.back_up();
     followed.run_for(1);
@@ -165,12 +219,11 @@ fn no_flipped_bit_or_lost_file_passes_for_an_earlier_end() {
             flipped[at] ^= 0x10;
             fs::write(&file, flipped).unwrap();
             assert!(followed.at(Moment::Latest).is_err(), "byte {at}");
-            let archive = followed.archive();
-            assert!(!archive.unreadable.is_empty() || archive.runs[0].verify().is_err());
+            assert!(!followed.flaws().is_empty(), "byte {at}");
         }
         fs::write(&file, whole).unwrap();
     }
-    followed.archive().runs[0].verify().unwrap();
+    assert_eq!(followed.flaws(), [""; 0]);
     fs::remove_file(followed.changes(1)).unwrap();
     assert!(followed.at(Moment::Latest).is_err());
 }
@@ -186,29 +239,35 @@ fn a_lost_end_is_told_until_it_is_fetched_again_and_what_is_left_can_be_restored
         let shorter = fs::read(&last).unwrap();
         followed.run_for(1);
         if keeps_a_page { fs::write(last, shorter) } else { fs::remove_file(last) }.unwrap();
-        assert_eq!(followed.archive().unreadable.len(), 1);
+        assert_eq!(followed.flaws().len(), 1);
         assert!(followed.at(Moment::Latest).unwrap_err().contains("2.log is missing or cut short"));
         assert_eq!(followed.restorable(), Vec::from_iter(1..=place.revision.0));
 
         (followed.store, followed.place) = (store, place);
         followed.begin_file(None);
-        assert!(followed.archive().unreadable.is_empty());
+        assert!(followed.flaws().is_empty());
         assert_eq!(followed.at(Moment::Latest), Ok(place.revision.0));
     }
 }
 
 #[test]
-fn an_extent_that_is_behind_or_torn_hinders_nothing() {
+fn an_extent_that_is_behind_hinders_nothing_and_one_that_is_torn_only_latest() {
     let mut followed = Followed::new();
     followed.run_for(2);
     let behind = fs::read(followed.extent()).unwrap();
     followed.begin_file(None);
     followed.run_for(1);
-    for left in [&behind[..], &behind[..5], &[0; 20], &[]] {
+    fs::write(followed.extent(), &behind).unwrap();
+    assert_eq!((followed.flaws().len(), followed.at(Moment::Latest)), (0, Ok(7)));
+    for left in [&behind[..5], &[0; 20], &[]] {
         fs::write(followed.extent(), left).unwrap();
-        assert!(followed.archive().unreadable.is_empty());
-        assert_eq!(followed.at(Moment::Latest), Ok(7));
+        assert!(
+            followed.flaws()[0].contains(EXTENT) && followed.at(Moment::Latest).unwrap_err().contains(EXTENT)
+        );
+        assert_eq!(followed.restorable(), Vec::from_iter(1..=7));
     }
+    followed.begin_file(None);
+    assert_eq!((followed.flaws().len(), followed.at(Moment::Latest)), (0, Ok(7)));
 }
 
 #[test]
@@ -230,7 +289,7 @@ fn an_unfinished_page_is_left_out_and_the_next_file_may_go_on_from_before_a_dama
     followed.begin_file(None);
     followed.run_for(2);
     assert_eq!(followed.restorable(), Vec::from_iter(1..=7));
-    followed.archive().runs[0].verify().unwrap();
+    assert_eq!(followed.flaws(), [""; 0]);
 }
 
 #[test]
@@ -243,11 +302,85 @@ fn changes_are_needless_only_once_no_backup_is_before_them() {
         followed.begin_file(None);
     }
     fs::remove_file(followed.dir.path().join("backup-1.caulk")).unwrap();
-    assert!(followed.archive().needless_files().is_empty());
+    assert!(followed.archive().needless_files().unwrap().is_empty());
     fs::write(followed.dir.path().join("backup-3.caulk"), "unreadable for now").unwrap();
-    assert!(followed.archive().needless_files().is_empty());
+    assert!(followed.archive().needless_files().is_err());
     fs::remove_file(followed.dir.path().join("backup-3.caulk")).unwrap();
-    assert_eq!(followed.archive().needless_files(), [followed.changes(1)]);
+    assert_eq!(followed.archive().needless_files().unwrap(), [followed.changes(1)]);
+}
+
+#[test]
+fn a_damaged_head_holds_back_no_other_file_and_goes_in_its_turn() {
+    let mut followed = Followed::new();
+    let mut backups = vec![followed.back_up()];
+    for _ in 0..3 {
+        followed.run_for(1);
+        followed.begin_file(None);
+        followed.run_for(1);
+        backups.push(followed.take());
+    }
+    fs::write(followed.changes(2), "damaged").unwrap();
+    fs::write(&backups[2], "damaged").unwrap();
+    let needless = || followed.archive().needless_files().unwrap();
+    fs::remove_file(&backups[0]).unwrap();
+    assert!(!needless().contains(&followed.changes(2)));
+    fs::remove_file(&backups[1]).unwrap();
+    assert_eq!(needless(), [1, 2].map(|number| followed.changes(number)));
+}
+
+#[test]
+fn a_backup_of_another_cluster_is_no_moment_of_this_one() {
+    let mut followed = Followed::new();
+    followed.run_for(1);
+    let theirs = followed.take_of_a_stranger(50);
+    assert!(followed.at(Moment::Latest).unwrap_err().contains("is later, and of cluster bad"));
+    followed.run_for(1);
+    assert_eq!(followed.at(Moment::Latest), Ok(5));
+    assert!(followed.at(Moment::Revision(theirs)).is_err());
+}
+
+#[test]
+fn a_damaged_backup_hinders_latest_only_if_it_may_be_the_latest() {
+    let mut followed = Followed::new();
+    followed.run_for(1);
+    let older = followed.take();
+    followed.run_for(1);
+    followed.writer = None;
+    followed.run_for(1);
+    for (file, latest) in [(followed.take(), None), (older, Some(7))] {
+        let whole = fs::read(&file).unwrap();
+        for at in 0..100 {
+            fs::write(&file, [&whole[..at], &[whole[at] ^ 4], &whole[at + 1..]].concat()).unwrap();
+            assert_eq!((followed.at(Moment::Latest).ok(), followed.flaws().len()), (latest, 1), "byte {at}");
+        }
+        fs::write(file, whole).unwrap();
+    }
+}
+
+#[test]
+fn writes_that_were_given_up_stay_restorable_and_the_loss_of_any_file_of_them_is_told() {
+    let mut followed = Followed::new();
+    let (store, place) = (followed.store.clone(), followed.place);
+    followed.run_for(1);
+    followed.begin_file(None);
+    followed.run_for(1);
+    let shorter = fs::read(followed.changes(2)).unwrap();
+    followed.run_for(1);
+    followed.go_back_to(store, place);
+    followed.take();
+    followed.run_for(1);
+    followed.begin_file(Some(Gap::Contradicted));
+    followed.take();
+    assert_eq!((followed.at(Moment::Revision(Revision(7))), followed.flaws().len()), (Ok(7), 0));
+
+    for lost in [&[1][..], &[2], &[1, 2]] {
+        let files = Vec::from_iter(lost.iter().map(|&number| followed.changes(number)));
+        files.iter().for_each(|file| fs::rename(file, file.with_extension("away")).unwrap());
+        assert!(followed.flaws().concat().contains(" missing"), "{lost:?}");
+        files.iter().for_each(|file| fs::rename(file.with_extension("away"), file).unwrap());
+    }
+    fs::write(followed.changes(2), shorter).unwrap();
+    assert!(followed.flaws().concat().contains("2.log is cut short"));
 }
 
 #[test]

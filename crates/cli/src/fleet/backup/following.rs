@@ -18,6 +18,8 @@ use tokio::task::JoinHandle;
 
 /// So many questions fit into the time by which the changes may lag, which leaves room for a member that is silent.
 const ASKS_IN_LAG: u32 = 4;
+/// A time can be restored only if the cluster was asked within the ten seconds before it.
+const LONGEST_PAUSE: Duration = Duration::from_millis(2500);
 
 pub struct Followers {
     running: BTreeMap<String, Follower>,
@@ -82,7 +84,7 @@ impl Followers {
         {
             let manner = Manner {
                 every: Duration::from_secs(backups.every_s),
-                ask_every: Duration::from_secs(lag) / ASKS_IN_LAG,
+                ask_every: pause_for(Duration::from_secs(lag)),
                 turns: self.turns.clone(),
                 label: format!("{}: ", seen.name),
                 complete_at: watch::Sender::default(),
@@ -104,4 +106,14 @@ impl Followers {
         }
         has_failed
     }
+}
+
+fn pause_for(lag: Duration) -> Duration {
+    (lag / ASKS_IN_LAG).min(LONGEST_PAUSE)
+}
+
+#[test]
+fn every_time_can_be_restored_however_long_the_changes_may_lag() {
+    assert_eq!(pause_for(Duration::from_secs(1)), Duration::from_millis(250));
+    assert!(pause_for(Duration::from_secs(120)) < Duration::from_secs(5));
 }
