@@ -59,6 +59,13 @@ def overwrite(path, offset, data):
         os.fsync(file.fileno())
 
 
+def wrong_clock(seconds: float) -> dict[str, str]:
+    """The environment of a process whose wall clock is so far ahead."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    clock = {"FAKETIME": f"{int(seconds):+d}", "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    return {**os.environ, **clock, "LD_PRELOAD": str(library)}
+
+
 def _prepare():
     if os.getpid() != 1:
         sys.exit("This needs namespaces of its own. Run it with `cargo xtask bug-tests NAME`.")

@@ -13,8 +13,9 @@ const KUBERNETES: &str = "kubernetes-server==1.34.3";
 /// A program, and the package of Debian that has it.
 type FromDebian = (&'static str, &'static str);
 
-/// To give each node a network and mounts of its own, to drop its packets, and to make its certificate.
+/// To give each node its own network, mounts and clock, to drop its packets, and to make its certificate.
 const FOR_NAMESPACES: &[FromDebian] = &[
+    ("faketime", "faketime"),
     ("ip", "iproute2"),
     ("mount", "mount"),
     ("nft", "nftables"),
