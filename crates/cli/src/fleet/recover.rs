@@ -224,7 +224,7 @@ async fn recover(work: &Work<'_>, seen: &Seen<'_>, consent: Consent) -> Result<O
     let endpoints =
         Vec::from_iter(seen.answers.iter().filter(is_asked).map(|(member, _)| client_url(seen.lock, member)));
     let (driver, options) = (
-        Remote::new(work.asker.dialer.clone()),
+        Remote::new(work.asker.dialer.clone().pinned_to(Some(seen.id()))),
         Options { consent, timeout: STEP_TIMEOUT, ..Options::default() },
     );
     let hindrance = |Failure { reason, error, has_begun }| match reason {

@@ -246,7 +246,12 @@ fn follow_signs_in_while_writes_are_slow_and_one_endpoint_refuses_at_once() -> R
     let apart = cluster.all_but(&[cluster.wait_for_leader()?])[0];
     cluster.cut_off(&[apart]);
     cluster.wait_for(&[apart], "no leader", EVENTUALLY, |status| status.leader.is_none())?;
-    let follower = Follower::start(&cluster, "--user root:root")?;
+    // A member that is cut off comes to refuse at once only after a while. A blank one always does.
+    let mut blank = Cluster::new(&Options { nodes: 1, ..Options::default() })?;
+    blank.start(&[0])?;
+    blank.wait_for(&[0], "blank", EVENTUALLY, |status| status.state == State::Blank)?;
+    let follower =
+        Follower::start(&cluster, &format!("--user root:root --endpoints {}", blank[0].endpoint()))?;
     let has_saved = || follower.printed().contains("Saved and verified").then_some(());
     poll(2 * EVENTUALLY, has_saved).with_context(|| follower.printed())
 }
