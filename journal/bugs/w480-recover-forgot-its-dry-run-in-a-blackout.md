@@ -10,6 +10,9 @@ made another plan and applied it. n4 came back intact, and set the writes aside.
 **Fix.** Each member that has a directory of the cluster also saves it, in the name of an empty file. That needs no free block, and
 release 0.2 ignores it.
 
+A member deletes the file once it has applied a plan. The first fix kept it, and `all_five_lose_their_metadata_and_an_early_entry_between_two_recoveries`
+then failed: with the era forgotten, the old plan held up the next recovery.
+
 **Not chosen.** Demanding `--plan`, or a dry run, would break every script that accepts at once. Stopping whenever a member is absent would
 too, and would miss a state that the dry run found only in memory. A file on the operator's machine would not follow a second operator.
 

@@ -584,10 +584,13 @@ impl Replica {
                 }
                 open.flush(context).map(|()| is_fenced)
             }),
-            RecoverStep::Apply(recovery) => self.with_open(|open, context| {
-                let applied_it = open.consensus.apply_forced_recovery(context.now(), recovery);
-                open.flush(context).map(|()| applied_it)
-            }),
+            RecoverStep::Apply(recovery) => {
+                let applied = self.with_open(|open, context| {
+                    let applied_it = open.consensus.apply_forced_recovery(context.now(), recovery);
+                    open.flush(context).map(|()| applied_it)
+                });
+                applied.filter(|&it| it).inspect(|_| self.forget_shown())
+            }
         };
         if let Life::Failed(failed) = &self.life {
             return Err(RecoverError::Disk(failed.error().into()));

@@ -25,6 +25,12 @@ impl Replica {
         self.with_open(|open, _| open.storage.mark_shown(&shown));
     }
 
+    /// For when a plan has been carried out. Its era outdates it too, but the metadata and the log that name the era may be lost.
+    pub(super) fn forget_shown(&mut self) {
+        self.shown = None;
+        self.opened().into_iter().for_each(|open| open.storage.forget_shown());
+    }
+
     pub(super) fn last_shown(&self) -> Option<Shown> {
         let saved = || self.opened()?.storage.shown::<Shown>().into_iter().max_by_key(|shown| shown.at);
         self.shown.or_else(saved)

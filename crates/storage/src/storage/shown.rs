@@ -24,6 +24,11 @@ impl Storage {
         Ok(())
     }
 
+    /// It is not synced. A plan that comes back only makes a person look at the next one twice.
+    pub fn forget_shown(&self) {
+        self.shown_markers().iter().for_each(|name| _ = self.log.segments.disk.remove(name));
+    }
+
     /// What [`Storage::mark_shown`] has saved. A crash can leave earlier ones too.
     pub fn shown<T: DeserializeOwned>(&self) -> Vec<T> {
         let decode = |name: &String| {
