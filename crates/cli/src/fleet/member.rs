@@ -67,6 +67,9 @@ pub fn with_flags_of_lock(words: Vec<String>) -> Result<Vec<String>> {
     Ok(flags.iter().map(|(name, value)| format!("--{name}={value}")).chain(words).collect())
 }
 
+/// A number that is further ahead is no serial, but such as the date on which an operator set a directory aside.
+const MOST_MISSED_MOVES: u64 = 1000;
+
 /// Refuses to start blank beside data of the same cluster that the lock cannot account for. It accounts only for what a founded
 /// cluster's earlier member has left.
 fn check_directory(name: &str, cluster: &Cluster, member: &Member) -> Result<()> {
@@ -82,7 +85,8 @@ fn check_directory(name: &str, cluster: &Cluster, member: &Member) -> Result<()>
     let Some(folder) = own.parent().filter(|_| serial(own).is_some() && !has_data(own)) else {
         return Ok(());
     };
-    let is_unknown = |dir: &Path| serial(dir) > serial(own).filter(|_| cluster.is_founded());
+    let is_near = |dir: &Path| serial(dir) <= serial(own).map(|own| own.saturating_add(MOST_MISSED_MOVES));
+    let is_unknown = |dir: &Path| is_near(dir) && serial(dir) > serial(own).filter(|_| cluster.is_founded());
     if let Some(other) = list(folder).map(|entry| entry.path()).find(|dir| is_unknown(dir) && has_data(dir)) {
         bail!(
             "{} has data of {name} that the lock knows nothing of, so this member does not start blank on {}. No data was \
