@@ -22,6 +22,7 @@ GOOD = {
     "three-levels": [f"{CA},pathlen:1 keyUsage=keyCertSign", f"{CA},pathlen:0 keyUsage=keyCertSign", LEAF],
     "root-for-clients": [f"{CA} extendedKeyUsage=clientAuth", LEAF],
     "root-for-any-use": [f"{CA} extendedKeyUsage=anyExtendedKeyUsage", LEAF],
+    "root-with-an-address": [f"{CA} authorityInfoAccess=critical,caIssuers;URI:http://a.test", LEAF],
 }
 BAD = {
     "pinned-signs": [LEAF, LEAF],

@@ -12,5 +12,5 @@ caulk also took a path beyond a root's `pathlen`, a client under a root for serv
 **Cost.** A chain's signatures are checked twice, since `rustls` does not show the path that it found. Only a chain that it has accepted is checked again, so a stranger can ask for no more work.
 A root of version 3 that lacks `CA:TRUE` no longer works, as it never did in etcd.
 
-**Tests.** [`s503_a_listed_certificate_signs_anything`](../../bug-tests/fixed/s503_a_listed_certificate_signs_anything.py) shows 31 chains to both ports of caulk and of etcd.
+**Tests.** [`s503_a_listed_certificate_signs_anything`](../../bug-tests/fixed/s503_a_listed_certificate_signs_anything.py) shows 32 chains to both ports of caulk and of etcd.
 `a_listed_certificate_that_is_no_authority_vouches_for_nobody_at_either_end` also has the side that dials.

@@ -113,6 +113,7 @@ fn is_understood(extension: &X509Extension) -> bool {
             | SubjectAlternativeName(_)
             | CertificatePolicies(_)
             | CRLDistributionPoints(_)
+            | AuthorityInfoAccess(_)
     )
 }
 
