@@ -543,3 +543,37 @@ They are new limits, and not the old ones met. P36's 200 ms for a silent rack ho
 | With no cure, `leader-and-follower-silent` may take 5,500 ms, and not 3,500 | The election takes one window, and the write now takes another. Release 0.1 takes 7.1 s | **Looser** by one window, and within the 6 s of the documents. With a cure it is as it was |
 | With no cure, the p99 of `followers-come-and-go` may be 950 ms, and not 50 | Three no longer commit at once, so a write waits until a paused follower runs. Release 0.1 has 823 ms | **Looser** by one cycle of the pauses. The documents allow a window. With a cure it is as it was |
 | With no cure, a partition that leaves only an election among three may take 6,000 ms, and not 4,000 | As for the second row | **Looser** by one window, for those shapes alone. The others keep 4,000, which found [H301](../bugs/h301-a-trio-went-ahead-of-a-fourth-voter.md) |
+
+## The first fixes after release 0.2
+
+The verdicts are those of second readers, who wrote none of the changes.
+
+| The change | Why | Verdict |
+|---|---|---|
+| Oracle: no excuse covers a commit that a disk still has, or that was reported lost. The excuse for voters that went dark together is gone | It argued as the protocol does, and hid L400 and L401 | Sound, and stricter. No excuse for a lost write was added or widened |
+| Model: a trace is read from the disks, any counted keeper's copy is one, and a report is owed for every vanished commit that rested on keepers | The same | Sound: every old trace is still one |
+| The climate `ragged` has ceilings of its own | It is new | Sound. No old ceiling moved. With keepers it allows 16 of 200 seeds the old excuse of a write that its whole quorum dropped |
+| The climate `blackout` accepts a refusal for which no keeper vouches, even if none was needed. L20 spares the keepers. Two scripts became open bugs, and the unit test of the last three to recover is gone | They demanded the exception that lost writes (L400) | **Looser** about service, and listed as H410. `recover` must still keep every commit. A seed with keepers now ends at the first such refusal, so repeated blackouts go largely untried |
+| A wait for a disk is allowed once any keeper has been harmed | A blank keeper no longer answers for its disk (L402) | **Looser** than needed: any harm counts, to any keeper, for the rest of the run. It should last only while that keeper is blank or unread |
+| A refusal is excused for a vanished entry that was reported lost. Two scripts of tears expect that excuse | A report now outlasts its evidence (L405) | Needed, but **looser**: it trusts the node's report, and covers every later index too. The entry must still be gone |
+| `loss_that_is_ruled_out` ends its doubt with a block that can be read again, not with ruined metadata | It demanded that a report end with its evidence | Sound. The same service is demanded, and a new script has the lost metadata |
+| A refusal is not timed while a node retries its disk | That disk may have the entry | Slightly **looser**: the check that no write passes during a report is off for that time too. The deadline is the same |
+| `a_stop_on_keepers_that_comes_back_hides_nothing` expects a possible loss that does not name b | The rule for keepers reports it | Slightly **looser** in what is named. Writes must still stop, but any such blackout is now reported, so `keeps-after-a-stop` must be shown to be caught |
+| Unit tests of keepers await every keeper, and doubt each that does not vouch | Four disks were not enough (L401) | Sound, and stricter |
+| Seven planted bugs and nine variants of the model are gone | Nearly all only widened the exception for blackouts | Sound for four planted bugs. **Looser** for `kept-after-a-leap`, `kept-report-forgotten` and `survivors-save-nothing`: their code stays, to protect voters of release 0.2, and no planted bug guards it |
+| Five planted bugs are planted at other lines | The code moved | Sound: each is the same mistake |
+| Three counterexamples of the model have other seeds | The rules changed the schedules | Sound: these must fail. The seeds that must pass are the same |
+| Three scripts expect a member that lacks the older log not to be ready | They demanded L420 | Sound, and stricter |
+| Scripts no longer expect a cold leader to write or to end a lease. One has a crash for a power loss | They demanded L422 | Sound. The lease's limit is the same. A cold read is no longer scripted after a power loss |
+| The job that reads the values is no longer starved for two election timeouts | That was done only where writes did not wait for it, and now all do | Timing **eased**, by the old condition. Long cold spells are left to the scripts |
+| `an_index_of_another_era_is_not_believed` has a power loss for n3's crash | News of the era raced the load | Workload **changed**, with the same demands. The order after a mere crash is no longer scripted |
+| Archives: a torn extent refuses `latest`, an unreadable backup fails the pruning, and flaws are sought in the whole folder | A torn extent can hide a lost end | Sound, and stricter |
+| The test of a backup of another history first removes the good backup | A restore now passes over the stranger, and would use the good one | Sound: the stranger must still not be joined |
+| A tail meets the other history at the old address | Its endpoints must now be of one cluster | Sound: the assertions are the same |
+| A test is ended after 15 minutes, or 60 in the simulator | A hang never failed | Sound, and stricter |
+| Watches that lose their permission must also end. Shared test code moved, or took new fields | The interfaces changed | Sound: no assertion was dropped |
+| The tests of HTTP/2's filters moved to `frames.rs`, and that of `read_ahead` went with its function | W500 and H501 | As strict. `in_turns`, which replaces a part of that function, has only the hostile trials |
+| The test of an expired authority asks one verifier at two times | Nothing is reloaded at an expiry now (S503) | As strict |
+| The tests of joined watch messages, and the comparison with etcd, expect the watch's own position | They demanded the headers of W440 | As strict, and the old ones were wrong |
+| The simulator lets `Created` and `Compacted` echo a client's own start | W440 | Stricter on the whole. But `is_echo` loosens the check for uncommitted revisions, and passes if no watcher matches |
+| The test of the known issues passes over the section "Without a test" | That section links to fixed bugs | Not read by a second reader. The other sections are checked as before |

@@ -58,6 +58,8 @@ fn each_bug_has_one_file() {
 #[test]
 fn the_known_issues_list_the_open_bugs() {
     let page = fs::read_to_string(root().join(KNOWN_ISSUES)).unwrap();
+    // That section links to what fixed bugs have left.
+    let page = page.split("\n## Without a test").next().unwrap_or_default();
     let linked = page.split("](../../journal/bugs/").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
     let ids = linked.filter(|&name| name != "suspected.md").map(id);
     assert_just_the_open_bugs_have(&format!("a line in {KNOWN_ISSUES}"), &ids.collect());
