@@ -24,9 +24,10 @@ impl Storage {
         Ok(())
     }
 
-    /// It is not synced. A plan that comes back only makes a person look at the next one twice.
+    /// A failure is ignored. A plan that comes back only makes a person look at the next one twice.
     pub fn forget_shown(&self) {
         self.shown_markers().iter().for_each(|name| _ = self.log.segments.disk.remove(name));
+        _ = sync_names(&*self.log.segments.disk);
     }
 
     /// What [`Storage::mark_shown`] has saved. A crash can leave earlier ones too.
