@@ -75,3 +75,14 @@ The leader asked for the trio at 24.7 s, gave it up 50 ms later when n4 came bac
 by all signs under [H9](h09-a-leader-that-cannot-commit.md)'s rule. n4 won, and crashed. The next leader asked for the trio only at 41.5 s, and it had to age again.
 The likely cause is that what [H40](h40-a-fourth-that-never-stays.md)'s fix learns of an unsteady member is lost with the leader, and each step costs W. Writes would probably have resumed at about 48 s.
 It resembles the stop of 54 s under **Hangs** above.
+
+## Since the first fixes after release 0.2
+
+- **Two ceilings are overrun,** untraced. "A majority lost both their memos and the ends of their logs" covers 172 usual seeds (170), and 5 rack seeds with keepers (3). Both appeared with
+  L420 to L422. They are refusals, and no write is lost. The ceilings stand, and `crates/sim/ceilings/expected-overruns` expects those exact counts. No second reader has checked that.
+- **Usual seed 197749053309747,** without keepers, ended in a needless report of a possible loss at 045002d2. It is untraced, and may come from L405.
+- A test of W460 to W469 reproduced these, twice each. They have no test here yet.
+  - Just after a blackout, one stray endpoint on a shared machine makes `follow` pin and save another cluster. `is_at` in `pin.rs` counts silent endpoints by host alone.
+  - After a restore, `Archive::cluster` is `None`, so `take` forgets its folder's cluster.
+  - `status` and `recover` answer for a stray endpoint's cluster if all the others are silent.
+  - New: `backup take` through etcd's proxy is refused, and `verify` fails on a folder of 0.2 with an unfinished page before a gap.
