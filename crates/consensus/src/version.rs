@@ -16,6 +16,10 @@ impl Version {
     pub const FIRST: Version = Version(1);
     /// Those of caulk 0.2.
     pub const SECOND: Version = Version(2);
+    /// Those since 0.2. Ask `version >= Version::THIRD`, so that the answer holds for later ones too.
+    pub const THIRD: Version = Version(3);
+    /// The made-up one of the test of upgrades.
+    pub const MADE_UP: Version = Version(4);
 }
 
 impl Default for Version {
@@ -43,7 +47,7 @@ impl Versions {
     /// This program's. Only the test of upgrades builds it with `next-version`.
     pub const SUPPORTED: Versions = Versions {
         oldest: Version::FIRST,
-        newest: if cfg!(feature = "next-version") { Version(3) } else { Version::SECOND },
+        newest: if cfg!(feature = "next-version") { Version::MADE_UP } else { Version::THIRD },
     };
 
     /// Whether `version` is among them.

@@ -168,7 +168,7 @@ impl Effects {
         }
     }
 
-    /// As `encode`, in the made-up version 3 of the test of upgrades. It has one more kind of `prev`: 4, and then the
+    /// As `encode`, in the made-up version of the test of upgrades. It has one more kind of `prev`: 4, and then the
     /// distance back to that entry, which is shorter than its offset.
     #[cfg(feature = "next-version")]
     pub fn encode_in_next_version(&self, out: &mut Vec<u8>) {

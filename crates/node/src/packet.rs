@@ -44,7 +44,7 @@ pub enum Packet {
     AskCapacity,
     /// The answer to that, in bytes.
     Capacity(u64),
-    /// What the made-up version 3 of the test of upgrades sends for a `ForwardBatch` of the first era.
+    /// What the made-up version of the test of upgrades sends for a `ForwardBatch` of the first era.
     #[cfg(feature = "next-version")]
     FirstEraBatch(Bytes),
 }
@@ -64,7 +64,7 @@ impl Outgoing {
         Outgoing(match &packet {
             #[cfg(feature = "next-version")]
             Packet::ForwardBatch { era, forwarded, .. }
-                if stamp.version >= Version(3) && *era == LeaderId::default() =>
+                if stamp.version >= Version::MADE_UP && *era == LeaderId::default() =>
             {
                 Form::ForwardBatch(Packet::FirstEraBatch(forwarded.clone()).encode(stamp))
             }

@@ -108,12 +108,16 @@ pub(crate) fn write(
     })
 }
 
-/// Writes a backup of `store`, at the newest version. The same store gives the same bytes.
-pub fn write_store(store: &Store, stamp: Option<&Stamp>, file: &mut File) -> io::Result<()> {
+/// Writes a backup of `store`. The same store gives the same bytes.
+pub fn write_store(
+    version: Version,
+    store: &Store,
+    stamp: Option<&Stamp>,
+    file: &mut File,
+) -> io::Result<()> {
     let chunks =
         Box::new(stamp.map(Stamp::to_chunk).into_iter().chain(made_ahead(store.chunks(CHUNK_BYTES))?));
-    made_ahead(write(Versions::SUPPORTED.newest, store.revision(), chunks))?
-        .try_for_each(|piece| file.write_all(&piece))
+    made_ahead(write(version, store.revision(), chunks))?.try_for_each(|piece| file.write_all(&piece))
 }
 
 /// A file that has the whole state, and lacks only its end and its name. It is for its owner alone.

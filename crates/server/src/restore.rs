@@ -111,7 +111,12 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
         let mut copy = File::create_new(args.data_dir.join(PACKED_BACKUP))?;
         match origin {
             Origin::Caulk { .. } => _ = io::copy(&mut File::open(&args.file)?, &mut copy)?,
-            Origin::Etcd { .. } | Origin::Archive => backup::write_store(&store, stamp.as_ref(), &mut copy)?,
+            Origin::Etcd { .. } | Origin::Archive => backup::write_store(
+                caulk_node::Versions::SUPPORTED.newest,
+                &store,
+                stamp.as_ref(),
+                &mut copy,
+            )?,
         }
         copy.sync_all()?;
         let (_, digest) = backup::read(File::open(args.data_dir.join(PACKED_BACKUP))?, drop)?;

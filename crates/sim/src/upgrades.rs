@@ -1,6 +1,6 @@
 //! Upgrading and rolling back while faults go on (R15).
 //!
-//! There are two programs here: the old one supports version 1, and the new one also version 2. Both are today's
+//! A seed has two programs: the old one supports versions up to 1 or up to 2, and the new one all. Both are today's
 //! code, so this tests who may run and what is recorded. `crates/lab/tests/upgrade` runs the real old program.
 //!
 //! In one seed of eight, each start draws either program, and the administrator finalizes at some point. The old program
@@ -10,7 +10,7 @@ use super::dice::Dice;
 use super::fault_kinds::Kill;
 use super::nodes::{MAX_NODES, NodeId, NodeSet};
 use super::outcome::Check;
-use super::setup::{NEW_PROGRAM, NEXT, OLD_PROGRAM};
+use super::setup::{NEW_PROGRAM, NEXT, OLD_PROGRAM, SECOND_PROGRAM};
 use super::trace::note;
 use super::world::World;
 use caulk_consensus::{Change, Versions};
@@ -21,9 +21,10 @@ pub fn is_upgraded(seed: u64) -> bool {
     matches!(seed % 32, 6 | 9 | 15 | 28)
 }
 
-/// A cluster may go on for long without being finalized, so a quarter of the other seeds stay at version 1 too.
+/// A cluster may go on for long without being finalized, so a quarter of the other seeds stay at an old version too.
 pub fn founding_program(seed: u64) -> Versions {
-    if is_upgraded(seed) || seed / 32 % 4 == 3 { OLD_PROGRAM } else { NEW_PROGRAM }
+    let old = if (seed / 128).is_multiple_of(2) { OLD_PROGRAM } else { SECOND_PROGRAM };
+    if is_upgraded(seed) || seed / 32 % 4 == 3 { old } else { NEW_PROGRAM }
 }
 
 impl World {
@@ -115,7 +116,7 @@ impl World {
     }
 
     fn upgrade_those_running(&mut self) -> Check {
-        self.those(|status| status.supported_versions == OLD_PROGRAM).iter().try_for_each(|member| {
+        self.those(|status| status.supported_versions != NEW_PROGRAM).iter().try_for_each(|member| {
             self.kill(member, Kill::Crash)?;
             self.install(member, NEW_PROGRAM);
             self.start(member)

@@ -92,7 +92,9 @@ fn extract(dir: &Path, at: Moment, path: &Path) -> Result<()> {
     let cannot = || format!("cannot write {}", path.display());
     let mut file =
         File::options().write(true).create_new(true).mode(0o600).open(path).with_context(cannot)?;
-    let written = backup::write_store(&store, Some(&stamp), &mut file).and_then(|()| file.sync_all());
+    let written =
+        backup::write_store(caulk_node::Versions::SUPPORTED.newest, &store, Some(&stamp), &mut file)
+            .and_then(|()| file.sync_all());
     written.inspect_err(|_| drop(fs::remove_file(path))).with_context(cannot)?;
     Ok(writeln!(stdout(), "Wrote {}: {}.\nIt is {stamp}.", path.display(), crate::contents(&store))?)
 }

@@ -19,9 +19,9 @@ pub struct Step {
 
 impl Step {
     pub const FROM_LAST_RELEASE: Step =
-        Step { old: "caulk-0.1", new: "caulk", from: Version::FIRST, to: Version::SECOND };
+        Step { old: "caulk-0.1", new: "caulk", from: Version::FIRST, to: Version::THIRD };
     pub const TO_NEXT_RELEASE: Step =
-        Step { old: "caulk", new: "caulk-next", from: Version::SECOND, to: Version(3) };
+        Step { old: "caulk", new: "caulk-next", from: Version::THIRD, to: Version::MADE_UP };
 
     /// What the old program says of the new version.
     pub fn refusal(self) -> String {

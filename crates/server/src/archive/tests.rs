@@ -3,7 +3,7 @@
 use super::*;
 use crate::backup::{self, Stamp};
 use caulk_node::kv::{Command, ExecContext, Op, Put, Revision, Store};
-use caulk_node::{Hash, Index, Receipt, Redo, Versions};
+use caulk_node::{Hash, Index, Receipt, Redo, Version};
 use std::time::{Duration, SystemTime};
 
 /// A cluster that takes two writes a second, and its follower.
@@ -37,9 +37,8 @@ impl Followed {
     }
 
     pub fn begin_file(&mut self, gap: Option<Gap>) {
-        self.writer = Some(
-            self.archive().begin_file(Versions::SUPPORTED.newest, self.cluster, self.place, gap).unwrap(),
-        );
+        self.writer =
+            Some(self.archive().begin_file(Version::SECOND, self.cluster, self.place, gap).unwrap());
     }
 
     pub fn back_up(&self) -> PathBuf {
@@ -70,7 +69,8 @@ impl Followed {
     fn write_backup(&self, name: String, cluster: u64, store: &Store) -> PathBuf {
         let path = self.dir.path().join(name);
         let stamp = Stamp { cluster, member: "n1".into(), at: self.place.read_at, entry: self.place.entry };
-        backup::write_store(store, Some(&stamp), &mut fs::File::create(&path).unwrap()).unwrap();
+        backup::write_store(Version::SECOND, store, Some(&stamp), &mut fs::File::create(&path).unwrap())
+            .unwrap();
         path
     }
 

@@ -24,7 +24,7 @@ mod upgrades;
 use super::budget::Budget;
 use super::outcome::Stop;
 use super::process::Input;
-use super::setup::{NEW_PROGRAM, OLD_PROGRAM};
+use super::setup::NEW_PROGRAM;
 use args::{Args, Result};
 use goldenscript::{Command, Context};
 use story::Story;
@@ -147,7 +147,7 @@ impl Story {
             "settle-keepers" => self.settle_keepers()?,
             "keepers" => return self.keepers(),
             "upgrade" => self.restart_with(NEW_PROGRAM, nodes)?,
-            "roll-back" => self.restart_with(OLD_PROGRAM, nodes)?,
+            "roll-back" => self.restart_with(self.world.setup.program, nodes)?,
             "finalize" => return self.finalize(args, nodes),
             "versions" => return Ok(self.versions()),
             "members" => return self.members(),

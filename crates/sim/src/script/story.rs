@@ -5,7 +5,7 @@ use crate::dice::millis;
 use crate::disk::Rng;
 use crate::nodes::{NodeId, NodeSet};
 use crate::oracle::Written;
-use crate::setup::{OLD_PROGRAM, Setup};
+use crate::setup::{OLD_PROGRAM, SECOND_PROGRAM, Setup};
 use crate::trace::Detail;
 use crate::world::World;
 use bytes::Bytes;
@@ -46,6 +46,8 @@ impl Story {
         setup.keepers = setup.keeper_racks.keys().copied().collect();
         if args.has("old-program") {
             setup.program = OLD_PROGRAM;
+        } else if args.has("second-program") {
+            setup.program = SECOND_PROGRAM;
         }
         setup.timing.message = args.time("latency")?.unwrap_or(setup.timing.message);
         setup.timing.drift_percent = args.number("drift")?.unwrap_or(0) as u32;

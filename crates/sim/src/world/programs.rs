@@ -6,7 +6,7 @@ use crate::fault_kinds::Kill;
 use crate::nodes::NodeId;
 use crate::oracle::Observation;
 use crate::outcome::{Check, require};
-use crate::setup::{NEW_PROGRAM, NEXT, OLD_PROGRAM};
+use crate::setup::{NEW_PROGRAM, NEXT};
 use crate::trace::note;
 use caulk_consensus::{LeaderId, Offset, Versions};
 use caulk_node::Role;
@@ -37,7 +37,7 @@ impl World {
     pub fn draw_program(&mut self, member: NodeId) {
         if self.upgrade.is_drawn {
             let is_new = self.rng.percent(75);
-            self.install(member, if is_new { NEW_PROGRAM } else { OLD_PROGRAM });
+            self.install(member, if is_new { NEW_PROGRAM } else { self.setup.program });
         }
     }
 
@@ -45,7 +45,7 @@ impl World {
     pub fn install(&mut self, member: NodeId, program: Versions) {
         if std::mem::replace(&mut self[member].program, program) != program {
             note!(self, Story, "{member:?} gets a program that supports {program}");
-            self.tally.add("programs rolled back", (program == OLD_PROGRAM).into());
+            self.tally.add("programs rolled back", (program != NEW_PROGRAM).into());
         }
     }
 
@@ -53,7 +53,7 @@ impl World {
     pub fn handle_unsupported(&mut self, member: NodeId, refusal: &Unsupported) -> Check {
         note!(self, Story, "{member:?} says: {refusal}");
         require!(self.upgrade.is_asked, "{member:?} cannot be rolled back, though nobody has finalized");
-        require!(refusal.supported == OLD_PROGRAM, "{member:?} has the new program, and says: {refusal}");
+        require!(refusal.supported != NEW_PROGRAM, "{member:?} has the new program, and says: {refusal}");
         self.tally.add("old programs that refused", 1);
         self.kill(member, Kill::Crash)?;
         if self.upgrade.is_drawn {
@@ -67,7 +67,7 @@ impl World {
     /// on in messages that are stamped with the old version, which R15 allows for.
     pub(super) fn look_for_unmarked_entries(&mut self, member: NodeId) -> Check {
         let mut is_marked = false;
-        self[member].host.disk.visit(|name, _, _| is_marked |= name == "version-2");
+        self[member].host.disk.visit(|name, _, _| is_marked |= name == format!("version-{NEXT}"));
         if !self.upgrade.is_forgotten && !is_marked && self.holds_newer_entry(member) {
             require!(
                 !self.oracle.is_unharmed(member),
@@ -86,13 +86,13 @@ impl World {
         require!(!is_at_next || self.upgrade.is_asked, "{member:?} is at version {NEXT}, unasked");
         let is_converted = seen.before.proven && seen.before.rosters.is_empty() && !status.rosters.is_empty();
         // With its disk open, it has found that the directory is not at the next version.
-        let is_old = status.supported_versions == OLD_PROGRAM && seen.before.directory.is_some();
+        let is_old = status.supported_versions != NEW_PROGRAM && seen.before.directory.is_some();
         require!(
             !is_old || self.upgrade.is_forgotten || !self.holds_newer_entry(member),
             "{member:?} has the old program, and has stored an entry of version {NEXT}"
         );
         if is_at_next && status.role == Role::Leader && seen.end.leader_id.term.0 == status.term {
-            let is_first = self.upgrade.newer_after.is_empty() && self.setup.program == OLD_PROGRAM;
+            let is_first = self.upgrade.newer_after.is_empty() && self.setup.program != NEW_PROGRAM;
             self.tally.add("upgrades finalized", is_first.into());
             self.upgrade.newer_after.entry(seen.end.leader_id).or_insert(seen.end.end);
         }

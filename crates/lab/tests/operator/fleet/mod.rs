@@ -80,7 +80,7 @@ fn a_fleet_loses_nothing_through_outages_moves_and_a_rolling_restart() -> Result
     })?;
     for name in trial.members()?.keys() {
         let status = trial.json(&format!("fleet status --only cluster={name} {WAIT}"))?;
-        ensure!(status.to_string().contains(r#""cluster_version":3"#), "{status}");
+        ensure!(status.to_string().contains(r#""cluster_version":4"#), "{status}");
     }
     let status = trial.json(&format!("fleet status --by machine {WAIT}"))?;
     let machines = status["machines"].as_object().context("no table")?;

@@ -211,7 +211,7 @@ impl BatchBuilder {
         self.payload.clear();
         match self.draft.version() {
             #[cfg(feature = "next-version")]
-            Version(3) => effects.encode_in_next_version(&mut self.payload),
+            Version::MADE_UP => effects.encode_in_next_version(&mut self.payload),
             Version(_) => effects.encode(&mut self.payload),
         }
         let index = self.draft.push(&self.payload);
