@@ -64,6 +64,7 @@ A member that is away cannot answer a new leader. So each unit's entry says what
 
 `--retain-time` needs to know when each unit began. The lease clock is in every entry already, but it stands still in an idle cluster, so after a burst of writes `caulk status` would have warned for ever.
 The leader's wall clock goes into the unit's anchor instead, which is opaque to the store, so checkpoints keep their format. A wrong clock can only move the log between `--retain-bytes` and the cap.
+That was still too much, so since [W569](bugs/w569-a-leader-whose-clock-is-ahead-trims-history.md) only the status uses it.
 
 ## Loading in bulk
 

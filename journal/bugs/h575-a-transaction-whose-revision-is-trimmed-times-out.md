@@ -1,13 +1,14 @@
-# H575: a transaction whose revision is trimmed times out
+# H575: a transaction whose revision was trimmed timed out
 
-**Status: open.** Found by a check of clients' records against the promises.
+**Status: fixed.** Found by a check of clients' records against the promises.
 
-**How it shows.** A transaction that writes, and reads at an old revision, times out after 13 s if the log is
-trimmed past that revision while it waits.
+**How it showed.** A transaction that writes, and reads at an old revision, timed out after 13 s if the log was trimmed past that revision
+while it waited.
 
-**Cause.** `BatchBuilder::execute` seeks the view before it runs the command again, so a parked write never comes
-back to `check_readable`.
+**Cause.** `BatchBuilder::execute` sought the view before it ran the command again, so a parked write never came back to `check_readable`.
 
-**Lead.** Check that the revision is readable before seeking its view again.
+**Fix.** It seeks a view only of a revision that can still be read.
 
-**Test,** expected to fail: [`h575_a_transaction_whose_revision_is_trimmed_times_out.py`](../../bug-tests/open/h575_a_transaction_whose_revision_is_trimmed_times_out.py).
+**Cost.** None.
+
+**Tests.** Script `trimming/a_waiting_transaction_is_told_of_a_trim`.

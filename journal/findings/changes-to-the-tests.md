@@ -577,3 +577,4 @@ The verdicts are those of second readers, who wrote none of the changes.
 | The tests of joined watch messages, and the comparison with etcd, expect the watch's own position | They demanded the headers of W440 | As strict, and the old ones were wrong |
 | The simulator lets `Created` and `Compacted` echo a client's own start | W440 | Stricter on the whole. But `is_echo` loosens the check for uncommitted revisions, and passes if no watcher matches |
 | The test of the known issues passes over the section "Without a test" | That section links to fixed bugs | Not read by a second reader. The other sections are checked as before |
+| The simulator judges a transaction's "compacted" by its last range, and not only by its last step | The script of H575 reads before it writes | As strict: that revision must have been trimmed or compacted |

@@ -1,6 +1,6 @@
 //! What can be told from a command alone: whether it is well formed, and what it may do.
 
-use crate::api::{AuthUpdate, Command, Error, Keys, Op, Operand, Revision, Txn};
+use crate::api::{AuthUpdate, Command, Error, Keys, Op, Operand, Relation, Revision, Txn};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// etcd's `--max-txn-ops` limits each list of a transaction, and nesting multiplies the lists: at the default
@@ -115,7 +115,9 @@ impl Op {
             Op::Txn(txn) => {
                 for compare in &txn.compares {
                     if let Operand::Create(revision) | Operand::Mod(revision) = compare.operand {
-                        visit(revision);
+                        // There is no "at most", so a client that has seen R asks for less than R + 1.
+                        let is_past_it = compare.relation == Relation::Less;
+                        visit(Revision(revision.0.saturating_sub(is_past_it.into())));
                     }
                 }
                 txn.ops().for_each(|op| op.visit_revisions(visit));

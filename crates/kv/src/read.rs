@@ -8,12 +8,15 @@ use crate::store::Store;
 use crate::tree::Tree;
 use crate::view::HistoricalView;
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::Xxh3Default;
 
 /// Sorting a key is about as much work as this many visits to it.
 const VISITS_PER_SORTED_KEY: usize = 4;
-/// The most [`HistoricalView`]s that one command may ask for.
-const MAX_VIEWS: usize = 16;
+/// The most old revisions that one command may read.
+const MAX_REVISIONS: usize = 16;
+/// Until it has so many [`HistoricalView`]s, a command gets one for each key or page. It is run again for each.
+const MAX_NARROW_VIEWS: usize = 160;
 /// A compare or a hash that meets an absent value asks for those of this many keys.
 const KEYS_ASKED_FOR: usize = 4096;
 
@@ -206,19 +209,22 @@ fn find<'a>(
     keys: &Keys,
     revision: Revision,
 ) -> Result<&'a Tree<Record>, NotRun> {
-    if let Some(view) = views.iter().find(|view| view.covers(keys, revision)) {
-        Ok(&view.tree)
-    } else if views.len() >= MAX_VIEWS {
-        Err(Error::TooManyRevisions.into())
-    } else if views.iter().any(|view| view.revision == revision)
-        && (views.len() >= MAX_VIEWS - 2 || !views.iter().any(|view| view.lists(keys, revision)))
-    {
-        // A transaction may read many ranges at one revision. One view of everything serves all the rest. If that comes
-        // as a listing, it is large, and so is insisted on only when there is no room for more small ones.
-        Err(NotRun::Needs(Keys::all(), revision))
-    } else {
-        Err(NotRun::Needs(keys.clone(), revision))
+    let at_revision = || views.iter().filter(|view| view.revision == revision);
+    if let Some(view) = at_revision().find(|view| view.covers(keys, revision)) {
+        return Ok(&view.tree);
     }
+    let revisions = BTreeSet::from_iter(views.iter().map(|view| view.revision).chain([revision]));
+    if revisions.len() > MAX_REVISIONS {
+        return Err(Error::TooManyRevisions.into());
+    }
+    // A transaction may read many ranges at one revision, and one view of everything serves them all. But that is large if
+    // much else has changed, so single keys and the pages of a listing have their own for as long as there is room.
+    let is_narrow = keys.is_single() || at_revision().any(|view| view.lists(keys, revision));
+    let has_its_own = match is_narrow {
+        true => views.len() < MAX_NARROW_VIEWS || at_revision().next().is_none(),
+        false => at_revision().all(|view| view.keys.is_single()),
+    };
+    Err(NotRun::Needs(if has_its_own { keys.clone() } else { Keys::all() }, revision))
 }
 
 fn hash(tree: &Tree<Record>) -> Result<u32, Absent> {

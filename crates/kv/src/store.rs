@@ -237,7 +237,8 @@ impl Store {
         self.trim_units.oldest().is_none_or(|unit| unit.revision < self.revision)
     }
 
-    pub(crate) fn check_readable(&self, revision: Revision) -> Result<(), Error> {
+    /// The error that a read at `revision` gets, if any.
+    pub fn check_readable(&self, revision: Revision) -> Result<(), Error> {
         if revision > self.revision {
             Err(Error::FutureRevision)
         } else if revision.0 > 0 && revision < self.compacted.max(self.trim_units.floor)

@@ -164,6 +164,34 @@ fn a_transaction_may_read_many_keys_at_one_old_revision_but_not_many_revisions()
     assert_eq!([read(|_| 41), read(|at| at + 2)], [None, Some(Error::TooManyRevisions)]);
 }
 
+/// H663.
+#[test]
+fn the_limit_is_on_old_revisions_however_many_keys_are_read_at_each() {
+    let mut cluster = Cluster::new();
+    (0..80).for_each(|at| _ = cluster.op(put(&format!("k{}", at % 4), "value")));
+    let mut read = |revisions: i64| {
+        let get = |at: i64| {
+            Op::Range(Range { revision: Revision(10 + at / 4), ..range(&format!("k{}", at % 4), "") })
+        };
+        cluster.op(txn((0..4 * revisions).map(get).collect(), Vec::new())).err()
+    };
+    assert_eq!([read(9), read(16), read(17)], [None, None, Some(Error::TooManyRevisions)]);
+}
+
+/// H663. A view of all keys may be too large, whatever has become of these.
+#[test]
+fn a_transaction_that_reads_single_keys_at_an_old_revision_needs_no_others() {
+    let mut cluster = Cluster::new();
+    (0..256).for_each(|at| _ = cluster.op(put(&format!("k{}", at % 128), "value")));
+    let get = |at| Op::Range(Range { revision: Revision(129), ..range(&format!("k{at}"), "") });
+    let (command, mut views) = (Command::Op(txn((0..128).map(get).collect(), Vec::new())), Vec::new());
+    while let Err(NotRun::Needs(keys, revision)) = cluster.leader.read(&command, &views) {
+        assert!(keys.end.is_empty(), "{keys:?}");
+        views.push(cluster.view(&keys, revision));
+    }
+    assert!(cluster.leader.read(&command, &views).is_ok());
+}
+
 /// The tree has a second copy of the first key of each leaf, and a client can make those the long ones.
 #[test]
 fn a_long_key_counts_twice_against_the_quota() {

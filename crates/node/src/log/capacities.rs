@@ -4,7 +4,7 @@
 
 use super::{Life, Replica};
 use crate::packet::Packet;
-use caulk_consensus::{Member, Members, PerMember, Time, Version};
+use caulk_consensus::{LeaderId, Member, Members, PerMember, Time, Version};
 
 /// An answer takes a listing of the directory.
 const ELECTION_TIMEOUTS_BETWEEN_QUESTIONS: u32 = 5;
@@ -23,6 +23,8 @@ pub struct Capacities {
     /// The last answer of each member, and of this node.
     bytes: PerMember<Option<u64>>,
     ask_at: Time,
+    /// The leadership that has asked. Nobody asks between two, so what an earlier one heard may be of any age.
+    asker: Option<LeaderId>,
 }
 
 impl Capacities {
@@ -35,8 +37,11 @@ impl Replica {
     /// If this node leads, it asks every member, unless it has done so lately. Version 1 has no such question.
     pub fn ask_capacities(&mut self) {
         let (now, me) = (self.now(), self.me());
-        let leads = self.leader().is_some_and(|(leader, _)| leader == me);
-        if !leads || self.context.version < Version::SECOND || now < self.context.capacities.ask_at {
+        let asker = self.leader().filter(|&(leader, _)| leader == me).map(|(_, leader_id)| leader_id);
+        if asker != self.context.capacities.asker {
+            self.context.capacities = Capacities { asker, ..Capacities::default() };
+        }
+        if asker.is_none() || self.context.version < Version::SECOND || now < self.context.capacities.ask_at {
             return;
         }
         let (members, context) = (self.everyone(), &mut self.context);

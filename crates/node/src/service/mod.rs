@@ -58,6 +58,7 @@ use proposer::{BatchBuilder, Inheritance};
 use state::State;
 use std::sync::Arc;
 use std::time::Duration;
+use trimming::Sightings;
 use views::{Rewound, ViewCache};
 use watches::{CaughtUp, Watches};
 
@@ -71,6 +72,7 @@ pub struct Service {
     leader: Leader,
     watches: Watches,
     views: ViewCache,
+    sightings: Sightings,
     pub shares: Option<MemoryShares>,
     pub crowding: f64,
     forwarder: Forwarder,
@@ -84,6 +86,7 @@ struct Context<'a> {
     replica: &'a mut Replica,
     applier: &'a Applier,
     views: &'a mut ViewCache,
+    sightings: &'a Sightings,
     shares: Option<&'a MemoryShares>,
     crowding: f64,
     forwarder: &'a mut Forwarder,
@@ -122,6 +125,7 @@ impl Service {
             leader: Leader::default(),
             watches: Watches::new(&config),
             views: ViewCache::default(),
+            sightings: Sightings::default(),
             shares: None,
             crowding: 0.0,
             forwarder: Forwarder::new(config.me(), seed),
@@ -237,7 +241,7 @@ impl Service {
         }
         if let Some(state) = self.applier.state() {
             replica.follow_authentication(state.at.index, state.store.is_auth_enabled());
-            trimming::inform(&state.store, &self.config, replica);
+            trimming::inform(&state.store, &mut self.sightings, &self.config, replica);
         }
         self.lend_watchers_if_busy(replica);
         self.commit_lag.observe(replica, &self.config);
@@ -355,7 +359,8 @@ impl Service {
             status.held =
                 listed.filter(|address| crate::holds::is_held(address, &state.store)).cloned().collect();
             status.state_bytes = state.store.memory_bytes();
-            status.history_s = trimming::history_age(&state.store, replica).map(|age| age.as_secs());
+            status.history_s =
+                trimming::history_age(&state.store, &self.sightings, replica).map(|age| age.as_secs());
         }
     }
 
@@ -369,6 +374,7 @@ impl Service {
                 replica,
                 applier,
                 views,
+                sightings: &self.sightings,
                 shares: shares.as_ref(),
                 crowding: self.crowding,
                 forwarder,
@@ -390,6 +396,7 @@ impl Service {
         self.out.reset();
         self.applier = Applier::new();
         self.views = ViewCache::default();
+        self.sightings = Sightings::default();
         replica.set_loaded(caulk_consensus::Loaded::No);
     }
 }

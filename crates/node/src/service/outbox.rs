@@ -1,7 +1,7 @@
 //! What the service hands to the driver, and what it must remember of that.
 
 use super::Finished;
-use super::lost_revisions::LostRevisions;
+use super::lost_revisions::{Evidence, LostRevisions};
 use crate::api::{Error, Output, Reply, RequestId};
 use crate::job::{Done, Job, Pace, Priority};
 use caulk_kv::{Absent, Revision, Store};
@@ -51,8 +51,8 @@ impl Outbox {
     }
 
     /// A client's request shows that it has been told of this revision.
-    pub fn note_seen(&mut self, revision: Revision, store: &Store) {
-        self.outputs.extend(self.lost_revisions.report(revision, store));
+    pub fn note_seen(&mut self, revision: Revision, evidence: Evidence, store: &Store) {
+        self.outputs.extend(self.lost_revisions.report(revision, evidence, store));
     }
 
     pub fn spawn(

@@ -11,9 +11,10 @@
 use crate::config::Config;
 use crate::log::{Capacity, Replica};
 use bytes::Bytes;
-use caulk_consensus::{EntryId, Version};
-use caulk_kv::{CheckpointInterval, Store, TrimUnit};
+use caulk_consensus::{EntryId, Time, Version};
+use caulk_kv::{CheckpointInterval, LogOffset, Store, TrimUnit};
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 const UNITS_PER_CHECKPOINT: u64 = 4;
@@ -50,19 +51,43 @@ impl Anchor {
     }
 }
 
-/// How long ago `unit` began, if it says.
-fn age(unit: &TrimUnit, wall_clock: u64) -> Option<Duration> {
-    let began = Duration::from_secs(Anchor::of(unit)?.circumstances?.seconds);
-    Some(Duration::from_micros(wall_clock).saturating_sub(began))
+/// When this process first saw each unit in the committed log, by its monotonic clock.
+///
+/// A unit says when it began by one leader's wall clock, which may be hours from another's. What is trimmed is gone on every
+/// member, so a leader goes only by the time that it has seen pass.
+#[derive(Default)]
+pub(super) struct Sightings(VecDeque<(LogOffset, Time)>);
+
+impl Sightings {
+    fn note(&mut self, store: &Store, replica: &Replica) {
+        if self.0.back().is_none_or(|&(start, _)| start < store.trim_unit_start()) {
+            while self.0.pop_front_if(|(start, _)| *start < replica.trim().end).is_some() {}
+            self.0.push_back((store.trim_unit_start(), replica.now()));
+        }
+    }
+
+    /// `unit` began at least so long ago.
+    fn least_age(&self, unit: &TrimUnit, now: Time) -> Duration {
+        let first = self.0.get(self.0.partition_point(|&(start, _)| start < unit.start));
+        first.map_or(Duration::ZERO, |&(_, seen)| now.saturating_sub(seen))
+    }
+}
+
+/// By the wall clock of the leader that began it, if it says.
+fn began(unit: &TrimUnit) -> Option<Duration> {
+    Some(Duration::from_secs(Anchor::of(unit)?.circumstances?.seconds))
 }
 
 /// How far back in time the history reaches. `None` if no trim has cut it short, or that time is not known.
-pub(super) fn history_age(store: &Store, replica: &Replica) -> Option<Duration> {
-    age(store.first_unit_of_history()?, replica.wall_clock())
+pub(super) fn history_age(store: &Store, sightings: &Sightings, replica: &Replica) -> Option<Duration> {
+    let unit = store.first_unit_of_history()?;
+    let by_wall_clocks = Duration::from_micros(replica.wall_clock()).saturating_sub(began(unit)?);
+    Some(by_wall_clocks.max(sightings.least_age(unit, replica.now())))
 }
 
 /// Tells the replica what it needs to know for these rules. Every node does, at every step.
-pub(super) fn inform(store: &Store, config: &Config, replica: &mut Replica) {
+pub(super) fn inform(store: &Store, sightings: &mut Sightings, config: &Config, replica: &mut Replica) {
+    sightings.note(store, replica);
     if config.is_large(store.data_bytes()) || !config.retain_time.is_zero() {
         replica.ask_capacities();
     }
@@ -122,12 +147,15 @@ impl<'a> Trimming<'a> {
         &self,
         end: EntryId,
         trimmable: impl FnOnce() -> Option<EntryId>,
-        wall_clock: impl Fn() -> u64,
+        sightings: &Sightings,
+        now: Time,
     ) -> Option<EntryId> {
         // The first is where the log already begins, or too near to that to be worth an entry.
         let points = self.store.trim_points().skip(1);
         let mut wanted = points
-            .take_while(|(first, history)| self.leaves_enough(first, history, end, &wall_clock))
+            .take_while(|(first, history)| {
+                self.leaves_enough(first, history, end, sightings.least_age(history, now))
+            })
             .peekable();
         wanted.peek()?;
         let allowed = trimmable()?.end;
@@ -136,22 +164,14 @@ impl<'a> Trimming<'a> {
     }
 
     /// Whether the log may begin with the unit `first`, and its history with the unit `history`.
-    fn leaves_enough(
-        &self,
-        first: &TrimUnit,
-        history: &TrimUnit,
-        end: EntryId,
-        now: impl Fn() -> u64,
-    ) -> bool {
+    fn leaves_enough(&self, first: &TrimUnit, history: &TrimUnit, end: EntryId, age: Duration) -> bool {
         let (config, log_bytes) = (self.config, end.end.saturating_sub(first.start));
         // Longer units must leave as much history as usual ones. The margin is for the last batch of each of those.
         let usual = 2 * config.trim_unit_bytes();
         let has_bytes = history.start <= first.start + usual + config.large_state_bytes / 8
             || end.end.saturating_sub(history.start) >= config.history_bytes();
-        let has_time = || {
-            log_bytes >= self.most_retained_bytes
-                || age(history, now()).is_none_or(|age| age >= config.retain_time)
-        };
+        let has_time =
+            || log_bytes >= self.most_retained_bytes || age >= config.retain_time || began(history).is_none();
         log_bytes >= config.retain_bytes && has_bytes && has_time()
     }
 }

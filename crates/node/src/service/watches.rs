@@ -5,6 +5,7 @@ use super::calls::Calls;
 use super::denials::Denials;
 use super::history::{History, Versions};
 use super::lent_watchers::LendableWatchers;
+use super::lost_revisions::Evidence;
 use super::{Context, Finished};
 use crate::api::{Error, Output, StreamId};
 use crate::config::Config;
@@ -186,7 +187,7 @@ impl Watches {
                         || self.denials.is_current(next.read_seq, state, calls, cx))
             }) {
                 if let WatchRequest::Create(watch) = &due.request {
-                    cx.out.note_seen(Revision(watch.start.0.saturating_sub(1)), store);
+                    cx.out.note_seen(Revision(watch.start.0.saturating_sub(1)), Evidence::Watch, store);
                 }
                 watchers.handle_request(due.stream.0, due.request);
             }

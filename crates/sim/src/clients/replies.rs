@@ -176,10 +176,12 @@ impl Clients {
                 (range.revision, *serializable)
             }
             Request::Kv { command: Command::Compact(revision), .. } => (*revision, false),
-            Request::Kv { command: Command::Op(Op::Txn(txn)), .. } => match txn.success.last() {
-                Some(Op::Range(range)) => (range.revision, false),
-                _ => (Revision(0), false),
-            },
+            Request::Kv { command: Command::Op(Op::Txn(txn)), .. } => {
+                match txn.success.iter().rfind(|op| matches!(op, Op::Range(_))) {
+                    Some(Op::Range(range)) => (range.revision, false),
+                    _ => (Revision(0), false),
+                }
+            }
             _ => (Revision(0), false),
         };
         let is_possible = match (error, &call.request) {

@@ -39,6 +39,13 @@ impl Story {
         self.await_answer(member, id)
     }
 
+    /// What is told in place of an answer, if what `began` then has not taken `under` the time given.
+    pub fn lateness(&self, args: &Args, began: Duration) -> Result<Option<String>> {
+        let took = self.world.now - began;
+        let is_late = args.time("under")?.is_some_and(|limit| took >= limit);
+        Ok(is_late.then(|| format!("it took {took:?}")))
+    }
+
     /// The node that is named, or else the first that runs.
     pub fn server(&self, named: NodeSet) -> Result<NodeId> {
         Ok(named.iter().chain(self.world.running().iter()).next().ok_or("no node runs")?)
@@ -198,12 +205,13 @@ impl Story {
         Ok(format!("hash: {}", answer.as_ref().map_or_else(refusal, |_| "answered".into())))
     }
 
-    /// With `serializable`, the node may answer from an old state.
+    /// With `serializable`, the node may answer from an old state. It may read at a `revision`, and have to take `under` some time.
     pub fn get(&mut self, args: &Args, nodes: NodeSet) -> Result {
         let (mut output, member) = (String::new(), self.server(nodes)?);
         for key in args.words().filter(|&word| word != format!("{member:?}") && word != "serializable") {
             let keys = Keys { key: key.to_owned().into(), end: Bytes::new() };
-            let command = Command::Op(Op::Range(Range { keys, ..Range::default() }));
+            let (revision, began) = (Revision(args.number("revision")?.unwrap_or(0) as i64), self.world.now);
+            let command = Command::Op(Op::Range(Range { keys, revision, ..Range::default() }));
             let id = self.call(member, Request::Kv { command, serializable: args.has("serializable") })?;
             let text = match self.world.clients.answer(id).ok_or("no answer")? {
                 Ok(Reply::Kv(caulk_node::kv::Response { outcome: Outcome::Range { kvs, .. }, .. })) => {
@@ -215,7 +223,7 @@ impl Story {
                 Ok(reply) => format!("{reply:?}"),
                 Err(error) => refusal(error),
             };
-            writeln!(output, "get {key}: {text}")?;
+            writeln!(output, "get {key}: {}", self.lateness(args, began)?.unwrap_or(text))?;
         }
         Ok(output)
     }

@@ -12,8 +12,10 @@ use caulk_node::{Reply, Request};
 impl Story {
     /// `grant` a lease with a `ttl`, or `renew` it. With `unawaited`, the story goes on, until it asks for the `reply`.
     pub fn promise(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let began = self.world.now;
         self.ask_for_promise(args, nodes)?;
-        if args.has("unawaited") { Ok(String::new()) } else { self.reply(args) }
+        let reply = if args.has("unawaited") { String::new() } else { self.reply(args)? };
+        Ok(self.lateness(args, began)?.unwrap_or(reply))
     }
 
     /// `grant-many`: a `count` of leases, of which the story follows the last.

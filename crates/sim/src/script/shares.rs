@@ -1,6 +1,7 @@
 //! What a client's share of memory is charged, and on which node.
 
 use super::args::{Args, Result};
+use super::calls::refusal;
 use super::story::Story;
 use crate::clients::linearizable;
 use crate::nodes::{NodeId, NodeSet};
@@ -36,7 +37,7 @@ impl MemoryShare for Share {
 
 impl Story {
     /// A transaction that reads `key` at `revision`, and deletes it. Says what the largest charge was. The key must be absent, for
-    /// the oracle knows a write by the value that it puts.
+    /// the oracle knows a write by the value that it puts. So many `puts` are made while it waits.
     pub fn read_in_a_write(&mut self, args: &Args, nodes: NodeSet) -> Result {
         let (member, (charges, charged)) = (self.server(nodes)?, channel());
         for node in self.world.running().iter() {
@@ -55,7 +56,11 @@ impl Story {
         let origin =
             Origin { seen: None, share: Some(Arc::new(Share { node: member, client: CLIENT, charges })) };
         self.world.turn(member, |node| node.handle_request(id, Credential::Anonymous, origin, request))?;
+        self.fill(args.number("puts")?.unwrap_or(0), 1200, 8)?;
         self.await_answer(member, id)?;
+        if let Some(Err(error)) = self.world.clients.answer(id) {
+            return Ok(refusal(error));
+        }
         let (node, bytes) =
             charged.try_iter().max_by_key(|&(_, bytes)| bytes).ok_or("nothing was charged")?;
         Ok(format!("{node:?} charged at most {} MiB", bytes >> 20))

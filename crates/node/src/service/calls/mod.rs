@@ -17,6 +17,7 @@ pub(super) use in_doubt::Searched;
 
 use super::Context;
 use super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
+use super::lost_revisions::Evidence;
 use super::write_request::WriteRequest;
 use crate::api::{ClientAddress, Error, Reply, Request, RequestId, Verdict};
 use crate::log::Era;
@@ -406,7 +407,8 @@ impl Calls {
         if let (Request::Kv { command, .. }, Some(state)) = (&*call.request, cx.applier.state())
             && !state.store.gaps().is_empty()
         {
-            command.visit_revisions(&mut |revision| cx.out.note_seen(revision, &state.store));
+            command
+                .visit_revisions(&mut |revision| cx.out.note_seen(revision, Evidence::Command, &state.store));
         }
         let result = match call.kind {
             Kind::Lease(lease) => return lease.respond(call.caller, result, cx),

@@ -22,7 +22,6 @@ const FAR_INTERVALS: u32 = 2;
 pub(super) struct CommitTimes {
     /// The last entry of the batch that is being timed, and when that was proposed.
     timed: Option<(Index, Time)>,
-    latest: Duration,
     usual: Duration,
     samples: u32,
     quickest_commit: Quickest,
@@ -69,16 +68,12 @@ impl CommitTimes {
         self.quickest_sync.observe(sync, begins_window);
         let sample = took.min(self.usual * 2 + MOST_RISE);
         self.usual = (self.usual * (SAMPLES_AVERAGED - 1) + sample) / SAMPLES_AVERAGED;
-        (self.latest, self.samples) = (took, self.samples.saturating_add(1));
+        self.samples = self.samples.saturating_add(1);
     }
 
     /// When the batch that is being timed was proposed.
     pub fn began(&self) -> Option<Time> {
         self.timed.map(|(_, began)| began)
-    }
-
-    pub fn latest(&self) -> Duration {
-        self.latest
     }
 
     pub fn usual(&self) -> Duration {

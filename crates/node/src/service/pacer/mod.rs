@@ -151,11 +151,6 @@ impl Pacer {
             if self.is_crowded && !self.clients.wait_for_answers() { period } else { Duration::ZERO };
     }
 
-    /// Whether the last commit took less than this, and the batch that is under way has so far.
-    pub fn commits_within(&self, time: Duration, now: Time) -> bool {
-        self.commits.latest() < time && self.commits.began().is_none_or(|began| now < began + time)
-    }
-
     pub fn period(&self) -> Duration {
         self.period
     }

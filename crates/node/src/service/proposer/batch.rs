@@ -10,7 +10,6 @@ use super::super::pacer::log_bytes;
 use super::super::views;
 use super::super::{Context, Finished};
 use super::lanes::Kind;
-use super::promises::Promise;
 use super::{BatchBuilder, PendingReply, Proposer, QueuedWrite};
 use crate::api::Error;
 use crate::job::Priority;
@@ -32,11 +31,6 @@ impl Proposer {
         let mut builder = BatchBuilder::new(draft, speculative, clock, take(&mut self.queue.ready), cx);
         builder.end_at(self.slow_start.begin_batch());
         builder.renew(self.promises.due());
-        // A reply that leaves late needs an entry anyway (see `promises`).
-        let promptly = cx.config.lease_grace() / 4;
-        if self.pacer.commits_within(promptly, cx.now) {
-            builder.logs_renewals_until = cx.now.saturating_sub(promptly);
-        }
         let is_costly = self.has_costly_expiry || builder.ready.iter().any(|work| work.kind == Kind::Costly);
         if is_costly || builder.ready.len() >= cx.config.background_batch_commands {
             self.queue.in_background =
@@ -111,8 +105,7 @@ impl Proposer {
             effects,
             results,
             renewed,
-            mut promises,
-            unlogged,
+            promises,
             weight,
             ..
         } = builder;
@@ -143,6 +136,7 @@ impl Proposer {
             let used = effects.iter().filter(|(_, effects)| !effects.changes().is_empty()).count() as u64;
             let last = speculative.revision().0.cast_unsigned();
             self.behind_the_clock_at = began + least_time_for(used, last, cx.replica.wall_clock());
+            self.unlogged.note_grants(&effects);
             self.effects.extend(effects);
             batch = Some(proposed);
         } else {
@@ -162,11 +156,8 @@ impl Proposer {
             }
             return cx.out.discard(speculative);
         }
-        self.unlogged.remember(&unlogged, &speculative);
+        self.unlogged.forget_ended(&speculative);
         self.speculative = Some(speculative);
-        // Their replies wait for all that has been proposed, which may yet make them late.
-        promises
-            .extend(unlogged.into_iter().map(|promise| Promise { index: cx.replica.end().index, ..promise }));
         self.promises.proposed(renewed, promises);
         if let Some(clock) = &mut self.clock {
             clock.spares_from = self.promises.oldest();

@@ -21,7 +21,6 @@ use caulk_kv::{
 };
 use caulk_storage::Draft;
 use std::collections::VecDeque;
-use std::time::Duration;
 
 /// Bounds the time spent on a batch whose commands write little or nothing.
 const MAX_COMMANDS: usize = 4096;
@@ -55,9 +54,6 @@ pub(in crate::service) struct BatchBuilder {
     /// How many leases it renews because their replies left late, and the grants and renewals of clients.
     pub(super) renewed: usize,
     pub(super) promises: Vec<Promise>,
-    /// The renewals that it makes without an entry. Only one that arrived after `logs_renewals_until` can be.
-    pub(super) unlogged: Vec<Promise>,
-    pub(super) logs_renewals_until: Time,
     /// Of the writes that have a result.
     pub(super) weight: usize,
     /// The followers have been warned of it, if it is huge.
@@ -99,8 +95,6 @@ impl BatchBuilder {
             ready,
             renewed: 0,
             promises: Vec::new(),
-            unlogged: Vec::new(),
-            logs_renewals_until: Time::MAX,
             weight: 0,
             has_warned: false,
             clock,
@@ -285,6 +279,8 @@ impl BatchBuilder {
             return self.parked.push(work);
         }
         let (result, wrote) = loop {
+            // No view of a revision that has been trimmed meanwhile will come. Run again, the command is told so.
+            work.needs.take_if(|(_, revision)| self.speculative.check_readable(*revision).is_err());
             if let Some((keys, revision)) = &work.needs {
                 match find_view(keys, *revision, &work) {
                     Found::Ready(view) => work.views.push(view),
@@ -319,22 +315,6 @@ impl BatchBuilder {
             };
             if !self.may_enable_auth && self.would_enable_auth(command) {
                 break (Err(Error::Unguarded(Vec::new())), None);
-            }
-            if let Command::Renew(lease, margin @ Margin::NONE) = *command
-                && work.arrived > self.logs_renewals_until
-                && let Some(response) = self.speculative.renew_without_entry(lease, self.clock.reading)
-            {
-                let (index, began) =
-                    (self.after.index, Duration::from_millis(self.clock.reading.as_millis() as u64));
-                self.unlogged.push(Promise {
-                    index,
-                    lease,
-                    margin,
-                    began,
-                    arrived: work.arrived,
-                    drafted: self.began,
-                });
-                break (Ok(WireReply::Kv(response)), None);
             }
             let mut context = self.exec_context();
             if matches!(command, Command::Grant { .. }) {
@@ -400,5 +380,5 @@ fn work(cost: Cost) -> usize {
 /// Where the log should now be trimmed, if anywhere.
 pub(super) fn trim_point(speculative: &Store, cx: &Context) -> Option<EntryId> {
     let trimming = Trimming::new(speculative, cx.config, cx.replica.capacity());
-    trimming.trim_point(cx.replica.end(), || cx.replica.trimmable(), || cx.replica.wall_clock())
+    trimming.trim_point(cx.replica.end(), || cx.replica.trimmable(), cx.sightings, cx.now)
 }

@@ -57,6 +57,8 @@ pub(super) struct Proposer {
     pending: VecDeque<PendingReply>,
     /// The effects of entries that are proposed and not yet applied, so that the applier need not decode them.
     effects: VecDeque<(Index, Effects)>,
+    /// The revision after the last of those that the applier has taken.
+    taken_revision: Revision,
     /// Each with the confirmation of leadership that it waits for, once that has been requested.
     read_index_requests: VecDeque<(CallId, Option<u64>)>,
     pacer: Pacer,
@@ -114,6 +116,16 @@ pub(super) struct PendingReply {
     confirmation: Option<u64>,
 }
 
+impl PendingReply {
+    fn is_due(&self, commit: Index, confirmed: u64) -> bool {
+        self.index <= commit || self.index.0 == commit.0 + 1 && is_confirmed(self.confirmation, confirmed)
+    }
+}
+
+fn is_confirmed(asked: Option<u64>, confirmed: u64) -> bool {
+    asked.is_some_and(|asked| asked <= confirmed)
+}
+
 impl Proposer {
     /// Call it as soon as the leadership is noticed.
     pub fn new(leader_id: LeaderId, cx: &Context) -> Proposer {
@@ -132,6 +144,7 @@ impl Proposer {
             has_costly_expiry: false,
             pending: VecDeque::new(),
             effects: VecDeque::new(),
+            taken_revision: Revision(0),
             read_index_requests: VecDeque::new(),
             slow_start: SlowStart::default(),
             pacer: Pacer::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
@@ -146,13 +159,18 @@ impl Proposer {
             return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::NoSpace)));
         }
         let kind = Kind::of_weight(write.weight());
-        let is_full = self.queue.len() + self.pending.len() >= MAX_CALLS || self.queue.bytes >= MAX_BYTES;
+        let calls = self.queue.len() + self.pending.len() + self.unlogged.call_count();
+        let is_full = calls >= MAX_CALLS || self.queue.bytes >= MAX_BYTES;
         if is_full || kind == Kind::Large && self.lanes.is_full(kind) {
             return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::Overloaded)));
         }
         let work =
             QueuedWrite { id, write, kind, views: Vec::new(), needs: None, awaits: None, arrived: cx.now };
-        if kind == Kind::Large { self.lanes.push(work) } else { self.enqueue(work, cx) }
+        if kind == Kind::Large {
+            self.lanes.push(work);
+        } else if let Some(work) = self.unlogged.admit(work) {
+            self.enqueue(work, cx);
+        }
     }
 
     fn hear(&mut self, id: CallId, cx: &Context) {
@@ -194,7 +212,9 @@ impl Proposer {
         if entry.leader_id != self.leader_id {
             return None;
         }
-        self.effects.pop_front_if(|(index, _)| *index == entry.index).map(|(_, effects)| effects)
+        let (_, effects) = self.effects.pop_front_if(|(index, _)| *index == entry.index)?;
+        self.taken_revision = effects.revision();
+        Some(effects)
     }
 
     pub fn unblock(&mut self) {
@@ -224,6 +244,7 @@ impl Proposer {
         let gives_way = has_answered && self.queue.log_bytes() < SMALL_BYTES;
         self.keep_pace(has_answered, cx);
         self.follow_state(cx);
+        self.renew_without_entries(cx);
         if cx.now >= self.queue.retry_at {
             self.queue.retry_at = cx.now + cx.config.heartbeat_interval / 4;
             self.unblock();
@@ -257,9 +278,23 @@ impl Proposer {
         if !(held_back && self.wake <= cx.now + self.pacer.longest_wait()) {
             let unasked = self.read_index_requests.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
             unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());
+            self.unlogged.confirm(cx);
         }
         self.wake =
             self.wake.min(self.promises.confirm(cx)).min(self.reads_wait_until(cx).unwrap_or(Time::MAX));
+        // A lone voter confirms its own leadership, so no peer's answer will cause the next step.
+        if self.has_confirmed_reply(cx) {
+            self.wake = cx.now;
+        }
+    }
+
+    fn has_confirmed_reply(&self, cx: &Context) -> bool {
+        let (commit, confirmed) = (cx.replica.commit(), cx.replica.confirmed());
+        let read = self.read_index_requests.front().filter(|_| self.reads_wait_until(cx).is_none());
+        commit.leader_id == self.leader_id
+            && (self.pending.front().is_some_and(|pending| pending.is_due(commit.index, confirmed))
+                || read.is_some_and(|&(_, asked)| is_confirmed(asked, confirmed))
+                || self.unlogged.has_reply(confirmed))
     }
 
     /// Followers of version 1 keep no beat. They are told only how far apart batches are, and crowding does not add to that.
@@ -307,7 +342,9 @@ impl Proposer {
         self.queue.bytes = self.queue.in_background.map_or(0, |(_, weight)| weight);
         let queued = take(&mut self.queue.ready).into_iter().chain(take(&mut self.queue.parked));
         let queued = queued.chain(take(&mut self.lanes).into_writes()).map(|work| work.id);
-        for id in harmless.into_iter().map(|pending| pending.id).chain(queued) {
+        for id in
+            harmless.into_iter().map(|pending| pending.id).chain(queued).chain(self.unlogged.take_calls())
+        {
             cx.forwarder.respond(id, ForwardResponse::NotExecuted);
         }
     }
@@ -321,11 +358,9 @@ impl Proposer {
             return false;
         }
         let pending_before = self.pending.len();
-        let is_confirmed = |asked: Option<u64>| asked.is_some_and(|asked| asked <= confirmed);
-        while let Some(pending) = self.pending.pop_front_if(|pending| {
-            pending.index <= commit.index
-                || pending.index.0 == commit.index.0 + 1 && is_confirmed(pending.confirmation)
-        }) {
+        self.unlogged.release(confirmed, cx);
+        while let Some(pending) = self.pending.pop_front_if(|pending| pending.is_due(commit.index, confirmed))
+        {
             let response = match pending.result {
                 Ok(WireReply::Kv(response))
                     if matches!(
@@ -333,11 +368,7 @@ impl Proposer {
                         Outcome::Granted { .. } | Outcome::Renewed { ttl_seconds: 1.. }
                     ) =>
                 {
-                    let led_for = self
-                        .promises
-                        .led_for(pending.index)
-                        .filter(|_| pending.wrote)
-                        .unwrap_or(Duration::ZERO);
+                    let led_for = self.promises.led_for(pending.index).unwrap_or(Duration::ZERO);
                     ForwardResponse::Promised { response, led_for }
                 }
                 result => ForwardResponse::Done(result),
@@ -348,7 +379,9 @@ impl Proposer {
         if !has_answered && self.reads_wait_until(cx).is_some() {
             return false;
         }
-        while let Some((id, _)) = self.read_index_requests.pop_front_if(|(_, asked)| is_confirmed(*asked)) {
+        while let Some((id, _)) =
+            self.read_index_requests.pop_front_if(|(_, asked)| is_confirmed(*asked, confirmed))
+        {
             cx.forwarder.respond(id, ForwardResponse::ReadIndex(commit.index));
         }
         has_answered
@@ -365,6 +398,7 @@ impl Proposer {
             return self.clock.iter_mut().for_each(|clock| clock.stand_still(cx.now));
         }
         while self.effects.pop_front_if(|(index, _)| *index <= state.at.index).is_some() {}
+        self.unlogged.forget_grants(state.at.index, self.proposed);
         if self.lacks_store() && state.at.index >= self.proposed {
             self.speculative = Some(self.unlogged.add_to(state.store.clone()));
         }

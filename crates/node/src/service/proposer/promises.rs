@@ -18,7 +18,7 @@ const RENEWALS_PER_BATCH: usize = 1024;
 
 /// A client's grant or renewal.
 pub(super) struct Promise {
-    /// Its entry. One that has none names the last that its reply waits for, and comes after any promise in that.
+    /// Its entry.
     pub index: Index,
     pub lease: LeaseId,
     pub margin: Margin,
@@ -40,7 +40,7 @@ pub(super) struct Promises {
     asked_at: Time,
     /// When the last that has come was asked for.
     led_at: Time,
-    /// Of all the grants and renewals that have been proposed.
+    /// Of all the grants and renewals that have been made, with an entry or without.
     pub count: u64,
 }
 
