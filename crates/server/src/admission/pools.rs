@@ -46,6 +46,8 @@ static ACCOUNTS: AtomicU64 = AtomicU64::new(1);
 pub(crate) enum Resource {
     /// Of requests, from their first byte until they are answered.
     RequestBytes,
+    /// The same for renewals of leases that find no room there. See [`Claim::with_reserve`].
+    ReserveBytes,
     /// Unary calls that are open, and small answers that have not been read.
     Calls,
     /// Streaming calls that are open, and those that wait for others, as a lock does. Each takes up to 20 kB.
@@ -95,6 +97,7 @@ impl Resource {
     fn limit(self) -> usize {
         match self {
             Resource::RequestBytes | Resource::WatchBytes => 256 << 20,
+            Resource::ReserveBytes => 32 << 20,
             Resource::Calls => 65_536,
             Resource::Streams => 32_768,
             Resource::WaitingReads => 4096,
@@ -110,8 +113,9 @@ impl Resource {
     }
 
     /// Those that take up memory worth counting, and about how much for each unit.
-    const BYTES_EACH: [(Resource, usize); 12] = [
+    const BYTES_EACH: [(Resource, usize); 13] = [
         (Resource::RequestBytes, 1),
+        (Resource::ReserveBytes, 1),
         (Resource::Calls, 4 << 10),
         (Resource::Streams, 18 << 10),
         (Resource::WatchBytes, 1),
@@ -141,7 +145,7 @@ impl Resource {
             | Resource::Connections
             | Resource::SpareConnections
             | Resource::KeptBytes => OverloadCause::Connections,
-            Resource::ViewBytes => OverloadCause::Requests,
+            Resource::ViewBytes | Resource::ReserveBytes => OverloadCause::Requests,
             Resource::RequestBytes | Resource::Calls | Resource::Streams | Resource::WatchBytes => {
                 OverloadCause::Requests
             }
@@ -194,6 +198,7 @@ pub(crate) struct Claim {
     account: Arc<Account>,
     resource: Resource,
     amount: usize,
+    has_reserve: bool,
 }
 
 impl Pools {
@@ -325,7 +330,7 @@ impl Account {
 
     /// For what cannot be refused any more. It still counts against the source's later claims.
     pub fn charge(self: &Arc<Self>, resource: Resource, amount: usize) -> Claim {
-        let mut claim = Claim { account: self.clone(), resource, amount: 0 };
+        let mut claim = Claim { account: self.clone(), resource, amount: 0, has_reserve: false };
         claim.set(amount);
         claim
     }
@@ -401,16 +406,37 @@ impl Claim {
         matches!(self.resource, Resource::SpareConnections)
     }
 
+    /// Lets an urgent claim on [`Resource::RequestBytes`] move to the reserve. Otherwise a flood of writes from a holder's own
+    /// address would end its leases.
+    pub fn with_reserve(mut self, is_urgent: bool) -> Claim {
+        self.has_reserve = is_urgent;
+        self
+    }
+
     /// Returns false, and changes nothing, if the source has no room for the increase. That is reported as overload.
     #[must_use]
     pub fn resize(&mut self, amount: usize) -> bool {
-        let Claim { account, resource, .. } = self;
-        if amount > self.amount && !account.has_room(*resource, amount - self.amount) {
-            account.report_shortage(*resource);
-            return false;
+        let fits = amount <= self.amount || self.account.has_room(self.resource, amount - self.amount);
+        if fits || self.is_a_lone_huge_request() {
+            self.set(amount);
+            return true;
         }
-        self.set(amount);
-        true
+        let is_in_reserve = self.resource == Resource::ReserveBytes;
+        let other = if is_in_reserve { Resource::RequestBytes } else { Resource::ReserveBytes };
+        let moves = self.has_reserve && self.account.has_room(other, amount);
+        if moves {
+            self.turn_into(other, amount)
+        } else {
+            self.account.report_shortage(self.resource)
+        }
+        moves
+    }
+
+    /// A request is claimed as it arrives, and must not be refused for its own first half. `--max-request-bytes` bounds it.
+    fn is_a_lone_huge_request(&self) -> bool {
+        let used = self.account.pools.pools[self.resource as usize].used.load(Relaxed);
+        let huge = self.resource.limit() / 4;
+        self.resource == Resource::RequestBytes && self.amount >= huge && used < self.amount + huge
     }
 
     /// The same, but it never shrinks.
@@ -498,6 +524,15 @@ mod tests {
         let pools = pools();
         let _list = account(&pools, 0).claim(BYTES, 1000 * MIB).unwrap();
         assert_eq!([0, 1].map(|host| hoard(&pools, host).len()), [0, 32]);
+    }
+
+    /// H667.
+    #[test]
+    fn one_huge_request_at_a_time_may_grow_beyond_its_share() {
+        let pools = pools();
+        let mut claims = [0, 1].map(|host| account(&pools, host).charge(BYTES, 0));
+        let arrives = claims.each_mut().map(|claim| (1..=256).all(|size| claim.resize(size * MIB)));
+        assert_eq!(arrives, [true, false]);
     }
 
     #[tokio::test]

@@ -4,7 +4,7 @@
 //! full, is noticed by the kernel (`net::tune`).
 
 use super::frames::Frames;
-use super::hpack::{PREFACE, PREFACE_BYTES};
+use super::hpack::{HEADER_BYTES, HEADERS, Head, PREFACE, PREFACE_BYTES};
 use super::transport::Client;
 use crate::admission::Resource;
 use crate::net::Stream;
@@ -27,6 +27,7 @@ const LEAST_READ_BYTES: u64 = 64 << 10;
 const READ_AT_A_TIME: usize = 64 << 10;
 /// The same while many calls have just begun. It is enough for an ordinary request, and too little for thousands.
 const READ_WHILE_CROWDED: usize = 1 << 10;
+const MOST_BYTES_BEFORE_A_REQUEST: usize = 1 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Deadlines {
@@ -158,6 +159,23 @@ impl Counted {
         self.beginning = bytes[..length].to_vec();
         self.frames = (self.beginning == PREFACE).then(Frames::default);
         Ok(self.frames.is_some())
+    }
+
+    /// Right after [`Counted::is_http2`], reads ahead until a request begins. Only a few short frames may come before that.
+    pub async fn await_request(&mut self) -> io::Result<()> {
+        let (mut read, mut next) = (std::mem::take(&mut self.beginning), PREFACE_BYTES);
+        while next < MOST_BYTES_BEFORE_A_REQUEST {
+            let had = read.len();
+            read.resize(next + HEADER_BYTES, 0);
+            self.read_exact(&mut read[had..]).await?;
+            let head = Head::of(&read[next..]).expect("it has been read");
+            if head.kind == HEADERS {
+                self.beginning = read;
+                return Ok(());
+            }
+            next += HEADER_BYTES + head.length;
+        }
+        Err(io::ErrorKind::InvalidData.into())
     }
 
     /// How many frames of bodies have been read since this was last asked.

@@ -5,7 +5,7 @@ use super::deadlines::{Activity, Counted, Deadlines, Order, Orders};
 use super::frames::MAX_HEAD_BYTES;
 use super::http2::{self, Duty, Received, Responder};
 use super::services::{Caller, ClientCertificate};
-use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
+use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, StreamLimit, grpc, text};
 use super::{Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
 use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot};
@@ -35,6 +35,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(20);
 const TCP_TIMEOUT: Duration = Duration::from_secs(75);
 /// Within this time of connecting, a client is not displaced by another at its own address.
 const CLIENT_GRACE: Duration = Duration::from_secs(1);
+/// For how long a removed member waits for a request in HTTP/2.
+const FIRST_REQUEST_WITHIN: Duration = Duration::from_millis(500);
 /// On one connection to a metrics port, which anybody may reach.
 const MAX_PROBE_STREAMS: u32 = 8;
 /// With the checks below them, such as `/readyz/keeper`.
@@ -83,8 +85,14 @@ struct PortLimits {
 }
 
 impl PortLimits {
-    fn http2(&self, most_streams: u32) -> h2::server::Builder {
-        let (streams, mut http) = (self.streams.min(most_streams), h2::server::Builder::new());
+    fn stream_limit(&self, most_streams: u32) -> StreamLimit {
+        let streams = self.streams.min(most_streams);
+        let spare = (streams / 64).max(2).min(streams / 2);
+        StreamLimit { lasting: streams - spare, spare }
+    }
+
+    fn http2(&self, StreamLimit { lasting, spare }: StreamLimit) -> h2::server::Builder {
+        let (streams, mut http) = (lasting + spare, h2::server::Builder::new());
         http.max_concurrent_streams(streams)
             // A client whose deadlines all pass at once cancels that many streams, and means no harm.
             .max_pending_accept_reset_streams(streams as usize)
@@ -298,7 +306,15 @@ impl Listener {
             }
         };
         let mut stream = Box::new(Counted::new(stream, activity.clone(), client.clone()));
-        let mut orders = self.deadlines.orders(&activity, client, self.closed()).boxed();
+        let takes_calls = connection.routes == Routes::Everything;
+        let mut is_removed = self.handle.0.is_removed.subscribe();
+        let dismissed = async {
+            tokio::select! {
+                () = self.closed() => {}
+                _ = is_removed.changed(), if takes_calls => {}
+            }
+        };
+        let mut orders = self.deadlines.orders(&activity, client, dismissed).boxed();
         let is_http2 = tokio::select! {
             biased;
             is_http2 = stream.is_http2() => is_http2,
@@ -308,7 +324,19 @@ impl Listener {
         let Ok(is_http2) = is_http2 else { return Ok(()) };
         // Both are boxed, so that a connection has room only for its own protocol.
         if is_http2 {
-            let settings = self.ports[connection.routes as usize].http2(most_streams);
+            // gRPC counts a server as usable once it has sent its settings, and goes on giving it calls although all fail. A client
+            // that wants a page does not wait for those.
+            if takes_calls
+                && *self.handle.0.is_removed.borrow()
+                && !matches!(
+                    tokio::time::timeout(FIRST_REQUEST_WITHIN, stream.await_request()).boxed().await,
+                    Ok(Ok(()))
+                )
+            {
+                return Ok(());
+            }
+            let port = &self.ports[connection.routes as usize];
+            let settings = port.http2(*client.stream_limit.get_or_init(|| port.stream_limit(most_streams)));
             let begin = |request, responder| {
                 note_request();
                 self.begin(&connection, request, responder)
@@ -362,8 +390,9 @@ impl Listener {
                 responder.send(response).await
             });
         }
+        let is_urgent = connection.service.0.is_urgent(&request);
         let (head, body) = request.into_parts();
-        let (inbox, filling) = body.into_inbox(&connection.client.account);
+        let (inbox, filling) = body.into_inbox(&connection.client.account, is_urgent);
         // Fused, or a stream's task would keep the room of this future for as long as the stream lasts.
         let response = self.answer_apart(connection, Request::from_parts(head, inbox)).fuse();
         connection.client.account.slicer.execute(async move { responder.send(pin!(response)).await });
@@ -381,10 +410,12 @@ impl Listener {
 
     async fn answer(&self, connection: &Connection, request: Request<impl RequestBody>) -> Response<Body> {
         let Connection { client, tls, .. } = connection;
+        // A flood of writes may have taken all the calls.
+        let pool = if connection.service.0.is_urgent(&request) { Resource::Streams } else { Resource::Calls };
         // The refusal of a gRPC call has no body. Any other would, and a client could leave thousands of them unread.
         let _open = match grpc::is_grpc(&request) {
             true => None,
-            false => match client.open(Resource::Calls) {
+            false => match client.open(pool) {
                 Ok(open) => Some(open),
                 Err(_) => {
                     return self

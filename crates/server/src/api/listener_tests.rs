@@ -23,16 +23,25 @@ fn listen(flags: &str, deadlines: Deadlines) -> Url {
 }
 
 fn listen_for(routes: Routes, flags: &str, deadlines: Deadlines) -> Url {
+    listen_with_handle(routes, flags, deadlines).0
+}
+
+fn listen_with_handle(routes: Routes, flags: &str, deadlines: Deadlines) -> (Url, Handle) {
     let args = crate::settings::tests::parse(flags);
     let (limits, handle) =
         (ConnectionLimits::within(1024, 10).unwrap(), Handle::new(&args.roster().unwrap()));
-    let mut listener =
-        Listener::new(&args, Settings { body_timeout: SHORT, ..Settings::default() }, limits, None, handle);
+    let mut listener = Listener::new(
+        &args,
+        Settings { body_timeout: SHORT, ..Settings::default() },
+        limits,
+        None,
+        handle.clone(),
+    );
     listener.deadlines = deadlines;
     let port = Port::bind(&Url::loopback(0), false).unwrap();
     let url = port.url();
     tokio::spawn(Arc::new(listener).listen(port, routes));
-    url
+    (url, handle)
 }
 
 async fn in_time<T>(work: impl Future<Output = T>) -> T {
@@ -243,4 +252,52 @@ async fn a_source_whose_connections_keep_room_for_their_bursts_is_asked_to_recon
     for _ in 0..3 {
         assert!(in_time(connections.join_next()).await.unwrap().unwrap().unwrap() >= 9);
     }
+}
+
+type Sender = h2::client::SendRequest<Bytes>;
+
+async fn connect_in_http2(url: &Url) -> (Sender, tokio::task::JoinHandle<Result<(), h2::Error>>) {
+    let (sender, connection) = h2::client::handshake(net::connect(url).await.unwrap()).await.unwrap();
+    (sender, tokio::spawn(connection))
+}
+
+async fn has_a_page(sender: &Sender, url: &Url) -> bool {
+    let request = http::Request::head(format!("{url}/livez")).body(()).unwrap();
+    let mut sender = in_time(sender.clone().ready()).await.unwrap();
+    in_time(sender.send_request(request, true).unwrap().0).await.is_ok_and(|it| it.status() == 200)
+}
+
+/// H664.
+#[tokio::test]
+async fn streams_beyond_the_limit_are_refused_and_leave_room_for_other_calls() {
+    let url = listen("--max-concurrent-streams 6", Deadlines { greeting: NEVER, ..LENIENT });
+    let ((sender, _), mut streams) = (connect_in_http2(&url).await, Vec::new());
+    for call in ["Watch/Watch"; 10].into_iter().chain(["Lease/LeaseKeepAlive"; 3]) {
+        let request = http::Request::post(format!("{url}/etcdserverpb.{call}"));
+        let request = request.header("content-type", "application/grpc").body(()).unwrap();
+        let (response, requests) =
+            in_time(sender.clone().ready()).await.unwrap().send_request(request, false).unwrap();
+        let mut body = in_time(response).await.unwrap().into_body();
+        if !matches!(streams.len(), 0..4 | 10) {
+            assert_eq!(in_time(body.trailers()).await.unwrap().unwrap()["grpc-status"], "8");
+        }
+        streams.push((requests, body));
+    }
+    assert!(has_a_page(&sender, &url).await);
+    let is_open = |at: usize| futures_util::FutureExt::now_or_never(streams[at].1.trailers()).is_none();
+    assert_eq!([0, 1, 2, 3, 10].map(is_open), [true; 5]);
+}
+
+/// H666.
+#[tokio::test]
+async fn a_removed_member_sends_grpc_clients_away_and_still_has_its_pages() {
+    let (url, handle) = listen_with_handle(Routes::Everything, "", Deadlines { greeting: NEVER, ..LENIENT });
+    let (sender, connection) = connect_in_http2(&url).await;
+    assert!(has_a_page(&sender, &url).await);
+    handle.publish_status(caulk_node::Status { removed: true, ..Default::default() });
+    in_time(connection).await.unwrap().unwrap();
+
+    assert_eq!(exchange(&url, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await, "");
+    assert!(has_a_page(&connect_in_http2(&url).await.0, &url).await);
+    assert!(exchange(&url, "GET /status HTTP/1.1\r\nConnection: close\r\n\r\n").await.contains("200 OK"));
 }

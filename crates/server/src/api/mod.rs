@@ -24,6 +24,8 @@ mod probes;
 mod pseudo_headers;
 #[cfg(test)]
 mod queue_tests;
+#[cfg(test)]
+mod renewal_tests;
 mod service;
 mod services;
 #[cfg(test)]

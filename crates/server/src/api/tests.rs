@@ -595,7 +595,7 @@ async fn a_source_may_leave_only_two_backups_unread() {
                 version,
                 revision,
                 entry: SOME_ENTRY,
-                chunks: Box::new(std::iter::empty()),
+                chunks: Box::new([vec![1; 100], vec![2; 100]].into_iter()),
             };
             reply_to.send(Ok(caulk_node::Reply::Snapshot(snapshot))).unwrap();
         };
@@ -604,7 +604,13 @@ async fn a_source_may_leave_only_two_backups_unread() {
     let (first, second) = (begin().await, begin().await);
     assert!(first.is_some() && second.is_some() && begin().await.is_none());
     drop(first);
-    assert!(begin().await.is_some());
+
+    // W668: only the last piece says that nothing remains.
+    let (mut rest, mut remaining) = (begin().await.unwrap(), Vec::new());
+    while let Ok(piece) = rest.frame().await.unwrap().unwrap().into_data() {
+        remaining.push(pb::SnapshotResponse::decode(&piece[5..]).unwrap().remaining_bytes);
+    }
+    assert!(remaining.pop() == Some(0) && !remaining.is_empty() && !remaining.contains(&0), "{remaining:?}");
 }
 
 #[tokio::test]

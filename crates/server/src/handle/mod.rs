@@ -82,6 +82,7 @@ pub(crate) struct Shared {
     hung: Arc<Notify>,
     /// Set as a clean stop begins. Each call that has a key in the queue of a lock holds a receiver.
     pub stopping: tokio::sync::watch::Sender<bool>,
+    pub is_removed: tokio::sync::watch::Sender<bool>,
     pub has_listened: tokio::sync::watch::Sender<bool>,
     me: Member,
     room: Arc<Semaphore>,
@@ -206,6 +207,7 @@ impl Handle {
             status_renewed: Notify::new(),
             hung: Arc::default(),
             stopping: Default::default(),
+            is_removed: Default::default(),
             has_listened: Default::default(),
             me,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
@@ -375,6 +377,7 @@ impl Handle {
 
     /// `status` must be as of the last step that was published.
     pub(crate) fn publish_status(&self, status: Status) {
+        self.0.is_removed.send_if_modified(|was| std::mem::replace(was, status.removed) != status.removed);
         let mut published = self.0.published.lock();
         (published.status, published.is_stale, published.wanted_at) = (status, false, None);
         self.0.status_renewed.notify_waiters();

@@ -224,7 +224,7 @@ pub struct TuningArgs {
     /// The most operations in one transaction
     #[arg(long, value_name = "N", default_value = "128")]
     pub max_txn_ops: usize,
-    /// The most requests and streams that one client connection may have open
+    /// The most requests and streams that one client connection may have open. Streams and waiting locks must leave a 64th
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), default_value = "4096")]
     pub max_concurrent_streams: u32,
     /// The most client connections. Past it, the address with the most loses one

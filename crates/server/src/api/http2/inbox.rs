@@ -39,12 +39,12 @@ struct Contents {
 }
 
 impl Inbox {
-    pub(super) fn new(mut stream: RecvStream, account: &Arc<Account>) -> (Inbox, Filling) {
+    pub(super) fn new(mut stream: RecvStream, account: &Arc<Account>, is_urgent: bool) -> (Inbox, Filling) {
         let contents = Arc::new(Mutex::new(Some(Contents {
             window: stream.flow_control().clone(),
             stream: Ok(stream),
             bytes: VecDeque::new(),
-            claim: account.charge(Resource::RequestBytes, 0),
+            claim: account.charge(Resource::RequestBytes, 0).with_reserve(is_urgent),
             call: Waker::noop().clone(),
             connection: Waker::noop().clone(),
         })));
@@ -65,7 +65,8 @@ impl Contents {
         self.bytes.advance(length);
         if self.bytes.len() <= self.bytes.capacity() / 4 {
             self.bytes.shrink_to_fit();
-            self.claim.turn_into(Resource::RequestBytes, self.bytes.capacity());
+            let shrunk = self.claim.resize(self.bytes.capacity());
+            assert!(shrunk, "a claim can always shrink");
         }
         // It fails only for a stream that has ended, which needs no window.
         _ = self.window.release_capacity(length);

@@ -20,8 +20,8 @@ pub(in crate::api) struct Received(pub(super) RecvStream);
 
 impl Received {
     /// For a call that the connection does not run itself.
-    pub fn into_inbox(self, account: &Arc<Account>) -> (Inbox, Filling) {
-        Inbox::new(self.0, account)
+    pub fn into_inbox(self, account: &Arc<Account>, is_urgent: bool) -> (Inbox, Filling) {
+        Inbox::new(self.0, account, is_urgent)
     }
 }
 

@@ -69,8 +69,9 @@ pub fn keep_alive(
     let backlog = Backlog::new(requests.map_ok(|request| request.id).boxed(), backend.account.clone());
     let backlog = Arc::new(Mutex::new(backlog));
     let start = move |(request, count): (Answer<i64>, usize)| {
-        let claim = backend.account.claim(Resource::RequestBytes, RENEWAL_BYTES);
-        let request = if claim.is_some() { request } else { Err(errors::status(Error::Overloaded)) };
+        let mut claim = backend.account.charge(Resource::RequestBytes, 0).with_reserve(true);
+        let request =
+            if claim.resize(RENEWAL_BYTES) { request } else { Err(errors::status(Error::Overloaded)) };
         let backend = backend.clone();
         async move {
             let id = request?;

@@ -37,11 +37,16 @@ pub fn snapshot(
         };
         let header = backend.header(snapshot.revision);
         let (cluster, member) = (backend.handle.header_info().cluster_id, backend.handle.name_and_address());
-        Ok(stream::iter(backup::write_snapshot(snapshot, cluster, member)).then(move |piece| async move {
+        // The whole size is not known beforehand. The next piece's is a lower bound, and is zero only at the end.
+        let mut pieces =
+            backup::write_snapshot(snapshot, cluster, member).filter(|it| !it.is_empty()).peekable();
+        let pieces =
+            std::iter::from_fn(move || Some((pieces.next()?, pieces.peek().map_or(0, |it| it.len() as u64))));
+        Ok(stream::iter(pieces).then(move |(piece, remaining_bytes)| async move {
             // Encoding and hashing never wait, and other clients share this thread.
             tokio::task::yield_now().await;
             let version = ETCD_MINOR_VERSION.to_owned();
-            Ok(pb::SnapshotResponse { header, blob: piece.into(), version, remaining_bytes: 0 })
+            Ok(pb::SnapshotResponse { header, blob: piece.into(), version, remaining_bytes })
         }))
     }
     .try_flatten_stream()

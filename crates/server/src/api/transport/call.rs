@@ -70,6 +70,7 @@ pub struct Call {
     pub(super) waits_for_others: bool,
     /// The pool that a stream's unread messages are charged to.
     pub(super) streams_from: Resource,
+    pub(super) is_urgent: bool,
     pub(super) outline: Outline,
     pub metrics: Arc<CallMetrics>,
 }
@@ -90,6 +91,7 @@ impl Call {
             function,
             waits_for_others,
             streams_from: Resource::StreamedBytes,
+            is_urgent: false,
             outline: Outline::Flat,
             metrics,
         }
@@ -198,9 +200,10 @@ impl Call {
         Call { waits_for_others: true, ..self }
     }
 
-    /// For a stream of tiny messages that must not wait for the unread watch events of other programs at its address.
+    /// For a stream of tiny messages that must not wait for the unread watch events of other programs at its address, nor be
+    /// refused for their writes.
     pub fn urgent(self) -> Call {
-        Call { streams_from: Resource::Calls, ..self }
+        Call { streams_from: Resource::Calls, is_urgent: true, ..self }
     }
 
     /// As gRPC's metrics name it.

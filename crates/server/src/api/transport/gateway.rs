@@ -62,7 +62,7 @@ where
     let head = transports.head(call, request.headers(), &HAS_LEADER)?;
     let framing = if request.version() == Version::HTTP_11 { Framing::Joined } else { Framing::Pieces };
     // Base64 makes a message a third longer.
-    let (reader, limit) = (transports.reader(request.into_body()), 2 * transports.max_message_bytes());
+    let (reader, limit) = (transports.reader(call, request.into_body()), 2 * transports.max_message_bytes());
     let input =
         Input { kind: method.input(), max_steps: Command::max_txn_steps(transports.settings.max_txn_ops) };
     let (function, requests) = match &call.function {
@@ -83,7 +83,7 @@ where
     streamed(transports.stream(call, function, head, requests, framing, line)).await
 }
 
-fn route<'a, B>(calls: &'a [Call], request: &Request<B>) -> Answer<&'a Call> {
+pub(super) fn route<'a, B>(calls: &'a [Call], request: &Request<B>) -> Answer<&'a Call> {
     let path =
         PREFIXES.iter().find_map(|prefix| request.uri().path().strip_prefix(prefix)).unwrap_or_default();
     match calls.iter().find(|call| call.paths.contains(&path)) {

@@ -65,7 +65,7 @@ fn name<B>(request: &Request<B>) -> &str {
     request.uri().path().trim_start_matches('/')
 }
 
-fn find<'a, B>(transports: &'a Transports, request: &Request<B>) -> Option<&'a Call> {
+pub(super) fn find<'a, B>(transports: &'a Transports, request: &Request<B>) -> Option<&'a Call> {
     let name = name(request);
     transports.calls.iter().find(|call| call.name == name)
 }
@@ -88,7 +88,7 @@ impl<'a, B: http_body::Body<Data = Bytes> + Send + Unpin + 'static> Begun<'a, B>
 
     pub async fn unary(self, function: &UnaryFn) -> Response<Body> {
         let Begun { transports, call, head, form, body } = self;
-        let read = move || only_message(transports.reader(body), form);
+        let read = move || only_message(transports.reader(call, body), form);
         let answer = match head {
             Ok(head) => transports.unary(call, function, Dialect::Grpc, head, read).await,
             Err(error) => Err(error),
@@ -99,7 +99,12 @@ impl<'a, B: http_body::Body<Data = Bytes> + Send + Unpin + 'static> Begun<'a, B>
     fn stream(self, function: &StreamFn) -> Response<Body> {
         let Begun { transports, call, head, form, body } = self;
         head.map_or_else(Status::into_http, |head| {
-            let requests = messages(transports.reader(body), form, transports.client.account.clone());
+            let requests = messages(
+                transports.reader(call, body),
+                form,
+                transports.client.account.clone(),
+                call.is_urgent,
+            );
             let responses = transports
                 .stream(call, function, head, requests, Framing::Pieces, |bytes, _| future::ok(bytes));
             respond(StatusCode::OK, GRPC, streamed(responses, &transports.client))
@@ -124,7 +129,7 @@ where
     Ok((form.message(framed, &mut claim).await?, claim))
 }
 
-fn messages<B>(reader: Reader<B>, form: Form, account: Arc<Account>) -> Messages
+fn messages<B>(reader: Reader<B>, form: Form, account: Arc<Account>, is_urgent: bool) -> Messages
 where
     B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
 {
@@ -132,7 +137,7 @@ where
         loop {
             let length = form.framed_length(&reader.buffer)?;
             if let Some(length) = length.filter(|&length| length <= reader.buffer.len()) {
-                let mut claim = account.charge(Resource::RequestBytes, length);
+                let mut claim = account.charge(Resource::RequestBytes, length).with_reserve(is_urgent);
                 let message = form.message(reader.take(length), &mut claim).await?;
                 return Ok(Some((message, (reader, account))));
             }

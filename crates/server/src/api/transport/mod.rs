@@ -18,7 +18,7 @@ mod to_json;
 
 pub use body::{Body, json, text};
 pub use call::Call;
-pub use client::{CALL_TABLE_BYTES, Client, FRAME_TABLE_BYTES, too_many_requests};
+pub use client::{CALL_TABLE_BYTES, Client, FRAME_TABLE_BYTES, StreamLimit, too_many_requests};
 pub use reader::{STREAM_WINDOW_BYTES, cancelled};
 #[cfg(test)]
 pub(super) use to_json::LARGEST_DECODED;
@@ -30,6 +30,7 @@ use crate::tls::Tls;
 use bytes::Bytes;
 use call::{Dialect, Messages, Pieces, StreamFn, UnaryFn};
 use caulk_node::Error;
+use client::OpenCall;
 use futures_util::{StreamExt, stream};
 use http::{HeaderMap, HeaderName};
 use outgoing::{Framing, Outgoing};
@@ -103,6 +104,16 @@ struct Head {
 }
 
 impl Transports {
+    /// Whether it asks for a call that is [urgent](Call::urgent).
+    pub fn is_urgent<B>(&self, request: &http::Request<B>) -> bool {
+        let call = if grpc::is_grpc(request) {
+            grpc::find(self, request)
+        } else {
+            gateway::route(&self.calls, request).ok()
+        };
+        call.is_some_and(|call| call.is_urgent)
+    }
+
     /// gRPC and the gateway have different names for the header that demands a leader.
     fn head(&self, call: &Call, headers: &HeaderMap, has_leader: &HeaderName) -> Answer<Head> {
         if self.settings.is_keeper {
@@ -132,13 +143,20 @@ impl Transports {
         self.settings.max_request_bytes + OVERHEAD_BYTES
     }
 
-    fn reader<B: http_body::Body<Data = Bytes> + Unpin + 'static>(&self, body: B) -> Reader<B> {
-        Reader::new(body, &self.backend.account, self.settings.body_timeout)
+    fn reader<B: http_body::Body<Data = Bytes> + Unpin + 'static>(&self, call: &Call, body: B) -> Reader<B> {
+        Reader::new(body, &self.backend.account, self.settings.body_timeout).with_reserve(call.is_urgent)
     }
 
     fn record(&self, call: &Call) -> CallRecord {
         let slow_after = Some(self.settings.slow_after).filter(|_| !call.waits_for_others);
         CallRecord::start(call.metrics.clone(), self.client.clone(), slow_after)
+    }
+
+    fn open(&self, call: &Call) -> Answer<OpenCall> {
+        match call.waits_for_others {
+            true => self.client.open_lasting(call.is_urgent),
+            false => self.client.open(Resource::Calls),
+        }
     }
 
     /// Returns a framed message.
@@ -152,8 +170,7 @@ impl Transports {
     ) -> Answer<Bytes> {
         let record = self.record(call);
         let answer = async {
-            let resource = if call.waits_for_others { Resource::Streams } else { Resource::Calls };
-            let mut ticket = Ticket::issue(&self.client, resource)?;
+            let mut ticket = Ticket::issue(self.open(call)?);
             let (request, claim) = read().await?;
             if needs_leader {
                 self.await_leader().await?;
@@ -202,16 +219,15 @@ impl Transports {
         translate: impl Fn(Bytes, Piece) -> F + Send + 'static,
     ) -> Messages {
         let (record, client, pool) = (self.record(call), self.client.clone(), call.streams_from);
-        let (responses, open) =
-            match self.check_leader(needs_leader).and_then(|()| client.open(Resource::Streams)) {
-                Ok(open) => {
-                    let requests = reader::in_turns(record.received_all(requests));
-                    let (outline, max_txn_ops) = (call.outline, self.settings.max_txn_ops);
-                    let check = move |request: Bytes| outline.weigh(&request, max_txn_ops).map(|_| request);
-                    (function(backend, requests.map(move |request| check(request?)).boxed()), Some(open))
-                }
-                Err(error) => (stream::once(async { Err(error) }).boxed(), None),
-            };
+        let (responses, open) = match self.check_leader(needs_leader).and_then(|()| self.open(call)) {
+            Ok(open) => {
+                let requests = reader::in_turns(record.received_all(requests));
+                let (outline, max_txn_ops) = (call.outline, self.settings.max_txn_ops);
+                let check = move |request: Bytes| outline.weigh(&request, max_txn_ops).map(|_| request);
+                (function(backend, requests.map(move |request| check(request?)).boxed()), Some(open))
+            }
+            Err(error) => (stream::once(async { Err(error) }).boxed(), None),
+        };
         let responses = if needs_leader { cut_short(responses, self.leaderless()) } else { responses };
         let responses = match deadline {
             Some(deadline) => cut_short(responses, deadline.passed()),

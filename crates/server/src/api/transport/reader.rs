@@ -48,6 +48,10 @@ impl<B: http_body::Body<Data = Bytes> + Unpin + 'static> Reader<B> {
         }
     }
 
+    pub(super) fn with_reserve(self, is_urgent: bool) -> Reader<B> {
+        Reader { claim: self.claim.with_reserve(is_urgent), ..self }
+    }
+
     /// Adds to the buffer, and returns false at the end of the body.
     pub async fn fill(&mut self) -> Answer<bool> {
         if self.body.is_end_stream() {

@@ -4,10 +4,9 @@
 //! the node. At the end it is exchanged for the charge on the answer, before that is encoded.
 
 use super::call::{Encodable, Running};
-use super::client::{Charge, Client, OpenCall, too_many_requests};
-use crate::admission::{Admitted, Claim, Resource};
+use super::client::{Charge, OpenCall, too_many_requests};
+use crate::admission::{Admitted, Claim};
 use crate::api::services::Answer;
-use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) struct Ticket {
@@ -18,9 +17,8 @@ pub(super) struct Ticket {
 }
 
 impl Ticket {
-    /// `resource` is `Calls` or `Streams`.
-    pub fn issue(client: &Arc<Client>, resource: Resource) -> Answer<Ticket> {
-        Ok(Ticket { open: client.open(resource)?, request: None, reserved: None })
+    pub fn issue(open: OpenCall) -> Ticket {
+        Ticket { open, request: None, reserved: None }
     }
 
     /// `claim` is on the request's bytes, and `weight` what it takes once it is decoded.
