@@ -69,7 +69,7 @@ the successor was suspected and replaced.
 - **On a machine that is overloaded as a whole, a starved leader stays longer,** because no follower is eight times quicker:
   95 s in one run. In that run another cluster used three terms. A false suspicion cost two, the slow disk won, and it later
   made way.
-- The room is each source's, and never under 256 requests. Many sources together can still build a line that is too long.
+- The room is each source's, and [never under 16 requests](bugs/h695-many-addresses-were-never-shed.md). Thousands of sources can still build a line that is too long.
 - After 7 s without a commit the room shrinks too, so a busy client is then told "too many requests" in place of a timeout.
 - We never saw a wrong answer or a lost write, and did not find why the first ten-minute run exited with 1. Two causes are likely:
   a cluster with two elections, or a watcher on a starved node that fell behind the 200 MB of log that is kept, which is a minute's worth.

@@ -21,7 +21,7 @@ With three such trials at once on one disk and a load of 250, there were electio
 | A second thread says that the process lives | A leader whose disk hangs would always cost a second |
 
 **What remains.** The first large batch has only the usual 150 ms. In one of the nine runs after the fix, with gaps of 1.7 s, the trial failed because a follower listed no alarm for its full quota.
-We did not trace that. A node whose step is slow shows its last status, which would explain it.
+That was [W696](w696-the-quotas-alarm-was-out-of-date.md).
 A flood that keeps its leader slow for four seconds can also have it [make way](../starved-nodes.md), once in half an hour and with no failed call. The trial counts that as an election, and failed so once, at a load of 230.
 We left that rule alone, because a leader whose own disk is slow has large batches too, and must still make way.
 

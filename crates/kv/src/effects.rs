@@ -186,9 +186,14 @@ impl Effects {
 
     /// Reads an entry's payload.
     pub fn decode(payload: &[u8]) -> Result<Effects, Malformed> {
+        Effects::decode_metered(payload, |_| ())
+    }
+
+    /// The same. After each change, `taken` is told the size of the records so far, which a payload's own size does not show.
+    pub fn decode_metered(payload: &[u8], mut taken: impl FnMut(u64)) -> Result<Effects, Malformed> {
         let from = &mut Source(payload);
         let mut effects = Effects::decode_head(from)?;
-        let mut key = Vec::new();
+        let (mut key, mut bytes) = (Vec::new(), 0);
         while !from.is_empty() {
             let record = match decode_short_deletion(from)? {
                 Some((shared, rest)) => {
@@ -202,6 +207,8 @@ impl Effects {
                 }
                 None => Record::decode_body(from, effects.revision, effects.offset)?,
             };
+            bytes += record.bytes();
+            taken(bytes);
             #[cfg(feature = "next-version")]
             if let Some(rest) = from.0.strip_prefix(&[4]) {
                 from.0 = rest;
@@ -212,6 +219,11 @@ impl Effects {
             effects.changes.push((record, PrevVersion::decode(from)?));
         }
         Ok(effects)
+    }
+
+    /// A payload's action and revision. It decodes no change.
+    pub fn action_of(payload: &[u8]) -> Result<(Action, Revision), Malformed> {
+        Effects::decode_head(&mut Source(payload)).map(|head| (head.action, head.revision))
     }
 
     /// All that comes before the changes.

@@ -323,7 +323,8 @@ impl Node {
             Kind::Full(replica, service) => {
                 let (revision, auth_enabled) = (service.revision().0, service.is_auth_enabled());
                 let (has_caught_up, ageing) = (service.has_caught_up(), service.ageing());
-                Headline { revision, has_caught_up, auth_enabled, ageing, ..replica.headline() }
+                let state_bytes = service.state_bytes();
+                Headline { revision, state_bytes, has_caught_up, auth_enabled, ageing, ..replica.headline() }
             }
             Kind::Keeper(keeper) => keeper.headline(),
         }

@@ -26,6 +26,8 @@ pub struct Headline {
     pub has_lone_voter: bool,
     /// See [`Status::revision`].
     pub revision: i64,
+    /// See [`Status::state_bytes`].
+    pub state_bytes: u64,
     /// `revision` is no lower than any that this node showed before it was started.
     pub has_caught_up: bool,
     /// See [`Status::auth_enabled`].

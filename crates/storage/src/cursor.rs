@@ -5,6 +5,7 @@
 //! damage.
 
 use crate::blank::{self, Blank};
+use crate::bulk::{BULKY_BYTES, BulkTurn};
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header};
 use crate::segments::Segments;
@@ -26,6 +27,8 @@ pub struct Cursor<'a> {
     wanted_to: Offset,
     /// Nothing is read ahead beyond this.
     pub horizon: Offset,
+    /// It is taken before a bulky entry is read.
+    pub(crate) turn: Option<&'a BulkTurn>,
 }
 
 /// An entry that passed its checks.
@@ -55,6 +58,7 @@ impl<'a> Cursor<'a> {
             read_ahead: FIRST_READ_BLOCKS * segments.block_bytes(),
             wanted_to: 0,
             horizon: Offset::MAX,
+            turn: None,
         }
     }
 
@@ -102,6 +106,9 @@ impl<'a> Cursor<'a> {
 
     /// The entry's bytes, padding included.
     pub fn entry(&mut self, header: &Header) -> &[u8] {
+        if let Some(turn) = self.turn.filter(|_| header.stride() as u64 > BULKY_BYTES) {
+            turn.take();
+        }
         self.bytes(header.start..header.id.end)
     }
 
@@ -200,6 +207,16 @@ impl<'a> Cursor<'a> {
         let end = into.len() + header.stride();
         into.extend_from_slice(&self.entry(header)[..header.padding_from()]);
         into.resize(end, 0);
+    }
+
+    /// The same bytes as [`Cursor::copy_entry`] gives. They take the window with them, so that there is no second copy.
+    pub fn take_entry(&mut self, header: &Header) -> Vec<u8> {
+        self.entry(header);
+        let mut entry = std::mem::take(&mut self.window);
+        entry.drain(..(header.start - self.base) as usize);
+        entry.truncate(header.padding_from());
+        entry.resize(header.stride(), 0);
+        entry
     }
 
     /// The last intact entry of `range` that begins at or before `offset`.

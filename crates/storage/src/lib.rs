@@ -12,6 +12,7 @@
 
 mod aside;
 mod blank;
+mod bulk;
 mod checkpoint;
 mod cluster;
 mod copy_on_write;
@@ -51,6 +52,7 @@ mod writer;
 mod writes;
 
 pub use aside::{ASIDE_CHECKPOINT_PREFIX, ASIDE_PREFIX};
+pub use bulk::{BULKY_BYTES, BulkGate};
 pub use checkpoint::{Checkpoints, NotStored};
 pub use cluster::ClusterId;
 pub use directory::Directory;

@@ -1,6 +1,7 @@
 //! Reads the log and the checkpoints from any thread, and verifies all that it reads. So damaged bytes never reach a
 //! client or a peer.
 
+use crate::bulk::{BULKY_BYTES, BulkGate, BulkTurn};
 use crate::checkpoint::Checkpoints;
 use crate::cursor::Cursor;
 use crate::entry::{Entry, entries};
@@ -9,6 +10,7 @@ use crate::segments::Segments;
 use bytes::Bytes;
 use caulk_consensus::{Batch, EntryId, EntryRange, Holdings, Offset};
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Bytes that failed their check. They may not be damaged, since a reader can race with a cut or a trim. So whoever
 /// meets them tells the node, which reads them again on its own thread, and repairs them if need be.
@@ -40,9 +42,25 @@ pub struct Reader {
     pub(crate) segments: Segments,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) holdings: Holdings,
+    pub(crate) turn: Option<BulkTurn>,
 }
 
 impl Reader {
+    /// Has it wait at `gate` before its first bulky entry. It then has the turn until it is dropped, so it is fit only for one job.
+    pub fn behind(self, gate: Arc<BulkGate>) -> Reader {
+        Reader { turn: Some(BulkTurn::new(gate)), ..self }
+    }
+
+    /// Waits for that turn, for an entry that is bulky only once it is decoded.
+    pub fn take_bulk_turn(&self) {
+        self.turn.iter().for_each(BulkTurn::take);
+    }
+
+    /// If so, it must wait for no other job.
+    pub fn has_bulk_turn(&self) -> bool {
+        self.turn.as_ref().is_some_and(BulkTurn::is_held)
+    }
+
     /// The entries that follow `after`: at least one, about `bytes` of them, and none that ends past `until`.
     pub fn batch(&self, after: EntryId, until: Offset, bytes: u64) -> Result<Batch, ReadError> {
         let range = self.holdings.after(after).ok_or(ReadError::Absent)?;
@@ -50,6 +68,7 @@ impl Reader {
         // repair journal.
         let (block, enough) = (self.segments.block_bytes(), after.end.saturating_add(bytes));
         let mut cursor = Cursor::towards(&self.segments, enough.min(until).min(range.last.end));
+        cursor.turn = self.turn.as_ref();
         read(&mut cursor, range, until, |end| end >= enough && end % block == 0)
     }
 
@@ -57,6 +76,7 @@ impl Reader {
     pub fn span(&self, span: Range<Offset>) -> Result<Batch, ReadError> {
         let range = self.holdings.at(span.start).ok_or(ReadError::Absent)?;
         let mut cursor = Cursor::new(&self.segments);
+        cursor.turn = self.turn.as_ref();
         let first = cursor.previous_in(&range, span.start).filter(|entry| entry.header.id.end > span.start);
         let after = first.ok_or(ReadError::Suspect(Suspect::Log(span.start)))?.parent;
         read(&mut cursor, EntryRange { after, ..range }, range.last.end, |end| end >= span.end)
@@ -141,6 +161,13 @@ fn read(
             break;
         };
         if header.id.end > until {
+            break;
+        }
+        // In a client's job, a bulky entry is a batch by itself.
+        if cursor.turn.is_some() && header.stride() as u64 > BULKY_BYTES {
+            if bytes.is_empty() {
+                (bytes, last) = (cursor.take_entry(&header), header.id);
+            }
             break;
         }
         cursor.copy_entry(&header, &mut bytes);

@@ -1,7 +1,7 @@
 //! Makes a store from the sections of an index.
 //!
 //! The keys are divided into *parts*, each of which is merged from all the sections by itself. That is nearly all of the work, and any
-//! thread can do it.
+//! thread can do it. A part takes its blocks with it, so the file leaves memory as the store enters it.
 
 use super::{BLOCK, REST, TOTALS, Trail, decode_stub};
 use crate::checkpoint::Loader;
@@ -10,7 +10,7 @@ use crate::record::Record;
 use crate::sorted::{SortedKeys, Stretch};
 use crate::store::Store;
 use bytes::Bytes;
-use std::sync::Arc;
+use std::collections::VecDeque;
 
 /// A store, and all the records without values that were made for it.
 pub struct ColdStore {
@@ -24,7 +24,7 @@ pub struct ColdStore {
 struct Section {
     totals: (u64, u64),
     rest: Vec<Bytes>,
-    blocks: Vec<Bytes>,
+    blocks: VecDeque<Bytes>,
 }
 
 impl Section {
@@ -41,7 +41,7 @@ impl Section {
                     ([REST], rest) => section.rest.push(chunk.slice_ref(rest)),
                     ([BLOCK], block) => {
                         first_key(block)?;
-                        section.blocks.push(chunk.slice_ref(block));
+                        section.blocks.push_back(chunk.slice_ref(block));
                     }
                     _ => return Err(Malformed),
                 }
@@ -50,26 +50,33 @@ impl Section {
         Ok(section)
     }
 
-    /// Adds its keys from `first` on, and before `end`, to `trail`.
-    fn copy(&self, first: &[u8], end: Option<&[u8]>, trail: &mut Trail) -> Result<(), Malformed> {
-        let start = self.blocks.partition_point(|block| first_key(block).is_ok_and(|key| key <= first));
-        let mut key = Vec::new();
-        for block in &self.blocks[start.saturating_sub(1)..] {
-            let from = &mut Source(block);
-            while !from.is_empty() {
-                let shared = usize::try_from(from.number()?).ok().filter(|&shared| shared <= key.len());
-                key.truncate(shared.ok_or(Malformed)?);
-                key.extend_from_slice(from.bytes()?);
-                let stub = from.bytes()?;
-                if end.is_some_and(|end| *key >= *end) {
-                    return Ok(());
-                } else if *key >= *first {
-                    trail.push(&key, stub);
-                }
+    /// The blocks that may have keys before `end`. It keeps only those that may have later ones.
+    fn take_blocks(&mut self, end: Option<&[u8]>) -> Vec<Bytes> {
+        let is_before = |block: &Bytes| end.is_none_or(|end| first_key(block).is_ok_and(|key| key < end));
+        let taken = Vec::from_iter(std::iter::from_fn(|| self.blocks.pop_front_if(|block| is_before(block))));
+        taken.last().into_iter().for_each(|last| self.blocks.push_front(last.clone()));
+        taken
+    }
+}
+
+/// Adds the keys of one section's `blocks` from `first` on, and before `end`, to `trail`.
+fn copy(blocks: &[Bytes], first: &[u8], end: Option<&[u8]>, trail: &mut Trail) -> Result<(), Malformed> {
+    let mut key = Vec::new();
+    for block in blocks {
+        let from = &mut Source(block);
+        while !from.is_empty() {
+            let shared = usize::try_from(from.number()?).ok().filter(|&shared| shared <= key.len());
+            key.truncate(shared.ok_or(Malformed)?);
+            key.extend_from_slice(from.bytes()?);
+            let stub = from.bytes()?;
+            if end.is_some_and(|end| *key >= *end) {
+                return Ok(());
+            } else if *key >= *first {
+                trail.push(&key, stub);
             }
         }
-        Ok(())
     }
+    Ok(())
 }
 
 fn first_key(block: &[u8]) -> Result<&[u8], Malformed> {
@@ -78,7 +85,8 @@ fn first_key(block: &[u8]) -> Result<&[u8], Malformed> {
 
 /// A range of the keys, which has yet to be decoded.
 pub struct IndexPart {
-    sections: Arc<[Section]>,
+    /// Of each section.
+    blocks: Vec<Vec<Bytes>>,
     first: Bytes,
     end: Option<Bytes>,
     is_change: bool,
@@ -98,8 +106,8 @@ impl IndexPart {
     /// It needs no other part.
     pub fn decode(self) -> Result<IndexedKeys, Malformed> {
         let (mut trail, mut keys) = (Trail::default(), IndexedKeys::default());
-        for section in &*self.sections {
-            section.copy(&self.first, self.end.as_deref(), &mut trail)?;
+        for blocks in self.blocks {
+            copy(&blocks, &self.first, self.end.as_deref(), &mut trail)?;
         }
         for (key, stub) in trail.latest().into_iter().filter(|(_, stub)| self.is_change || !stub.is_empty()) {
             let record = decode_stub(key, stub)?;
@@ -112,7 +120,9 @@ impl IndexPart {
 
 /// Makes the state as of the last of some sections.
 pub struct IndexLoader {
-    sections: Arc<[Section]>,
+    sections: Vec<Section>,
+    /// What the last of them announces.
+    totals: (u64, u64),
     /// The state of the last section, apart from its keys.
     store: Store,
     /// Those, unless the store has the keys of an earlier state, which are changed one by one.
@@ -122,15 +132,17 @@ pub struct IndexLoader {
 
 impl IndexLoader {
     /// Each section is a list of chunks. The first is whole, or else is a delta that follows `earlier`.
-    pub fn new(sections: &[Vec<Bytes>], earlier: Option<ColdStore>) -> Result<IndexLoader, Malformed> {
-        let sections: Arc<[_]> =
+    pub fn new(sections: Vec<Vec<Bytes>>, earlier: Option<ColdStore>) -> Result<IndexLoader, Malformed> {
+        let sections: Vec<_> =
             sections.iter().map(|chunks| Section::new(chunks)).collect::<Result<_, _>>()?;
         let mut loader = Loader::default();
-        sections.last().ok_or(Malformed)?.rest.iter().try_for_each(|chunk| loader.push(chunk))?;
+        let &Section { totals, ref rest, .. } = sections.last().ok_or(Malformed)?;
+        rest.iter().try_for_each(|chunk| loader.push(chunk))?;
         let mut store = Some(loader.finish()?).filter(|store| store.key_count() == 0).ok_or(Malformed)?;
         let Some(ColdStore { store: earlier, absent }) = earlier else {
             return Ok(IndexLoader {
                 sections,
+                totals,
                 store,
                 keys: Some(SortedKeys::default()),
                 absent: Vec::new(),
@@ -143,22 +155,21 @@ impl IndexLoader {
         }
         (store.record_bytes, store.record_memory_bytes) = (earlier.record_bytes, earlier.record_memory_bytes);
         store.keys = earlier.keys;
-        Ok(IndexLoader { sections, store, keys: None, absent })
+        Ok(IndexLoader { sections, totals, store, keys: None, absent })
     }
 
     /// Parts that have about so many blocks each. They must all be pushed, in this order.
-    pub fn parts(&self, blocks: usize) -> impl Iterator<Item = IndexPart> + use<> {
+    pub fn parts(&mut self, blocks: usize) -> impl Iterator<Item = IndexPart> + use<> {
         let all = self.sections.iter().flat_map(|section| &section.blocks);
         let mut firsts =
             Vec::from_iter(all.filter_map(|block| Some(block.slice_ref(first_key(block).ok()?))));
         firsts.sort();
-        let edges = Vec::from_iter(firsts.into_iter().step_by(blocks));
-        let (sections, is_change) = (self.sections.clone(), self.keys.is_none());
-        (0..edges.len()).map(move |at| IndexPart {
-            sections: sections.clone(),
-            first: edges[at].clone(),
-            end: edges.get(at + 1).cloned(),
-            is_change,
+        let mut edges = firsts.into_iter().step_by(blocks).peekable();
+        let (mut sections, is_change) = (std::mem::take(&mut self.sections), self.keys.is_none());
+        std::iter::from_fn(move || {
+            let (first, end) = (edges.next()?, edges.peek().cloned());
+            let blocks = sections.iter_mut().map(|section| section.take_blocks(end.as_deref())).collect();
+            Some(IndexPart { blocks, first, end, is_change })
         })
     }
 
@@ -173,10 +184,9 @@ impl IndexLoader {
 
     /// The store, unless it differs from what the last section announced.
     pub fn finish(self) -> Result<ColdStore, Malformed> {
-        let IndexLoader { sections, mut store, keys, absent } = self;
+        let IndexLoader { totals, mut store, keys, absent, .. } = self;
         keys.into_iter().for_each(|keys| keys.finish(&mut store));
-        let is_whole =
-            sections.last().is_some_and(|last| last.totals == (store.key_count(), store.record_bytes));
+        let is_whole = totals == (store.key_count(), store.record_bytes);
         if is_whole { Ok(ColdStore { store, absent }) } else { Err(Malformed) }
     }
 }

@@ -39,7 +39,7 @@ impl Files {
     /// With `in_two_steps`, as for a node that needs the state of the first section too.
     fn load(&self, in_two_steps: bool) -> Result<ColdStore, Malformed> {
         let merge = |sections, earlier| {
-            let mut loader = IndexLoader::new(sections, earlier)?;
+            let mut loader = IndexLoader::new(<[_]>::to_vec(sections), earlier)?;
             loader.parts(1).try_for_each(|part| loader.push(part.decode()?))?;
             loader.finish()
         };
@@ -149,4 +149,21 @@ fn damaged_sections_are_refused_or_taken_but_never_panic() {
         refused += usize::from(files.load(rng.bool()).is_err());
     }
     assert!(refused > 500, "{refused}");
+}
+
+/// H694.
+#[test]
+fn the_file_leaves_memory_as_its_keys_are_built() {
+    let mut cluster = Cluster::new();
+    for number in 0..10_000 {
+        let put = Command::Op(put(&format!("key/{number}"), "v".to_string()));
+        cluster.leader.execute(&put, &[], cluster.exec_context()).unwrap();
+    }
+    let chunks = Vec::from_iter(cluster.leader.index_chunks(CHUNK_BYTES).map(Bytes::from));
+    let mut loader = IndexLoader::new(vec![chunks.clone()], None).unwrap();
+    let mut parts = loader.parts(1);
+    parts.by_ref().take(chunks.len() / 2).for_each(|part| loader.push(part.decode().unwrap()).unwrap());
+    assert!(chunks.iter().filter(|chunk| chunk.is_unique()).count() > chunks.len() * 2 / 5);
+    parts.for_each(|part| loader.push(part.decode().unwrap()).unwrap());
+    assert_eq!(loader.finish().unwrap().store.key_count(), 10_000);
 }

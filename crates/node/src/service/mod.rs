@@ -49,6 +49,7 @@ use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult, Searched};
 use caulk_consensus::{EntryId, Member, Time};
 use caulk_kv::{Credential, Revision, Store, WatchRequest, Watchers};
+use caulk_storage::BulkGate;
 use commit_lag::CommitLag;
 use forwarder::{ForwardMessage, ForwardRequest, Forwarder};
 use index::{Started, Warmed, Written};
@@ -73,6 +74,7 @@ pub struct Service {
     watches: Watches,
     views: ViewCache,
     sightings: Sightings,
+    bulk_gate: Arc<BulkGate>,
     pub shares: Option<MemoryShares>,
     pub crowding: f64,
     forwarder: Forwarder,
@@ -87,6 +89,7 @@ struct Context<'a> {
     applier: &'a Applier,
     views: &'a mut ViewCache,
     sightings: &'a Sightings,
+    bulk_gate: &'a Arc<BulkGate>,
     shares: Option<&'a MemoryShares>,
     crowding: f64,
     forwarder: &'a mut Forwarder,
@@ -126,6 +129,7 @@ impl Service {
             watches: Watches::new(&config),
             views: ViewCache::default(),
             sightings: Sightings::default(),
+            bulk_gate: Arc::default(),
             shares: None,
             crowding: 0.0,
             forwarder: Forwarder::new(config.me(), seed),
@@ -326,6 +330,10 @@ impl Service {
         self.commit_lag.allowance
     }
 
+    pub fn state_bytes(&self) -> u64 {
+        self.applier.state().map_or(0, |state| state.store.memory_bytes())
+    }
+
     pub fn is_auth_enabled(&self) -> bool {
         self.applier.state().is_some_and(|state| state.store.is_auth_enabled())
     }
@@ -375,6 +383,7 @@ impl Service {
                 applier,
                 views,
                 sightings: &self.sightings,
+                bulk_gate: &self.bulk_gate,
                 shares: shares.as_ref(),
                 crowding: self.crowding,
                 forwarder,

@@ -3,15 +3,14 @@
 use super::landmarks::Landmarks;
 use caulk_consensus::{EntryId, Index, LeaderId, Offset, leaps_in_doubt};
 use caulk_kv::{Change, Deletions, Effects, Malformed, Record, Store, Trail};
-use caulk_storage::{Content, Entry};
+use caulk_storage::{BULKY_BYTES, Content, Entry};
 use std::collections::VecDeque;
 
 /// How many past leaderships a deposed leader may look back over.
 const LEADERSHIPS_KEPT: usize = 16;
 /// Some 150,000 deletions of keys of 40 bytes.
 const IO_UNITS_OF_DELETIONS: u64 = 8;
-/// An entry with more of either is bulky.
-const BULKY_BYTES: u64 = 4 << 20;
+/// An entry with more is bulky too.
 const BULKY_CHANGES: usize = 16_384;
 
 #[derive(Clone)]

@@ -5,12 +5,15 @@
 //! nothing. So the room of a request that ended late is withheld, until the line is short enough, and what does not fit is
 //! refused before it has cost the leader anything.
 //!
+//! Many sources share that line, and each may be far from filling its own room. So those that are late shrink together: each as
+//! many times faster as there are of them, and down to its part of one least room for all. A source that is not late loses nothing.
+//!
 //! Commits that must age (R13) are slow for another reason, and a shorter line would not help. All the writes of the last
 //! W are then under way. So that time is not held against a request, and the room takes more small ones.
 
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -22,8 +25,12 @@ const ROOM_BYTES: usize = 12 << 20;
 const LEAST_REQUEST_BYTES: usize = 2 << 10;
 /// The least while commits age. There is then room for 8,000 writes a second, which take 2 s each, and half as many again.
 const LEAST_AGEING_REQUEST_BYTES: usize = 512;
-/// This much is never withheld.
+/// This much is not withheld from a source,
 const LEAST_ROOM_BYTES: usize = 256 * LEAST_REQUEST_BYTES;
+/// unless so many are late that together they would keep more than this.
+const LEAST_ROOM_OF_ALL_BYTES: usize = 16 * LEAST_ROOM_BYTES;
+/// This much is never withheld.
+const LAST_ROOM_BYTES: usize = 16 * LEAST_REQUEST_BYTES;
 // Otherwise a leader that slows writes for one member (R9) could have them refused here.
 const _: () = assert!(2 * caulk_node::MOST_HELD_BYTES <= LEAST_ROOM_BYTES);
 
@@ -45,6 +52,8 @@ impl Ageing {
 
 pub(super) struct NodeRoom {
     ageing: Arc<Ageing>,
+    /// How many of this node's sources have room withheld.
+    late_sources: Arc<AtomicUsize>,
     free: Arc<Semaphore>,
     withheld: Mutex<Withheld>,
 }
@@ -65,9 +74,9 @@ pub(crate) struct Admitted {
 }
 
 impl NodeRoom {
-    pub fn new(ageing: Arc<Ageing>) -> Arc<NodeRoom> {
+    pub fn new(ageing: Arc<Ageing>, late_sources: Arc<AtomicUsize>) -> Arc<NodeRoom> {
         let withheld = Mutex::new(Withheld { bytes: 0, until: Instant::now() });
-        Arc::new(NodeRoom { ageing, free: Arc::new(Semaphore::new(ROOM_BYTES)), withheld })
+        Arc::new(NodeRoom { ageing, late_sources, free: Arc::new(Semaphore::new(ROOM_BYTES)), withheld })
     }
 
     /// Waits for room for a request of this size, whose `timeout` it is. `None` if there is none in time.
@@ -98,6 +107,12 @@ impl NodeRoom {
     }
 }
 
+impl Drop for NodeRoom {
+    fn drop(&mut self) {
+        self.late_sources.fetch_sub(usize::from(self.withheld.get_mut().bytes > 0), Relaxed);
+    }
+}
+
 impl Drop for Admitted {
     fn drop(&mut self) {
         self.leave(Instant::now());
@@ -113,12 +128,18 @@ impl Admitted {
         let took = (now - self.arrived).saturating_sub(self.room.ageing.get());
         let mut withheld = self.room.withheld.lock();
         if took > self.timeout * 2 / 3 {
-            let bytes = cost.min(ROOM_BYTES - LEAST_ROOM_BYTES - withheld.bytes);
-            permit.split(bytes).expect("it is at most the whole").forget();
+            let is_new = usize::from(withheld.bytes == 0);
+            let sources = self.room.late_sources.fetch_add(is_new, Relaxed) + is_new;
+            let least = (LEAST_ROOM_OF_ALL_BYTES / sources).clamp(LAST_ROOM_BYTES, LEAST_ROOM_BYTES);
+            let wanted = (cost * sources).min((ROOM_BYTES - least).saturating_sub(withheld.bytes));
+            let own = wanted.min(cost);
+            permit.split(own).expect("it is at most the whole").forget();
+            let bytes = own + self.room.free.forget_permits(wanted - own);
             *withheld = Withheld { bytes: withheld.bytes + bytes, until: now + self.timeout / 4 };
         } else if withheld.bytes > 0 && withheld.until <= now && took < self.timeout / 4 {
             let bytes = cost.min(withheld.bytes);
             withheld.bytes -= bytes;
+            self.room.late_sources.fetch_sub(usize::from(withheld.bytes == 0), Relaxed);
             self.room.free.add_permits(bytes);
         }
     }
@@ -142,7 +163,7 @@ mod tests {
     impl Cluster {
         fn new() -> Cluster {
             Cluster {
-                room: NodeRoom::new(Arc::default()),
+                room: NodeRoom::new(Arc::default(), Arc::default()),
                 now: Instant::now() + TIMEOUT,
                 line: VecDeque::new(),
             }
@@ -202,9 +223,24 @@ mod tests {
         assert_eq!(cluster.room.free.available_permits(), ROOM_BYTES);
     }
 
+    /// H695.
+    #[tokio::test]
+    async fn many_sources_that_are_late_shrink_together_and_one_that_is_not_keeps_its_room() {
+        let late_sources = Arc::<AtomicUsize>::default();
+        let rooms = Vec::from_iter((0..=200).map(|_| NodeRoom::new(Arc::default(), late_sources.clone())));
+        // One second of the usual load.
+        for room in rooms[1..].iter().cycle().take(8000) {
+            room.enter(600, TIMEOUT).await.unwrap().leave(Instant::now() + TIMEOUT);
+        }
+        let requests = |room: &Arc<NodeRoom>| room.free.available_permits() / LEAST_REQUEST_BYTES;
+        assert_eq!((requests(&rooms[0]), rooms[1..].iter().map(requests).sum()), (6144, 4000));
+        drop(rooms);
+        assert_eq!(late_sources.load(Relaxed), 0);
+    }
+
     #[tokio::test]
     async fn the_wait_for_room_counts_towards_being_late() {
-        let room = NodeRoom::new(Arc::default());
+        let room = NodeRoom::new(Arc::default(), Arc::default());
         let first = room.enter(usize::MAX, TIMEOUT).await;
         let mut second = std::pin::pin!(room.enter(1, TIMEOUT));
         assert!((&mut second).now_or_never().is_none());

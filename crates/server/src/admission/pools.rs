@@ -166,6 +166,7 @@ pub(crate) struct Pools {
     slicers: TimeSlicers,
     refusals: Arc<Refusals>,
     ageing: Arc<Ageing>,
+    late_sources: Arc<AtomicUsize>,
 }
 
 #[derive(Default)]
@@ -210,6 +211,7 @@ impl Pools {
             slicers: TimeSlicers::default(),
             refusals,
             ageing,
+            late_sources: Arc::default(),
         })
     }
 
@@ -217,7 +219,8 @@ impl Pools {
         let mut accounts = self.accounts.lock();
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (held, released, lines) = Default::default();
-            let (in_node, slicer) = (NodeRoom::new(self.ageing.clone()), self.slicers.for_new_source());
+            let in_node = NodeRoom::new(self.ageing.clone(), self.late_sources.clone());
+            let slicer = self.slicers.for_new_source();
             let reserve = Semaphore::new(RESERVE_REQUESTS);
             let number = ACCOUNTS.fetch_add(1, Relaxed);
             let (pools, hashing_turns) = (self.clone(), Semaphore::new(HASHING_THREADS));

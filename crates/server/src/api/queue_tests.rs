@@ -277,3 +277,14 @@ async fn a_proclaim_that_names_no_lease_leaves_no_key_without_one() {
     cluster.execute(&Command::Revoke(LeaseId(HOLDER)));
     assert_eq!(cluster.store.key_count(), 0);
 }
+
+/// S691.
+#[tokio::test]
+async fn a_long_name_is_not_copied_without_room() {
+    let cluster = Cluster::new(false);
+    let backend = cluster.nodes[SLOW].0.0.backend.clone();
+    let _share = backend.account.charge(Resource::RequestBytes, 128 << 20);
+    let call = election::lock(backend, LockRequest { name: vec![1; 1 << 20].into(), lease: HOLDER });
+    let refusal = futures_util::FutureExt::now_or_never(call).unwrap().unwrap_err();
+    assert_eq!(refusal.message(), "etcdserver: too many requests");
+}

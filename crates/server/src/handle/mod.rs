@@ -272,7 +272,9 @@ impl Handle {
         }
         let mut status = {
             let published = self.0.published.lock();
-            Status { revision: published.headline.revision, ..published.status.clone() }
+            // The quota's alarm goes by the size, and must be no older than an answer that this node has given.
+            let Headline { revision, state_bytes, .. } = published.headline;
+            Status { revision, state_bytes, ..published.status.clone() }
         };
         // What a person must do about a loss or an empty directory is the same for a node that was removed.
         if status.removed && !matches!(status.state, State::Blank | State::Lost) {
@@ -477,4 +479,13 @@ impl Handle {
     fn is_stuck(&self) -> bool {
         self.0.published.lock().at.elapsed() > STUCK_AFTER
     }
+}
+
+/// W696.
+#[tokio::test]
+async fn a_status_that_is_not_renewed_in_time_has_the_size_as_of_the_last_step() {
+    let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+    handle.publish_status(Status { quota_bytes: 100, state_bytes: 99, ..Status::default() });
+    handle.publish_step(Headline { state_bytes: 100, ..Headline::default() }, Instant::now());
+    assert!(handle.status().await.is_over_quota());
 }

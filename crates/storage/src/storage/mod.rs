@@ -199,7 +199,7 @@ impl Storage {
     /// A reader of these entries, and of the checkpoints, for any thread.
     pub fn reader(&self, holdings: &Holdings) -> Reader {
         let (segments, checkpoints) = (self.log.segments.clone(), self.checkpoints.clone());
-        Reader { segments, checkpoints, holdings: holdings.clone() }
+        Reader { segments, checkpoints, holdings: holdings.clone(), turn: None }
     }
 
     /// The checkpoint files.

@@ -114,11 +114,15 @@ impl Call {
         matches!(self.stage, Stage::Sent(..) | Stage::Rebuilding) && !self.is_repeatable()
     }
 
-    /// The leader is told whose it is only if it may need a view.
+    pub fn address(&self) -> Option<ClientAddress> {
+        self.share.as_ref().map(|share| share.address())
+    }
+
+    /// The leader is told whose a write is only if that may need a view.
     pub fn client_to_charge(&self) -> Option<ClientAddress> {
         let names_revision =
             matches!(&*self.request, Request::Kv { command, .. } if command.reads_at_a_revision());
-        self.share.as_ref().filter(|_| names_revision).map(|share| share.address())
+        self.address().filter(|_| names_revision || !self.is_write())
     }
 
     pub fn check_receipt_first(&mut self) {

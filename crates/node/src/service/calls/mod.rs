@@ -10,7 +10,9 @@ mod in_doubt;
 mod kind;
 mod lateness;
 mod members;
+mod peer_answers;
 mod reads;
+mod turns;
 
 pub(super) use effort::ReadResult;
 pub(super) use in_doubt::Searched;
@@ -81,7 +83,7 @@ impl Calls {
         } else if self.calls.is_empty() {
             Time::MAX
         } else {
-            self.sweep_at
+            self.sweep_at.min(self.reads.deadline())
         }
     }
 
@@ -280,6 +282,7 @@ impl Calls {
             Stage::Applying(index) if waited >= 2 * config.heartbeat_interval => {
                 self.handle_lag(number, index, cx)
             }
+            Stage::Blocked if call.is_superseded(cx) => drop(self.remove(number)),
             Stage::Blocked => self.unblock(),
             Stage::MovingLeader(to) if self.leader.is_some_and(|(leader, _)| leader == to) => {
                 self.reply(number, Reply::LeaderMoved, cx);

@@ -17,6 +17,8 @@ use super::super::views::{self, Extent, Found};
 use super::super::{Context, Finished};
 use super::effort::{Effort, ReadResult};
 use super::kind::Read;
+use super::peer_answers::{PeerAnswers, large_size};
+use super::turns::Turns;
 use super::{Call, Caller, Calls, Stage};
 use crate::api::{Error, Origin, Reply, Request, Snapshot};
 use crate::job::Priority;
@@ -29,6 +31,8 @@ use std::collections::{BTreeMap, VecDeque};
 const MAX_JOBS: usize = 8;
 /// How many of them may be for reads of [`Effort::Long`].
 const MAX_LONG_JOBS: usize = 2;
+/// How many may read the log while that has a bulky entry. They then wait for each other, each on a thread that others need.
+const MAX_BULKY_JOBS: usize = 2;
 const STRETCHES_RETAINED: u64 = 4;
 
 /// The lists may name calls that have since moved on, so a call's own stage is what counts.
@@ -67,6 +71,10 @@ pub(super) struct Reads {
     jobs: usize,
     /// The calls whose jobs are long ones.
     long_jobs: Vec<u64>,
+    /// Those whose jobs read the log.
+    log_jobs: Vec<u64>,
+    turns: Turns,
+    peer_answers: PeerAnswers,
     /// What reads have cost the node's own thread in this step.
     step_visits: usize,
 }
@@ -74,6 +82,10 @@ pub(super) struct Reads {
 impl Reads {
     pub fn is_due(&self) -> bool {
         self.due || self.woken
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.peer_answers.deadline()
     }
 
     /// The request that is out may never be answered, so the next need not wait for it.
@@ -109,6 +121,12 @@ impl Call {
     pub(super) fn is_serializable(&self) -> bool {
         matches!(*self.request, Request::Kv { serializable: true, .. })
             && !self.kind.read().is_some_and(|read| read.denied_when_stale)
+    }
+
+    /// Whether it has waited for the links for so long that its own node has asked again, or has served it.
+    pub(super) fn is_superseded(&self, cx: &Context) -> bool {
+        let Caller::Peer(id) = self.caller else { return false };
+        self.read().awaits_links && cx.now >= self.arrived + cx.config.election_timeout * id.attempt
     }
 
     /// Whether it needs values that are still on the disk. One that needs them all waits for the state to be warm.
@@ -256,6 +274,12 @@ impl Calls {
 
     pub fn serve_reads(&mut self, cx: &mut Context) {
         let (state, mut woken) = (cx.visible_state(), std::mem::take(&mut self.reads.woken));
+        while let Some((number, reply)) = self.reads.peer_answers.poll(cx.now) {
+            if self.is_running(number) {
+                self.finish(number, Ok(reply), cx);
+            }
+        }
+        woken |= self.reads.peer_answers.wakes(cx.now);
         let stretch =
             state.map_or(0, |state| state.at.end / (cx.config.retain_bytes / STRETCHES_RETAINED).max(1));
         if stretch != self.reads.stretch.0 {
@@ -265,7 +289,9 @@ impl Calls {
         self.reads.step_visits = 0;
         let mut numbers = std::mem::take(&mut self.reads.applying);
         if std::mem::replace(&mut self.reads.last_record, last_record) != last_record || woken {
-            numbers.splice(..0, std::mem::take(&mut self.reads.blocked));
+            let mut blocked = std::mem::take(&mut self.reads.blocked);
+            blocked.sort_by_cached_key(|number| self.reads.turns.place(self.calls.get(number)?.address()));
+            numbers.splice(..0, blocked);
         }
         for number in numbers {
             let Some(call) = self.calls.get(&number) else { continue };
@@ -288,6 +314,12 @@ impl Calls {
         let for_peer = matches!(call.caller, Caller::Peer(_));
         if effort > Effort::Inline && !self.reads.has_job_for(effort) || call.awaits_values(cx.applier) {
             return self.block(number, cx);
+        }
+        if for_peer
+            && (call.read().awaits_links || effort > Effort::Inline)
+            && !self.reads.peer_answers.has_room(cx.now)
+        {
+            return self.await_links(number, cx);
         }
         // A command is checked as a part of reading it. Any other request takes one look at each role.
         if !matches!(*call.request, Request::Kv { .. })
@@ -401,7 +433,19 @@ impl Calls {
         read: impl FnOnce(History) -> Result<Result<WireReply, Error>, ReadError> + Send + 'static,
         cx: &mut Context,
     ) {
+        let is_bulky = cx.bulk_gate.is_taken()
+            || cx.applier.state().is_some_and(|state| state.bulky_entry_end > cx.replica.trim().end);
+        if !self.reads.has_job_for(Effort::Short) || is_bulky && self.reads.log_jobs.len() >= MAX_BULKY_JOBS {
+            return self.block(number, cx);
+        }
+        let call = &self.calls[&number];
+        if matches!((call.caller, &*call.request), (Caller::Peer(_), Request::ReadLog { .. }))
+            && !self.reads.peer_answers.has_room(cx.now)
+        {
+            return self.await_links(number, cx);
+        }
         let Some(history) = History::near(near, cx) else { return self.fail_here(number, cx) };
+        self.reads.log_jobs.push(number);
         self.start_job(
             number,
             move || read(history).map_or_else(ReadResult::Unreadable, ReadResult::Done),
@@ -410,9 +454,7 @@ impl Calls {
     }
 
     fn start_job(&mut self, call: u64, read: impl FnOnce() -> ReadResult + Send + 'static, cx: &mut Context) {
-        if !self.reads.has_job_for(Effort::Short) {
-            return self.block(call, cx);
-        }
+        self.reads.turns.note_served(self.calls[&call].address());
         self.reads.jobs += 1;
         self.enter(call, Stage::Running, cx);
         cx.out.spawn("read", Priority::Client, move |_| Finished::Read { call, result: read() });
@@ -421,18 +463,46 @@ impl Calls {
     pub fn finish_read(&mut self, number: u64, result: ReadResult, cx: &mut Context) {
         self.reads.jobs -= 1;
         self.reads.long_jobs.retain(|&other| other != number);
+        self.reads.log_jobs.retain(|&other| other != number);
         self.unblock();
         if let ReadResult::Unreadable(ReadError::Suspect(suspect)) = result {
             cx.replica.handle_suspect(suspect);
         }
-        if self.calls.get(&number).is_some_and(|call| call.stage == Stage::Running) {
+        if self.is_running(number) {
             self.conclude(number, result, cx);
         }
     }
 
+    fn is_running(&self, number: u64) -> bool {
+        self.calls.get(&number).is_some_and(|call| call.stage == Stage::Running)
+    }
+
+    fn answer(&mut self, number: u64, reply: WireReply, cx: &mut Context) {
+        let call = &self.calls[&number];
+        if matches!(call.caller, Caller::Peer(_))
+            && let Some(bytes) = large_size(&reply)
+        {
+            if !self.reads.peer_answers.has_room(cx.now) {
+                return match call.stage {
+                    Stage::Running => self.reads.peer_answers.keep(number, reply, bytes),
+                    _ => self.await_links(number, cx),
+                };
+            }
+            self.reads.peer_answers.spend(bytes, cx.now);
+            self.reads.turns.note_served(call.address());
+        }
+        self.finish(number, Ok(reply), cx);
+    }
+
+    fn await_links(&mut self, number: u64, cx: &Context) {
+        self.calls.get_mut(&number).expect("it is being served").read_mut().awaits_links = true;
+        self.block(number, cx);
+    }
+
     fn conclude(&mut self, number: u64, result: ReadResult, cx: &mut Context) {
         match result {
-            ReadResult::Done(result) => self.finish(number, result, cx),
+            ReadResult::Done(Ok(reply)) => self.answer(number, reply, cx),
+            ReadResult::Done(Err(error)) => self.finish(number, Err(error), cx),
             ReadResult::Denied(error) => self.deny(number, error, cx),
             ReadResult::Unreadable(_) => self.fail_here(number, cx),
             ReadResult::NeedsEffort(effort) => {

@@ -4,7 +4,7 @@
 //! slower than the log grows. So the pointers are gathered first, and where they lie close together the log
 //! between them is read in one sweep.
 
-use super::{History, effects};
+use super::History;
 use caulk_consensus::Offset;
 use caulk_kv::{CatchUp, Change, Effects, LogOffset, PrevVersion, Record, Revision};
 use caulk_storage::{Content, Entry, ReadError};
@@ -155,7 +155,7 @@ impl History {
         };
         for entry in entries {
             let Entry { id, content, .. } = entry?;
-            let Some(effects) = effects(&content)? else { continue };
+            let Some(effects) = self.effects(&content)? else { continue };
             if !visit(&effects) || id.end > last {
                 break;
             }
@@ -185,7 +185,7 @@ impl History {
             let entry = rest.next().ok_or(ReadError::Absent)??;
             if revision(&entry.content)? >= Some(wanted) {
                 let leads_there = |it: &Effects| it.revision_before().is_some_and(|before| before < wanted);
-                let effects = effects(&entry.content)?.filter(leads_there);
+                let effects = self.effects(&entry.content)?.filter(leads_there);
                 return Ok((entry.id.end, effects.ok_or(ReadError::Absent)?));
             }
         };

@@ -5,7 +5,7 @@
 //! One that comes during that read waits for it. Lists that begin together would otherwise stay in step, and each read everything.
 //! Committed log never changes, but in a forced recovery, which forgets this with the views.
 
-use super::{History, effects};
+use super::History;
 use caulk_kv::{Links, LogOffset, Revision, Search};
 use caulk_storage::{ReadError, entries};
 use std::collections::BTreeMap;
@@ -115,14 +115,17 @@ impl Shortcut {
     fn read_stretch(&self, offset: LogOffset, log: &History) -> u64 {
         let (start, most_bytes) = (offset - offset % log.short_read(), IO_UNITS_OF_LINKS * log.io_unit);
         let stretch = start..start + log.short_read();
-        let place = (stretch.end <= log.end.end).then(|| self.cache.place_for(start, most_bytes));
+        // Another job may be reading this stretch, and be waiting for the turn that this one has.
+        let place = (stretch.end <= log.end.end && !log.reader.has_bulk_turn())
+            .then(|| self.cache.place_for(start, most_bytes));
         let Some(place) = place.flatten() else { return 0 };
         let mut read = 0;
         place.get_or_init(|| {
             // Damage only leaves links out. If the search needs such an entry, it reads that, and finds out.
             let batch = log.reader.span(stretch.clone()).ok();
             read = batch.as_ref().map_or(0, |batch| batch.bytes.len() as u64);
-            let changes = batch.iter().flat_map(entries).filter_map(|entry| effects(&entry.content).ok()?);
+            let changes =
+                batch.iter().flat_map(entries).filter_map(|entry| log.effects(&entry.content).ok()?);
             let links = Links::of(stretch, changes);
             self.cache.charge(start, &links, most_bytes);
             links

@@ -19,14 +19,14 @@ use super::forwarder::WireReply;
 use crate::api::{Error, Receipt, Verdict};
 use crate::log::Era;
 use caulk_consensus::{EntryId, Index};
-use caulk_kv::{Effects, Revision};
-use caulk_storage::{Content, Entry, ReadError, Reader, entries};
+use caulk_kv::{Action, Effects, Revision};
+use caulk_storage::{BULKY_BYTES, Content, Entry, ReadError, Reader, entries};
 
 /// A job that can stop early does so after looking at this much log, or keeping this much of it.
 const IO_UNITS_SCANNED: u64 = 32;
 const IO_UNITS_KEPT: u64 = 2;
 
-/// The retained log, up to the last entry applied.
+/// The retained log, up to the last entry applied. Each job needs its own, and must drop it: see [`Reader::behind`].
 #[derive(Clone)]
 pub(super) struct History {
     reader: Reader,
@@ -57,7 +57,7 @@ impl History {
         let (trimmed, retained) = gaps.split_at(gaps.partition_point(|gap| gap.last.end <= trim.end));
         let adjoining = retained.chunk_by(|a, b| a.last == b.after);
         Some(History {
-            reader,
+            reader: reader.behind(cx.bulk_gate.clone()),
             began: Index(state.store.log_began()),
             trim,
             gaps: adjoining.map(|gaps| (gaps[0].after, gaps[gaps.len() - 1].last)).collect(),
@@ -103,9 +103,12 @@ impl History {
                 continue;
             }
             (next, last) = (Index(identity.index.0 + 1), Some(identity));
-            if let Some(record) = effects(&content)?.as_ref().and_then(Effects::log_record) {
+            if let Content::Data(payload) = &content
+                && let (Action::LogRecord(record), _) =
+                    Effects::action_of(payload).map_err(|_| ReadError::Absent)?
+            {
                 kept += record.len() as u64 + 32;
-                records.push((Receipt::from(identity), record.clone()));
+                records.push((Receipt::from(identity), record));
             }
             if limit > 0 && records.len() == limit || self.is_enough(identity.end - start.end, kept) {
                 break;
@@ -233,10 +236,15 @@ impl History {
             read.map(Ok).chain(batch.err().map(Err))
         })
     }
-}
 
-/// An entry that verifies but cannot be decoded is as good as absent; the applier reports those.
-fn effects(content: &Content) -> Result<Option<Effects>, ReadError> {
-    let Content::Data(payload) = content else { return Ok(None) };
-    Effects::decode(payload).map(Some).map_err(|_| ReadError::Absent)
+    /// An entry that verifies but cannot be decoded is as good as absent; the applier reports those.
+    fn effects(&self, content: &Content) -> Result<Option<Effects>, ReadError> {
+        let Content::Data(payload) = content else { return Ok(None) };
+        let claim = |bytes| {
+            if bytes > BULKY_BYTES {
+                self.reader.take_bulk_turn()
+            }
+        };
+        Effects::decode_metered(payload, claim).map(Some).map_err(|_| ReadError::Absent)
+    }
 }

@@ -25,11 +25,10 @@ impl History {
             }
             let redo = Redo::of(&entry);
             if let Redo::Effects(payload) = &redo {
-                let effects = Effects::decode(payload).map_err(|_| ReadError::Absent)?;
-                match effects.action() {
-                    Action::Era(_) if entries.is_empty() => return Ok(Err(Error::Contradicted)),
-                    Action::Era(_) => break,
-                    _ => revision = Some(effects.revision()),
+                match Effects::action_of(payload).map_err(|_| ReadError::Absent)? {
+                    (Action::Era(_), _) if entries.is_empty() => return Ok(Err(Error::Contradicted)),
+                    (Action::Era(_), _) => break,
+                    (_, reached) => revision = Some(reached),
                 }
             }
             entries.push((Receipt::from(entry.id), redo));

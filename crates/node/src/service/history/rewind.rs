@@ -6,7 +6,7 @@
 //!
 //! A page of a list has a [`Shortcut`] backwards. What it reads that way serves the other pages too, so it prefers that.
 
-use super::{History, Shortcut, effects};
+use super::{History, Shortcut};
 use caulk_kv::{HistoricalView, Malformed, Search};
 use caulk_storage::ReadError;
 
@@ -45,7 +45,7 @@ impl History {
                 }
                 let entry = self.entry_written_at(offset)?;
                 credit = credit.saturating_sub(step_bytes + entry.id.end - entry.parent.end);
-                let stepped = search.step_backwards(&effects(&entry.content)?.ok_or(ReadError::Absent)?);
+                let stepped = search.step_backwards(&self.effects(&entry.content)?.ok_or(ReadError::Absent)?);
                 account(&mut search);
                 if !search.is_too_large() {
                     stepped.map_err(absent)?;

@@ -1,6 +1,6 @@
 //! Looks in the committed log for the entries of this process's own writes.
 
-use super::{History, effects};
+use super::History;
 use crate::api::Receipt;
 use caulk_consensus::EntryId;
 use caulk_kv::Effects;
@@ -34,7 +34,7 @@ impl History {
         let (mut found, mut previous) = (BTreeMap::new(), None);
         for entry in self.entries_after(after) {
             let entry = entry?;
-            let Some(effects) = effects(&entry.content)? else { continue };
+            let Some(effects) = self.effects(&entry.content)? else { continue };
             let Some(id) = effects.write_tag().resolve(previous) else { continue };
             previous = Some(id);
             if id.process == process && numbers.contains(&id.number) {

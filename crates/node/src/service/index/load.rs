@@ -59,12 +59,12 @@ impl Attempt {
         let (point, whole_bytes) = (first.label, first.end.bytes());
         let last = Written { at: last.label.at, end: last.end.clone(), whole_bytes };
         let base = self.committed.start();
-        let sections = Vec::from_iter(sections.into_iter().map(|section| section.chunks));
+        let mut sections = Vec::from_iter(sections.into_iter().map(|section| section.chunks));
         if !point.is_checkpoint_point || point.at == base {
-            return Some(Started { cold: self.merge(&sections, None, pace).ok()?, owed: None, last });
+            return Some(Started { cold: self.merge(sections, None, pace).ok()?, owed: None, last });
         }
-        let (whole, deltas) = sections.split_at(1);
-        let earlier = self.merge(whole, None, pace).ok()?;
+        let deltas = sections.split_off(1);
+        let earlier = self.merge(sections, None, pace).ok()?;
         let owed = Some((point.at, earlier.store.clone()));
         let cold = if deltas.is_empty() { earlier } else { self.merge(deltas, Some(earlier), pace).ok()? };
         Some(Started { cold, owed, last })
@@ -72,7 +72,7 @@ impl Attempt {
 
     fn merge(
         &self,
-        sections: &[Vec<bytes::Bytes>],
+        sections: Vec<Vec<bytes::Bytes>>,
         earlier: Option<ColdStore>,
         pace: &mut dyn Pace,
     ) -> Result<ColdStore, Malformed> {

@@ -33,7 +33,7 @@ use crate::Handle;
 use crate::admission::{Account, Claim, Resource};
 use bytes::Bytes;
 use caulk_node::kv::{Command, Response};
-use caulk_node::{Reply, Request};
+use caulk_node::{Error, Reply, Request};
 use futures_util::FutureExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
@@ -43,6 +43,9 @@ pub const ETCD_VERSION: &str = "3.6.9";
 /// What etcd calls the cluster's version, and its storage's. Clients compare it with releases of etcd, so it is not
 /// the version of caulk's own formats.
 pub const ETCD_MINOR_VERSION: &str = "3.6.0";
+
+/// A copy of no more than this is never refused, since it is less than its stream counts for.
+const TRIFLING_COPY_BYTES: usize = 4 << 10;
 
 pub type Answer<T> = Result<T, tonic::Status>;
 
@@ -85,10 +88,18 @@ struct Kept {
 }
 
 impl Backend {
+    /// Room for what an open call is about to copy. Being open is no right to more: thousands may want the same at once.
+    fn claim_copy(&self, bytes: usize) -> Answer<Claim> {
+        if bytes <= TRIFLING_COPY_BYTES {
+            return Ok(self.account.charge(Resource::RequestBytes, bytes));
+        }
+        self.account.claim(Resource::RequestBytes, bytes).ok_or_else(|| errors::status(Error::Overloaded))
+    }
+
     /// A copy, for the original may share its memory with a value.
-    fn keep(&self, bytes: &[u8]) -> Kept {
-        let _claim = self.account.charge(Resource::RequestBytes, bytes.len());
-        Kept { bytes: Bytes::copy_from_slice(bytes), _claim }
+    fn keep(&self, parts: &[&[u8]]) -> Answer<Kept> {
+        let _claim = self.claim_copy(parts.iter().map(|part| part.len()).sum())?;
+        Ok(Kept { bytes: parts.concat().into(), _claim })
     }
 
     fn request(&self, request: Request) -> impl Future<Output = Answer<Reply>> {

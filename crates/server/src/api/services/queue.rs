@@ -10,7 +10,7 @@
 use super::watch::receive;
 use super::{Answer, Backend, errors, mismatch};
 use crate::WatchReceiver;
-use crate::admission::{Claim, Resource};
+use crate::admission::Claim;
 use crate::handle::{abandoned, is_abandoned};
 use bytes::Bytes;
 use caulk_node::Error;
@@ -48,10 +48,10 @@ pub struct Place {
 type Caller = oneshot::Sender<Answer<(Place, Revision)>>;
 
 impl Queue {
-    pub fn new(backend: &Arc<Backend>, name: Bytes) -> Queue {
-        let _claim = backend.account.charge(Resource::RequestBytes, CALL_BYTES + NAME_COPIES * name.len());
+    pub fn new(backend: &Arc<Backend>, name: Bytes) -> Answer<Queue> {
+        let _claim = backend.claim_copy(CALL_BYTES + NAME_COPIES * name.len())?;
         // Or it would keep all of its request alive.
-        Queue { backend: backend.clone(), name: Bytes::copy_from_slice(&name), _claim }
+        Ok(Queue { backend: backend.clone(), name: Bytes::copy_from_slice(&name), _claim })
     }
 
     /// Joins the queue, and returns at its front with the revision at which that was seen.
@@ -59,8 +59,8 @@ impl Queue {
     /// The waiting is a task of its own, so that a client that gives up is taken out of the queue.
     pub async fn reach_front(self, lease: LeaseId, value: Option<Bytes>) -> Answer<(Place, Revision)> {
         let (mut caller, answer) = oneshot::channel();
+        let claim = self.backend.claim_copy(value.as_ref().map_or(0, Bytes::len))?;
         let (account, value) = (self.backend.account.clone(), value.as_deref().map(Bytes::copy_from_slice));
-        let claim = account.charge(Resource::RequestBytes, value.as_ref().map_or(0, Bytes::len));
         account.slicer.spawn(async move {
             let _claim = claim;
             let result = self.join_and_wait(lease, value, &mut caller).await;
@@ -172,6 +172,8 @@ impl Queue {
             let (ahead, revision) = self.ahead_of(place).await?;
             let Some(ahead) = ahead else { return Ok(revision) };
             let mut changes = Changes::after(&self.backend, one(&ahead.key), Some(place), revision).await?;
+            // It shares its memory with a value, which may be replaced while this waits.
+            drop(ahead);
             while changes.next().await?.is_some_and(|event| !event.deleted) {}
         }
     }

@@ -73,7 +73,7 @@ impl Pager {
         let Some(last) = kvs.last().filter(|_| more && self.wanted > 0) else {
             return Ok(RangeResponse { header: Some(header), kvs, more, count });
         };
-        let next = self.backend.keep(&[&last.key[..], &[0]].concat());
+        let next = self.backend.keep(&[&last.key, &[0]])?;
         (self.request.key, self._next) = (next.bytes.clone(), Some(next));
         Ok(RangeResponse { kvs, ..Default::default() })
     }

@@ -4,12 +4,17 @@
 //! So a large message is only taken apart, and each message within it is translated by itself.
 
 use crate::api::services::Piece;
+use base64::prelude::BASE64_STANDARD;
+use base64::write::EncoderWriter;
 use prost::encoding::{self, DecodeContext};
 use prost_reflect::{DescriptorPool, DynamicMessage, Kind, MessageDescriptor, SerializeOptions};
 use std::error::Error;
+use std::io::Write;
 use std::sync::LazyLock;
 
 const LARGE_BYTES: usize = 64 << 10;
+/// A field of so many bytes, such as a page of the log, is translated with no copy in between.
+const HUGE_BYTES: usize = 4 << 20;
 
 /// Loaded on first use: most nodes never see JSON.
 pub(super) static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
@@ -55,6 +60,17 @@ fn write(kind: &MessageDescriptor, mut message: &[u8], json: &mut Vec<u8>) -> Re
         let mut value = message;
         encoding::skip_field(wire_type, number, &mut message, DecodeContext::default())?;
         let field = kind.get_field(number).ok_or("an unknown field")?;
+        if field.kind() == Kind::Bytes && !field.is_list() && value.len() - message.len() > HUGE_BYTES {
+            let length = encoding::decode_varint(&mut value)? as usize;
+            json.reserve(length / 3 * 4 + LARGE_BYTES);
+            json.extend(open_list.take().map(|_| b']'));
+            separate(json);
+            write!(json, r#""{}":""#, field.name())?;
+            let mut encoder = EncoderWriter::new(&mut *json, &BASE64_STANDARD);
+            encoder.write_all(&value[..length])?;
+            encoder.finish()?.push(b'"');
+            continue;
+        }
         let (Kind::Message(inner), false) = (field.kind(), field.is_map()) else {
             scalars.extend(&start[..start.len() - message.len()]);
             continue;
@@ -116,9 +132,14 @@ fn a_large_answer_is_decoded_in_small_parts_and_comes_out_the_same() {
     };
     let txn =
         pb::TxnResponse { header: None, succeeded: false, responses: [2000, 0, 2000].map(range).into() };
-    for (name, message) in [("WatchResponse", watched.encode_to_vec()), ("TxnResponse", txn.encode_to_vec())]
-    {
-        let kind = DESCRIPTORS.get_message_by_name(&format!("etcdserverpb.{name}")).unwrap();
+    let page = Vec::from_iter((0..=HUGE_BYTES).map(|at| at as u8)).into();
+    let changes = crate::proto::caulk::ChangesResponse { cluster_id: 1, verdict: 1, page };
+    for (name, message) in [
+        ("ChangesResponse", changes.encode_to_vec()),
+        ("WatchResponse", watched.encode_to_vec()),
+        ("TxnResponse", txn.encode_to_vec()),
+    ] {
+        let kind = DESCRIPTORS.all_messages().find(|kind| kind.name() == name).unwrap();
         let [mut whole, mut in_parts] = Default::default();
         write_whole(&kind, &message, &mut whole).unwrap();
         LARGEST_DECODED.set(0);

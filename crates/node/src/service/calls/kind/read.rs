@@ -18,6 +18,8 @@ pub(in crate::service::calls) struct Read {
     pub failed_here: bool,
     /// The leader has run it and could not send the answer, so this node should.
     pub too_large: bool,
+    /// It is a peer's, and its answer has found no room on the links.
+    pub awaits_links: bool,
     /// An old state has denied a serializable read. It may not know a new token yet, so a current one must decide.
     pub denied_when_stale: bool,
 }
