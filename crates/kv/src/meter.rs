@@ -84,6 +84,11 @@ impl Meter {
         Meter { limit, used: Cost::default(), quota_bytes: u64::MAX }
     }
 
+    /// Undoes [`Meter::with_quota`].
+    pub fn lift_quota(&mut self) {
+        self.quota_bytes = u64::MAX;
+    }
+
     /// Also refuses a command that would grow a store whose [`memory_bytes`](crate::Store::memory_bytes) has reached `quota_bytes`.
     pub fn with_quota(self, quota_bytes: u64) -> Meter {
         Meter { quota_bytes, ..self }

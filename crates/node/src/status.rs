@@ -222,7 +222,7 @@ pub struct RosterStatus {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct MemberStatus {
-    /// As it told them to this process. Empty until that has reached it.
+    /// As it last told them to this node. Empty until that has reached it.
     pub client_urls: Vec<String>,
     /// Empty until it has started.
     pub name: String,
@@ -259,7 +259,7 @@ pub struct KeeperStatus {
     pub name: String,
     /// Its peer address.
     pub address: String,
-    /// As it told them to this process. Empty until that has reached it.
+    /// As it last told them to this node. Empty until that has reached it.
     pub client_urls: Vec<String>,
     /// Its `--rack`, once that is on record.
     pub rack: Option<String>,

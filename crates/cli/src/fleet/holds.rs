@@ -4,16 +4,20 @@
 //! and it changes no key or revision. A command first takes its lease, and only then reads the others. The leader puts
 //! all those calls in one order, so of two commands at once at least one sees the other's, and gives way.
 
-use super::census::{Identity, Seen};
+use super::census::{Identity, Seen, see};
 use super::work::{Hindrance, Work};
 use crate::session::Session;
 use anyhow::Result;
-use caulk_fleet::{Member, is_quick};
+use caulk_fleet::{Founding, Lock, Member, Stage, is_quick};
 use caulk_node::{MemberKind, hold_leases};
 use caulk_server::proto::etcdserverpb::{self as pb, lease_client::LeaseClient};
 use futures_util::future::try_join_all;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tonic::Code;
+
+/// For the voters to store an entry, and for a new leader to count its keepers.
+const PROOF_TIME: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy)]
 pub struct Hold<'a> {
@@ -29,14 +33,66 @@ fn slots<'a>(seen: &Seen<'a>, member: &'a Member) -> impl Iterator<Item = Hold<'
 
 /// Those that are in force.
 pub async fn list<'a>(work: &Work<'_>, seen: &Seen<'a>) -> Result<Vec<Hold<'a>>> {
+    list_of(work, seen, seen.cluster.everyone()).await
+}
+
+async fn list_of<'a>(
+    work: &Work<'_>,
+    seen: &Seen<'a>,
+    members: impl Iterator<Item = &'a Member>,
+) -> Result<Vec<Hold<'a>>> {
     let read = async |session: Session, slot: Hold<'a>| {
         let request = pb::LeaseTimeToLiveRequest { id: slot.lease, keys: false };
         let left = LeaseClient::new(session).lease_time_to_live(request).await?.into_inner().ttl;
         anyhow::Ok(left.try_into().ok().map(|left| Hold { left: Duration::from_secs(left), ..slot }))
     };
-    let all = seen.cluster.everyone().flat_map(|member| slots(seen, member));
+    let all = members.flat_map(|member| slots(seen, member));
     let found = work.call(seen, async |session| try_join_all(all.map(|it| read(session.clone(), it))).await);
     Ok(found.await?.into_iter().flatten().collect())
+}
+
+/// Fails if `machine` is held. Only the clusters that were on it at the time know of that, so no other may come to rely on it.
+/// A member that is moving away is not asked, since its move holds it.
+pub async fn check_free(work: &Work<'_>, lock: &Lock, machine: &str) -> Result<(), Hindrance> {
+    for (name, cluster) in lock.clusters.iter().filter(|(_, it)| matches!(it.state, Founding::Founded(_))) {
+        let keepers = cluster.keepers.iter().filter(|it| it.keeper != Some(Stage::Leaving));
+        let Some(member) = cluster.planned().chain(keepers).find(|it| it.machine == machine) else {
+            continue;
+        };
+        if member.replaces.is_some() || member.keeper.is_some_and(|stage| stage != Stage::Added) {
+            continue;
+        }
+        let seen = see(&work.asker, lock, name).await;
+        if seen.leader().is_some() {
+            return match list_of(work, &seen, [member].into_iter()).await?.is_empty() {
+                true => Ok(()),
+                false => Err(Hindrance::for_now(format!("{machine} is held"))),
+            };
+        }
+    }
+    Ok(())
+}
+
+/// The verdict of `judge`, for which a voter must have stored all that the leader has now. Whatever else a member says of itself
+/// may date from before its disk hung, or from under another leader.
+pub async fn proven<T>(
+    work: &Work<'_>,
+    lock: &Lock,
+    name: &String,
+    judge: impl AsyncFn(u64) -> Result<T, Hindrance>,
+) -> Result<T, Hindrance> {
+    let (began, mut end) = (Instant::now(), None);
+    loop {
+        if end.is_none() {
+            let seen = see(&work.asker, lock, name).await;
+            end = seen.leader().filter(|(_, it)| it.last_term == it.term).map(|(_, it)| it.last_index);
+        }
+        let verdict = async { judge(end.ok_or_else(Hindrance::no_writes)?).await }.await;
+        if verdict.is_ok() || began.elapsed() > PROOF_TIME {
+            return verdict;
+        }
+        tokio::time::sleep(PAUSE.max(began.elapsed() / 4)).await;
+    }
 }
 
 impl<'a> Hold<'a> {
@@ -44,6 +100,10 @@ impl<'a> Hold<'a> {
     pub fn new(seen: &Seen<'a>, holds: &[Hold], member: &'a Member, time: Duration) -> Hold<'a> {
         let left = |slot: &Hold| holds.iter().find(|hold| hold.lease == slot.lease).map(|hold| hold.left);
         Hold { left: time, ..slots(seen, member).min_by_key(left).expect("a member has slots") }
+    }
+
+    pub fn has_id_of(self, other: Hold) -> bool {
+        self.lease == other.lease
     }
 
     /// If this fails with no answer, the hold may be in force. It is left to run out, since it may be another run's.
@@ -84,7 +144,13 @@ pub struct Remainder<'a> {
 
 impl<'a> Remainder<'a> {
     /// For a verdict that is to be acted on, `seen` must be newer than `holds`: a hold may end while its member is down.
-    pub fn of(seen: &Seen<'a>, holds: &[Hold], going: &[&Member]) -> Result<Remainder<'a>, Hindrance> {
+    /// A sound voter has `stored` the log up to that index.
+    pub fn of(
+        seen: &Seen<'a>,
+        holds: &[Hold],
+        going: &[&Member],
+        stored: u64,
+    ) -> Result<Remainder<'a>, Hindrance> {
         let leader = seen.leader().filter(|_| seen.identity() != Identity::Unfounded);
         let (_, leader) = leader.ok_or_else(Hindrance::no_writes)?;
         if seen.is_of_another_lock() {
@@ -120,6 +186,7 @@ impl<'a> Remainder<'a> {
                 }
                 Some((_, it)) if !it.counts || it.term != leader.term => "does not count yet",
                 Some((_, it)) if it.disk_full || !it.damage.is_empty() => "has trouble with its disk",
+                Some((_, it)) if it.last_index < stored => "does not store new entries",
                 Some(_) => {
                     rest.sound.push(member);
                     continue;

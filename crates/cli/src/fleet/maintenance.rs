@@ -126,8 +126,23 @@ impl HoldArgs {
         join_all(parts.iter().map(clear)).await.into_iter().collect()
     }
 
-    /// Fails unless the cluster can do without its `part`. One that has not been founded has nothing to protect.
+    /// By what the members say, which is enough to refuse.
     async fn judge<'a>(&self, work: &Work<'_>, part: &Part<'a>) -> Result<Option<Allowed<'a>>, Hindrance> {
+        self.judge_at(work, part, 0).await
+    }
+
+    async fn prove<'a>(&self, work: &Work<'_>, part: &Part<'a>) -> Result<Option<Allowed<'a>>, Hindrance> {
+        holds::proven(work, part.lock, part.name, async |stored| self.judge_at(work, part, stored).await)
+            .await
+    }
+
+    /// Fails unless the cluster can do without its `part`. One that has not been founded has nothing to protect.
+    async fn judge_at<'a>(
+        &self,
+        work: &Work<'_>,
+        part: &Part<'a>,
+        stored: u64,
+    ) -> Result<Option<Allowed<'a>>, Hindrance> {
         let first = part.see(work).await;
         if first.cluster.state == Founding::Planned
             && first.identity() == Identity::Unfounded
@@ -138,7 +153,7 @@ impl HoldArgs {
         first.leader().ok_or_else(Hindrance::no_writes)?;
         let holds = holds::list(work, &first).await?;
         let seen = part.see(work).await;
-        let rest = Remainder::of(&seen, &holds, &part.members)?;
+        let rest = Remainder::of(&seen, &holds, &part.members, stored)?;
         let (left, voters) = (rest.sound.len(), rest.voters);
         // Keepers make up for speed, but not for a spare. So they excuse only what this one hold takes away.
         let is_harmless = rest.is_quick_without_keepers() || rest.is_quick() && rest.doubts.is_empty();
@@ -162,15 +177,21 @@ impl HoldArgs {
         self.judge(work, part).await.map(drop)
     }
 
+    /// The last word is that of a leader that stays, with the voters that stay.
     async fn move_leader_away(&self, work: &Work<'_>, part: &Part<'_>) -> Result<Granted, Hindrance> {
-        let Some(Allowed { seen, rest, .. }) = self.judge(work, part).await? else {
-            return Ok(Granted::default());
-        };
-        let leads = seen.leader().is_some_and(|(leader, _)| part.members.contains(&leader));
-        if leads {
+        let mut has_moved_leader = false;
+        while !part.taken.is_empty()
+            && let Some(Allowed { seen, rest, .. }) = self.prove(work, part).await?
+        {
+            if seen.leader().is_some_and(|(leader, _)| !part.members.contains(&leader)) {
+                return Ok(Granted { is_slow: !rest.is_quick(), has_moved_leader });
+            }
+            if std::mem::replace(&mut has_moved_leader, true) {
+                return Err(Hindrance::for_now("no other voter has kept the lead"));
+            }
             leading::hand_over(work, &seen, rest.sound[0]).await?;
         }
-        Ok(Granted { is_slow: !rest.is_quick(), has_moved_leader: leads })
+        Ok(Granted::default())
     }
 }
 
@@ -210,7 +231,7 @@ impl<'a> Part<'a> {
             return Ok(());
         }
         let others = Vec::from_iter(seen.cluster.everyone().filter(|member| !self.members.contains(member)));
-        let mut own = Remainder::of(&seen, &[], &others)?;
+        let mut own = Remainder::of(&seen, &[], &others, 0)?;
         if let Some(doubt) = own.doubts.pop().or(own.keeper_doubts.pop()) {
             return Err(Hindrance::for_now(doubt));
         }

@@ -5,7 +5,9 @@
 //! freed by another thread than the one that made them, and both are slow.
 
 use crate::api::{ClientAddress, Error, Request};
+use crate::holds::changes_a_hold;
 use bytes::Bytes;
+use caulk_consensus::Configuration;
 use caulk_kv::{Credential, Meter, Store};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -57,10 +59,21 @@ impl WriteRequest {
         if let Form::Decoded(request) = &self.form { Some(request) } else { None }
     }
 
-    /// The request, if its sender may make it of `store`.
-    pub fn authorized(&mut self, store: &Store, meter: &mut Meter) -> Result<Option<&Request>, Error> {
+    /// The request, if its sender may make it of `store`. For a hold, it lifts the quota of `meter`.
+    pub fn authorized(
+        &mut self,
+        store: &Store,
+        configuration: Option<&Configuration>,
+        meter: &mut Meter,
+    ) -> Result<Option<&Request>, Error> {
         self.request();
         let Form::Decoded(request) = &self.form else { return Ok(None) };
+        if let Request::Kv { command, .. } = &**request
+            && configuration.is_some_and(|it| changes_a_hold(command, it))
+        {
+            store.grants(&self.credential).require_root().map_err(|why| Error::Kv(why.into()))?;
+            meter.lift_quota();
+        }
         request.authorize(&self.credential, store, meter).map(|()| Some(&**request))
     }
 

@@ -3,11 +3,12 @@
 use crate::fleet::census::{Identity, Seen, client_url, see};
 use crate::fleet::files::change_lock;
 use crate::fleet::foundings::Foundings;
+use crate::fleet::holds;
 use crate::fleet::work::{Hindrance, STEP_TIMEOUT, Work};
 use anyhow::Result;
 use caulk_fleet::{Cluster, Founding, Lock};
 use caulk_server::admin;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use std::path::Path;
 
 /// Returns how many have newly been recorded, and the lock.
@@ -75,6 +76,8 @@ fn unrecorded<'a>(lock: &'a mut Lock, seen: &Seen) -> Option<&'a mut Cluster> {
 }
 
 async fn found(work: &Work<'_>, seen: &Seen<'_>) -> Result<u64, Hindrance> {
+    try_join_all(seen.cluster.members.iter().map(|it| holds::check_free(work, seen.lock, &it.machine)))
+        .await?;
     let _turn = work.turns.acquire().await;
     // Another operator may have been quicker, or an earlier try.
     if let Identity::Unrecorded(id) = see(&work.asker, seen.lock, seen.name).await.identity() {

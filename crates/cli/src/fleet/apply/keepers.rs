@@ -41,6 +41,9 @@ async fn add(work: &Work<'_>, lock: &Lock, name: &String, keeper: &Member) -> Re
     if let Some((_, Err(error))) = seen.keepers.iter().find(|(it, _)| *it == keeper) {
         return Err(Hindrance::for_now(format!("waiting for {} to run a keeper: {error}", keeper.machine)));
     }
+    if seen.keeper_record(keeper).is_none() {
+        holds::check_free(work, lock, &keeper.machine).await?;
+    }
     let turn = work.turns.acquire().await;
     Run::begin(work.dial_args(&seen), STEP_TIMEOUT)
         .await?
@@ -75,7 +78,7 @@ async fn remove(work: &Work<'_>, lock: &Lock, name: &String, keeper: &Member) ->
     let hold = Hold::new(&seen, &holds, keeper, 2 * STEP_TIMEOUT).take(work, &seen, &holds).await?;
     let guarded = async {
         let (holds, seen) = (holds::list(work, &seen).await?, see(&work.asker, lock, name).await);
-        match Remainder::of(&seen, &holds, &[keeper])?.doubts.join("; ") {
+        match Remainder::of(&seen, &holds, &[keeper], 0)?.doubts.join("; ") {
             doubts if doubts.is_empty() => removal.await,
             doubts => Err(Hindrance::for_now(format!("no keeper can be spared: {doubts}"))),
         }

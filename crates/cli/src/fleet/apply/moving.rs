@@ -50,12 +50,15 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
         return Ok(());
     }
     let old = check(&seen, new)?;
+    if seen.record_of(new).is_none() {
+        holds::check_free(work, lock, &new.machine).await?;
+    }
     let replacement = replace(work, &seen, old, new);
     // A cluster loses nothing with a member that it already does without.
     if seen.record_of(old).is_none() || seen.silent().any(|(member, _)| member == old) {
         return replacement.await;
     }
-    let mut taken = Vec::new();
+    let mut taken = None;
     let guarded = async {
         set_aside(work, &seen, old, new, &mut taken).await?;
         let mut replacement = std::pin::pin!(replacement);
@@ -67,7 +70,7 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
         }
     };
     let (result, seen) = (guarded.await, see(&work.asker, lock, name).await);
-    for hold in taken {
+    if let Some(hold) = taken {
         // Otherwise it runs out.
         _ = hold.end(work, &seen).await;
     }
@@ -80,12 +83,12 @@ async fn set_aside<'a>(
     seen: &Seen<'a>,
     old: &'a Member,
     new: &Member,
-    taken: &mut Vec<Hold<'a>>,
+    taken: &mut Option<Hold<'a>>,
 ) -> Result<(), Hindrance> {
     let look = async || see(&work.asker, seen.lock, seen.name).await;
-    let judge = async || {
+    let judge = async |stored| {
         let (holds, seen) = (holds::list(work, &look().await).await?, look().await);
-        let Remainder { sound, mut doubts, .. } = Remainder::of(&seen, &holds, &[old, new])?;
+        let Remainder { sound, mut doubts, .. } = Remainder::of(&seen, &holds, &[old, new], stored)?;
         doubts
             .extend(holds.iter().any(|hold| hold.member == new).then(|| format!("{} is held", new.machine)));
         match sound.first().filter(|_| doubts.is_empty()) {
@@ -93,9 +96,15 @@ async fn set_aside<'a>(
             None => Err(Hindrance::for_now(format!("no member can be spared: {}", doubts.join("; ")))),
         }
     };
-    let (holds, seen, _) = judge().await?;
-    taken.push(Hold::new(&seen, &holds, old, HOLD).take(work, &seen, &holds).await?);
-    match judge().await? {
+    let (holds, seen, _) = judge(0).await?;
+    // An id that has run out may be another's by the end of the move.
+    if let Some(earlier) = taken.replace(Hold::new(&seen, &holds, old, HOLD).take(work, &seen, &holds).await?)
+        && taken.is_some_and(|hold| !hold.has_id_of(earlier))
+    {
+        earlier.end(work, &seen).await?;
+    }
+    judge(0).await?;
+    match holds::proven(work, seen.lock, seen.name, judge).await? {
         (_, seen, successor) if seen.leader().is_some_and(|(leader, _)| leader == old) => {
             leading::hand_over(work, &seen, successor).await
         }

@@ -14,13 +14,16 @@ use super::promises::Promise;
 use super::{IO_UNITS_PER_BATCH, QueuedWrite};
 use crate::api::{Error, Receipt, Request};
 use crate::veil::veil;
-use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time, Version, gap_end, leaps_in_doubt};
+use caulk_consensus::{
+    Configuration, EntryId, Hash, Index, LeaderId, Time, Version, gap_end, leaps_in_doubt,
+};
 use caulk_kv::{
     self as kv, Absent, Action, Command, Cost, Effects, ExecContext, Keys, LeaseId, Margin, Meter, NotRun,
     Revision, Store, WriteId, WriteTag,
 };
 use caulk_storage::Draft;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// Bounds the time spent on a batch whose commands write little or nothing.
 const MAX_COMMANDS: usize = 4096;
@@ -64,6 +67,7 @@ pub(in crate::service) struct BatchBuilder {
     full_bytes: usize,
     quota_bytes: u64,
     may_enable_auth: bool,
+    configuration: Option<Arc<Configuration>>,
     ordinary_work: usize,
     /// How much more may be done for costly writes. None on the node's own thread.
     costly_work_left: usize,
@@ -101,6 +105,7 @@ impl BatchBuilder {
             full_bytes: (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize,
             quota_bytes: cx.config.quota_bytes,
             may_enable_auth: cx.replica.is_every_member_guarded(),
+            configuration: cx.replica.configuration(),
             ordinary_work: 0,
             costly_work_left: 0,
             payload: Vec::with_capacity(1024),
@@ -294,16 +299,18 @@ impl BatchBuilder {
             }
             // The speculative store has every earlier entry in it, so permissions are decided in the order of the log.
             let mut meter = Meter::new(work.kind.limit()).with_quota(self.quota_bytes);
-            let request = match work.write.authorized(&self.speculative, &mut meter) {
-                Ok(request) => request,
-                Err(refusal) => {
-                    self.count(work.kind, meter.used(), false);
-                    if matches!(refusal, Error::Kv(kv::Error::TooCostly(_))) && work.kind != Kind::Costly {
-                        return self.found_costly.push(QueuedWrite { kind: Kind::Costly, ..work });
+            let request =
+                match work.write.authorized(&self.speculative, self.configuration.as_deref(), &mut meter) {
+                    Ok(request) => request,
+                    Err(refusal) => {
+                        self.count(work.kind, meter.used(), false);
+                        if matches!(refusal, Error::Kv(kv::Error::TooCostly(_))) && work.kind != Kind::Costly
+                        {
+                            return self.found_costly.push(QueuedWrite { kind: Kind::Costly, ..work });
+                        }
+                        break (Err(refusal), None);
                     }
-                    break (Err(refusal), None);
-                }
-            };
+                };
             let command = match request {
                 Some(Request::Kv { command, .. }) => command,
                 Some(Request::Append { record, .. }) => {
