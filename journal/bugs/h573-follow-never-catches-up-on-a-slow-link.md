@@ -1,6 +1,6 @@
 # H573: follow never catches up on a slow link
 
-**Status: open.** Found by a test of the operator's tools.
+**Status: fixed.** Found by a test of the operator's tools.
 
 **How it shows.** On a link of under 1 MB/s, `backup follow` falls ever further behind after one burst of writes,
 although the link has room to catch up.
@@ -8,6 +8,7 @@ although the link has room to catch up.
 **Cause.** `Source::after` gives up on a page after 2 s, even while bytes arrive, once for each endpoint. It forgets
 what patience the last page needed.
 
-**Lead.** Limit the silence, and not the whole call.
+**Fix.** `Session::unless_silent` limits the silence, and not the whole call. After a slow page, `follow` tries the next member, whose link
+may be quicker.
 
-**Test,** expected to fail: [`h573_follow_never_catches_up_on_a_slow_link.py`](../../bug-tests/open/h573_follow_never_catches_up_on_a_slow_link.py).
+**Test.** [`h573_follow_never_catches_up_on_a_slow_link.py`](../../bug-tests/fixed/h573_follow_never_catches_up_on_a_slow_link.py).

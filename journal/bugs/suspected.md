@@ -81,8 +81,4 @@ It resembles the stop of 54 s under **Hangs** above.
 - **Two ceilings are overrun,** untraced. "A majority lost both their memos and the ends of their logs" covers 172 usual seeds (170), and 5 rack seeds with keepers (3). Both appeared with
   L420 to L422. They are refusals, and no write is lost. The ceilings stand, and `crates/sim/ceilings/expected-overruns` expects those exact counts. No second reader has checked that.
 - **Usual seed 197749053309747,** without keepers, ended in a needless report of a possible loss at 045002d2. It is untraced, and may come from L405.
-- A test of W460 to W469 reproduced these, twice each. They have no test here yet.
-  - Just after a blackout, one stray endpoint on a shared machine makes `follow` pin and save another cluster. `is_at` in `pin.rs` counts silent endpoints by host alone.
-  - After a restore, `Archive::cluster` is `None`, so `take` forgets its folder's cluster.
-  - `status` and `recover` answer for a stray endpoint's cluster if all the others are silent.
-  - New: `backup take` through etcd's proxy is refused, and `verify` fails on a folder of 0.2 with an unfinished page before a gap.
+- `verify` fails on a folder of 0.2 with an unfinished page before a gap. Only later releases record where a run ended, so that cannot be told from a file that was cut.

@@ -1,6 +1,6 @@
 # W565: etcdctl overlooks a dead member
 
-**Status: open.** Found by a test of etcd's clients.
+**Status: fixed.** Found by a test of etcd's clients.
 
 **How it shows.** `etcdctl endpoint health --cluster` succeeds although a member is dead, if the member that it asks
 has restarted since.
@@ -8,6 +8,10 @@ has restarted since.
 **Cause.** `Handle::client_urls` knows only the members that this process has reached, so the dead one is listed
 with no client URL.
 
-**Lead.** Keep the URLs on disk.
+**Fix.** A node keeps its peers' client URLs in `peer-hints`. 0.2 ignores the new field.
 
-**Test,** expected to fail: [`w565_etcdctl_overlooks_a_dead_member.py`](../../bug-tests/open/w565_etcdctl_overlooks_a_dead_member.py).
+**What remains.** A node that has never reached a member, as after its disk was emptied, lists it with no client URL. Only putting them in
+the log would close that.
+
+**Test.** [`w565_etcdctl_overlooks_a_dead_member.py`](../../bug-tests/fixed/w565_etcdctl_overlooks_a_dead_member.py). It waits for the file,
+which is written a second after a change.

@@ -3,7 +3,10 @@
 use anyhow::{Result, anyhow};
 use caulk_server::Url;
 use caulk_server::dial::{Dialer, WrongCluster};
-use caulk_server::proto::etcdserverpb::{Member, MemberListRequest, cluster_client::ClusterClient};
+use caulk_server::proto::etcdserverpb::{
+    Member, MemberListRequest, StatusRequest, cluster_client::ClusterClient,
+    maintenance_client::MaintenanceClient,
+};
 use hyper_util::rt::TokioIo;
 use std::collections::BTreeSet;
 use std::io::{Write, stderr};
@@ -26,13 +29,20 @@ pub struct Identity {
 pub async fn identify(dialer: &Dialer, url: &Url) -> Result<Identity> {
     Dialer::look_up(url).await?;
     let ask = async {
-        let mut client = ClusterClient::new(connect_unchecked(dialer, url).await?);
+        let channel = connect_unchecked(dialer, url).await?;
+        let mut client = ClusterClient::new(channel.clone());
         if let Ok(list) = client.member_list(MemberListRequest { linearizable: false }).await {
             let list = list.into_inner();
-            return Ok(Identity {
-                cluster: list.header.unwrap_or_default().cluster_id,
-                members: list.members,
-            });
+            let header = match list.header.filter(|header| header.cluster_id != 0) {
+                Some(header) => Some(header),
+                // etcd's proxy lists itself, with no header, but passes this call on.
+                None => MaintenanceClient::new(channel)
+                    .status(StatusRequest {})
+                    .await
+                    .ok()
+                    .and_then(|it| it.into_inner().header),
+            };
+            return Ok(Identity { cluster: header.unwrap_or_default().cluster_id, members: list.members });
         }
         // A keeper refuses every call, and so may a node that is overloaded.
         let status = dialer.clone().pinned_to(None).status(url, PATIENCE).await;

@@ -112,7 +112,7 @@ impl Log {
 /// To wait for a cluster that has been restored would be to wait for ever.
 async fn ensure_not_replaced(mut dial: DialArgs) -> Result<()> {
     let meant = dial.cluster;
-    match RollCall::of(&dial).await?.pin(&mut dial, meant) {
+    match RollCall::of(&dial).await?.pin(&mut dial, meant.as_slice()) {
         Ok(now) if Some(now) != meant => Err(anyhow!(
             "the endpoints are of another cluster now, as after a restore, so all receipts are contradicted"
         )),

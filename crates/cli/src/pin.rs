@@ -3,8 +3,10 @@
 //! An endpoint may be mistyped, its port may have passed to another cluster, and an advertised one may mean another machine
 //! from here. So the id goes into [`DialArgs::cluster`] once, and from then on any other cluster's endpoint counts as silent.
 
+use crate::asker::Answer;
 use crate::identity::{Identity, identify, warn_once};
 use anyhow::{Result, anyhow, bail, ensure};
+use caulk_node::Status;
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, WrongCluster};
 use caulk_server::proto::etcdserverpb::Member;
@@ -26,7 +28,7 @@ pub async fn pin(dial: &mut DialArgs, patience: Duration) -> Result<()> {
         if roll.is_nameless() && began.elapsed() < patience {
             sleep(PAUSE).await;
         } else {
-            roll.pin(dial, None)?;
+            roll.pin(dial, &[])?;
         }
     }
     Ok(())
@@ -51,6 +53,23 @@ impl RollCall {
         }
     }
 
+    /// Of those among `answers` that are from `endpoints`.
+    pub fn of_statuses(endpoints: &[Url], answers: &[Answer]) -> RollCall {
+        let member = |(address, urls): (&String, &Vec<String>)| Member {
+            peer_ur_ls: vec![address.clone()],
+            client_ur_ls: urls.clone(),
+            ..Member::default()
+        };
+        let identity = |status: &Status| {
+            let members = status.members.iter().map(|it| (&it.address, &it.client_urls));
+            let keepers = status.keepers.iter().map(|it| (&it.address, &it.client_urls));
+            Identity { cluster: status.cluster_id, members: members.chain(keepers).map(member).collect() }
+        };
+        let said = |it: &Answer| it.status.as_ref().map(identity).map_err(|error| anyhow!("{error}"));
+        let given = answers.iter().filter(|it| endpoints.contains(&it.endpoint));
+        RollCall(given.map(|it| (it.endpoint.clone(), said(it))).collect())
+    }
+
     pub fn clusters(&self) -> BTreeSet<u64> {
         self.heard().map(|it| it.cluster).filter(|&id| id != 0).collect()
     }
@@ -60,8 +79,8 @@ impl RollCall {
         self.heard().next().is_some() && self.clusters().is_empty()
     }
 
-    /// Pins `dial`, and puts the endpoints that have answered for its cluster first. `usual` is the cluster of a folder.
-    pub fn pin(&self, dial: &mut DialArgs, usual: Option<u64>) -> Result<u64> {
+    /// Pins `dial`, and puts the endpoints that have answered for its cluster first. `usual` has the clusters of a folder.
+    pub fn pin(&self, dial: &mut DialArgs, usual: &[u64]) -> Result<u64> {
         let meant = self.choose(usual)?;
         for (url, identity) in &self.0 {
             if let Err(wrong) = WrongCluster::check(meant, identity.as_ref().map_or(0, |it| it.cluster)) {
@@ -72,10 +91,18 @@ impl RollCall {
         Ok(*dial.cluster.insert(meant))
     }
 
-    fn choose(&self, usual: Option<u64>) -> Result<u64> {
-        let clusters = Vec::from_iter(self.clusters());
+    /// Fails if only one cluster answers, and may be that of a stray endpoint.
+    pub fn check_not_stray(&self) -> Result<()> {
+        if self.clusters().len() == 1 { self.choose(&[]).map(drop) } else { Ok(()) }
+    }
+
+    fn choose(&self, usual: &[u64]) -> Result<u64> {
+        let mut clusters = Vec::from_iter(self.clusters());
+        if clusters.iter().any(|it| usual.contains(it)) {
+            clusters.retain(|it| usual.contains(it));
+        }
         match (usual, &clusters[..]) {
-            (Some(usual), _) if clusters.contains(&usual) => Ok(usual),
+            (&[usual], &[only]) if only == usual => Ok(usual),
             (_, []) if self.is_nameless() => {
                 bail!("no endpoint knows of a cluster yet; nothing was changed. See `caulk status`{self}")
             }
@@ -83,10 +110,12 @@ impl RollCall {
             (_, &[only]) => {
                 // One stray endpoint must not decide while the cluster that is meant is down. A tie is for a folder's own.
                 ensure!(
-                    2 * self.share_of(only) >= self.0.len() + usize::from(usual.is_some()),
+                    2 * self.share_of(only) >= self.0.len() + usize::from(!usual.is_empty()),
                     "too few endpoints are of cluster {only:x} to show that it is the one that is meant{}; nothing was \
                      changed. If it is, give only its endpoints{self}",
-                    usual.map(|usual| format!(", in place of {usual:x}")).unwrap_or_default()
+                    String::from_iter(
+                        usual.iter().filter(|&&it| it != only).map(|it| format!(", in place of {it:x}"))
+                    )
                 );
                 Ok(only)
             }
@@ -113,15 +142,14 @@ impl RollCall {
     }
 }
 
-/// By the host of its peer URL, if its client URL is not known or names no host.
+/// By the host of its peer URL, if its client URL names no host. The host alone says nothing, since clusters share machines.
 fn is_at(member: &Member, url: &Url) -> bool {
     let parsed = |urls: &[String]| Vec::from_iter(urls.iter().flat_map(|url| url.parse::<Url>()));
     let is_on_host = parsed(&member.peer_ur_ls).iter().any(|peer| peer.host == url.host);
     let is_wildcard = |it: &Url| it.host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_unspecified());
-    match &parsed(&member.client_ur_ls)[..] {
-        [] => is_on_host,
-        own => own.iter().any(|it| it == url || is_on_host && is_wildcard(it) && it.port == url.port),
-    }
+    parsed(&member.client_ur_ls)
+        .iter()
+        .any(|it| it == url || is_on_host && is_wildcard(it) && it.port == url.port)
 }
 
 /// A line for each endpoint.
@@ -146,7 +174,7 @@ mod tests {
         let identity =
             |id: u32| Identity { cluster: id.into(), members: listed.iter().map(member).collect() };
         let answers = answers.chars().map(|it| it.to_digit(16).map(identity).ok_or(anyhow!("silent")));
-        RollCall((1..).map(Url::loopback).zip(answers).collect()).choose(usual).ok()
+        RollCall((1..).map(Url::loopback).zip(answers).collect()).choose(usual.as_slice()).ok()
     }
 
     #[test]

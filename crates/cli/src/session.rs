@@ -3,8 +3,11 @@
 
 use caulk_server::dial::{CLUSTER_HEADER, Login};
 use caulk_server::proto::etcdserverpb::{AuthenticateRequest, auth_client::AuthClient};
+use http_body_util::BodyExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
+use std::time::Duration;
 use tokio::sync::Mutex;
 use tonic::body::Body;
 use tonic::codegen::http::{HeaderValue, Request, Response};
@@ -21,6 +24,8 @@ pub struct Session {
     channel: InterceptedService<Channel, MeantFor>,
     login: Option<Login>,
     token: Arc<Mutex<Token>>,
+    /// A piece of some answer has arrived.
+    has_heard: Arc<AtomicBool>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -47,7 +52,19 @@ impl Interceptor for MeantFor {
 impl Session {
     pub fn new(channel: Channel, cluster: Option<u64>, login: Option<Login>) -> Session {
         let channel = InterceptedService::new(channel, MeantFor(cluster));
-        Session { channel, login, token: Arc::new(Mutex::new(Token::Wanted)) }
+        Session { channel, login, token: Arc::new(Mutex::new(Token::Wanted)), has_heard: Arc::default() }
+    }
+
+    /// The outcome of `call`, however long it takes, unless nothing arrives for `patience`.
+    pub async fn unless_silent<T>(&self, patience: Duration, call: impl Future<Output = T>) -> Option<T> {
+        let mut call = std::pin::pin!(call);
+        self.has_heard.store(false, Relaxed);
+        loop {
+            let outcome = tokio::time::timeout(patience, &mut call).await.ok();
+            if outcome.is_some() || !self.has_heard.swap(false, Relaxed) {
+                return outcome;
+            }
+        }
     }
 
     /// The first call would do this too. It is a write, so it may take far longer than a read.
@@ -82,7 +99,11 @@ impl Session {
         if let Token::Held(token) = &used {
             request.headers_mut().insert("token", token.clone());
         }
-        let response = self.channel.oneshot(request).await?.map(Body::new);
+        let note = move |frame| {
+            self.has_heard.store(true, Relaxed);
+            frame
+        };
+        let response = self.channel.oneshot(request).await?.map(|body| Body::new(body.map_frame(note)));
         if Status::from_header_map(response.headers())
             .is_some_and(|error| error.code() == Code::Unauthenticated)
         {

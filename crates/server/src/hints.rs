@@ -8,6 +8,7 @@ use crate::handle::Handle;
 use crate::net::{Addresses, Names};
 use caulk_node::storage::{Directory, HINTS};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -25,6 +26,8 @@ pub(crate) struct Hints {
     pub addresses: Addresses,
     /// `--initial-cluster-token`, unless it is the default.
     pub token: Option<String>,
+    /// By [`Member`](caulk_node::Member). Tools pass over a member that is listed without any, and so would not see that it is dead.
+    pub client_urls: BTreeMap<u32, Vec<String>>,
 }
 
 impl Hints {
@@ -58,9 +61,13 @@ impl Hints {
     ) {
         loop {
             tokio::time::sleep(PAUSE).await;
-            let hints = Hints { addresses: names.all(), token: token.clone() };
+            let hints =
+                Hints { addresses: names.all(), token: token.clone(), client_urls: handle.all_client_urls() };
             if hints == self {
-                names.changed().await;
+                tokio::select! {
+                    () = names.changed() => {}
+                    () = handle.client_urls_changed() => {}
+                }
             // A blank directory stays empty, for `caulk restore` and for a disk that is yet to be mounted on it.
             } else if handle.header_info().cluster_id != 0 {
                 let directory = directory.clone();
@@ -89,6 +96,7 @@ fn hints_with_any_flipped_bit_count_as_none() {
     let hints = Hints {
         addresses: [("n1.test".into(), vec![[127, 0, 0, 1].into()])].into(),
         token: Some("orders".into()),
+        client_urls: [(7, vec!["http://n1.test:2379".into()])].into(),
     };
     hints.write(dir.path()).unwrap();
     assert_eq!(Hints::read(dir.path()), hints);

@@ -40,7 +40,7 @@ impl Folder {
             Some(cluster) => cluster,
             None => RollCall::of(&dial)
                 .await?
-                .pin(&mut dial, Archive::open(&dir)?.cluster())
+                .pin(&mut dial, &Archive::open(&dir)?.clusters())
                 .context(NONE_TAKEN)?,
         };
         let part = dir.join(UNVERIFIED);
@@ -58,6 +58,15 @@ impl Folder {
         folder.sync_all()?;
         writeln!(out, "Saved and verified {}: {}.", file.display(), crate::contents(&store))?;
         self.rotate(&file, name, out)
+    }
+
+    /// A download that was cut off may have filled the disk. One that is under way is left alone.
+    pub fn remove_leftover(&self) {
+        if let Ok(folder) = File::open(&self.dir)
+            && folder.try_lock().is_ok()
+        {
+            _ = fs::remove_file(self.dir.join(UNVERIFIED));
+        }
     }
 
     async fn fetch_from_any(mut dial: DialArgs, part: &Path) -> Result<Store> {

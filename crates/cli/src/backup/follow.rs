@@ -37,7 +37,9 @@ pub async fn follow(folder: Folder, manner: Manner, dial: DialArgs) -> Result<()
     let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
     lock.try_lock().with_context(|| format!("another `caulk backup follow` writes to {}", dir.display()))?;
 
-    let source = Source::new(dial, Archive::open(&dir)?.cluster(), manner.label.clone())?;
+    folder.remove_leftover();
+
+    let source = Source::new(dial, Archive::open(&dir)?.clusters(), manner.label.clone())?;
     let mut follower = Follower {
         dir,
         label: manner.label.clone(),
@@ -87,7 +89,7 @@ impl Follower {
         let Fetched { cluster, page, asked_at } = self.source.after(None).await?;
         let RedoPage { version, last: entry, revision, .. } = page.map_err(|gap| anyhow!(gap))?;
         let revision = revision.context("the cluster does not say its revision")?;
-        let after = Place { entry, revision, complete_at: asked_at, read_at: SystemTime::now() };
+        let mut after = Place { entry, revision, complete_at: asked_at, read_at: SystemTime::now() };
         if let Some(before) = before {
             ensure!(
                 before.revision <= revision,
@@ -96,6 +98,9 @@ impl Follower {
                 revision.0,
                 self.dir.display()
             );
+            if after.read_at < before.read_at {
+                after = Place { entry, revision, ..before.set_back_to(after.read_at) };
+            }
         }
         let label = &self.label;
         match gap {
@@ -109,15 +114,23 @@ impl Follower {
         Ok((cluster, after))
     }
 
-    fn save(&mut self, cluster: u64, after: Place, page: RedoPage, asked_at: SystemTime) -> Result<Place> {
+    fn save(
+        &mut self,
+        cluster: u64,
+        mut after: Place,
+        page: RedoPage,
+        asked_at: SystemTime,
+    ) -> Result<Place> {
         let RedoPage { version, entries, last: entry, revision, more } = page;
-        let complete_at = if more { after.complete_at } else { asked_at };
-        let end = Place {
-            entry,
-            revision: revision.unwrap_or(after.revision),
-            complete_at,
-            read_at: SystemTime::now(),
-        };
+        let read_at = SystemTime::now();
+        if read_at < after.read_at {
+            after = after.set_back_to(read_at);
+            self.writer = Some((Archive::open(&self.dir)?.begin_file(version, cluster, after, None)?, after));
+        }
+        // A time by the clock as it was says nothing now.
+        let complete_at = Some(if more { after.complete_at } else { asked_at }).filter(|&it| it <= read_at);
+        let complete_at = complete_at.unwrap_or(SystemTime::UNIX_EPOCH);
+        let end = Place { entry, revision: revision.unwrap_or(after.revision), complete_at, read_at };
         if entries.iter().any(|(_, redo)| matches!(redo, Redo::Opening { leaps_in_doubt: 1.. })) {
             let label = &self.label;
             eprintln!(

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use caulk_node::Redo;
 use caulk_node::kv::Effects;
-use caulk_server::archive::{ChangesFile, Inventory, Run, Span};
+use caulk_server::archive::{ChangesFile, Inventory, Place, Run, Span};
 use humantime::format_rfc3339_millis;
 use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
@@ -51,6 +51,7 @@ pub fn describe_changes(Inventory { archive, spans, .. }: &Inventory, out: &mut 
     for (run, spans) in archive.runs.iter().zip(spans) {
         describe_gap(run, out)?;
         spans.iter().try_for_each(|span| describe_span(run.cluster, span, out))?;
+        run.files.iter().try_for_each(|file| describe_setback(file.head.after, out))?;
     }
     if let Some(error) = archive.check_latest().err().filter(|_| !archive.runs.is_empty()) {
         writeln!(out, "`--at latest` is refused: {error:#}.")?;
@@ -73,6 +74,15 @@ pub fn describe_flaws(Inventory { flaws, .. }: &Inventory, out: &mut impl Write)
 
 fn describe_gap(run: &Run, out: &mut impl Write) -> std::io::Result<()> {
     run.gap.iter().try_for_each(|gap| writeln!(out, "A gap before {}: {gap}.", run.files[0].head.after))
+}
+
+fn describe_setback(place: Place, out: &mut impl Write) -> std::io::Result<()> {
+    let Some(from) = place.set_back_from() else { return Ok(()) };
+    let ([from, to], revision) = ([from, place.read_at].map(format_rfc3339_millis), place.revision.0);
+    writeln!(
+        out,
+        "At revision {revision} the clock went back from {from} to {to}. A time that it showed twice is refused."
+    )
 }
 
 fn describe_span(cluster: u64, span: &Span, out: &mut impl Write) -> std::io::Result<()> {

@@ -17,7 +17,7 @@ use tonic::{Code, Status};
 
 /// Three silent members cost less than ten seconds.
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
-/// For a page. It doubles while members that can be reached are too slow, since one entry may be very large.
+/// For the next bytes of a page. It doubles while members that can be reached are too slow, since one entry may be very large.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const MOST_PATIENCE: Duration = Duration::from_secs(32);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -34,7 +34,7 @@ pub struct Source {
 
 /// What decides whether another cluster has taken the place of the one that was followed, as after a restore.
 struct Choice {
-    of_the_folder: Option<u64>,
+    of_the_folder: Vec<u64>,
     /// These have run beside it, which a restored cluster does not.
     strangers: BTreeSet<u64>,
 }
@@ -46,7 +46,7 @@ pub struct Fetched {
 }
 
 impl Source {
-    pub fn new(dial: DialArgs, of_the_folder: Option<u64>, label: String) -> Result<Source> {
+    pub fn new(dial: DialArgs, of_the_folder: Vec<u64>, label: String) -> Result<Source> {
         dial.dialer_offering(&["h2"])?;
         let choice = dial.cluster.is_none().then(|| Choice { of_the_folder, strangers: BTreeSet::new() });
         Ok(Source { dial, session: None, choice, label })
@@ -61,21 +61,28 @@ impl Source {
             let (mut all_refuse, mut one_is_slow) = (self.dial.cluster.is_some(), false);
             for _ in 0..self.dial.cluster.map_or(0, |_| self.dial.endpoints.len()) {
                 let error = match self.connect().await {
-                    Ok(session) => match timeout(patience, self.ask(session, after)).await {
-                        Ok(Ok((answer, asked_at))) => return fetched(answer, asked_at),
-                        Ok(Err(error)) => error,
-                        Err(_) => {
-                            one_is_slow = true;
-                            anyhow!("no answer within {patience:?}")
+                    Ok(session) => {
+                        match session.unless_silent(patience, self.ask(session.clone(), after)).await {
+                            Some(Ok((answer, asked_at))) => {
+                                // Another may have a quicker link.
+                                if asked_at.elapsed().is_ok_and(|took| took > patience) {
+                                    self.turn_to_the_next();
+                                }
+                                return fetched(answer, asked_at);
+                            }
+                            Some(Err(error)) => error,
+                            None => {
+                                one_is_slow = true;
+                                anyhow!("no answer within {patience:?}")
+                            }
                         }
-                    },
+                    }
                     Err(error) => error,
                 };
                 let status = error.chain().filter_map(|cause| cause.downcast_ref::<Status>()).next_back();
                 all_refuse &= status.is_some_and(is_for_good);
                 failures.push(format!("{}: {}", self.dial.endpoints[0], describe(&error, status)));
-                self.session = None;
-                self.dial.endpoints.rotate_left(1);
+                self.turn_to_the_next();
             }
             // The first refusal may be of a connection from before authentication was turned on.
             let is_hopeless = std::mem::replace(&mut all_have_refused, all_refuse) && all_refuse;
@@ -94,15 +101,21 @@ impl Source {
         }
     }
 
+    fn turn_to_the_next(&mut self) {
+        self.session = None;
+        self.dial.endpoints.rotate_left(1);
+    }
+
     /// At the start, and whenever no member has answered. Returns why it cannot choose yet.
     async fn choose_cluster(&mut self) -> Result<Option<String>> {
         let (Some(choice), None) = (&mut self.choice, &self.session) else { return Ok(None) };
         let roll = RollCall::of(&self.dial).await?;
-        let (found, usual) = (roll.clusters(), self.dial.cluster.or(choice.of_the_folder));
+        let (found, usual) =
+            (roll.clusters(), self.dial.cluster.map_or(choice.of_the_folder.clone(), |it| vec![it]));
         if self.dial.cluster.is_some() && found.is_subset(&choice.strangers) {
             return Ok(None);
         }
-        match roll.pin(&mut self.dial, usual) {
+        match roll.pin(&mut self.dial, &usual) {
             Ok(own) => choice.strangers.extend(found.into_iter().filter(|&it| it != own)),
             // To wait would be to follow whichever outlasts the other.
             Err(error) if found.len() > 1 && self.dial.cluster.is_none() => return Err(error),

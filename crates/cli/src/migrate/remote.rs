@@ -43,7 +43,7 @@ impl Remote {
         let roll = crate::pin::RollCall::of(&dial).await?;
         // etcd's proxy names no cluster.
         if !roll.is_nameless() {
-            roll.pin(&mut dial, None)?;
+            roll.pin(&mut dial, &[])?;
         }
         Ok(Remote { session: crate::grpc::connect_for_bulk(&dial, Arc::clone(&dials)).await?, dials })
     }

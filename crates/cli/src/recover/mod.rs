@@ -3,8 +3,9 @@
 mod json;
 mod words;
 
+use crate::pin::RollCall;
 use anyhow::{Context, Result, bail, ensure};
-use caulk_admin::recover::{Consent, Failure, News, Options, Outcome, PlanHash};
+use caulk_admin::recover::{Consent, Failure, News, Options, Outcome, PlanHash, Reason};
 use caulk_server::admin::Remote;
 use caulk_server::dial::DialArgs;
 use caulk_server::units::parse_duration;
@@ -157,7 +158,12 @@ impl Recover {
             min_revision: self.min_revision,
             timeout: self.timeout,
         };
-        caulk_admin::recover(&Remote::new(dialer), &self.dial.endpoints, &options, tell).await
+        let outcome = caulk_admin::recover(&Remote::new(dialer), &self.dial.endpoints, &options, tell).await;
+        if let Err(Failure { reason: Reason::InService | Reason::Repairing, has_begun: false, .. }) = outcome
+        {
+            RollCall::of(&self.dial).await?.check_not_stray()?;
+        }
+        outcome
     }
 
     fn keys_shown(&self) -> usize {

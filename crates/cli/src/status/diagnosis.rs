@@ -60,6 +60,14 @@ impl Report {
         self.nodes.iter().filter_map(|node| Some((&node.endpoint, node.status.as_ref()?)))
     }
 
+    /// The cluster that answers may be that of a stray endpoint, while the one that is meant is down.
+    pub fn doubt_the_endpoints(&mut self) {
+        (self.condition, self.takes_writes, self.outlook) = (Condition::Mixed, false, None);
+        self.summary =
+            "Most endpoints do not answer, and the cluster that answers has no member at them.".into();
+        (self.advice, self.action) = (vec![Advice::StartNodes], Some(Advice::StartNodes.to_string()));
+    }
+
     /// The one that leads, if the cluster takes writes.
     pub fn leader(&self) -> Option<(&String, &Status)> {
         self.heard()

@@ -1,9 +1,10 @@
 //! Finds all the members of a cluster from some of its endpoints, and asks each.
 
 use super::advice::Advice;
-use super::diagnosis::{Report, diagnose};
+use super::diagnosis::{NodeReport, Report, diagnose};
 use super::listing::Listed;
 use crate::asker::{Answer, Asker};
+use crate::pin::RollCall;
 use caulk_node::{KeeperStatus, MemberStatus, Role};
 use caulk_server::Url;
 use caulk_server::dial::WrongCluster;
@@ -57,10 +58,15 @@ async fn look(asker: &Asker, cluster: &Listed) -> Report {
     let others = others.filter(|_| is_one).map(|(member, url)| ask_found(asker, meant, member, url.clone()));
     answers.extend(join_all(others).await);
     answers.append(&mut keepers);
+    let roll = RollCall::of_statuses(&cluster.endpoints, &answers);
     let mut report = diagnose(cluster.name.clone(), answers);
     for node in report.nodes.iter_mut().filter(|node| node.status.is_none()) {
         let found = known.iter().chain(&known_keepers).find(|(_, url)| url.to_string() == node.endpoint);
         node.member = found.map(|(member, _)| member.name_or_address().to_owned());
+    }
+    let is_unknown = |node: &NodeReport| node.status.is_none() && node.member.is_none();
+    if report.takes_writes && report.nodes.iter().any(is_unknown) && roll.check_not_stray().is_err() {
+        report.doubt_the_endpoints();
     }
     report
 }
@@ -96,7 +102,7 @@ fn take_keepers(answers: &mut Vec<Answer>) -> Vec<Answer> {
     answers.extract_if(.., is_keeper).collect()
 }
 
-/// Those of the node that is furthest on. A node knows a keeper's client URL only if it has reached it since its own start.
+/// Those of the node that is furthest on. A node knows a keeper's client URL only if it has once reached it.
 fn keeper_urls(answers: &[Answer]) -> Vec<(MemberStatus, Url)> {
     let heard = || answers.iter().flat_map(|answer| &answer.status).filter(|status| !status.removed);
     let with_url = |KeeperStatus { name, address, .. }: KeeperStatus| {

@@ -40,6 +40,21 @@ pub struct Place {
     pub read_at: SystemTime,
 }
 
+impl Place {
+    pub(super) fn order(&self) -> Order {
+        (Some(self.revision), Some(self.entry.index))
+    }
+
+    /// For the head of a file that is begun because the clock has gone back to `now`. Only such a place has its times out of order.
+    pub fn set_back_to(self, now: SystemTime) -> Place {
+        Place { complete_at: self.read_at, read_at: now, ..self }
+    }
+
+    pub fn set_back_from(&self) -> Option<SystemTime> {
+        Some(self.complete_at).filter(|&time| time > self.read_at)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
     pub cluster: u64,
@@ -85,12 +100,6 @@ pub(super) struct Extent {
 
 /// Of two moments of one cluster, the later has the greater. Indexes alone are used again after a recovery.
 pub(super) type Order = (Option<Revision>, Option<Index>);
-
-impl Place {
-    pub(super) fn order(&self) -> Order {
-        (Some(self.revision), Some(self.entry.index))
-    }
-}
 
 impl Extent {
     /// A read that meets a write may see half of it, so one failure proves nothing.

@@ -88,10 +88,10 @@ impl Archive {
         }
     }
 
-    /// The one whose changes it has last, or else the only one that it has backups of.
-    pub fn cluster(&self) -> Option<u64> {
+    /// The one whose changes it has last, or else all that it has backups of. A restore gives a cluster a new id.
+    pub fn clusters(&self) -> Vec<u64> {
         let all = BTreeSet::from_iter(self.backups.iter().filter_map(|backup| backup.cluster));
-        self.runs.last().map(|run| run.cluster).or(all.first().copied().filter(|_| all.len() == 1))
+        self.runs.last().map_or(Vec::from_iter(all), |run| vec![run.cluster])
     }
 
     fn changes_path(&self, number: u64) -> PathBuf {

@@ -3,8 +3,8 @@
 use super::changes::MOST_LAG;
 use super::{Archive, ChangesFile, FullBackup, Place, Run};
 use anyhow::{Result, anyhow, bail};
-use caulk_node::Redo;
 use caulk_node::kv::{Effects, Revision};
+use caulk_node::{Index, Redo};
 use std::str::FromStr;
 use std::time::SystemTime;
 
@@ -22,6 +22,15 @@ pub(super) enum Way<'a> {
     Backup(&'a FullBackup),
     /// A place in this file of the run.
     Changes(&'a Run, usize, Place),
+}
+
+impl Way<'_> {
+    pub fn order(&self) -> (Option<Revision>, Option<Index>) {
+        match self {
+            Way::Backup(backup) => backup.order(),
+            Way::Changes(.., place) => place.order(),
+        }
+    }
 }
 
 impl FromStr for Moment {
@@ -49,17 +58,31 @@ impl Moment {
         }
     }
 
-    /// Where the changes have it, newest first. A revision may last from one file into the next.
+    /// Where the changes have it, newest first. A revision may last from one file into the next, and a time comes
+    /// twice if the clock was set back.
     pub(super) fn find(self, archive: &Archive) -> Vec<Result<Way<'_>>> {
         let files = archive.runs.iter().flat_map(|run| (0..run.files.len()).map(move |at| (run, at)));
-        let mut ways = Vec::new();
-        for (run, at) in files.rev().filter(|&(run, at)| !self.is_before(&run.files[at].head.after)) {
-            ways.push(self.find_in(run, at));
-            if self != Moment::Revision(run.files[at].head.after.revision) {
-                break;
+        let (mut ways, mut next) = (Vec::new(), None);
+        for (run, at) in files.rev() {
+            let begins = run.files[at].head.after;
+            if next.replace(begins).is_none_or(|next| self.may_precede(begins, next))
+                && !self.is_before(&begins)
+            {
+                ways.push(self.find_in(run, at));
             }
         }
         ways
+    }
+
+    /// Whether a file that `begins` there may reach it before the `next` begins.
+    fn may_precede(self, begins: Place, next: Place) -> bool {
+        match self {
+            Moment::Latest => false,
+            Moment::Revision(revision) => revision <= next.revision,
+            Moment::Time(time) => {
+                time < next.read_at || next.set_back_from() >= Some(time) || next.read_at < begins.read_at
+            }
+        }
     }
 
     fn find_in(self, run: &Run, at: usize) -> Result<Way<'_>> {
@@ -68,7 +91,8 @@ impl Moment {
             Moment::Latest => true,
             Moment::Revision(revision) => place.revision == revision,
             Moment::Time(time) => {
-                time < place.complete_at + MOST_LAG && (time <= end.read_at || run.goes_on_from(at))
+                let goes_on = run.goes_on_from(at) && time < run.files[at + 1].head.after.read_at;
+                time < place.complete_at + MOST_LAG && (time <= end.read_at || place != end || goes_on)
             }
         };
         if !is_reached {

@@ -6,7 +6,8 @@ use crate::backup::Stamp;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use caulk_node::Receipt;
 use caulk_node::kv::{Revision, Store};
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
 
 const NO_CHANGES: &str = "it has no changes from `caulk backup follow`; name one backup's file";
 const NO_BASE: &str =
@@ -18,7 +19,7 @@ impl Archive {
         let state = match moment {
             Moment::Latest => self.latest().and_then(|way| self.take(way)),
             Moment::Revision(revision) => self.state_at_revision(revision),
-            Moment::Time(_) => self.first_of(moment.find(self)),
+            Moment::Time(time) => self.state_at_time(time),
         };
         state.map_err(|error| {
             let holes = String::from_iter(self.holes.values().map(|error| format!("\n{error:#}")));
@@ -72,7 +73,7 @@ impl Archive {
 
     /// A backup of any other cluster has strayed here.
     pub(super) fn is_of(&self, cluster: u64) -> bool {
-        self.cluster() == Some(cluster)
+        self.clusters() == [cluster]
             || self.runs.iter().any(|run| run.cluster == cluster)
             || self.saved.values().any(|it| it.cluster == cluster)
     }
@@ -82,12 +83,20 @@ impl Archive {
             |it: &&FullBackup| it.revision == Some(revision) && it.cluster.is_some_and(|it| self.is_of(it));
         let mut ways = Moment::Revision(revision).find(self);
         ways.extend(self.backups.iter().filter(is_it).map(|backup| Ok(Way::Backup(backup))));
-        ways.sort_by_key(|way| {
-            std::cmp::Reverse(way.as_ref().ok().map(|way| match way {
-                Way::Backup(backup) => backup.order(),
-                Way::Changes(.., place) => place.order(),
-            }))
-        });
+        ways.sort_by_key(|way| std::cmp::Reverse(way.as_ref().ok().map(Way::order)));
+        self.first_of(ways)
+    }
+
+    fn state_at_time(&self, time: SystemTime) -> Result<(Store, Stamp)> {
+        let ways = Moment::Time(time).find(self);
+        let revisions =
+            BTreeSet::from_iter(ways.iter().flatten().filter_map(|way| way.order().0).map(|it| it.0));
+        ensure!(
+            revisions.len() < 2,
+            "the clock of `caulk backup follow` was set back, and showed that time at each of the revisions {:?}. \
+             Give one of those",
+            Vec::from_iter(revisions)
+        );
         self.first_of(ways)
     }
 

@@ -172,6 +172,25 @@ fn a_time_gets_no_later_write_and_is_refused_where_nobody_was_looking() {
 }
 
 #[test]
+fn a_clock_that_is_set_back_hides_no_time_and_one_that_it_showed_twice_is_refused() {
+    for (seconds, twice) in [(3, 7), (1_000_000_000, 11)] {
+        let mut followed = Followed::new();
+        followed.run_for(10);
+        followed.place = followed.place.set_back_to(second(10) - Duration::from_secs(seconds));
+        followed.begin_file(None);
+        followed.run_for(5);
+        for number in 0..=10 {
+            match followed.at(Moment::Time(second(number))) {
+                Ok(revision) => {
+                    assert!(revision == 1 + 2 * number as i64 && number < twice, "{number}: {revision}")
+                }
+                Err(error) => assert!(error.contains("set back") && number >= twice, "{error}"),
+            }
+        }
+    }
+}
+
+#[test]
 fn nothing_is_restored_in_a_gap_nor_after_it_until_there_is_a_backup() {
     let mut followed = Followed::new();
     followed.run_for(1);

@@ -75,7 +75,8 @@ pub(crate) struct Shared {
     refusals: Arc<Refusals>,
     ageing: Arc<Ageing>,
     /// They are not in the log. Each member tells its own in the handshake.
-    client_urls: Mutex<BTreeMap<Member, Vec<String>>>,
+    client_urls: Mutex<BTreeMap<u32, Vec<String>>>,
+    client_urls_changed: Notify,
     published: Mutex<Published>,
     status_renewed: Notify,
     /// Rings while the node [is hung](Published::is_hung), and ends the streams that wait for it.
@@ -192,7 +193,8 @@ impl Handle {
             refusals: Arc::new(Refusals::new(metrics.clone())),
             ageing: Arc::default(),
             metrics,
-            client_urls: Mutex::new([(me, roster.client_urls.clone())].into()),
+            client_urls: Mutex::new([(me.into(), roster.client_urls.clone())].into()),
+            client_urls_changed: Notify::new(),
             published: Mutex::new(Published {
                 status,
                 is_stale: false,
@@ -321,13 +323,29 @@ impl Handle {
         format!("{name} at {address}")
     }
 
-    /// Empty until this process has reached the member.
+    /// Empty until this node has reached the member.
     pub(crate) fn client_urls(&self, member: Member) -> Vec<String> {
-        self.0.client_urls.lock().get(&member).cloned().unwrap_or_default()
+        self.0.client_urls.lock().get(&member.into()).cloned().unwrap_or_default()
     }
 
     pub(crate) fn set_client_urls(&self, member: Member, urls: Vec<String>) {
-        self.0.client_urls.lock().insert(member, urls);
+        self.0.client_urls.lock().insert(member.into(), urls);
+        self.0.client_urls_changed.notify_one();
+    }
+
+    /// Those that an earlier process knew.
+    pub(crate) fn recall_client_urls(&self, mut earlier: BTreeMap<u32, Vec<String>>) {
+        let mut known = self.0.client_urls.lock();
+        earlier.append(&mut known);
+        *known = earlier;
+    }
+
+    pub(crate) fn all_client_urls(&self) -> BTreeMap<u32, Vec<String>> {
+        self.0.client_urls.lock().clone()
+    }
+
+    pub(crate) async fn client_urls_changed(&self) {
+        self.0.client_urls_changed.notified().await
     }
 
     pub fn metrics(&self) -> &Metrics {

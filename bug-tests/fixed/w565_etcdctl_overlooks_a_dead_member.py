@@ -6,7 +6,7 @@ What should happen: it fails, as it does with etcd.
 
 import signal
 
-from plumbing import Cluster, judge, until
+from plumbing import Cluster, client_url, judge, until
 from plumbing.operating import etcdctl
 from plumbing.power import need
 
@@ -17,6 +17,8 @@ def check():
 
 c = Cluster(5).found()
 need(until(lambda: check()[1].count("is healthy") == 5), "five healthy members")
+hints = c.dir(1) / "peer-hints"
+until(lambda: hints.exists() and client_url(5) in hints.read_text())
 c.kill(5)
 c.kill(1, how=signal.SIGTERM)
 c.start(1)
