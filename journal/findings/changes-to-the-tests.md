@@ -578,3 +578,6 @@ The verdicts are those of second readers, who wrote none of the changes.
 | The simulator lets `Created` and `Compacted` echo a client's own start | W440 | Stricter on the whole. But `is_echo` loosens the check for uncommitted revisions, and passes if no watcher matches |
 | The test of the known issues passes over the section "Without a test" | That section links to fixed bugs | Not read by a second reader. The other sections are checked as before |
 | The simulator judges a transaction's "compacted" by its last range, and not only by its last step | The script of H575 reads before it writes | As strict: that revision must have been trimmed or compacted |
+| In `a_loss_that_has_been_ruled_out_is_not_reported_again` the entry returns, where its mark was ruined | It demanded that a report end with its evidence, which is L405 | Its assertions are the same |
+| The ceiling of usual seeds for "a majority lost both their memos and the ends of their logs" is 208, not 170 | 0.2 already had 156, about one standard deviation below it. 208 is the usual margin over that count | It excuses a refusal, and no loss |
+| W565's test waits until `peer-hints` is written | The file is written a second after a change | The story does not turn on that second |

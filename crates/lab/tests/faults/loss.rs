@@ -1,6 +1,6 @@
 //! Promise 2: when an acknowledged write is gone, or may be, the cluster stops and says so.
 
-use crate::story::{EVENTUALLY, LONG_ENOUGH, Landmark, Story, WINDOW};
+use crate::story::{EVENTUALLY, FLIP, LONG_ENOUGH, Landmark, Story, WINDOW};
 use anyhow::{Result, ensure};
 use caulk_lab::cluster::{Link, PROMISED_RECOVERY, caulk};
 use caulk_lab::disk::Remains;
@@ -121,20 +121,20 @@ fn only_a_receipt_reveals_a_write_that_all_five_forgot() -> Result<()> {
 }
 
 /// Only a leader that was cut off had the entry, so it was never acknowledged. But its mark says that it was
-/// finished, and no one can know more until that mark is out of the way.
+/// finished, and no one can know more until the entry can be read again.
 #[test]
 fn a_loss_that_has_been_ruled_out_is_not_reported_again() -> Result<()> {
     let mut story = Story::begin_idle(5, &[])?;
     let all @ [leader, ..] = story.cast::<5>()?;
-    story.ruin_an_entry_that_one_alone_has(leader)?;
+    let spot = story.ruin_an_entry_that_one_alone_has(leader)?;
     story.expect_refusal(&all, "perhaps lost", |status| is_lost(status, |loss| !loss.certain))?;
 
     story.power_loss(&[leader])?;
-    story[leader].ruin_metadata(&mut fastrand::Rng::with_seed(0))?;
+    story[leader].harm(&FLIP, &spot)?;
     story.start(&[leader])?;
     story.wait_until_whole()?;
     story.clients.start();
-    story.expect_writes("that mark was ruined")?;
+    story.expect_writes("the entry returned")?;
     story.set_links(&all, &all, Link::Cut);
     story.expect_refusal(&all, "no leader, and no loss", |status| {
         status.leader.is_none() && status.loss.is_none()

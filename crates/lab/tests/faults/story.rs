@@ -35,6 +35,9 @@ pub struct Landmark {
     pub indexes: RangeInclusive<u64>,
 }
 
+/// A second one undoes the first.
+pub const FLIP: Harm = Harm::Flip(3);
+
 impl Story {
     /// Five nodes under load, with a few segments of log behind them.
     pub fn begin() -> Result<Story> {
@@ -126,11 +129,11 @@ impl Story {
     }
 
     pub fn flip(&self, nodes: &[usize], landmark: &Landmark) -> Result<()> {
-        nodes.iter().try_for_each(|&i| self[i].harm(&Harm::Flip(3), &self.spot(i, landmark)?))
+        nodes.iter().try_for_each(|&i| self[i].harm(&FLIP, &self.spot(i, landmark)?))
     }
 
-    /// The leader writes it while it is cut off. Then all lose power, and start again.
-    pub fn ruin_an_entry_that_one_alone_has(&mut self, leader: usize) -> Result<()> {
+    /// The leader writes it while it is cut off. Then all lose power, and start again. Returns where its bit was flipped.
+    pub fn ruin_an_entry_that_one_alone_has(&mut self, leader: usize) -> Result<Spot> {
         let (all, others) = (self.all(), self.all_but(&[leader]));
         self.cut_off(&[leader]);
         self.crash(&others);
@@ -138,9 +141,10 @@ impl Story {
             PutRequest { key: "alone".into(), value: "never acknowledged".into(), ..Default::default() };
         ensure!(self[leader].call(&put)?.is_err());
         self.power_loss(&all)?;
-        self.flip(&[leader], &Landmark { value: put.value.to_vec(), indexes: 0..=0 })?;
+        let spot = self.spot(leader, &Landmark { value: put.value.to_vec(), indexes: 0..=0 })?;
+        self[leader].harm(&FLIP, &spot)?;
         self.heal();
-        self.start(&all)
+        self.start(&all).map(|()| spot)
     }
 
     /// [`Cluster::replace`], with clients that call the new machine too.
