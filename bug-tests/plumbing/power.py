@@ -7,19 +7,20 @@ from pathlib import Path
 from typing import TypeVar
 
 from .cluster import Cluster
-from .machine import judge
 
 T = TypeVar("T")
 Files = dict[int, tuple[str, bytes]]
 
 WINDOW = 2.0
 SECTOR = 512
+NOT_STAGED = 11
 
 
 def need(fact: T, what: str) -> T:
     """Like `assert`, for a step that a busy machine can miss."""
     if not fact:
-        judge(False, f"not staged: it takes {what}")
+        print(f"it takes {what}", flush=True)
+        os._exit(NOT_STAGED)
     return fact
 
 

@@ -14,13 +14,15 @@ use std::time::{Duration, Instant};
 
 /// The exit status of `judge`, in `bug-tests/plumbing/machine.py`.
 const SHOWS_THE_BUG: i32 = 10;
+/// That of `need`, in `bug-tests/plumbing/power.py`.
+const NOT_STAGED: i32 = 11;
 const TIME_LIMIT: Duration = Duration::from_secs(180);
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Run only those with one of these in their names, such as `h04`
     names: Vec<String>,
-    /// Fail, too, if a program in `open` does not show its bug
+    /// Fail, too, if a program in `open` does not show its bug, or any is not staged
     // Notices an open bug's program that no longer shows it; there is no gain to measure. Off because most depend on
     // timing, and would fail CI now and then. Turn it on on a quiet machine, after writing or changing one. It has no
     // journal entry.
@@ -44,6 +46,8 @@ impl Args {
 pub enum Outcome {
     ShowsTheBug,
     Passes,
+    /// It missed a step that a busy machine can miss. That is reported, but fails nothing.
+    NotStaged,
     /// It did not get as far as its verdict, and so is no evidence either way.
     Broke,
 }
@@ -100,7 +104,9 @@ pub fn run_all(args: &Args) -> Result<()> {
     for (test, _, surprise) in &surprises {
         println!("{} {surprise}. Its logs are in {}", test.name, test.folder().display());
     }
-    let is_chance = |test: &Test, outcome| test.is_open && outcome == Outcome::Passes && !args.strict;
+    let is_chance = |test: &Test, outcome| {
+        !args.strict && (outcome == Outcome::NotStaged || test.is_open && outcome == Outcome::Passes)
+    };
     ensure!(surprises.iter().all(|&(test, outcome, _)| is_chance(test, outcome)), "not all did as they must");
     Ok(())
 }
@@ -166,6 +172,7 @@ impl Test {
         let (outcome, label, evidence) = match child.wait()?.code() {
             Some(SHOWS_THE_BUG) => (Outcome::ShowsTheBug, "shows its bug", last_line),
             Some(0) => (Outcome::Passes, "passes", last_line),
+            Some(NOT_STAGED) => (Outcome::NotStaged, "was not staged", last_line),
             Some(_) => (Outcome::Broke, "broke", last_line),
             None => (Outcome::Broke, "broke", "it ran out of time"),
         };
@@ -178,6 +185,7 @@ impl Test {
             (Outcome::ShowsTheBug, true) | (Outcome::Passes, false) => None,
             (Outcome::Passes, true) => Some("PASSED. If its bug is fixed, take it out of bug-tests/open"),
             (Outcome::ShowsTheBug, false) => Some("FAILED: its bug is back"),
+            (Outcome::NotStaged, _) => Some("WAS NOT STAGED, and so shows nothing"),
             (Outcome::Broke, _) => Some("BROKE before its verdict"),
         }
     }

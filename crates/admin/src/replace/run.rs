@@ -224,8 +224,8 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
         let Options { old: wanted, new: address, allow_shared_machine, .. } = self.options;
         // A plan mistypes no name, and wants its new member even if a person has removed the old one.
         let was_gone = self.options.newcomer == Newcomer::Planned && !self.has_seen_old;
+        let status = self.driver.status(&self.endpoints[0], STATUS_TIMEOUT).await.unwrap_or_default();
         if old.is_none() && !was_gone {
-            let status = self.driver.status(&self.endpoints[0], STATUS_TIMEOUT).await.unwrap_or_default();
             ensure!(
                 status.keepers.iter().all(|it| ![&it.name, &it.address].contains(&wanted)),
                 "{wanted} is a keeper, which has nothing to copy; nothing was changed. Run `caulk keeper remove`, and then \
@@ -233,8 +233,11 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
             );
             bail!("there is no member {wanted}; nothing was changed");
         }
+        let keepers =
+            status.keepers.into_iter().map(|it| Listed { address: it.address, ..Listed::default() });
+        let everyone = Vec::from_iter(members.iter().cloned().chain(keepers));
         if let Some(old) = old
-            && let Some(warning) = check_machine(address, old, members, *allow_shared_machine)?
+            && let Some(warning) = check_machine(address, old, &everyone, *allow_shared_machine)?
         {
             tell(&News::Words(warning));
         }

@@ -20,6 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const UNVERIFIED: &str = "unverified.part";
 const NONE_TAKEN: &str = "no backup was taken, and none was deleted";
 
+#[derive(Clone)]
 pub struct Folder {
     pub dir: PathBuf,
     /// At least one.

@@ -8,7 +8,7 @@ use super::manner::Manner;
 use super::source::{Fetched, Source};
 use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::{Redo, RedoPage};
-use caulk_server::archive::{Archive, Gap, Page, Place, Writer};
+use caulk_server::archive::{Archive, Gap, Page, Place, Writer, leads_to};
 use caulk_server::dial::DialArgs;
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -19,6 +19,7 @@ use std::time::{Duration, SystemTime};
 const NOTE_EVERY: Duration = Duration::from_secs(4);
 /// A start, and the search for a moment, each read one file.
 const FILE_BYTES: u64 = 128 << 20;
+const LOCK: &str = "follow.lock";
 
 struct Follower {
     dir: PathBuf,
@@ -31,9 +32,20 @@ struct Follower {
 
 /// It returns only with an error.
 pub async fn follow(folder: Folder, manner: Manner, dial: DialArgs) -> Result<()> {
+    loop {
+        follow_until_displaced(folder.clone(), manner.clone(), dial.clone()).await?;
+        manner.complete_at.send_replace(None);
+        let (label, dir) = (&manner.label, folder.dir.display());
+        eprintln!(
+            "{label}Warning: {dir} has been replaced, or a disk was mounted over it. Going on from what it has now."
+        );
+    }
+}
+
+async fn follow_until_displaced(folder: Folder, manner: Manner, dial: DialArgs) -> Result<()> {
     let dir = folder.dir.clone();
     let made = DirBuilder::new().recursive(true).mode(0o700).create(&dir);
-    let lock = made.and_then(|()| File::create(dir.join("follow.lock")));
+    let lock = made.and_then(|()| File::create(dir.join(LOCK)));
     let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
     lock.try_lock().with_context(|| format!("another `caulk backup follow` writes to {}", dir.display()))?;
 
@@ -50,15 +62,18 @@ pub async fn follow(folder: Folder, manner: Manner, dial: DialArgs) -> Result<()
     let (mut cluster, mut place) = follower.resume().await?;
     loop {
         let Fetched { cluster: theirs, page, asked_at } = follower.source.after(Some(place.entry)).await?;
+        if !leads_to(&follower.dir.join(LOCK), &lock) {
+            return Ok(());
+        }
         match if theirs == cluster { page } else { Err(Gap::AnotherCluster) } {
             Ok(page) => {
                 let pause = if page.more { Duration::ZERO } else { manner.ask_every };
                 place = follower.save(cluster, place, page, asked_at)?;
-                manner.complete_at.send_replace(Some(place.complete_at));
                 if follower.full.attend(&follower.source.dial).await? {
                     // Changes are deleted by whole files.
                     follower.writer = None;
                 }
+                manner.complete_at.send_replace(follower.full.has_one.then_some(place.complete_at));
                 tokio::time::sleep(pause).await;
             }
             Err(gap) => (cluster, place) = follower.begin_run(Some(gap), Some(place)).await?,

@@ -18,11 +18,13 @@ pub struct FullBackups {
     /// `None` until the folder has been looked at.
     due: Option<Instant>,
     running: Option<JoinHandle<Result<()>>>,
+    /// One leads to the newest changes, which otherwise restore nothing.
+    pub has_one: bool,
 }
 
 impl FullBackups {
     pub fn new(folder: Folder, manner: Manner) -> FullBackups {
-        FullBackups { folder: folder.into(), manner, due: None, running: None }
+        FullBackups { folder: folder.into(), manner, due: None, running: None, has_one: false }
     }
 
     /// After a gap, no earlier backup leads to the changes that follow.
@@ -57,10 +59,10 @@ impl FullBackups {
     }
 
     /// By the times in the files' names, which are by this machine's clock.
-    fn time_left(&self) -> Result<Duration> {
-        let has_one = Archive::open(&self.folder.dir)?.has_backup_of_last_run();
+    fn time_left(&mut self) -> Result<Duration> {
+        self.has_one = Archive::open(&self.folder.dir)?.has_backup_of_last_run();
         let age =
-            super::folder::newest(&self.folder.dir).filter(|_| has_one).and_then(|at| at.elapsed().ok());
+            super::folder::newest(&self.folder.dir).filter(|_| self.has_one).and_then(|at| at.elapsed().ok());
         Ok(age.map_or(Duration::ZERO, |age| self.manner.every.saturating_sub(age)))
     }
 

@@ -207,6 +207,25 @@ impl<'a> Seen<'a> {
         }
     }
 
+    /// It has been founded, and nothing contradicts the lock.
+    pub fn is_the_one_meant(&self) -> bool {
+        matches!(self.identity(), Identity::AsRecorded | Identity::Unrecorded(_))
+    }
+
+    /// Whether it has a member or a keeper on `machine` that this lock does not.
+    pub fn has_a_stranger_on(&self, machine: &str) -> bool {
+        let host = self.lock.machines[machine].address();
+        let is_stranger = |address: &String| {
+            address.parse().is_ok_and(|url: Url| url.host == host)
+                && self.cluster.everyone().all(|it| self.lock.peer_url(it) != *address)
+        };
+        self.heard().max_by_key(|(_, it)| it.commit_index).is_some_and(|(_, it)| {
+            let mut all =
+                it.members.iter().map(|it| &it.address).chain(it.keepers.iter().map(|it| &it.address));
+            it.commit_index > 0 && all.any(is_stranger)
+        })
+    }
+
     /// The member that leads, if the cluster that the lock means takes writes.
     pub fn leader(&self) -> Option<(&'a Member, &Status)> {
         let (_, leader) = self.report.leader().filter(|_| self.identity() != Identity::Other)?;
@@ -252,7 +271,7 @@ impl<'a> Seen<'a> {
 
     /// The cluster has a member that this lock has never had, as after the moves of a later one.
     pub fn has_outgrown_the_lock(&self) -> bool {
-        matches!(self.identity(), Identity::AsRecorded | Identity::Unrecorded(_))
+        self.is_the_one_meant()
             && self.leader().is_some()
             && !(self.lock_knows_every_member() && self.lock_knows_every_keeper())
     }

@@ -11,6 +11,7 @@ use caulk_fleet::{Founding, Lock, Member};
 use caulk_server::units::parse_duration;
 use futures_util::future::join_all;
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A hold that is forgotten blocks all other maintenance of its clusters.
@@ -55,12 +56,16 @@ struct Part<'a> {
 }
 
 impl Machines {
+    fn names(&self, lock: &Lock) -> Result<BTreeSet<String>> {
+        lock.machines_named(&self.which).map_err(|cause| anyhow!(Misuse(cause)))
+    }
+
     fn parts<'a>(&self, lock: &'a Lock, scope: &Scope) -> Result<Vec<Part<'a>>> {
         ensure!(
             scope.selection().0.is_empty(),
             Misuse("a machine is held and released whole; leave out --only".into())
         );
-        let machines = lock.machines_named(&self.which).map_err(|cause| anyhow!(Misuse(cause)))?;
+        let machines = self.names(lock)?;
         let parts = lock.clusters.iter().map(|(name, cluster)| {
             let members = cluster.everyone().filter(|member| machines.contains(&member.machine)).collect();
             Part { lock, name, members, taken: Vec::new() }
@@ -88,6 +93,23 @@ impl HoldArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let lock = scope.read_lock()?;
         let (mut parts, work) = (self.machines.parts(&lock, scope)?, self.machines.work.begin(&lock)?);
+        let machines = self.machines.names(&lock)?;
+        // A later lock may have moved any cluster here.
+        let check = async |name| {
+            let seen = see(&work.asker, &lock, name).await;
+            let is_outdated = machines.iter().any(|machine| seen.has_a_stranger_on(machine));
+            work.note(name, if is_outdated { Err(Hindrance::other_members()) } else { Ok(()) })
+        };
+        let refuse = |work: &Work| {
+            work.conclude(
+                scope,
+                format!("Refused. Do not stop {}.", self.machines.which),
+                json!({"held": false}),
+            )
+        };
+        if join_all(lock.clusters.keys().map(check)).await.contains(&None) {
+            return refuse(&work);
+        }
         let attempt = async || {
             work.forget_hindrances();
             let granted = self.hold_all(&work, &mut parts).await;
@@ -96,10 +118,7 @@ impl HoldArgs {
             }
             granted.ok_or_else(|| Hindrance::for_now("refused"))
         };
-        let Ok(granted) = work.patiently(attempt).await else {
-            let text = format!("Refused. Do not stop {}.", self.machines.which);
-            return work.conclude(scope, text, json!({"held": false}));
-        };
+        let Ok(granted) = work.patiently(attempt).await else { return refuse(&work) };
         let slow = granted.iter().filter(|it| it.is_slow).count();
         let led = granted.iter().filter(|it| it.has_moved_leader).count();
         let text = format!(

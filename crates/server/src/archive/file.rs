@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use xxhash_rust::xxh3::xxh3_64;
@@ -113,7 +113,7 @@ impl Extent {
 pub struct Writer {
     file: File,
     number: u64,
-    extent: PathBuf,
+    path: PathBuf,
     pub version: Version,
     pub bytes: u64,
 }
@@ -130,8 +130,7 @@ impl Writer {
         let part = path.with_file_name("changes.part");
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
         file.write_all(&[&MAGIC[..], &[version.0]].concat())?;
-        let (extent, bytes) = (path.with_file_name(EXTENT), MAGIC.len() as u64 + 1);
-        let mut writer = Writer { file, number, extent, version, bytes };
+        let mut writer = Writer { file, number, path: path.into(), version, bytes: MAGIC.len() as u64 + 1 };
         if saved.is_empty() { writer.write(head) } else { writer.write(&(head, saved)) }?;
         fs::rename(part, path)?;
         File::open(path.with_file_name("."))?.sync_all()?;
@@ -146,8 +145,18 @@ impl Writer {
     }
 
     fn note_extent(&self) -> io::Result<File> {
-        let mut file =
-            File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.extent)?;
+        if !leads_to(&self.path, &self.file) {
+            return Err(io::Error::other(format!(
+                "{} has been deleted, replaced or hidden",
+                self.path.display()
+            )));
+        }
+        let mut file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(self.path.with_file_name(EXTENT))?;
         file.write_all(&frame(&Extent { number: self.number, bytes: self.bytes })?)?;
         Ok(file)
     }
@@ -158,6 +167,12 @@ impl Writer {
         self.bytes += bytes.len() as u64;
         self.file.sync_data()
     }
+}
+
+/// A file that is open can still be written when nobody will find it again, as under a disk that was mounted later.
+pub fn leads_to(path: &Path, file: &File) -> bool {
+    let [named, open] = [path.metadata(), file.metadata()].map(|it| it.ok().map(|it| (it.dev(), it.ino())));
+    named.is_some() && named == open
 }
 
 fn frame(body: &impl Serialize) -> io::Result<Vec<u8>> {

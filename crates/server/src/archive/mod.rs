@@ -17,7 +17,7 @@ mod replay;
 mod tests;
 
 pub use changes::{ChangesFile, Run};
-pub use file::{Gap, Head, Page, Place, Writer, decode_page};
+pub use file::{Gap, Head, Page, Place, Writer, decode_page, leads_to};
 pub use full::{FullBackup, Name};
 pub use inventory::{Inventory, Span};
 pub use moment::Moment;

@@ -6,7 +6,7 @@
 
 use super::chain::Fields;
 use crate::net::Stream;
-use anyhow::{Context as _, Result, anyhow, ensure};
+use anyhow::{Context as _, Result, ensure};
 use futures_util::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, SignatureVerificationAlgorithm};
@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
-use x509_parser::prelude::{CertificateRevocationList, X509Certificate};
+use x509_parser::prelude::{X509Certificate, X509Name};
 
 pub(super) struct Revocations {
     path: PathBuf,
@@ -34,8 +34,21 @@ struct Lists {
     serials: HashSet<Vec<u8>>,
     /// Whether a trusted authority has signed one of them.
     has_trusted: bool,
-    /// The issuers of the others, which may be authorities below a trusted one.
-    other_issuers: Vec<String>,
+    /// The others, which may be from authorities below a trusted one. Only a caller's chain has their keys.
+    others: Vec<Signed>,
+}
+
+/// A list, or a certificate.
+struct Signed {
+    issuer: String,
+    bytes: Vec<u8>,
+    signature: Vec<u8>,
+}
+
+impl Signed {
+    fn new(issuer: &X509Name, bytes: &impl AsRef<[u8]>, signature: &[u8]) -> Signed {
+        Signed { issuer: issuer.to_string(), bytes: bytes.as_ref().into(), signature: signature.into() }
+    }
 }
 
 impl Revocations {
@@ -66,6 +79,10 @@ impl Revocations {
             CertificateRevocationListDer::pem_slice_iter(file).collect::<Result<Vec<_>, _>>()?;
         if encoded.is_empty() {
             encoded.push(file.into());
+        } else {
+            // The library passes over all that lies between two lists, which may be what is left of a third.
+            let labels = file.windows(LABEL.len()).filter(|it| it == LABEL).count();
+            ensure!(labels == 2 * encoded.len() && !file.contains(&0), "one of its lists is garbled");
         }
         let authorities = super::certificates(authorities)?;
         let trusted = Vec::from_iter(authorities.iter().filter_map(|authority| parse(authority)));
@@ -76,13 +93,14 @@ impl Revocations {
                 let list;
                 (rest, list) = x509_parser::parse_x509_crl(rest).ok().context("it is no such list")?;
                 lists.serials.extend(list.iter_revoked_certificates().map(|it| number(it.raw_serial())));
-                let issuer = list.issuer().to_string();
+                let list = Signed::new(list.issuer(), &list.tbs_cert_list, &list.signature_value.data);
                 if trusted.iter().any(|authority| self.has_signed(authority, &list)) {
                     lists.has_trusted = true;
                 } else {
-                    let is_named = trusted.iter().any(|authority| authority.subject().to_string() == issuer);
+                    let issuer = &list.issuer;
+                    let is_named = trusted.iter().any(|authority| authority.subject().to_string() == *issuer);
                     ensure!(!is_named, "it lacks the signature of the trusted authority {issuer:?}");
-                    lists.other_issuers.push(issuer);
+                    lists.others.push(list);
                 }
                 if rest.is_empty() {
                     break;
@@ -92,9 +110,30 @@ impl Revocations {
         Ok(lists)
     }
 
-    fn has_signed(&self, authority: &X509Certificate, list: &CertificateRevocationList) -> bool {
-        let (key, signed) = (&authority.public_key().subject_public_key.data, list.tbs_cert_list.as_ref());
-        self.algorithms.iter().any(|it| it.verify_signature(key, signed, &list.signature_value.data).is_ok())
+    fn has_signed(&self, authority: &X509Certificate, signed: &Signed) -> bool {
+        let key = &authority.public_key().subject_public_key.data;
+        self.algorithms.iter().any(|it| it.verify_signature(key, &signed.bytes, &signed.signature).is_ok())
+    }
+
+    /// Some list must be from an authority of the caller's. Where lists bear the name of one, it must have signed one of them.
+    fn check_issuers(&self, lists: &Lists, chain: &[CertificateDer]) -> Result<()> {
+        let chain =
+            Vec::from_iter(chain.iter().filter(|_| !lists.others.is_empty()).filter_map(|it| parse(it)));
+        let mut is_covered = lists.has_trusted;
+        for (at, own) in chain.iter().enumerate() {
+            let own = Signed::new(own.issuer(), &own.tbs_certificate, &own.signature_value.data);
+            let named = Vec::from_iter(lists.others.iter().filter(|list| list.issuer == own.issuer));
+            let mut issuers =
+                chain.iter().filter(|it| it.subject().to_string() == own.issuer && self.has_signed(it, &own));
+            ensure!(
+                named.is_empty() || issuers.any(|it| named.iter().any(|list| self.has_signed(it, list))),
+                "it lacks the signature of the authority {:?}",
+                own.issuer
+            );
+            is_covered |= at == 0 && !named.is_empty();
+        }
+        ensure!(is_covered, "it is neither from a trusted authority, nor from this certificate's");
+        Ok(())
     }
 
     /// Refuses a verified `chain` that may be revoked. Otherwise it returns the stream, which breaks if that changes.
@@ -111,16 +150,14 @@ impl Revocations {
         let mut changes = self.lists.subscribe();
         let lists = changes.borrow().clone();
         ensure!(!is_listed(&lists), REVOKED);
-        let issuer = || Some(parse(chain.first()?)?.issuer().to_string());
-        if !lists.has_trusted && !issuer().is_some_and(|issuer| lists.other_issuers.contains(&issuer)) {
-            let why = anyhow!("it is neither from a trusted authority, nor from this certificate's");
-            return Err(why.context(self.unusable()));
-        }
+        self.check_issuers(&lists, chain).with_context(|| self.unusable())?;
         let revoked = async move { _ = changes.wait_for(is_listed).await };
         Ok(Box::new(UntilRevoked { stream, revoked: maybe_done(revoked.boxed()) }))
     }
 }
 
+/// It is in the first and the last line of each list in PEM.
+const LABEL: &[u8; 13] = b"X509 CRL-----";
 const REVOKED: &str = "its certificate has been revoked";
 
 fn parse<'a>(certificate: &'a [u8]) -> Option<X509Certificate<'a>> {

@@ -208,6 +208,29 @@ async fn a_list_may_come_from_an_authority_below_the_trusted_one() {
 }
 
 #[tokio::test]
+async fn a_garbled_or_forged_list_of_a_lower_authority_admits_nobody() {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    let pem = |list: &[u8]| {
+        format!("-----BEGIN X509 CRL-----\n{}\n-----END X509 CRL-----\n", BASE64_STANDARD.encode(list))
+    };
+    let root = Authority::new("root", None);
+    let lower = Authority::new("lower", Some(&root));
+    let [node, revoked] = [1, 2].map(|serial| Party::new(&root, &[&lower], serial));
+    let (mut flipped, forged) = (lower.revoking(&[2]), Authority::new("lower", None).revoking(&[]));
+    let (first, second) = (pem(&root.revoking(&[])), pem(&flipped));
+    let serial = flipped.windows(3).position(|it| it == [2, 1, 2]).unwrap() + 2;
+    flipped[serial] ^= 4;
+    let [zeroed, beheaded] =
+        ["\0".repeat(second.len()), second[30..].into()].map(|it| (first.clone() + &it).into());
+    for list in [flipped, forged, zeroed, beheaded] {
+        node.write("revoked", &list);
+        assert_refused(&call(&revoked, &node).await[1], "until the list of revoked ones");
+    }
+    node.write("revoked", format!("A remark\n{first}Another\n{second}").as_bytes());
+    assert_refused(&call(&revoked, &node).await[1], "has been revoked");
+}
+
+#[tokio::test]
 async fn a_revocation_breaks_that_certificates_open_connections_and_no_other() {
     let root = Authority::new("root", None);
     let [node, revoked, other] = [1, 2, 3].map(|serial| Party::new(&root, &[&root], serial));

@@ -3,7 +3,7 @@
 use super::folders::folder;
 use crate::backup::follow::follow;
 use crate::backup::manner::Manner;
-use crate::fleet::census::{Identity, Reach, client_url, see};
+use crate::fleet::census::{Reach, client_url, see};
 use crate::fleet::work::{Hindrance, Work};
 use anyhow::Result;
 use caulk_fleet::{Backups, Founding, Lock};
@@ -79,9 +79,7 @@ impl Followers {
             return has_failed;
         };
         let seen = join_all(new.iter().map(|name| see(&work.asker, lock, name))).await;
-        for seen in
-            seen.iter().filter(|seen| seen.leader().is_some() && seen.identity() == Identity::AsRecorded)
-        {
+        for seen in seen.iter().filter(|seen| seen.leader().is_some() && seen.is_the_one_meant()) {
             let manner = Manner {
                 every: Duration::from_secs(backups.every_s),
                 ask_every: pause_for(Duration::from_secs(lag)),

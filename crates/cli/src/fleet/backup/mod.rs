@@ -16,6 +16,7 @@ use anyhow::{Context, Result};
 use caulk_fleet::{Backups, Founding, Lock};
 use folders::folder;
 use following::Followers;
+use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use serde_json::json;
 use std::path::PathBuf;
@@ -94,12 +95,17 @@ impl BackupArgs {
         followers: &mut Followers,
     ) -> Result<Exit> {
         let is_own = |name: &&String| {
-            matches!(lock.clusters[*name].state, Founding::Founded(_))
-                && xxh3_64(name.as_bytes()) % self.shard.of + 1 == self.shard.number
+            xxh3_64(name.as_bytes()) % self.shard.of + 1 == self.shard.number
                 && scope.selection().takes(lock, name)
         };
-        let own = Vec::from_iter(lock.clusters.keys().filter(is_own));
         let work = Work::new(&self.reach, lock)?;
+        // The lock may be from before a founding.
+        let founded = lock.clusters.keys().filter(is_own).map(async |name| {
+            let is_recorded = matches!(lock.clusters[name].state, Founding::Founded(_));
+            (is_recorded || see(&work.asker, lock, name).await.identity() != Identity::Unfounded)
+                .then_some(name)
+        });
+        let own = Vec::from_iter(join_all(founded).await.into_iter().flatten());
         let has_failed = !self.once && followers.attend(&work, &self.reach, lock, &own).await;
         let mut due = Vec::from_iter(
             own.iter().filter(|name| !followers.covers(name)).map(|&name| (age(backups, name), name)),
@@ -126,7 +132,7 @@ impl BackupArgs {
 /// Returns what there is to say of it.
 async fn take(work: &Work<'_>, lock: &Lock, backups: &Backups, name: &String) -> Result<String, Hindrance> {
     let seen = see(&work.asker, lock, name).await;
-    seen.leader().filter(|_| seen.identity() == Identity::AsRecorded).ok_or_else(Hindrance::no_writes)?;
+    seen.leader().filter(|_| seen.is_the_one_meant()).ok_or_else(Hindrance::no_writes)?;
     // The leader has the least time to spare.
     let mut sources = Vec::from_iter(seen.heard().filter(|(_, status)| status.counts || status.takes_writes));
     sources.sort_by_key(|(_, status)| status.takes_writes);
@@ -148,7 +154,7 @@ fn metrics(backups: &Backups, clusters: &[&String], followers: &Followers) -> St
     });
     family("caulk_backup_interval_seconds", "How often one is to be taken.", &|_| backups.every_s);
     if let Some(lag) = backups.changes_s {
-        let help = "Every write that was acknowledged before this is saved. It is 0 while nothing follows.";
+        let help = "Every write that was acknowledged before this is saved. It is 0 while nothing follows, or no backup leads to the changes.";
         family("caulk_backup_changes_timestamp_seconds", help, &|it| timestamp(followers.complete_at(it)));
         family("caulk_backup_changes_interval_seconds", "How soon a change is to be saved.", &|_| lag);
     }

@@ -31,6 +31,9 @@ impl<'a> Floor<'a> {
             ));
         }
         let helps = is_quick(wanted.voters, wanted.voters / 2 + 1, machines.len());
+        if !helps {
+            self.dismiss_keepers(cluster, 0);
+        }
         for machine in machines[staying..].iter().filter(|_| helps) {
             let member = self.new_member(name, cluster, machine, 0);
             let [name, dir] = [machine, &member.dir].map(|it| format!("{it}.keeper"));

@@ -50,7 +50,7 @@ impl Proposer {
         for (lease, mut work) in take(&mut self.unlogged.arrived) {
             let mut meter = Meter::new(work.kind.limit());
             if let Some(state) = state.filter(|_| visits < VISITS_PER_STEP)
-                && let Some(response) = self.renew_without_entry(lease, &mut work, state, &mut meter)
+                && let Some(response) = self.renew_without_entry(lease, &mut work, state, &mut meter, cx)
             {
                 let response = ForwardResponse::Promised {
                     response: Response { revision: self.committed_revision(state, cx), ..response },
@@ -70,6 +70,7 @@ impl Proposer {
         work: &mut QueuedWrite,
         committed: &State,
         meter: &mut Meter,
+        cx: &Context,
     ) -> Option<Response> {
         let (speculative, clock) = self.speculative.as_mut().zip(self.clock.as_ref())?;
         let is_the_same = self.unlogged.grants.get(&lease).is_none_or(|&index| index <= committed.at.index);
@@ -77,7 +78,7 @@ impl Proposer {
             return None;
         }
         for store in [&committed.store, speculative] {
-            work.write.authorized(store, meter).ok()?;
+            work.write.authorized(store, cx.replica.configuration().as_deref(), meter).ok()?;
         }
         let response = speculative.renew_without_entry(lease, clock.reading)?;
         self.unlogged.began.insert(lease, clock.reading);

@@ -1,0 +1,16 @@
+# S723: a garbled list of a lower authority let a revoked certificate in
+
+**Status: fixed.** Found by a check of clients' records against every promise.
+
+**How it showed.** A certificate that an intermediate authority had revoked could write again once that list had a flipped bit, came from
+another authority of the same name, or was zeros behind a good list.
+
+**Cause.** Only the lists of trusted authorities were verified, and the others were matched by name. The PEM reader passes over whatever
+lies outside its blocks.
+
+**Fix.** `check_issuers` verifies such a list with the key in the caller's chain that signed the certificate. A PEM file with a zero byte,
+or half of a block's frame, is garbled.
+
+**What remains.** A file that has lost one whole list, or whose damage is in that list's issuer's name, looks like one that never had it.
+
+**Test.** `a_garbled_or_forged_list_of_a_lower_authority_admits_nobody`.
