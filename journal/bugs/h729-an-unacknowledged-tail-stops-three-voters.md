@@ -1,0 +1,14 @@
+# H729: an unacknowledged tail stops three or four voters
+
+**Status: open.** Found by a check of clients' records against every promise. Release 0.2 has it.
+
+**How it shows.** One of three voters is away for a second. The other two lose power and drop that second, all but the leader's metadata.
+All report a loss, although nothing was acknowledged. Five voters resume.
+
+**Cause.** By reading: the metadata names entries that nobody has, and the voter that kept its power cannot deny that the other two
+committed them.
+
+**Lead.** Two of three commit only what has aged, and a follower's disk that is whole would still have that.
+
+**Test,** expected to fail:
+[`h729_an_unacknowledged_tail_stops_three_voters.py`](../../bug-tests/open/h729_an_unacknowledged_tail_stops_three_voters.py).
