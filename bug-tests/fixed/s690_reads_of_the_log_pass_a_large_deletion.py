@@ -18,6 +18,7 @@ assert c.call(1, "/v3/kv/deleterange", {"key": b64("k/"), "range_end": b64("k0")
 assert "receipt" in c.call(1, "/v3/log/append", {"data": b64("after")}, timeout=90)
 before = c.forget_peak(1)
 calls = [("/v3/log/check", {"receipt": receipt}), ("/v3/log/read", {"from": receipt["index"]})] * 4
+calls += [("/v3/backup/changes", {"after": receipt})]
 with ThreadPoolExecutor(8) as pool:
     answers = list(pool.map(lambda call: c.call(1, *call, timeout=90), calls))
 grown, errors = c.memory_mb(1, peak=True) - before, [it["error"] for it in answers if "error" in it]

@@ -20,7 +20,7 @@ With three such trials at once on one disk and a load of 250, there were electio
 | Announce every batch of 1 MiB, as the huge ones are | The warning ends with the commit, but the disk stays busy. Followers of 0.1 would ignore it |
 | A second thread says that the process lives | A leader whose disk hangs would always cost a second |
 
-**What remains.** The first large batch has only the usual 150 ms. In one of the nine runs after the fix, with gaps of 1.7 s, the trial failed because a follower listed no alarm for its full quota.
+**What remains.** The first large batch had only the usual 150 ms, which is [H697](h697-the-first-large-batch-was-unannounced.md). In one of the nine runs after the fix, with gaps of 1.7 s, the trial failed because a follower listed no alarm for its full quota.
 That was [W696](w696-the-quotas-alarm-was-out-of-date.md).
 A flood that keeps its leader slow for four seconds can also have it [make way](../starved-nodes.md), once in half an hour and with no failed call. The trial counts that as an election, and failed so once, at a load of 230.
 We left that rule alone, because a leader whose own disk is slow has large batches too, and must still make way.

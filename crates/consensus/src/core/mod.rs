@@ -273,6 +273,12 @@ impl Consensus {
         true
     }
 
+    /// R14: the same for large writes of so many `bytes` that wait for a batch, if they begin a flood.
+    pub fn warn_of_flood(&mut self, now: Time, bytes: u64) -> bool {
+        self.cx.now = now;
+        self.health.leader_mut().is_some_and(|leader| leader.warn_of_flood(bytes, &mut self.cx))
+    }
+
     /// Stops taking entries, and asks `to`, or else the fittest follower, to campaign.
     pub fn transfer_leadership(&mut self, now: Time, to: Option<Member>) {
         self.cx.now = now;

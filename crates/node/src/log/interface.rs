@@ -208,6 +208,17 @@ impl Replica {
         self.consensus_mut().is_some_and(|consensus| consensus.warn_of_batch(now, draft.bytes() as u64))
     }
 
+    /// The same for large writes of so many `bytes`, before they are drafted.
+    pub fn warn_of_flood(&mut self, bytes: usize) -> bool {
+        let now = self.now();
+        let warns = self.consensus_mut().is_some_and(|consensus| consensus.warn_of_flood(now, bytes as u64));
+        // The next step would let the warning out only once it has made room for the batch.
+        if warns {
+            self.with_open(Open::flush);
+        }
+        warns
+    }
+
     /// How long a sync takes just now.
     pub fn sync_time(&self) -> std::time::Duration {
         self.consensus().map(Consensus::sync_time).unwrap_or_default()

@@ -56,7 +56,8 @@ impl Story {
     pub fn put(&mut self, args: &Args, nodes: NodeSet) -> Result {
         let (mut output, mut sent) = (String::new(), Vec::new());
         let filler = if args.has("zeros") { "\0" } else { "." };
-        let padding = filler.repeat(if args.has("large") { 1200 } else { 0 });
+        let size = [("large", 1200), ("huge", 20_000)].into_iter().find(|(word, _)| args.has(word));
+        let padding = filler.repeat(size.map_or(0, |(_, bytes)| bytes));
         for (key, value) in args.pairs() {
             let value = signed(self.world.clients.next_id(), format!("{value}{padding}").as_bytes());
             self.values.insert(key.into(), value.clone());

@@ -3,8 +3,10 @@
 //! It is silent while it syncs a batch, or makes a segment that the log has outrun. Under a flood that takes longer than a busy
 //! leader is allowed. Its successor would get the same flood, so one client could cause election after election.
 
+use super::Leader;
 use crate::Time;
 use crate::context::Context;
+use crate::message::AppendPayload;
 
 /// In election timeouts. The disk stays busy after the last large batch, with the next segments and a checkpoint.
 const LASTS: u32 = 3;
@@ -24,5 +26,20 @@ impl Flood {
 
     pub fn lasts(&self, now: Time) -> bool {
         now < self.until
+    }
+}
+
+impl Leader {
+    /// Large writes of so many `bytes` are about to be proposed. If they begin a flood, tells the followers, and returns true.
+    pub fn warn_of_flood(&mut self, bytes: u64, cx: &mut Context) -> bool {
+        if self.is_idle || self.flood.lasts(cx.now) {
+            return false;
+        }
+        self.flood.on_batch(bytes, cx);
+        let begins = self.flood.lasts(cx.now);
+        if begins {
+            self.alive(cx).iter().for_each(|peer| self.send_append(peer, AppendPayload::Nothing, cx));
+        }
+        begins
     }
 }

@@ -85,6 +85,10 @@ impl Queue {
         self.ready.len() + self.parked.len() + self.in_background.map_or(0, |(count, _)| count)
     }
 
+    fn large_bytes(&self) -> usize {
+        self.ready.iter().filter(|work| work.kind == Kind::Large).map(|work| work.write.weight()).sum()
+    }
+
     fn log_bytes(&self) -> usize {
         log_bytes(self.ready.len(), self.bytes)
     }
@@ -262,7 +266,9 @@ impl Proposer {
                 waited: cx.now.saturating_sub(oldest.arrived),
             });
         }
-        let starts = !gives_way && cx.now >= self.batch_due(cx);
+        // A warning must have left before the batch touches the disk.
+        let starts =
+            !gives_way && cx.now >= self.batch_due(cx) && !cx.replica.warn_of_flood(self.queue.large_bytes());
         let held_back = !starts && !self.queue.ready.is_empty();
         if starts && !self.make_batch(cx) {
             // The log takes no batch just now. Whatever ends that will also cause a step.

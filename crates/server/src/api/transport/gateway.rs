@@ -32,6 +32,8 @@ const MAX_ERROR_CHARACTERS: usize = 500;
 const MAY_BE_ROUNDED: f64 = 1e15;
 /// How many bytes of protobuf a byte that is translated counts for, in deciding what is done [`offload`].
 const JSON_COST: usize = 16;
+/// Larger JSON keeps its spare capacity, which it has never touched.
+const MOST_SHRUNK_BYTES: usize = 64 << 20;
 
 /// A step of a transaction is two objects, with 16 fields at most. A request may have a few steps' worth more.
 const OBJECTS_PER_STEP: usize = 2;
@@ -290,7 +292,10 @@ async fn translate(
         if piece.ends_message() {
             json.extend(after.as_bytes());
         }
-        json.shrink_to_fit();
+        // That would be a third copy of a huge one, for which nothing has been claimed.
+        if json.len() <= MOST_SHRUNK_BYTES {
+            json.shrink_to_fit();
+        }
         Ok(json.into())
     };
     offload(JSON_COST * bytes.len(), move || work(bytes)).await
