@@ -1,6 +1,6 @@
 //! Runs the tests that are written in Rust, each as a process of its own, through cargo-nextest.
 
-use crate::schedule::{DETERMINISTIC, HOSTILE, OF_THE_LAST_RELEASE, SLOW, processes_at_once};
+use crate::schedule::{DETERMINISTIC, HOSTILE, OF_A_RELEASE, SLOW, processes_at_once};
 use crate::{cores, in_workspace, released, run, target_dir, tools};
 use anyhow::Result;
 use std::fs::File;
@@ -26,7 +26,7 @@ pub fn deterministic() -> Result<()> {
 }
 
 pub fn processes() -> Result<()> {
-    let unbuilt = if released::is_beyond_the_history() { OF_THE_LAST_RELEASE } else { "none()" };
+    let unbuilt = if released::is_beyond_the_history() { OF_A_RELEASE } else { "none()" };
     let filter = format!("not ({DETERMINISTIC} | {HOSTILE} | {unbuilt})");
     let mut tests = listed(&filter, processes_at_once(cores()))?;
     tests.env("CAULK_TEST_PYTHON", tools::python_packages()?);

@@ -11,8 +11,8 @@ pub const LEAST_OWN_CORES: usize = 16;
 /// A busy machine cannot upset these. Those few tests of the same crates that read the clock say so by their names.
 pub const DETERMINISTIC: &str = "package(/^(caulk-(admin|consensus|fixtures|kv|model|node|sim|storage)|xtask)$/) - test(/_(in_time|quickly)$/)";
 pub const HOSTILE: &str = "binary_id(caulk-lab::hostile)";
-/// Those that start the last release's program.
-pub const OF_THE_LAST_RELEASE: &str = "test(from_the_last_release)";
+/// Those that start a release's program.
+pub const OF_A_RELEASE: &str = "test(from_release_)";
 /// What the quick tier leaves out: real clusters, and the simulator's seeds.
 pub const SLOW: &str = "package(caulk-lab) & kind(test) | package(caulk-sim) & test(/^tests::/)";
 
@@ -37,7 +37,7 @@ pub enum Stage {
     List,
     /// Build the program of a made-up next version
     NextVersion,
-    /// Build the program of the last release
+    /// Build the programs of the releases
     Released,
     /// Check the Rust with rustfmt, clippy and rustdoc
     LintRust,

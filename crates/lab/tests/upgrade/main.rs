@@ -1,4 +1,4 @@
-//! Upgrades and rollbacks, with real programs. Each story runs twice: from the last release to this tree, and from this
+//! Upgrades and rollbacks, with real programs. Each story runs from each release to this tree, and from this
 //! tree to a made-up later release. `cargo xtask released` and `cargo xtask next-version` build those two.
 
 mod entries;
@@ -40,10 +40,16 @@ macro_rules! stories {
     };
 }
 
-stories!(from_the_last_release, Step::FROM_LAST_RELEASE);
+stories!(from_release_0_1, Step::FROM_0_1);
+stories!(from_release_0_2, Step::FROM_0_2);
 stories!(to_the_next_release, Step::TO_NEXT_RELEASE);
 
 #[test]
-fn keepers_are_added_once_the_upgrade_from_the_last_release_is_final() -> anyhow::Result<()> {
-    stories::add_keepers_afterwards(step::Step::FROM_LAST_RELEASE)
+fn keepers_are_added_once_the_upgrade_from_release_0_1_is_final() -> anyhow::Result<()> {
+    stories::add_keepers_afterwards(step::Step::FROM_0_1)
+}
+
+#[test]
+fn a_cluster_with_keepers_is_upgraded_from_release_0_2_rolled_back_and_finalized() -> anyhow::Result<()> {
+    rolling::upgrade_with_keepers(step::Step::FROM_0_2)
 }

@@ -22,7 +22,7 @@ pub fn upgrade_go_back_and_finalize(step: Step) -> Result<()> {
         drill.upgrade_and_finalize()?;
         drill.try_to_go_back()
     };
-    under_load(step, story, |drill, window| {
+    under_load(step, Options::default(), story, |drill, window| {
         ensure!(window.failed_calls == 0, "{window}");
         drill.cluster[0].stop();
         let is_beyond_us = !Versions::SUPPORTED.contains(step.to);
@@ -32,30 +32,57 @@ pub fn upgrade_go_back_and_finalize(step: Step) -> Result<()> {
     })
 }
 
+/// Keepers of either program stand in for voters of the other, and what they hold outlasts a change of program.
+pub fn upgrade_with_keepers(step: Step) -> Result<()> {
+    let story = |drill: &mut Drill| {
+        let (voters, keepers) = (drill.cluster.all(), drill.cluster.keepers());
+        drill.roll(step.new, &voters)?;
+        drill.ask("finalize", false, "held up by k1, k2; nothing was changed")?;
+        drill.lean_on_keepers()?;
+        drill.roll(step.new, &keepers)?;
+        drill.roll(step.old, &voters)?;
+        drill.lean_on_keepers()?;
+        drill.roll(step.old, &keepers)?;
+        drill.roll(step.new, &[keepers.clone(), voters].concat())?;
+        drill.ask("finalize", true, &format!("The cluster is at version {}", step.to))?;
+        expect_version(&drill.cluster, step.to)?;
+        drill.lean_on_keepers()?;
+        drill.take_out(keepers[0])?;
+        step.expect_refusal(&mut drill.cluster[keepers[0]])?;
+        drill.bring_back(keepers[0], step.new)
+    };
+    let options = Options { racks: &["a", "a", "b", "b", "c"], keepers: &["c", "d"], ..Options::default() };
+    under_load(step, options, story, |_, window| {
+        ensure!(window.failed_calls == 0, "{window}");
+        Ok(())
+    })
+}
+
 /// Each program recovers from the other's witnesses, refills from its log, and answers its survey of everyone.
 pub fn suffer_outages_half_way(step: Step) -> Result<()> {
     let story = |drill: &mut Drill| {
         drill.roll(step.new, &[0, 1])?;
         // Once wiped, release 0.1 keeps watchers waiting for two seconds, which is all of this short log's history (H195).
-        drill.endpoints[4].set_takes_watches(step.old != Step::FROM_LAST_RELEASE.old);
+        drill.endpoints[4].set_takes_watches(step.old != Step::FROM_0_1.old);
         drill.lose_power(&[2, 3, 4], Some(4))?;
         drill.endpoints[4].set_takes_watches(true);
         drill.roll(step.new, &[2])?;
         drill.lose_power(&[0, 1, 2], Some(0))?;
         drill.lose_power(&drill.cluster.all(), None)
     };
-    under_load(step, story, |drill, _| drill.cluster.stop_and_inspect())
+    under_load(step, Options::default(), story, |drill, _| drill.cluster.stop_and_inspect())
 }
 
 /// Founds a cluster with the old program, and checks every answer that its clients get during the `story`.
 fn under_load(
     step: Step,
+    options: Options,
     story: impl FnOnce(&mut Drill) -> Result<()>,
     afterwards: impl FnOnce(&mut Drill, Window) -> Result<()>,
 ) -> Result<()> {
     // The log is short, so that each program writes checkpoints and starts from the other's.
     let args = ["--retain-bytes=4MiB", "--segment-bytes=1MiB"].map(String::from).into();
-    let cluster = Cluster::found(&Options { args, program: serve_with(step.old)?, ..Options::default() })?;
+    let cluster = Cluster::found(&Options { args, program: serve_with(step.old)?, ..options })?;
     let endpoints = Endpoint::all(&grpc::plain(&cluster.endpoints())?)?;
     let (keys, threads) = (Arc::new(Keys::new(Shape { keys: 2_000, value_bytes: 400 })), Threads::new(1)?);
     BACKGROUND.block_on(load::populate(&endpoints, &keys))?;
@@ -142,6 +169,17 @@ impl Drill {
         poll(PROMISED_RECOVERY, are_ready).with_context(|| format!("not ready: {}", self.cluster.describe()))
     }
 
+    fn lean_on_keepers(&mut self) -> Result<()> {
+        let rack = [0, 1];
+        rack.iter().try_for_each(|&member| self.take_out(member))?;
+        let leader_leans = || {
+            [2, 3, 4].iter().any(|&it| self.cluster[it].status().is_ok_and(|it| it.on_keepers)).then_some(())
+        };
+        poll(PROMISED_RECOVERY, leader_leans).context("no commit rests on the keepers")?;
+        self.cluster.start(&rack)?;
+        rack.iter().try_for_each(|&member| self.await_ready(member))
+    }
+
     fn roll(&mut self, name: &str, members: &[usize]) -> Result<()> {
         members.iter().try_for_each(|&member| {
             self.take_out(member)?;
@@ -150,7 +188,7 @@ impl Drill {
     }
 
     fn take_out(&mut self, member: usize) -> Result<()> {
-        self.endpoints[member].set_in_use(false);
+        self.set_in_use(member, false);
         thread::sleep(DRAIN);
         let status = self.cluster[member].stop();
         ensure!(status.is_some_and(|status| status.success()), "it stopped with {status:?}");
@@ -161,9 +199,20 @@ impl Drill {
         let node = &mut self.cluster[member];
         node.program = serve_with(name)?;
         node.start()?;
-        poll(PROMISED_RECOVERY, || node.is_ready().then_some(()))
+        self.await_ready(member)
+    }
+
+    /// A keeper has no clients.
+    fn set_in_use(&self, member: usize, is_in_use: bool) {
+        self.endpoints.get(member).inspect(|endpoint| endpoint.set_in_use(is_in_use));
+    }
+
+    fn await_ready(&mut self, member: usize) -> Result<()> {
+        let path = if self.cluster.keepers().contains(&member) { "readyz/keeper" } else { "readyz" };
+        let node = &self.cluster[member];
+        poll(PROMISED_RECOVERY, || ureq::get(format!("{}/{path}", node.endpoint())).call().ok())
             .with_context(|| format!("not ready: {}", node.describe()))?;
-        self.endpoints[member].set_in_use(true);
+        self.set_in_use(member, true);
         Ok(())
     }
 
