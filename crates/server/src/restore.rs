@@ -111,7 +111,8 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
         let mut copy = File::create_new(args.data_dir.join(PACKED_BACKUP))?;
         match origin {
             Origin::Caulk { .. } => _ = io::copy(&mut File::open(&args.file)?, &mut copy)?,
-            Origin::Etcd { .. } | Origin::Archive => backup::write_store(
+            Origin::Archive(version) => backup::write_store(version, &store, stamp.as_ref(), &mut copy)?,
+            Origin::Etcd { .. } => backup::write_store(
                 caulk_node::Versions::SUPPORTED.newest,
                 &store,
                 stamp.as_ref(),
@@ -135,14 +136,14 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
 enum Origin {
     Caulk { version: Version, digest: Vec<u8> },
     Etcd { warning: Option<String> },
-    Archive,
+    Archive(Version),
 }
 
 fn load(args: &RestoreArgs) -> Result<(Store, Option<Stamp>, Origin)> {
     if let Some(moment) = args.at {
         ensure!(!args.file.is_file(), "with --at, name the folder of `caulk backup follow`");
-        let (store, stamp) = Archive::open(&args.file)?.state_at(moment)?;
-        return Ok((store, Some(stamp), Origin::Archive));
+        let (store, stamp, version) = Archive::open(&args.file)?.state_at(moment)?;
+        return Ok((store, Some(stamp), Origin::Archive(version)));
     }
     let file = File::open(&args.file)?;
     ensure!(

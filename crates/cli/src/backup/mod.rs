@@ -87,14 +87,13 @@ impl Backup {
 
 fn extract(dir: &Path, at: Moment, path: &Path) -> Result<()> {
     let state = Archive::open(dir)?.state_at(at);
-    let (store, stamp) =
+    let (store, stamp, version) =
         state.with_context(|| format!("nothing was written, for {} cannot be used", dir.display()))?;
     let cannot = || format!("cannot write {}", path.display());
     let mut file =
         File::options().write(true).create_new(true).mode(0o600).open(path).with_context(cannot)?;
     let written =
-        backup::write_store(caulk_node::Versions::SUPPORTED.newest, &store, Some(&stamp), &mut file)
-            .and_then(|()| file.sync_all());
+        backup::write_store(version, &store, Some(&stamp), &mut file).and_then(|()| file.sync_all());
     written.inspect_err(|_| drop(fs::remove_file(path))).with_context(cannot)?;
     Ok(writeln!(stdout(), "Wrote {}: {}.\nIt is {stamp}.", path.display(), crate::contents(&store))?)
 }

@@ -45,9 +45,9 @@ impl Follower {
         let (wanted, now) = (everything(cluster)?.0, SystemTime::now());
         let latest = || Archive::open(&self.dir).and_then(|archive| archive.state_at(Moment::Latest)).ok();
         let reached = poll(EVENTUALLY, || {
-            latest().filter(|(store, stamp)| store.revision().0 >= wanted && stamp.at > now)
+            latest().filter(|(store, stamp, _)| store.revision().0 >= wanted && stamp.at > now)
         });
-        reached.map(|(store, _)| store.revision().0).with_context(|| self.printed())
+        reached.map(|(store, ..)| store.revision().0).with_context(|| self.printed())
     }
 
     /// `DIR` stands for its folder. A failure has all that was printed.
@@ -115,7 +115,7 @@ fn a_hundred_revisions_from_amid_faults_are_restored_as_clients_saw_them() -> Re
     let archive = Archive::open(&follower.dir)?;
     ensure!(archive.runs.len() == 1, "{}", follower.printed());
     for (revision, rows) in seen {
-        let (store, _) = archive.state_at(Moment::Revision(Revision(revision)))?;
+        let (store, ..) = archive.state_at(Moment::Revision(Revision(revision)))?;
         let all = Command::Op(Op::Range(Range { keys: Keys::all(), ..Range::default() }));
         let Ok(Outcome::Range { kvs, .. }) = store.read(&all, &[]).map(|it| it.outcome) else {
             unreachable!()

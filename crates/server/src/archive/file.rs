@@ -199,6 +199,7 @@ pub struct Reader {
     file: Option<BufReader<File>>,
     /// Up to the end of the last whole frame.
     pub(super) bytes: u64,
+    pub(super) version: Version,
 }
 
 impl Reader {
@@ -212,7 +213,15 @@ impl Reader {
             Ok((head, [])) => (head, Vec::new()),
             _ => decode(&body)?,
         };
-        Ok((head, saved, Reader { file: Some(file), bytes: (start.len() + FRAME_BYTES + body.len()) as u64 }))
+        Ok((
+            head,
+            saved,
+            Reader {
+                file: Some(file),
+                bytes: (start.len() + FRAME_BYTES + body.len()) as u64,
+                version: Version(version),
+            },
+        ))
     }
 }
 

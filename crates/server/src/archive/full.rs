@@ -4,9 +4,9 @@ use super::file::{Order, Saved};
 use super::{cannot_read, name_within};
 use crate::backup::{self, Stamp};
 use anyhow::{Context, Result, anyhow};
-use caulk_node::Versions;
 use caulk_node::kv::{Revision, Store};
 use caulk_node::storage::Unsupported;
+use caulk_node::{Version, Versions};
 use std::fmt;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -81,11 +81,11 @@ impl FullBackup {
         failure.clone().map_or(Ok(()), |failure| Err(anyhow!(failure).context(cannot_read(&self.path))))
     }
 
-    pub(super) fn load(&self) -> Result<(Store, Stamp)> {
+    pub(super) fn load(&self) -> Result<(Store, Stamp, Version)> {
         let loaded = backup::load(&self.path).with_context(|| cannot_read(&self.path))?;
         let unknown =
             || format!("{} does not say which cluster it is of; name that file", self.path.display());
-        Ok((loaded.store, loaded.stamp.with_context(unknown)?))
+        Ok((loaded.store, loaded.stamp.with_context(unknown)?, loaded.version))
     }
 
     pub(super) fn order(&self) -> Order {

@@ -79,7 +79,7 @@ impl Past {
     }
 
     fn restore(&self, archive: &Archive, moment: Moment) -> Result<Option<Revision>> {
-        let Ok((store, _)) = archive.state_at(moment) else { return Ok(None) };
+        let Ok((store, ..)) = archive.state_at(moment) else { return Ok(None) };
         ensure!(self.stores.get(&store.revision()) == Some(&contents(&store)), "{moment:?} is wrong");
         Ok(Some(store.revision()))
     }

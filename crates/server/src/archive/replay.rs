@@ -1,11 +1,12 @@
 //! Makes the store of a moment from a full backup and the changes since.
 
+use super::file::Reader;
 use super::moment::Way;
 use super::{Archive, ChangesFile, FullBackup, Moment, Place, Run};
 use crate::backup::Stamp;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use caulk_node::Receipt;
 use caulk_node::kv::{Revision, Store};
+use caulk_node::{Receipt, Version};
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
@@ -14,8 +15,8 @@ const NO_BASE: &str =
     "it has no full backup from before that moment, or changes since are damaged or missing";
 
 impl Archive {
-    /// If the newest backup that could be used is damaged, an older one is.
-    pub fn state_at(&self, moment: Moment) -> Result<(Store, Stamp)> {
+    /// If the newest backup that could be used is damaged, an older one is. The version is the one that the cluster was at.
+    pub fn state_at(&self, moment: Moment) -> Result<(Store, Stamp, Version)> {
         let state = match moment {
             Moment::Latest => self.latest().and_then(|way| self.take(way)),
             Moment::Revision(revision) => self.state_at_revision(revision),
@@ -78,7 +79,7 @@ impl Archive {
             || self.saved.values().any(|it| it.cluster == cluster)
     }
 
-    fn state_at_revision(&self, revision: Revision) -> Result<(Store, Stamp)> {
+    fn state_at_revision(&self, revision: Revision) -> Result<(Store, Stamp, Version)> {
         let is_it =
             |it: &&FullBackup| it.revision == Some(revision) && it.cluster.is_some_and(|it| self.is_of(it));
         let mut ways = Moment::Revision(revision).find(self);
@@ -87,7 +88,7 @@ impl Archive {
         self.first_of(ways)
     }
 
-    fn state_at_time(&self, time: SystemTime) -> Result<(Store, Stamp)> {
+    fn state_at_time(&self, time: SystemTime) -> Result<(Store, Stamp, Version)> {
         let ways = Moment::Time(time).find(self);
         let revisions =
             BTreeSet::from_iter(ways.iter().flatten().filter_map(|way| way.order().0).map(|it| it.0));
@@ -100,21 +101,25 @@ impl Archive {
         self.first_of(ways)
     }
 
-    fn first_of(&self, ways: Vec<Result<Way>>) -> Result<(Store, Stamp)> {
+    fn first_of(&self, ways: Vec<Result<Way>>) -> Result<(Store, Stamp, Version)> {
         let none = if self.runs.is_empty() { NO_CHANGES } else { "its changes begin later" };
         first_success(ways.into_iter().map(|way| self.take(way?)), none)
     }
 
-    fn take(&self, way: Way) -> Result<(Store, Stamp)> {
+    fn take(&self, way: Way) -> Result<(Store, Stamp, Version)> {
         let (run, last, place) = match way {
             Way::Backup(backup) => return backup.load(),
             Way::Changes(run, last, place) => (run, last, place),
         };
         let from = |(first, base): (usize, &FullBackup)| {
-            let (mut store, stamp) = base.load()?;
+            let (mut store, stamp, version) = base.load()?;
             replay(&run.files[first..=last], &mut store, stamp.entry, place.entry)?;
             ensure!(store.revision() == place.revision, "its changes do not lead to their revision");
-            Ok((store, Stamp { entry: place.entry, at: place.complete_at, ..stamp }))
+            Ok((
+                store,
+                Stamp { entry: place.entry, at: place.complete_at, ..stamp },
+                version.max(Reader::open(&run.files[last].path)?.2.version),
+            ))
         };
         first_success(self.bases(run, last, place).map(from), NO_BASE)
     }

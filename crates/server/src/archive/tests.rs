@@ -120,7 +120,7 @@ impl Followed {
     }
 
     fn at(&self, moment: Moment) -> Result<i64, String> {
-        let (store, _) = self.archive().state_at(moment).map_err(|error| format!("{error:#}"))?;
+        let (store, ..) = self.archive().state_at(moment).map_err(|error| format!("{error:#}"))?;
         assert_eq!(store.key_count() as i64, store.revision().0 - 1);
         Ok(store.revision().0)
     }
@@ -410,6 +410,14 @@ fn a_time_must_say_that_it_is_in_utc() {
     {
         assert!(wrong.parse::<Moment>().unwrap_err().contains("UTC"));
     }
+}
+
+/// Otherwise a restore would finalize an upgrade, and bar the way back.
+#[test]
+fn a_moment_is_at_the_version_that_its_cluster_had() {
+    let mut followed = Followed::new();
+    followed.run_for(1);
+    assert_eq!(followed.archive().state_at(Moment::Latest).unwrap().2, Version::SECOND);
 }
 
 #[test]
