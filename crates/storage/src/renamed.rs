@@ -26,6 +26,10 @@ impl Disk for Renamed {
         self.disk.block_bytes()
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes()
+    }
+
     fn subvolume(&self) -> Option<Subvolume> {
         self.disk.subvolume()
     }

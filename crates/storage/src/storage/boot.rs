@@ -15,6 +15,7 @@ use crate::guard::Guard;
 use crate::identify::{self, NO_DIRECTORY, Refusal};
 use crate::memo::StoredMemo;
 use crate::metadata::{self, BUSY, COPIES, Copy, MetadataFile, Owner};
+use crate::renamed::Renamed;
 use crate::reserve::SEGMENT_RESERVE;
 use crate::saved::Saved;
 use crate::scan::{self, Depth, Scan};
@@ -81,6 +82,8 @@ impl Storage {
         fallback: Fallback,
     ) -> Result<Option<Boot>, OpenError> {
         let only_reads = settings.only_reads;
+        // It may have to finish a split, or to adopt a segment.
+        let disk = if only_reads { Arc::new(Renamed::new(disk)) } else { disk };
         let opened = Storage::identify_and_boot(disk.clone(), memory, settings, seed, fallback);
         if let (Err(OpenError::Disk(Failure::Unreadable(_))), false) = (&opened, only_reads) {
             match try_a_new_block(&*disk) {
@@ -184,7 +187,7 @@ impl Storage {
     ) -> Result<Boot, Failure> {
         let is_no_data = |name: &str| name.starts_with(identify::HINTS) || crate::index::is_index(name);
         let was_empty = files.iter().all(|(name, length)| *length == 0 || is_no_data(name));
-        let was_split = !settings.only_reads && split::finish(&mut segments, &files)?;
+        let was_split = split::finish(&mut segments, &files)?;
         if segments.adopt(&files)? || was_split {
             sync_names(&*segments.disk)?;
             files = segments.disk.list()?;
@@ -359,7 +362,8 @@ impl Storage {
         };
         let term = metadata.filter(|_| !term_may_be_old).map(|metadata| metadata.hard_state.term);
         let mut scan = scan::scan(segments, metadata, term, files, depth);
-        for chain in chains.into_iter().flatten() {
+        let has_no_chain = chains[0].is_none() && metadata.is_none_or(Metadata::is_stand_in);
+        for chain in chains.into_iter().filter(Option::is_some).chain(has_no_chain.then_some(None)) {
             if self.salvage(files, chain, &scan)? {
                 scan = scan::scan(segments, metadata, term, &segments.disk.list()?, depth);
             }

@@ -6,23 +6,29 @@
 use super::Storage;
 use crate::cursor::Cursor;
 use crate::failure::Failure;
-use crate::scan::Scan;
+use crate::scan::{self, Depth, Scan};
 use crate::segments::Segments;
 use caulk_consensus::{Chain, EntryRange};
 
 impl Storage {
     /// Copies in those entries of `chain` that `scan` did not find, and returns whether there were any. Nothing else is
     /// taken, since the file may be old, and hold entries that were cut.
+    ///
+    /// A node that has lost its chain has no reason to prefer either file, and its peers decide which entries count. So it takes all.
     pub(super) fn salvage(
         &mut self,
         files: &[(String, u64)],
-        chain: &Chain,
+        chain: Option<&Chain>,
         scan: &Scan,
     ) -> Result<bool, Failure> {
         let (used, mut has_copied) = (self.log.segments.clone(), false);
         for other in used.alternatives(files) {
             let cursor = &mut Cursor::new(&other);
-            for hole in scan.holdings.lacking(chain) {
+            let holes = match chain {
+                Some(chain) => Vec::from_iter(scan.holdings.lacking(chain)),
+                None => only_in(&other, files, scan),
+            };
+            for hole in holes {
                 let mut rest = hole.span();
                 while let Some(batch) = cursor.batch_in(&hole, rest.clone(), self.settings.io_unit_bytes) {
                     if has_room_for(&batch.range, &used, scan) {
@@ -35,6 +41,12 @@ impl Storage {
         }
         Ok(has_copied)
     }
+}
+
+fn only_in(other: &Segments, files: &[(String, u64)], used: &Scan) -> Vec<EntryRange> {
+    let mut held = scan::scan(other, None, None, files, Depth::FULL).holdings;
+    used.holdings.ranges().iter().for_each(|range| held.remove(range));
+    held.ranges().to_vec()
 }
 
 /// The chain may be out of date. If a later leader's entry has taken the place, even its ruins are evidence.

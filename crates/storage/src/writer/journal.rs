@@ -7,7 +7,8 @@ use crate::cursor::Cursor;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::image::Image;
-use crate::scan::file_length;
+use crate::scan::{file_length, short_parts};
+use crate::segments::UNREADABLE;
 use bytes::Bytes;
 use caulk_consensus::Offset;
 use std::collections::BTreeMap;
@@ -108,10 +109,14 @@ impl Writer {
         let Some(record) = self.journal_for(images) else {
             return images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes));
         };
+        if self.segments.disk.free_bytes().is_some_and(|free| free < self.segment_bytes) {
+            self.write_beyond_files_ends(images)?;
+        }
         let written =
             self.open_journal().and_then(|journal| Ok(journal.write(0, &record).map(|()| journal)?));
         let journal = match written {
             Err(failure) if failure.is_disk_full() => {
+                self.write_beyond_files_ends(images)?;
                 return images.iter().try_for_each(|image| self.write_on_full_disk(image));
             }
             written => written?,
@@ -119,6 +124,19 @@ impl Writer {
         sync_file(&*journal)?;
         images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes))?;
         self.clear_journal(&*journal)
+    }
+
+    /// A shared block that a short file lacks has nothing to tear, and may take a split. That must come before the journal
+    /// has the block, since a replay can make none.
+    fn write_beyond_files_ends(&mut self, images: &[Image]) -> Result<(), Failure> {
+        let block = self.segments.block_bytes();
+        for at in images.iter().flat_map(|image| image.shared.iter().copied()) {
+            if short_parts(&self.segments, &self.segments.disk.list()?).iter().any(|part| part.contains(&at))
+            {
+                self.write_blocks(at, &vec![UNREADABLE; block as usize])?;
+            }
+        }
+        Ok(())
     }
 
     /// The reserve has the journal's name for as long as the write takes, and so never gives up its blocks.

@@ -1,7 +1,7 @@
 """n1's recycled segment goes missing, and n1 begins a new file for it. One of its entries is ruined on both peers. A
 blackout takes n1's metadata, and the old file is put back.
 
-What happens: no intact copy is said to be left, and `caulk recover` gives up the write.
+Without the fix: no intact copy is said to be left, and `caulk recover` gives up the write.
 What should: promise 1. The entry is repaired from that file.
 """
 
@@ -50,4 +50,4 @@ c.start(*c.all)
 if not c.resumes(1):
     caulk("recover", "--accept-loss", endpoints(*c.all))
 read = c.get(1, "precious/0")
-judge(read == [], f"a key whose entry is intact in n1's directory reads as {read}")
+judge(read != ["v"], f"a key whose entry is intact in n1's directory reads as {read}")

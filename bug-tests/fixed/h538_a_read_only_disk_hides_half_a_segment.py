@@ -1,7 +1,7 @@
 """n1's full disk mends a short segment by splitting it. It loses power, forgets the rename, and comes back read-only.
 An entry in the second half is ruined on the other two.
 
-What happens: n1 does not hand the entry out, so no write is taken, and `caulk recover` offers to give it up.
+Without the fix: n1 does not hand the entry out, so no write is taken, and `caulk recover` offers to give it up.
 What should: the others repair the entry from n1.
 """
 
