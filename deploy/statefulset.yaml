@@ -42,7 +42,7 @@ spec:
     spec:
       # Otherwise a service named caulk sets CAULK_* variables of its own.
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 10
+      terminationGracePeriodSeconds: 90
       securityContext: { runAsUser: 2379, runAsGroup: 2379, fsGroup: 2379, fsGroupChangePolicy: OnRootMismatch }
       affinity:
         podAntiAffinity:

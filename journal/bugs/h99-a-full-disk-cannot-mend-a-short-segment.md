@@ -13,7 +13,7 @@ No byte is moved, and no block is given up. To copy the short file into the rese
 would let whatever filled the disk take those blocks first.
 
 A tester of this fix cut off only a seal's padding. A start restores padding before it may split, so such a disk never opened. Padding that has no room is now left until the log's end is known.
-What is left is [H107](h107-a-repair-is-cut-short-before-its-split.md).
+What was left is [H107](h107-a-repair-is-cut-short-before-its-split.md).
 
 **Cost.** That segment stays two files until it is trimmed, and neither is recycled. The one reserve mends one segment, short or missing: more is [K11](k11-no-room-for-a-repair.md).
 

@@ -1,6 +1,6 @@
 # W527: a founder that boots first without its disk founds a second cluster
 
-**Status: open.** A test of outages on real processes found it.
+**Status: fixed.** A test of outages on real processes found it.
 
 **How it shows.** n1 has --init-if-blank and lists only itself, as under kubeadm. Two members join. After a blackout n1 starts before the others,
 without its mount. It founds an empty cluster, and denies acknowledged keys even while the others call it.
@@ -8,6 +8,11 @@ without its mount. It founds an empty cluster, and denies acknowledged keys even
 **Cause.** `on_sign_of_a_cluster` (`node/src/log/founding.rs`) heeds callers only during the 3 s before a founding. Later their calls are merely
 refused.
 
-**Lead.** Halt a cluster that was founded unasked when the members of an older one call it as theirs.
+**Fix.** A handshake says whether the caller's cluster has a voter at the address that it calls. A node halts on such a call from an unlisted member
+of another cluster, if its own was founded by the flag, and has been neither restored nor enlarged. Without the first condition, a mistyped `member
+add` could halt a stranger.
 
-**Test,** expected to fail: [`w527_a_founder_without_its_disk_founds_again`](../../bug-tests/open/w527_a_founder_without_its_disk_founds_again.py).
+**What is left.** The empty cluster serves until the first call, also after each restart. Until then nothing tells it from a first start. A founder
+that lists others too knows only until its process ends that nobody asked for its cluster. Callers that run 0.2 do not halt it.
+
+**Test.** [`w527_a_founder_without_its_disk_founds_again`](../../bug-tests/fixed/w527_a_founder_without_its_disk_founds_again.py).

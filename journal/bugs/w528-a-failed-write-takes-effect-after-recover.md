@@ -8,6 +8,12 @@ failed. Every disk but that follower's is then lost. After `caulk recover` Alice
 **Cause.** A forced recovery keeps the longest chain, also beyond the highest commit that any disk knows. The one disk cannot tell whether those
 entries were committed or overruled.
 
-**Lead.** List the kept entries beyond the known commit in the plan.
+**Why `recover` cannot fix it.** Suppose instead that a third voter had the claim too, and Alice was told that she had won. The follower's disk has
+the same bytes, and is again all that is left. To drop the entry then loses an acknowledged write of which a copy is intact.
+
+**What else was considered.** Alice could get no definite answer until every voter has cut her entry. But a dead leader never cuts it. So every write that is under way in an
+ordinary failover would time out, where it is now retried.
+
+**What was done.** Where most voters are absent, or may have acknowledged more than they can show, the plan says that its last writes may have been reported as failed.
 
 **Test,** expected to fail: [`w528_a_failed_write_takes_effect_after_recover`](../../bug-tests/open/w528_a_failed_write_takes_effect_after_recover.py).

@@ -1,6 +1,6 @@
 # W539: `recover` at new addresses gives up what running keepers hold
 
-**Status: open.** A test of outages on real processes found it.
+**Status: fixed.** A test of outages on real processes found it.
 
 **How it shows.** Two voters are down. The other three lose power and drop a write, which both keepers hold. All five voters return at new addresses,
 and the keepers keep their old flags. `caulk recover` gives the write up, and does not say that neither keeper answered.
@@ -8,6 +8,9 @@ and the keepers keep their old flags. `caulk recover` gives the write up, and do
 **Cause.** A keeper admits only addresses that it knows, and the plan's words (`cli/src/recover/words.rs`) are the same whether the keepers were heard
 or not.
 
-**Lead.** Name the keepers that did not answer, and refuse until the operator gives them up.
+**Fix.** A keeper that has no leader admits a caller at an unknown address whose card is credible and of its own era, as if its flags listed that
+address. So the recovery keeps the write. To refuse the plan instead would have barred a recovery whose keepers are gone for good.
 
-**Test,** expected to fail: [`w539_recover_at_new_addresses_passes_over_keepers`](../../bug-tests/open/w539_recover_at_new_addresses_passes_over_keepers.py).
+**Cost.** None. The caller counts in no quorum.
+
+**Test.** [`w539_recover_at_new_addresses_passes_over_keepers`](../../bug-tests/fixed/w539_recover_at_new_addresses_passes_over_keepers.py).

@@ -103,8 +103,8 @@ pub use quorum::{Exposure, Outage};
 pub use raft::{Backlog, MOST_HELD_BYTES, RoleName};
 pub use records::{Records, Roster, Run, RunId, Runs};
 pub use revision::{
-    LONG_REVISION, PLAUSIBLE_CLOCK, clock_above, gap_end, is_the_time, leaps_in_doubt, least_time_for,
-    revision_after,
+    LONG_REVISION, PLAUSIBLE_CLOCK, clock_above, gap_depends_on_the_clock, gap_end, is_the_time,
+    leaps_in_doubt, least_time_for, revision_after,
 };
 pub use rng::Rng;
 pub use rules::Assumptions;

@@ -18,7 +18,8 @@ use anyhow::{Context, Result, ensure};
 use caulk_node::kv::Revision;
 use caulk_node::storage::{Disk, PACKED_BACKUP};
 use caulk_node::{
-    Beginning, ClusterId, Config, DirectoryId, LONG_REVISION, MAX_VOTERS, Member, State, Status, clock_above,
+    Beginning, ClusterId, Config, DirectoryId, LONG_REVISION, MAX_VOTERS, Member, State, Status, Version,
+    clock_above,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,10 @@ pub(crate) struct Note {
     pub digest: Vec<u8>,
     pub share: Option<Share>,
     pub agreement: Option<Agreement>,
+    /// Release 0.1 could read the backup, and would take another revision from the agreement. So the note gets a checksum
+    /// that it takes for damage.
+    #[serde(skip)]
+    pub bars_first_release: bool,
 }
 
 /// One member's part in what the new cluster begins with.
@@ -99,7 +104,7 @@ pub(crate) struct Wait {
 impl Note {
     pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
         let record = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let mut bytes = [&Sha256::digest(&record)[..], &record].concat();
+        let mut bytes = [&checksum(&record, self.bars_first_release)[..], &record].concat();
         bytes.resize(bytes.len().next_multiple_of(disk.block_bytes() as usize), 0);
         let file = disk.create(NEXT_NOTE)?;
         file.write(0, &bytes)?;
@@ -114,7 +119,9 @@ impl Note {
         let length = disk.open(NOTE).ok()?.read(0, &mut bytes).ok()?;
         let (digest, rest) = bytes[..length].split_at_checked(32)?;
         let (note, padding) = postcard::take_from_bytes(rest).ok()?;
-        (Sha256::digest(&rest[..rest.len() - padding.len()])[..] == *digest).then_some(note)
+        let record = &rest[..rest.len() - padding.len()];
+        let bars_first_release = [false, true].into_iter().find(|&bars| checksum(record, bars) == *digest)?;
+        Some(Note { bars_first_release, ..note })
     }
 
     /// A hash of the token and the bump. Release 0.1 takes another revision from the same clock, so it must not begin
@@ -172,6 +179,13 @@ impl Note {
         ensure!(seeds.len() <= MAX_VOTERS, "a restored cluster begins with at most {MAX_VOTERS} members");
         Ok(())
     }
+}
+
+fn checksum(record: &[u8], bars_first_release: bool) -> [u8; 32] {
+    Sha256::new_with_prefix(if bars_first_release { "short" } else { "" })
+        .chain_update(record)
+        .finalize()
+        .into()
 }
 
 fn list(members: &[(String, String)]) -> String {
@@ -285,7 +299,10 @@ impl Restoring {
 
     /// Blocks on the disk. It can be interrupted at any point, and repeated.
     pub fn unpack(&self, agreement: Agreement, Backup { store, version, .. }: Backup) -> Result<()> {
-        let note = self.amend(|note| note.agreement = Some(agreement.clone()))?;
+        let note = self.amend(|note| {
+            note.agreement = Some(agreement.clone());
+            note.bars_first_release = version == Version::FIRST && agreement.recipe.flags == note.flags();
+        })?;
         let Agreement { recipe, shares, clock } = &agreement;
         let founders = recipe.members.iter().zip(shares);
         let beginning = Beginning {

@@ -19,7 +19,7 @@ use crate::settings::{AutoCompaction, Learnt, Roster, ServeArgs, Url};
 use crate::tls::Tls;
 use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::storage::{Directory, Disk, Membership, Memory, PACKED_BACKUP};
-use caulk_node::{Machine, Role, Status};
+use caulk_node::{Machine, Role, State, Status};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +30,7 @@ use tokio::sync::oneshot;
 const STOP_STEP: Duration = Duration::from_secs(1);
 /// How long a clean stop allows for calls to arrive, and then for answers to leave. A client with a watch uses it all.
 const STOP_STEP_FOR_CLIENTS: Duration = Duration::from_millis(250);
-/// How long a clean stop waits for a state that is only in memory. By default, systemd allows 90 s for it all.
+/// How long a clean stop waits for a state that its disk lacks, unless a loss is reported. The shipped units allow 90 s for it all.
 const STOP_STEP_TO_SAVE: Duration = Duration::from_secs(60);
 /// For waiting locks to leave their queues, which may take an election.
 const STOP_STEP_FOR_LOCKS: Duration = Duration::from_secs(5);
@@ -85,6 +85,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
 
     let handle = Handle::new(&roster);
     handle.recall_client_urls(hints.client_urls.clone());
+    handle.0.replaced.send_replace(hints.replaced.clone());
     let keeping_hints = hints.keep(directory.clone(), names.clone(), args.token_to_keep(), handle.clone());
     let metrics = handle.0.metrics.clone();
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
@@ -362,7 +363,8 @@ async fn end_waiting_locks(handle: &Handle) {
     }
 }
 
-/// The node gets there by itself: a peer repairs its disk, or else it writes a checkpoint.
+/// The node gets there by itself: a peer repairs its disk, or else it writes a checkpoint, for which a person may have to
+/// make room. If a loss is reported, no disk may have that state, so only a person ends the wait.
 async fn wait_until_saved(handle: &Handle) {
     let is_saved = |status: &Status| status.restart_is_safe != Some(false);
     if is_saved(&handle.status().await) {
@@ -371,9 +373,19 @@ async fn wait_until_saved(handle: &Handle) {
     tracing::warn!(
         "stopping: waiting until the disk has all of the state in memory. A second signal stops at once"
     );
-    wait_until(handle, STOP_STEP_TO_SAVE, |status| is_saved(status) || status.disk_full).await;
-    if !is_saved(&handle.status().await) {
-        tracing::warn!("the disk still lacks some of that state; stopping all the same");
+    loop {
+        process::notify_systemd(&format!("EXTEND_TIMEOUT_USEC={}", (2 * STOP_STEP_TO_SAVE).as_micros()));
+        wait_until(handle, STOP_STEP_TO_SAVE, is_saved).await;
+        match handle.status().await {
+            status if is_saved(&status) => return,
+            status if status.state == State::Lost => {
+                tracing::error!(
+                    "not stopping, since this may be the last copy of that state: {}",
+                    status.detail
+                )
+            }
+            _ => return tracing::warn!("the disk still lacks some of that state; stopping all the same"),
+        }
     }
 }
 

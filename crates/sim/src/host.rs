@@ -33,14 +33,16 @@ pub struct HostState {
     pub sync_time: Duration,
     /// Blocks, as inode and offset, that cannot be read until they are written.
     pub unreadable: Vec<(u64, u64)>,
+    /// A write does not cure those.
+    pub has_no_spare_sectors: bool,
     /// Files can be listed, opened and written, but every read of one fails.
     pub reads_no_block: bool,
     /// Segments that were removed under the running process, which may go on writing to them.
     pub unlinked: Vec<(String, Box<dyn File>)>,
     /// The next sync of a file whose name begins so fails.
     pub bad_file: Option<String>,
-    /// So does the next renaming of one whose name begins so.
-    pub stuck_file: Option<String>,
+    /// The next rename fails whose old and new names begin so.
+    pub stuck_file: Option<(String, String)>,
     /// The next read of just this block fails, and so does each longer one that covers it until then.
     pub flaky_block: Option<(u64, u64)>,
     /// The next opening of each of these files fails, and one more for each time that it is repeated.
@@ -95,6 +97,7 @@ impl Host {
             faults: Faults { dropped_syncs, ..Faults::default() },
             sync_time: setup.timing.sync,
             unreadable: Vec::new(),
+            has_no_spare_sectors: false,
             reads_no_block: false,
             unlinked: Vec::new(),
             bad_file: None,
@@ -238,8 +241,11 @@ impl HostState {
         {
             return Fate::Refused(io::ErrorKind::Other);
         }
-        if let Call::Rename(name, _) = call
-            && self.stuck_file.take_if(|prefix| name.starts_with(&**prefix)).is_some()
+        if let Call::Rename(old, new) = call
+            && self
+                .stuck_file
+                .take_if(|(from, to)| old.starts_with(&**from) && new.starts_with(&**to))
+                .is_some()
         {
             return Fate::Refused(io::ErrorKind::Other);
         }
@@ -299,7 +305,8 @@ impl FaultInjector for Host {
         {
             state.activity.writes.push((inode, offset..offset + bytes));
             if fate == Fate::Done {
-                state.unreadable.retain(|&block| !overlaps(block, inode, offset..offset + bytes));
+                let last = state.has_no_spare_sectors;
+                state.unreadable.retain(|&block| last || !overlaps(block, inode, offset..offset + bytes));
             }
         }
         if let Some(calls) = &mut state.activity.calls

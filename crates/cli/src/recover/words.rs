@@ -149,6 +149,10 @@ fn describe(plan: &Summary) -> String {
         let text = "Whoever of them returns sets those aside, and follows the rest.";
         say("Maybe lost", format!("Later writes that only {} may hold. {text}", list(&plan.absent)));
     }
+    if kept > 0 && 2 * (plan.open_ended.len() + plan.absent.len()) > plan.members.len() {
+        let text = "Among the last writes, some that a later leader overruled. Their clients were told that they had failed.";
+        say("Maybe back", text.into());
+    }
     if plan.members_may_be_outdated {
         let who = list(&plan.members);
         let text = "If others have joined since, give their endpoints too, or they may go on by themselves.";

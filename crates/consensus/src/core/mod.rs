@@ -263,6 +263,13 @@ impl Consensus {
         self.health.leader_mut().expect("only a leader proposes").propose(batch, &mut self.cx);
     }
 
+    /// On a leader: the next entry is committed only once no power loss can take it from a majority.
+    pub fn age_next_entry(&mut self) {
+        if let Some(leader) = self.health.leader_mut().filter(|_| self.cx.rules.waits_to_age()) {
+            leader.must_age = Some(crate::Index(self.cx.log.end().index.0 + 1));
+        }
+    }
+
     /// R14: if a batch of so many `bytes` is huge, warns the followers, and returns true. Let that go out before proposing it.
     pub fn warn_of_batch(&mut self, now: Time, bytes: u64) -> bool {
         let after = self.cx.log.end().end;

@@ -43,6 +43,12 @@ pub fn gap_end(kept: u64, leaps: u32, window: Duration, clock: u64) -> u64 {
     clock_above(kept, clock).map_or(end, |by_clock| by_clock.min(end))
 }
 
+/// Whether `kept` is so high that it may have come from the clock, at which [`gap_end`] then stops. If this leader's clock is
+/// wrong, a later gap in this one's place would end lower. So no client may see this one while it could be dropped.
+pub fn gap_depends_on_the_clock(kept: u64) -> bool {
+    kept >= 1000 * UNHEARD_OF
+}
+
 /// The most that gaps can have skipped between these terms, unless the window is over eight minutes.
 pub(super) fn most_skipped(before: Term, term: Term) -> u64 {
     u64::from(leaps_in_doubt(before, term, GAPS_SINCE)) * 5 * UNHEARD_OF

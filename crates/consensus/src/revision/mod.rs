@@ -13,7 +13,7 @@
 
 mod gap;
 
-pub use gap::{gap_end, leaps_in_doubt};
+pub use gap::{gap_depends_on_the_clock, gap_end, leaps_in_doubt};
 
 use crate::{ForcedRecovery, Term, TermIndex};
 use std::ops::Range;

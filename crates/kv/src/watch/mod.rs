@@ -36,6 +36,10 @@ const MAX_WATCHERS: usize = 1 << 20;
 
 /// What any message counts for against its stream's window, apart from its events.
 const MESSAGE_WEIGHT: u64 = 64;
+/// The revisions that a restore goes on from.
+const BY_THE_CLOCK: std::ops::Range<i64> = 10_i64.pow(12)..10_i64.pow(14);
+/// Release 0.1 took these. The first never reach them, so a watch from there is of a history that a restore has ended.
+const BY_THE_CLOCK_OF_0_1: std::ops::Range<i64> = 10_i64.pow(15)..10_i64.pow(16);
 
 /// A message for a watch stream.
 #[derive(Debug)]
@@ -284,6 +288,7 @@ impl Watchers {
         self.send(stream_id, watch.start, WatchNews::Created(watch.id));
 
         let next = if watch.start.0 == 0 { Revision(self.revision.0 + 1) } else { watch.start };
+        let id = watch.id;
         let watcher = Watcher {
             stream: stream_id,
             watch,
@@ -295,6 +300,9 @@ impl Watchers {
         };
         self.watchers.insert(self.numbered, watcher);
         self.resume(self.numbered, next);
+        if BY_THE_CLOCK.contains(&self.revision.0) && BY_THE_CLOCK_OF_0_1.contains(&next.0) {
+            self.end(self.numbered, WatchNews::Compacted { watch: id, oldest: self.revision });
+        }
         Ok(())
     }
 

@@ -28,7 +28,7 @@ impl Replica {
 
     /// The cluster has reported a loss, or this node has found that its history is not the cluster's.
     pub fn is_lost(&self) -> bool {
-        self.door.outgrown_by.is_some()
+        self.door.is_outdated
             || self.consensus().is_some_and(|consensus| matches!(consensus.condition(), Condition::Lost(_)))
     }
 
@@ -201,6 +201,11 @@ impl Replica {
         self.with_open(|open, context| open.propose(context, draft))?
     }
 
+    /// See [`Consensus::age_next_entry`].
+    pub fn age_next_entry(&mut self) {
+        self.consensus_mut().into_iter().for_each(Consensus::age_next_entry);
+    }
+
     /// If `draft` is so large that this node will be silent for a while, tells the others so, and returns true. They must
     /// have been sent that before it is proposed.
     pub fn warn_of(&mut self, draft: &Draft) -> bool {
@@ -305,6 +310,19 @@ impl Replica {
             (is_awaited || consensus.wants_checkpoint(at) && !checkpointer.is_busy())
                 && !checkpointer.is_resting(self.now())
         })
+    }
+
+    /// Whether the checkpoint that the log called for at `point` should be made up for, at whatever entry. A large state's are
+    /// so far apart that the disk has no room for the log of two intervals.
+    pub fn has_missed_checkpoint(&self, point: u64, state_bytes: u64) -> bool {
+        self.context.config.is_large(state_bytes)
+            && self.opened().is_some_and(|Open { consensus, checkpointer, room, .. }| {
+                consensus.is_serving()
+                    && consensus.log().checkpoints().iter().map(|it| it.at.end).max().unwrap_or(0) < point
+                    && !checkpointer.is_busy()
+                    && !checkpointer.is_resting(self.now())
+                    && room.has_free(state_bytes)
+            })
     }
 
     /// See [`crate::Status::restart_is_safe`]. `applied` is the entry that the state in memory is at.

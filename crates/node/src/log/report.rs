@@ -57,7 +57,7 @@ impl Replica {
                     ));
                 }
             }
-            Life::Failed(failed) if self.door.outgrown_by.is_some() => {
+            Life::Failed(failed) if self.door.is_outdated => {
                 status.state = State::Lost;
                 status.detail = format!("its disk is out of date: {}", failed.error());
                 status.misplaced = Some(format!(

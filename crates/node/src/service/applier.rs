@@ -262,7 +262,10 @@ impl Applier {
         }
         if let Some(state) = self.state.as_ref().filter(|state| state.at != EntryId::GENESIS)
             && !self.is_cold()
-            && replica.wants_checkpoint(state.at, state.store.bytes())
+            && (replica.wants_checkpoint(state.at, state.store.bytes())
+                || follows
+                    && replica
+                        .has_missed_checkpoint(state.store.last_checkpoint_point(), state.store.bytes()))
         {
             if now >= self.offer_at {
                 self.offer_at = now + config.election_timeout;

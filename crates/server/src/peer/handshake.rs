@@ -10,10 +10,10 @@ use crate::handle::Handle;
 use crate::net::Stream;
 use crate::settings::{Roster, Url};
 use crate::tls::{Credentials, Tls};
-use caulk_node::{Outage, SealedCard, Versions};
+use caulk_node::{Member, Members, Outage, SealedCard, Versions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -33,6 +33,8 @@ pub(super) enum Lane {
     Founding,
     /// What one member has to offer to another that was restored with it.
     Restoring,
+    /// A [`caulk_node::Farewell`]. An older program cannot decode such a call, and hangs up.
+    Farewell,
 }
 
 /// It is sent before any version is known, so no version may change it, nor the answer to it. Fields may be added at
@@ -65,6 +67,13 @@ struct Postscript {
     goes_by_flags: bool,
 }
 
+/// What follows the [`Postscript`]. Release 0.2 sends nothing, which means the default.
+#[derive(Default, Serialize, Deserialize)]
+struct SecondPostscript {
+    /// The caller's cluster has a voter at the address that it calls. So that is no mistyped address of a new member.
+    calls_a_voter: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Welcome {
     pub process: u64,
@@ -85,6 +94,7 @@ pub(super) enum Claim {
         has_our_settings: bool,
         /// That cluster, if it is not this node's and nothing else differs.
         foreign: Option<u64>,
+        calls_a_voter: bool,
     },
     /// It was restored, and takes the node that listens here for a member of the cluster that is to begin.
     Restoring { address: Url },
@@ -141,6 +151,9 @@ pub(crate) struct Handshaker {
     process: u64,
     /// The node's, for peers that have not heard of it.
     pub(super) card: RefCell<Option<SealedCard>>,
+    pub(super) farewell: RefCell<Option<caulk_node::Farewell>>,
+    /// The node's, as far as it knows.
+    pub(super) voters: Cell<Members>,
     pub lessons: Lessons,
 }
 
@@ -159,6 +172,8 @@ impl Handshaker {
             allowed_names,
             process: rand::random(),
             card: RefCell::default(),
+            farewell: RefCell::default(),
+            voters: Cell::default(),
             lessons,
         }
     }
@@ -184,7 +199,9 @@ impl Handshaker {
             lacks_token: self.roster.lacks_token,
             goes_by_flags: self.goes_by_flags(),
         };
-        send(&mut stream, &(self.hello(url.to_string(), lane), postscript)).await?;
+        let second =
+            SecondPostscript { calls_a_voter: self.voters.get().contains(Member::at(&url.to_string())) };
+        send(&mut stream, &(self.hello(url.to_string(), lane), postscript, second)).await?;
         let reply = frame::read(&mut stream, MAX_BYTES).await?;
         let (answer, rest): (Result<Welcome, Refusal>, _) = decode(&reply)?;
         if self.roster.lacks_token
@@ -194,7 +211,11 @@ impl Handshaker {
         }
         if let Err(Refusal::NotAMember { .. } | Refusal::Removed { .. }) = answer {
             let card = self.card.borrow().clone().filter(|card| card.readers.contains(&url.to_string()));
-            _ = send(&mut stream, &card.map(|card| card.bytes)).await;
+            let bytes = match lane {
+                Lane::Farewell => self.farewell.borrow().clone().map(|farewell| farewell.bytes),
+                _ => card.map(|card| card.bytes),
+            };
+            _ = send(&mut stream, &bytes).await;
         }
         Ok(answer.map(|welcome| (stream, welcome)))
     }
@@ -214,12 +235,17 @@ impl Handshaker {
         };
         let greeting = frame::read(&mut stream, MAX_BYTES).await?;
         let (hello, rest): (Hello, _) = decode(&greeting)?;
-        let (postscript @ Postscript { takes_answers, .. }, _) = decode(rest).unwrap_or_default();
+        let (postscript @ Postscript { takes_answers, .. }, rest) = decode(rest).unwrap_or_default();
+        let (SecondPostscript { calls_a_voter }, _) = decode(rest).unwrap_or_default();
         let verdict = (self.check_certificate(&hello, &shown).map_err(Refusal::Certificate))
-            .inspect(|()| self.claim_of(&hello).into_iter().for_each(&hear))
+            .inspect(|()| self.claim_of(&hello, calls_a_voter).into_iter().for_each(&hear))
             .inspect(|()| self.learn_addresses(&hello, &postscript))
             .and_then(|()| self.check_settings(&hello).map_err(Refusal::Settings))
-            .and_then(|()| admit(&hello.name, &hello.address));
+            .and_then(|()| match hello.lane {
+                // That asks for it.
+                Lane::Farewell => Err(Refusal::NotAMember { name_is_at: None, log_end: (0, 0) }),
+                _ => admit(&hello.name, &hello.address),
+            });
         match verdict {
             Ok(peer) => {
                 let welcome = Welcome { process: self.process, client_urls: self.roster.client_urls.clone() };
@@ -282,15 +308,15 @@ impl Handshaker {
     }
 
     /// Neither the token nor the address that it wants need be this node's: new flags do not stop an old cluster.
-    fn claim_of(&self, hello: &Hello) -> Option<Claim> {
-        let address = exact_url(&hello.address)?;
+    fn claim_of(&self, hello: &Hello, calls_a_voter: bool) -> Option<Claim> {
+        let address = exact_url(&hello.address).filter(|_| hello.lane != Lane::Farewell)?;
         let has_our_settings = self.check_settings(hello).is_ok();
         let is_foreign =
             !has_our_settings && self.check_settings(&Hello { cluster: 0, ..hello.clone() }).is_ok();
         let foreign = is_foreign.then_some(hello.cluster);
         match hello.cluster {
             0 => (hello.lane == Lane::Restoring).then_some(Claim::Restoring { address }),
-            _ => Some(Claim::Cluster { address, has_our_settings, foreign }),
+            _ => Some(Claim::Cluster { address, has_our_settings, foreign, calls_a_voter }),
         }
     }
 

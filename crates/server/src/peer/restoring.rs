@@ -88,7 +88,7 @@ fn recent_caller(links: &Links) -> Option<String> {
     Some(match &links.last_call.borrow().as_ref().filter(|(_, at)| at.elapsed() < LISTENING)?.0 {
         Unlisted::Running(address) => format!(
             "a running cluster calls this address, from {address}. To join that one, empty this directory. To \
-             replace it, stop all its members and keepers and keepers"
+             replace it, stop all its members and keepers"
         ),
         Unlisted::Restored(address) => format!(
             "{address} was restored too, and this member's --initial-cluster lacks it. Give every member the same \

@@ -150,6 +150,7 @@ impl Driver {
                 Event::Message(from, message) => self.node.handle_message(from, message),
                 Event::Link(peer, link) => self.node.handle_link(peer, link),
                 Event::Caller(caller) => self.node.handle_caller(caller),
+                Event::OlderCluster(caller) => self.node.handle_older_cluster(&caller),
                 Event::ForeignPeer(peer, cluster) => self.node.handle_foreign_peer(peer, cluster),
                 Event::Card { address, could_pose, card } => {
                     self.node.handle_card(&address, could_pose, &card)
@@ -187,6 +188,7 @@ impl Driver {
 
     fn publish_status(&mut self) {
         self.links.set_card(self.node.card());
+        self.links.set_farewell(self.node.farewell());
         let mut status = self.node.status();
         self.links.explain_silence(&mut status);
         let advice = if status.removed { Some(REMOVED) } else { status.misplaced.as_deref() };

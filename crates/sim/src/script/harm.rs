@@ -113,6 +113,7 @@ impl Story {
                     files.clone().filter(|name| args.get("twice").is_some_and(|it| name.starts_with(it)));
                 world[member].host.state().flaky_files = files.chain(again).collect();
             }
+            "no-spare-sectors" => world[member].host.state().has_no_spare_sectors = true,
             "blocks-fail" => world[member].host.state().reads_no_block = true,
             "readable" => {
                 let mut state = world[member].host.state();
@@ -132,7 +133,10 @@ impl Story {
             "sync-fails" => {
                 world[member].host.state().bad_file = Some(args.get("file").ok_or("of which file?")?.into())
             }
-            "rename-fails" => world[member].host.state().stuck_file = args.get("file").map(String::from),
+            "rename-fails" => {
+                let prefix = |name| args.get(name).unwrap_or_default().to_owned();
+                world[member].host.state().stuck_file = Some((prefix("file"), prefix("to")));
+            }
             "syncs-fail" => {
                 world[member].host.state().bytes_undone = args.number("undo")?.map(|bytes| bytes as usize);
                 world.steer(member, |faults| Faults { sync_errors: 1.0, ..faults })

@@ -60,6 +60,8 @@ pub struct Leader {
     unnamed: Option<Unnamed>,
     /// How far this node's own log is synced. A leader counts itself only up to here.
     synced: EntryId,
+    /// Nothing more is committed until this entry has aged on a majority.
+    pub must_age: Option<crate::Index>,
     /// What its appends say. It is in any trio that it asks for.
     attendance: Attendance,
     /// How often that has changed.
@@ -131,6 +133,7 @@ impl Leader {
             feed: Feed::default(),
             unnamed: None,
             synced: EntryId::GENESIS,
+            must_age: None,
             attendance: cx.first_attendance(trio, cx.voters().all().except(voters)),
             attendance_changes: 0,
             absentee: None,

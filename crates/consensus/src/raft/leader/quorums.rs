@@ -92,6 +92,10 @@ impl Leader {
 
     /// Commits the newest entry that has a quorum. As in Raft, a leader counts copies only of its own entries.
     pub(super) fn count_acks(&mut self, cx: &mut Context) {
+        self.must_age = self.must_age.filter(|&index| self.aged_on_majority(cx).index < index);
+        if self.must_age.is_some() {
+            return self.stay_busy(cx);
+        }
         let own = (
             self.synced,
             cx.aged_up_to(self.synced),

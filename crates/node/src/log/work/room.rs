@@ -34,6 +34,8 @@ pub struct Room {
     demand: Demand,
     /// When to look again at how much of the disk is free.
     measure_at: Time,
+    /// As last measured, if the disk can tell.
+    free_bytes: Option<u64>,
     /// The last attempt to write a checkpoint, or chunks of one, found the disk full.
     lacks_for_checkpoint: bool,
     /// Fetches that wait for room, or for the node to catch up. There is at most one for each peer.
@@ -60,6 +62,10 @@ impl Room {
     /// Whether the log can go on growing.
     pub fn is_left(&self) -> bool {
         !matches!(self.next, NextSegment::Preparing { full: true } | NextSegment::Failed { full: true, .. })
+    }
+
+    pub fn has_free(&self, bytes: u64) -> bool {
+        self.free_bytes.is_none_or(|free| free >= bytes)
     }
 
     pub fn deadline(&self) -> Time {
@@ -132,12 +138,9 @@ impl Open {
     pub(in crate::log) fn measure_disk(&mut self, context: &mut Context) -> Result<(), Failure> {
         if self.room.measure_at <= context.now() {
             self.room.measure_at = context.now() + context.config.election_timeout / 2;
+            self.room.free_bytes = self.storage.free_bytes();
             // A disk that cannot tell, or has a quota, shows it only by being full.
-            self.consensus.set_free_bytes(if self.room.is_left() {
-                self.storage.free_bytes()
-            } else {
-                Some(0)
-            });
+            self.consensus.set_free_bytes(if self.room.is_left() { self.room.free_bytes } else { Some(0) });
             self.consensus.set_can_grow(self.room.is_left() && self.storage.can_grow());
             self.storage.set_recyclable_bytes(
                 context.config.recyclable_bytes().saturating_add(context.scaled_trim_bytes),

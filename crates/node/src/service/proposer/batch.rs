@@ -117,6 +117,11 @@ impl Proposer {
 
         let (mut batch, mut confirmation) = (None, None);
         let mut barrier = Index(cx.replica.end().index.0 + 1);
+        if let Some(&caulk_kv::Action::GapAfter(kept)) = effects.first().map(|(_, first)| first.action())
+            && caulk_consensus::gap_depends_on_the_clock(kept.0.cast_unsigned())
+        {
+            cx.replica.age_next_entry();
+        }
         if draft.is_empty() {
             confirmation = results.first().and_then(|_| cx.replica.request_confirmation());
         } else if let Some(proposed) = cx.replica.propose(draft) {

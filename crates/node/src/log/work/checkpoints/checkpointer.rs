@@ -18,6 +18,8 @@ const AWAITED: Priority = Priority::Quorum { lacking_bytes: 0 };
 const STATE_PER_OLD_VERSIONS: u64 = 16;
 /// An overdue checkpoint spares a start this many times its own size of log. So writing it and reading it back is the lesser work.
 const LOG_PER_OVERDUE_BYTE: u64 = 8;
+/// With less than this free, a checkpoint is exempt from the budget: one state for itself, and two for the log until the trim.
+const STATES_OF_ROOM: u64 = 3;
 
 /// Writes one checkpoint at a time.
 #[derive(Default)]
@@ -36,6 +38,8 @@ pub struct Checkpointer {
     is_awaited: Arc<AtomicBool>,
     /// For the job to see: checkpoints have fallen behind the log, so that each start would replay more than the last.
     is_overdue: Arc<AtomicBool>,
+    /// For the job to see: the log, which no budget holds back, may soon take the room that this checkpoint needs.
+    is_cramped: Arc<AtomicBool>,
 }
 
 impl Checkpointer {
@@ -64,6 +68,7 @@ impl Open {
         }
         self.checkpointer.is_awaited.store(self.consensus.is_checkpoint_awaited(commit, bytes), Relaxed);
         self.checkpointer.is_overdue.store(self.is_checkpoint_overdue(context), Relaxed);
+        self.checkpointer.is_cramped.store(!self.room.has_free(STATES_OF_ROOM * bytes), Relaxed);
         let Some((at, chunks)) = self.checkpointer.next.take_if(|_| self.checkpointer.writing.is_none())
         else {
             return;
@@ -79,8 +84,11 @@ impl Open {
         is_urgent.store(self.is_checkpoint_urgent(at, context), Relaxed);
         let (checkpoints, temporary) = (self.storage.checkpoints().clone(), self.storage.temporary_name());
         let is_awaited = self.checkpointer.is_awaited.clone();
-        let raises =
-            [(is_awaited.clone(), AWAITED), (self.checkpointer.is_overdue.clone(), Priority::Repair)];
+        let raises = [
+            (is_awaited.clone(), AWAITED),
+            (self.checkpointer.is_overdue.clone(), Priority::Repair),
+            (self.checkpointer.is_cramped.clone(), Priority::Client),
+        ];
         let raised = raises.iter().filter(|(flag, _)| flag.load(Relaxed)).map(|&(_, priority)| priority);
         let priority = raised.fold(self.checkpoint_priority(), Priority::min);
         self.start_checkpoint_job(context, "checkpoint", priority, move |pace| {

@@ -1,11 +1,9 @@
 """n1 has --init-if-blank and lists only itself, as under kubeadm. Two members join. After a blackout n1 starts before
 the others, without its mount.
 
-What happens: it founds an empty cluster, and denies acknowledged keys even while the others call it.
+Without the fix: it founds an empty cluster, and denies acknowledged keys even while the others call it.
 What should: it stops serving once it hears of the older cluster.
 """
-
-import time
 
 from plumbing import SCRATCH, judge, until
 from plumbing.racks import Racks
@@ -22,6 +20,6 @@ c.dir(1).rename(SCRATCH / "unmounted")
 c.start(1)
 until(lambda: c.state(1) == "serving", 15)
 c.start(2, 3)
-time.sleep(15)
+until(lambda: c.state(1) == "lost", 30)
 read = c.get(1, "precious")
-judge(read == [], f"15 s after the others have started, n1 reads an acknowledged key as {read}")
+judge(read == [], f"after the others have started, n1 reads an acknowledged key as {read}")

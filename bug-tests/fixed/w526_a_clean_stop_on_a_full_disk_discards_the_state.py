@@ -1,7 +1,7 @@
 """An old entry is ruined on all three disks, so only memory has its effect. The disks are full. The members get
 SIGTERM, and room is made 5 s later.
 
-What happens: they exit at once, and `caulk recover` must give up every later write.
+Without the fix: they exit at once, and `caulk recover` must give up every later write.
 What should: they wait for room, and save the state.
 """
 

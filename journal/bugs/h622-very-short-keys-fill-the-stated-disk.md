@@ -1,0 +1,13 @@
+# H622: very short keys fill the stated disk for good
+
+**Status: open.** A test of full disks on real processes found it.
+
+**How it shows.** A member has the disk that the manual asks for, and 400,000 keys with four bytes of key and value each. A checkpoint finds no room,
+so the log is not trimmed, and every write is refused. Nothing is lost.
+
+**Cause.** `needed_disk_bytes` and the manual count only keys and values. A checkpoint also has each key's revisions and its place in the log.
+
+**Lead.** Keep the next checkpoint's room from the log, and refuse writes that add keys before that is gone. To count each key's header in the
+manual would only weaken the promise.
+
+**Test,** expected to fail: [`h622_very_short_keys_fill_the_stated_disk`](../../bug-tests/open/h622_very_short_keys_fill_the_stated_disk.py).
