@@ -49,6 +49,9 @@ pub(super) enum ForwardRequest {
     Write(WriteRequest),
     /// A change of members that another leadership may have begun.
     InheritedChange(kv::Credential, Arc<Request>),
+    /// From version 3. Asks for an entry after which none of the sender's earlier writes can have one. Its earlier batches that
+    /// have yet to arrive are dropped.
+    Settle,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,6 +65,8 @@ pub(super) enum ForwardResponse {
         response: kv::Response,
         led_for: Duration,
     },
+    /// The answer to `Settle`, of this leadership.
+    Settled(LeaderId, Index),
 }
 
 /// The replies that can be sent to a peer.
@@ -145,6 +150,11 @@ impl ReplayWindow {
         self.window |= bit;
         bit != 0
     }
+
+    /// No batch before this one, which has been admitted, will be.
+    fn close_before(&mut self, number: u64) {
+        self.window |= u128::MAX << (self.newest - number);
+    }
 }
 
 impl Forwarder {
@@ -181,7 +191,9 @@ impl Forwarder {
             ForwardRequest::Write(write) => self.intake.ask(leader, log_bytes(1, write.weight())),
             ForwardRequest::ReadIndex => self.intake.ask(leader, log_bytes(1, 0)),
             // No batch of the log waits for these.
-            ForwardRequest::Read(..) | ForwardRequest::InheritedChange(..) => self.intake.hurry(),
+            ForwardRequest::Read(..) | ForwardRequest::InheritedChange(..) | ForwardRequest::Settle => {
+                self.intake.hurry()
+            }
         }
         self.send(leader, ForwardMessage::Request { id, leader_id, request });
     }
@@ -225,6 +237,8 @@ impl Forwarder {
             (message, rest) = postcard::take_from_bytes(rest).ok()?;
             if let ForwardMessage::Request { request: ForwardRequest::Write(write), .. } = &mut message {
                 rest = write.unpack(batch, rest)?;
+            } else if let ForwardMessage::Request { request: ForwardRequest::Settle, .. } = message {
+                seen.close_before(number);
             }
             Some(message)
         });
@@ -279,7 +293,25 @@ fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
 
 #[cfg(test)]
 mod tests {
-    use super::ReplayWindow;
+    use super::*;
+
+    #[test]
+    fn a_batch_that_a_request_to_settle_has_overtaken_is_dropped() {
+        let [a, b] = ["a", "b"].map(Member::at);
+        let (mut origin, mut leader) = (Forwarder::new(a, 1), Forwarder::new(b, 2));
+        let mut batches = Vec::new();
+        for request in [
+            ForwardRequest::ReadIndex,
+            ForwardRequest::Settle,
+            ForwardRequest::ReadIndex,
+            ForwardRequest::ReadIndex,
+        ] {
+            origin.ask((b, LeaderId::default()), 1, 1, request);
+            origin.flush(1 << 20, |_, batch| batches.push(batch));
+        }
+        let opened = [3, 1, 0, 2].map(|at| leader.open(a, &batches[at], Version::THIRD, Time::ZERO).len());
+        assert_eq!(opened, [1, 1, 0, 1]);
+    }
 
     #[test]
     fn a_batch_is_admitted_once_in_any_order_unless_it_is_too_old_to_tell() {

@@ -58,6 +58,13 @@ impl Leader {
         }
     }
 
+    pub fn handle_settle(&mut self, id: CallId, leader_id: LeaderId, cx: &mut Context) {
+        self.follow_leadership(cx);
+        if let Some(proposer) = self.proposer.as_mut().filter(|proposer| proposer.leader_id == leader_id) {
+            proposer.admit_settlement(id, cx);
+        }
+    }
+
     pub fn finish_batch(&mut self, builder: BatchBuilder, cx: &mut Context) {
         self.follow_leadership(cx);
         match &mut self.proposer {

@@ -457,6 +457,9 @@ impl Handlers<'_> {
             ForwardMessage::Request { id, request: ForwardRequest::ReadIndex, .. } => {
                 self.leader.handle_read_index_request(id, cx)
             }
+            ForwardMessage::Request { id, leader_id, request: ForwardRequest::Settle } => {
+                self.leader.handle_settle(id, leader_id, cx)
+            }
             ForwardMessage::Response { id, response } => self.calls.handle_response(id, response, cx),
         }
     }

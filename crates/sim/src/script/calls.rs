@@ -64,6 +64,7 @@ impl Story {
             let put = Put { key: key.to_owned().into(), value, ..Put::default() };
             let member = self.server(nodes)?;
             let id = self.send(member, linearizable(Op::Put(put)));
+            self.last_put = Some((member, id));
             if args.has("unawaited") {
                 self.world.run_for(millis(100))?;
                 if args.has("abandoned") {
@@ -84,6 +85,14 @@ impl Story {
             }
         }
         Ok(output)
+    }
+
+    /// Waits for the answer to a put that was `unawaited`.
+    pub fn last_put(&mut self) -> Result {
+        let (member, id) = self.last_put.ok_or("there was none")?;
+        self.await_answer(member, id)?;
+        let answer = self.world.clients.answer(id).ok_or("no answer")?;
+        Ok(format!("last put: {}", answer.as_ref().map_or_else(refusal, |_| "acknowledged".into())))
     }
 
     /// A client puts through one node, and asks again at once whenever it is refused. Says whether that took `under` some time.

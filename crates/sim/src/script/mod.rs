@@ -69,6 +69,7 @@ impl Story {
         );
         match args.0.name.as_str() {
             "put" => return self.put(args, nodes),
+            "last-put" => return self.last_put(),
             "put-together" => self.put_together(args, nodes)?,
             "put-leased" => return self.put_leased(args, nodes),
             "get" => return self.get(args, nodes),

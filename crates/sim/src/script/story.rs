@@ -27,6 +27,8 @@ pub struct Story {
     pub lease: Option<(LeaseId, Duration)>,
     /// The grant or renewal that has yet to be answered, and who was asked.
     pub promised: Option<(LeaseId, NodeId, caulk_node::RequestId)>,
+    /// The last `put`, and who was asked.
+    pub last_put: Option<(NodeId, caulk_node::RequestId)>,
     /// The last receipt of each record.
     pub receipts: BTreeMap<String, caulk_node::Receipt>,
     /// The name of the last plan that `plan-recovery` was shown.
@@ -78,6 +80,7 @@ impl Story {
             plan: None,
             term: None,
             promised: None,
+            last_put: None,
             receipts: BTreeMap::new(),
         };
         story.world.clients.wind_down(false);

@@ -1,17 +1,18 @@
-//! Completes, exactly once, a write whose leader failed before it answered.
+//! Completes, exactly once, a write whose leader or link failed before it was answered.
 //!
 //! Such a write may or may not have been committed. Sending it again could apply it twice, and failing it leaves
 //! the problem to the client. But the log knows:
 //!
 //! 1. The write was addressed to one leadership, and nobody else executes it. Its entry carries its id.
-//! 2. Once this node has applied an entry of a later leadership, no more of the old one's can ever commit.
+//! 2. Once this node has applied an entry of a later leadership, no more of the old one's can ever commit. A leader that
+//!    lives on is asked to *settle*: it names an entry after which none of this node's earlier writes can come.
 //! 3. So it searches the log, from what was committed when the write was sent. If the id is not there, the write had
 //!    no effect, and goes to the new leader. If it is, the response is rebuilt from the entry.
 //!
-//! None of this costs anything until a leader fails. A node that cannot read those entries, because it is being
+//! None of this costs anything until one fails. A node that cannot read those entries, because it is being
 //! repaired or they were trimmed, waits for the old leader to answer after all, or else reports an unknown outcome.
 
-use super::super::forwarder::WireReply;
+use super::super::forwarder::{ForwardRequest, WireReply};
 use super::super::history::{Committed, History};
 use super::super::views::{self, Extent, Found};
 use super::super::{Context, Finished};
@@ -19,7 +20,7 @@ use super::kind::{Rebuild, Write};
 use super::{Call, Calls, Stage};
 use crate::api::{Error, Request};
 use crate::job::Priority;
-use caulk_consensus::{LeaderId, Time};
+use caulk_consensus::{Index, LeaderId, Time, Version};
 use caulk_kv::NotRebuilt;
 use caulk_storage::ReadError;
 use std::collections::BTreeMap;
@@ -45,6 +46,9 @@ pub(super) struct Searches {
     applied: LeaderId,
     /// A rebuild waits for a job to make a view.
     awaits_view: bool,
+    /// The number of the last request to settle, and when the next may go.
+    pub settles_asked: u64,
+    settle_at: Time,
 }
 
 pub(in crate::service) struct Searched {
@@ -66,9 +70,44 @@ impl Calls {
         std::mem::replace(&mut self.searches.applied, applied) != applied
     }
 
+    /// For writes whose link has broken, or whose answers are overdue. Only the far end may notice a broken link.
+    pub(super) fn ask_to_settle(&mut self, cx: &mut Context) {
+        let may_ask = cx.replica.version() >= Version::THIRD && cx.now >= self.searches.settle_at;
+        let leader = self.reachable_leader(cx).filter(|&(leader, _)| may_ask && leader != cx.replica.me());
+        let Some((to, leader_id)) = leader else { return };
+        let patience = cx.config.election_timeout + cx.config.fsync_window;
+        let may_be_lost = |call: &Call| {
+            call.stage == Stage::Sent(to, leader_id)
+                && call.is_in_doubt()
+                && call.write().ends_by.is_none()
+                && (call.write().link_broke_at().is_some() || cx.now >= call.stage_since + patience)
+        };
+        if self.calls.values().any(may_be_lost) {
+            self.searches.settles_asked += 1;
+            self.searches.settle_at = cx.now + cx.config.election_timeout / 4;
+            cx.forwarder.ask((to, leader_id), self.searches.settles_asked, 0, ForwardRequest::Settle);
+        }
+    }
+
+    pub(super) fn handle_settled(&mut self, request: u64, leader_id: LeaderId, end: Index) {
+        for call in self.calls.values_mut().filter(|call| call.is_in_doubt()) {
+            if matches!(call.stage, Stage::Sent(_, asked) if asked == leader_id)
+                && call.write().settles_before < request
+            {
+                call.write_mut().ends_by.get_or_insert(end);
+            }
+        }
+    }
+
     pub(super) fn start_search(&mut self, cx: &mut Context) {
-        let Some(applied) = cx.applier.state().map(|state| state.at.leader_id) else { return };
-        let is_decided = |call: &Call| matches!(call.stage, Stage::Sent(_, asked) if call.is_in_doubt() && has_ended(asked, applied));
+        let Some(applied) = cx.applier.state().map(|state| state.at) else { return };
+        let is_decided = |call: &Call| match call.stage {
+            Stage::Sent(_, asked) if call.is_in_doubt() => {
+                has_ended(asked, applied.leader_id)
+                    || call.write().ends_by.is_some_and(|end| end <= applied.index)
+            }
+            _ => false,
+        };
         if self.searches.running || cx.now < self.searches.retry_at || !self.calls.values().any(is_decided) {
             return;
         }

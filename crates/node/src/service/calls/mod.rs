@@ -24,7 +24,7 @@ use super::write_request::WriteRequest;
 use crate::api::{ClientAddress, Error, Reply, Request, RequestId, Verdict};
 use crate::log::Era;
 use call::{Call, Stage};
-use caulk_consensus::{LeaderId, Member, PerMember, Time};
+use caulk_consensus::{LeaderId, Member, PerMember, Time, Version};
 use caulk_kv::{Credential, Outcome};
 use in_doubt::Searches;
 use kind::Kind;
@@ -59,7 +59,7 @@ pub(super) struct Calls {
     leader: Option<(Member, LeaderId)>,
     leader_since: Option<Time>,
     /// A peer whose link broke is sent nothing until this, or until it is heard from. A write that was lost on
-    /// the way would be in doubt for as long as that peer leads.
+    /// the way would be in doubt.
     unreachable_until: PerMember<Time>,
     /// When every call is next checked for timeouts and changes of leader.
     sweep_at: Time,
@@ -167,6 +167,9 @@ impl Calls {
         if let ForwardResponse::ReadIndex(index) = response {
             return self.handle_read_index(id.number, index, cx);
         }
+        if let ForwardResponse::Settled(leader_id, end) = response {
+            return self.handle_settled(id.number, leader_id, end);
+        }
         if let ForwardResponse::Promised { response, led_for } = response {
             return self.handle_promise(id, response, led_for, cx);
         }
@@ -228,6 +231,7 @@ impl Calls {
                 self.sweep(number, cx);
             }
             self.reads.tidy(&self.calls);
+            self.ask_to_settle(cx);
             self.start_search(cx);
         }
         for number in std::mem::take(&mut self.fresh) {
@@ -267,10 +271,11 @@ impl Calls {
         match call.stage {
             Stage::Held => self.fresh.push(number),
             Stage::Sent(to, leader_id) if call.is_in_doubt() => {
-                // The link broke, but the leader lives on. While it does, the log cannot show that the write is lost.
+                // The link broke, but the leader lives on. Before version 3, nothing can then show that the write is lost.
                 // If it is not, its answer may have to wait until it has aged.
                 let patience = 2 * config.election_timeout + config.fsync_window;
-                let is_stranded = call.write().link_broke_at().is_some_and(|at| cx.now >= at + patience);
+                let is_stranded = cx.replica.version() < Version::THIRD
+                    && call.write().link_broke_at().is_some_and(|at| cx.now >= at + patience);
                 if is_stranded && self.leader == Some((to, leader_id)) {
                     self.finish(number, Err(Error::TimedOut), cx);
                 }
@@ -338,7 +343,7 @@ impl Calls {
         call.attempt += 1;
         call.time_attempt(cx);
         if let Some(write) = call.kind.write_mut() {
-            write.handle_sent(cx.known_commit());
+            write.handle_sent(cx.known_commit(), self.searches.settles_asked);
         }
         (call.stage, call.stage_since) = (Stage::Sent(to, leader_id), cx.now);
         cx.forwarder.ask(

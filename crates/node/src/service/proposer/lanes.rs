@@ -125,6 +125,10 @@ impl Lanes {
         waiting.filter(|lane| lane.turn.0 == 0).map(|lane| lane.resume_at).fold(Time::MAX, Time::min)
     }
 
+    pub fn writes(&self) -> impl Iterator<Item = &QueuedWrite> {
+        self.large.writes.iter().chain(&self.costly.writes)
+    }
+
     pub fn into_writes(self) -> impl Iterator<Item = QueuedWrite> {
         self.large.writes.into_iter().chain(self.costly.writes)
     }

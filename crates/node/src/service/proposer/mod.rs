@@ -10,6 +10,7 @@ mod builder;
 mod inheritance;
 mod lanes;
 mod promises;
+mod settlements;
 mod slow_start;
 mod unlogged;
 
@@ -28,6 +29,7 @@ use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time, Version};
 use caulk_kv::{Absent, Effects, HistoricalView, Keys, Outcome, Revision, Store};
 use lanes::{Kind, Lanes};
 use promises::Promises;
+use settlements::Settlement;
 use slow_start::SlowStart;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -61,6 +63,7 @@ pub(super) struct Proposer {
     taken_revision: Revision,
     /// Each with the confirmation of leadership that it waits for, once that has been requested.
     read_index_requests: VecDeque<(CallId, Option<u64>)>,
+    settlements: Vec<Settlement>,
     pacer: Pacer,
     slow_start: SlowStart,
     /// An earlier batch would take the revision ahead of the clock, which a restore or a forced recovery goes on from.
@@ -150,6 +153,7 @@ impl Proposer {
             effects: VecDeque::new(),
             taken_revision: Revision(0),
             read_index_requests: VecDeque::new(),
+            settlements: Vec::new(),
             slow_start: SlowStart::default(),
             pacer: Pacer::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
             behind_the_clock_at: Time::ZERO,
@@ -257,6 +261,7 @@ impl Proposer {
         while let Some(work) = self.queue.ready.pop_front_if(|work| work.arrived + timeout <= cx.now) {
             self.queue.bytes -= work.write.weight();
         }
+        self.settle(cx);
         self.feed_from_lanes(cx);
         if let Some(oldest) = self.queue.ready.front() {
             let (writes, bytes) = self.lanes.size();

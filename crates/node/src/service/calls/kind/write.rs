@@ -1,7 +1,7 @@
 //! What a write keeps, in case its leader fails.
 
 use crate::service::history::Committed;
-use caulk_consensus::{EntryId, Time};
+use caulk_consensus::{EntryId, Index, Time};
 use caulk_kv::HistoricalView;
 
 pub(in crate::service::calls) struct Write {
@@ -9,6 +9,10 @@ pub(in crate::service::calls) struct Write {
     pub sent_after: EntryId,
     /// Since the last attempt was sent, the link to its leader has broken, which may have lost it or its response.
     link_broke_at: Option<Time>,
+    /// How many requests to settle went before the last attempt.
+    pub settles_before: u64,
+    /// Its leader has said that the last attempt has no entry after this.
+    pub ends_by: Option<Index>,
     /// Once it has been found in the log.
     pub rebuild: Option<Box<Rebuild>>,
 }
@@ -21,12 +25,19 @@ pub(in crate::service::calls) struct Rebuild {
 
 impl Default for Write {
     fn default() -> Write {
-        Write { sent_after: EntryId::GENESIS, link_broke_at: None, rebuild: None }
+        Write {
+            sent_after: EntryId::GENESIS,
+            link_broke_at: None,
+            settles_before: 0,
+            ends_by: None,
+            rebuild: None,
+        }
     }
 }
 
 impl Write {
-    pub fn handle_sent(&mut self, known_commit: EntryId) {
+    pub fn handle_sent(&mut self, known_commit: EntryId, settles_before: u64) {
+        (self.settles_before, self.ends_by) = (settles_before, None);
         (self.sent_after, self.link_broke_at) = (known_commit, None);
     }
 
