@@ -288,3 +288,20 @@ async fn a_long_name_is_not_copied_without_room() {
     let refusal = futures_util::FutureExt::now_or_never(call).unwrap().unwrap_err();
     assert_eq!(refusal.message(), "etcdserver: too many requests");
 }
+
+/// H670.
+#[tokio::test]
+async fn a_waiter_keeps_its_place_while_its_node_cannot_watch_yet() {
+    let mut cluster = Cluster::new(false);
+    let held = cluster.hold(HOLDER).await;
+    let waiter = cluster.call(SLOW, RETRIER);
+    cluster.settle(SLOW).await;
+    cluster.watchers.pop().unwrap().send((Err(Error::TimedOut), 0));
+    while cluster.watchers.is_empty() {
+        cluster.settle(SLOW).await;
+        assert!(!waiter.is_finished());
+    }
+    cluster.release(held);
+    cluster.settle(SLOW).await;
+    assert!(waiter.await.unwrap().is_ok());
+}

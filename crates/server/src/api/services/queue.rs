@@ -10,7 +10,7 @@
 use super::watch::receive;
 use super::{Answer, Backend, errors, mismatch};
 use crate::WatchReceiver;
-use crate::admission::Claim;
+use crate::admission::{Claim, Resource};
 use crate::handle::{abandoned, is_abandoned};
 use bytes::Bytes;
 use caulk_node::Error;
@@ -21,6 +21,7 @@ use caulk_node::kv::{
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 use tonic::{Code, Status};
 
@@ -30,6 +31,10 @@ const DEFAULT_TTL_SECONDS: i64 = 60;
 /// What a call keeps apart from its name and value, and how many copies of the name: its own, a key, and the two ends of a range.
 const CALL_BYTES: usize = 2 << 10;
 const NAME_COPIES: usize = 4;
+
+/// A member that has no state yet ends watches at once. Clients resume those elsewhere, but do not repeat a Lock.
+const NEW_MEMBER_WATCHES_WITHIN: Duration = Duration::from_secs(10);
+const WATCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 pub struct Queue {
     backend: Arc<Backend>,
@@ -168,14 +173,34 @@ impl Queue {
 
     /// Each waiter watches only the one before it, so that a release wakes one client.
     async fn wait(&self, place: &Place) -> Answer<Revision> {
+        let began = Instant::now();
         loop {
             let (ahead, revision) = self.ahead_of(place).await?;
             let Some(ahead) = ahead else { return Ok(revision) };
-            let mut changes = Changes::after(&self.backend, one(&ahead.key), Some(place), revision).await?;
+            let _claim = self
+                .backend
+                .account
+                .claim(Resource::WatchBytes, ahead.key.len())
+                .ok_or_else(|| errors::status(Error::Overloaded))?;
+            let key = Bytes::copy_from_slice(&ahead.key);
             // It shares its memory with a value, which may be replaced while this waits.
             drop(ahead);
-            while changes.next().await?.is_some_and(|event| !event.deleted) {}
+            // Only a watch tells if the caller has lost its right to the place, so reading again would not do.
+            while let Err(error) = self.await_deletion(&key, place, revision).await {
+                let may_pass =
+                    error.code() == Code::Unavailable && !*self.backend.handle.0.is_removed.borrow();
+                if !may_pass || began.elapsed() >= NEW_MEMBER_WATCHES_WITHIN {
+                    return Err(error);
+                }
+                Box::pin(tokio::time::sleep(WATCH_AGAIN_AFTER)).await;
+            }
         }
+    }
+
+    async fn await_deletion(&self, key: &Bytes, place: &Place, after: Revision) -> Answer<()> {
+        let mut changes = Changes::after(&self.backend, one(key), Some(place), after).await?;
+        while changes.next().await?.is_some_and(|event| !event.deleted) {}
+        Ok(())
     }
 
     async fn ahead_of(&self, place: &Place) -> Answer<(Option<KeyValue>, Revision)> {
