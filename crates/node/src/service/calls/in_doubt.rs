@@ -20,7 +20,7 @@ use super::kind::{Rebuild, Write};
 use super::{Call, Calls, Stage};
 use crate::api::{Error, Request};
 use crate::job::Priority;
-use caulk_consensus::{Index, LeaderId, Time, Version};
+use caulk_consensus::{EntryId, Index, LeaderId, Time, Version};
 use caulk_kv::NotRebuilt;
 use caulk_storage::ReadError;
 use std::collections::BTreeMap;
@@ -100,12 +100,13 @@ impl Calls {
     }
 
     pub(super) fn start_search(&mut self, cx: &mut Context) {
-        let Some(applied) = cx.applier.state().map(|state| state.at) else { return };
+        let Some(EntryId { leader_id: applied, index, .. }) = cx.applier.state().map(|state| state.at) else {
+            return;
+        };
+        let is_settled =
+            |call: &Call| call.is_in_doubt() && call.write().ends_by.is_some_and(|end| end <= index);
         let is_decided = |call: &Call| match call.stage {
-            Stage::Sent(_, asked) if call.is_in_doubt() => {
-                has_ended(asked, applied.leader_id)
-                    || call.write().ends_by.is_some_and(|end| end <= applied.index)
-            }
+            Stage::Sent(_, asked) => is_settled(call) || call.is_in_doubt() && has_ended(asked, applied),
             _ => false,
         };
         if self.searches.running || cx.now < self.searches.retry_at || !self.calls.values().any(is_decided) {
