@@ -34,6 +34,8 @@ const STOP_STEP_FOR_CLIENTS: Duration = Duration::from_millis(250);
 const STOP_STEP_TO_SAVE: Duration = Duration::from_secs(60);
 /// For waiting locks to leave their queues, which may take an election.
 const STOP_STEP_FOR_LOCKS: Duration = Duration::from_secs(5);
+/// Until when, from its signal, a clean stop waits for the port's calls. The units in deploy/ allow 10 s for it all.
+const STOP_FOR_CALLS: Duration = Duration::from_secs(6);
 /// The most that clients' tasks are run before the sockets are looked at, and the node may step.
 const TASKS_PER_POLL: u32 = 256;
 
@@ -324,6 +326,7 @@ async fn supervise(
 
 /// Before a clean stop: transfers the leadership, and waits until the pending requests are answered.
 async fn drain(handle: &Handle, listener: &Listener) {
+    let began = std::time::Instant::now();
     listener.close();
     end_waiting_locks(handle).await;
     let status = handle.status().await;
@@ -346,7 +349,13 @@ async fn drain(handle: &Handle, listener: &Listener) {
         wait_until(handle, slow_commits, |status| status.pending_requests == 0 || status.leader.is_none())
             .await;
     }
-    // What the node has answered may not have been sent yet.
+    // The node knows nothing of a call that waits for room or for its hashing, or whose answer is being read. Without a leader
+    // the former would only fail.
+    wait_until(handle, STOP_FOR_CALLS.saturating_sub(began.elapsed()), |status| {
+        !(listener.is_sending() || listener.has_calls() && status.leader.is_some())
+    })
+    .await;
+    // The last bytes may not have arrived yet.
     let _ = let_clients_leave().await;
     wait_until_saved(handle).await;
 }
@@ -422,6 +431,25 @@ mod tests {
         assert!(end_waiting_locks(&handle).now_or_never().is_none());
         drop(waiter);
         assert!(end_waiting_locks(&handle).now_or_never().is_some());
+    }
+
+    /// H752.
+    #[tokio::test]
+    async fn at_a_clean_stop_a_connection_that_has_sent_all_still_takes_acknowledgements() {
+        let (_, listener) = idle_node();
+        let (serving, (mut client, far)) = (listener.clone(), tokio::io::duplex(1024));
+        tokio::spawn(async move { serving.serve_stream(far).await });
+        client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+        client.read_u8().await.unwrap();
+
+        listener.close();
+        let (go_away, window_update) =
+            (b"\0\0\x08\x07\0\0\0\0\0\0\0\0\0\0\0\0\0", b"\0\0\x04\x08\0\0\0\0\0\0\0\0\x01");
+        client.write_all(go_away).await.unwrap();
+        client.read_to_end(&mut Vec::new()).await.unwrap();
+        client.write_all(window_update).await.unwrap();
+        drop(client);
+        listener.deserted().await;
     }
 
     /// H310. The client reads nothing more, so it has not heard, and may yet send a call.

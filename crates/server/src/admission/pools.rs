@@ -78,7 +78,7 @@ pub(crate) enum Resource {
     Passwords,
     /// Tokens that this node renews.
     Tokens,
-    /// Tokens that this node has been shown, and does not yet know to be valid.
+    /// Those whose first renewal is under way. They may have been made up.
     UncheckedTokens,
 }
 
@@ -215,6 +215,10 @@ impl Pools {
         })
     }
 
+    pub fn is_in_use(&self, resource: Resource) -> bool {
+        self.pools[resource as usize].used.load(Relaxed) > 0
+    }
+
     pub fn account(self: &Arc<Self>, source: Source) -> Arc<Account> {
         let mut accounts = self.accounts.lock();
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -338,11 +342,22 @@ impl Account {
         claim
     }
 
-    /// Those who wait go on one after another, each waking the next.
+    /// A wait is reported as overload.
     pub async fn wait_for_room(&self, resource: Resource) {
+        self.until_room(resource, || self.report_shortage(resource)).await;
+    }
+
+    /// One unit, for work that no call waits for. So a wait is no overload.
+    pub async fn charge_in_turn(self: &Arc<Self>, resource: Resource) -> Claim {
+        self.until_room(resource, || ()).await;
+        self.charge(resource, 1)
+    }
+
+    /// Those who wait go on one after another, each waking the next.
+    async fn until_room(&self, resource: Resource, before_waiting: impl Fn()) {
         let released = &self.released[resource as usize];
         while !self.has_room(resource, 0) {
-            self.report_shortage(resource);
+            before_waiting();
             released.notified().await;
         }
         released.notify_one();

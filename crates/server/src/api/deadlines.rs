@@ -178,6 +178,12 @@ impl Counted {
         Err(io::ErrorKind::InvalidData.into())
     }
 
+    /// Waits for the client to close its side. In HTTP/2 it acknowledges what it reads. A closed socket would answer that with a
+    /// reset, and drop what the kernel has yet to send.
+    pub async fn linger(&mut self) -> io::Result<()> {
+        tokio::io::copy(self, &mut tokio::io::sink()).await.map(drop)
+    }
+
     /// How many frames of bodies have been read since this was last asked.
     pub fn take_frame_count(&mut self) -> usize {
         self.frames.as_mut().map_or(0, Frames::take_count)

@@ -209,6 +209,19 @@ impl Listener {
         self.closing.closed().await;
     }
 
+    /// Whether a call that ends by itself is open, or has a small answer that is unread.
+    pub fn has_calls(&self) -> bool {
+        self.ports[Routes::Everything as usize].pools.is_in_use(Resource::Calls)
+    }
+
+    /// Whether a larger answer, or a backup, has yet to go to its socket.
+    pub fn is_sending(&self) -> bool {
+        let pools = &self.ports[Routes::Everything as usize].pools;
+        [Resource::AnswerBytes, Resource::LargeAnswerBytes, Resource::Backups]
+            .into_iter()
+            .any(|it| pools.is_in_use(it))
+    }
+
     async fn closed(&self) {
         let _ = self.closing.subscribe().wait_for(|&closing| closing).await;
     }
@@ -341,7 +354,11 @@ impl Listener {
                 note_request();
                 self.begin(&connection, request, responder)
             };
-            http2::serve(stream, &settings, client, orders, begin).boxed().await
+            http2::serve(&mut stream, &settings, client, orders, begin).boxed().await?;
+            if *self.closing.borrow() {
+                let _ = net::within(self.deadlines.greeting, stream.linger()).boxed().await;
+            }
+            Ok(())
         } else {
             self.serve_http1(stream, &connection, orders, note_request).boxed().await
         }

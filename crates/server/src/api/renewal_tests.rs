@@ -1,11 +1,15 @@
-//! Renewals of leases, beside a flood of writes from their own address.
+//! Renewals of leases, beside a flood of writes from their own address, or beside others that are denied.
 
 use super::Settings;
 use super::tests::{framed, grpc, port};
 use crate::admission::Resource;
 use crate::handle::Input;
 use crate::proto::etcdserverpb::LeaseKeepAliveRequest;
+use caulk_node::kv::{AuthError, Outcome, Response};
+use caulk_node::{Error, Reply};
+use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
+use std::time::{Duration, Instant};
 
 /// H665.
 #[tokio::test]
@@ -28,4 +32,33 @@ async fn a_renewal_reaches_the_node_while_its_address_has_no_room_for_requests()
             _ = async { service.call(request).await.into_body().collect().await } => panic!("it was refused"),
         }
     }
+}
+
+/// H751. The client keeps its side open, and the last renewal is slow.
+#[tokio::test]
+async fn a_denial_ends_a_stream_only_after_its_other_renewals_are_answered() {
+    let backend = port(Settings::default()).0.backend;
+    backend.handle.publish_step(Default::default(), Instant::now() + Duration::from_secs(3600));
+    let requests = stream::iter(1..=4).map(|id| Ok(LeaseKeepAliveRequest { id })).chain(stream::pending());
+    let answers = super::services::lease::keep_alive(backend.clone(), requests.boxed());
+    let answers = answers.map(|answer| answer.map(|(it, _)| it.id).map_err(|error| error.code()));
+    let answers = tokio::spawn(answers.take(3).collect::<Vec<_>>());
+    let mut inputs = Vec::new();
+    while inputs.is_empty() {
+        tokio::task::yield_now().await;
+        backend.handle.0.inbox.collect(&mut inputs);
+    }
+    assert_eq!(inputs.len(), 4);
+    for (id, input) in (1..).zip(inputs) {
+        let Input::Request(.., reply_to, _) = input else { panic!() };
+        if id == 4 {
+            tokio::time::sleep(Duration::from_millis(400)).await;
+        }
+        let renewed = Response { revision: Default::default(), outcome: Outcome::Renewed { ttl_seconds: 5 } };
+        let denied = Error::Kv(AuthError::PermissionDenied.into());
+        let _ = reply_to.send(if id % 2 == 0 { Ok(Reply::Kv(renewed)) } else { Err(denied) });
+    }
+    let answers = answers.await.unwrap();
+    assert!(matches!(answers[..2], [Ok(2), Ok(4)] | [Ok(4), Ok(2)]), "{answers:?}");
+    assert_eq!(answers[2], Err(tonic::Code::PermissionDenied));
 }

@@ -44,7 +44,7 @@ pub(super) enum Duty<F> {
 
 /// Until the client leaves, or `orders` end it.
 pub(super) async fn serve<F: Future<Output = ()>>(
-    socket: Box<Counted>,
+    socket: &mut Counted,
     settings: &Builder,
     client: &Client,
     mut orders: Orders<'_>,

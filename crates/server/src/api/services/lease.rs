@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
+use tonic::Code;
 
 /// Clients renew all their leases on one stream. One at a time, thousands would not be renewed in time. While
 /// commits age, each takes W, and etcd's client sends it again twice a second meanwhile.
@@ -21,6 +22,8 @@ const RENEWALS_AT_ONCE: usize = 4096;
 const RENEWAL_BYTES: usize = 2 << 10;
 /// How long an answer waits for the one before it. Its lease runs down meanwhile, and the client counts from the reply.
 const LONGEST_TURN: Duration = Duration::from_millis(50);
+/// A stream that has had nothing to answer for this long is between two of its client's rounds.
+const LULL: Duration = Duration::from_millis(100);
 
 /// The answer to a grant or renewal. One that says that the lease has ended never goes stale.
 type Promise = (Response, Option<Freshness>);
@@ -66,6 +69,8 @@ pub fn keep_alive(
     requests: BoxStream<'static, Answer<pb::LeaseKeepAliveRequest>>,
 ) -> impl Stream<Item = Answer<(pb::LeaseKeepAliveResponse, Piece)>> {
     let backend = Arc::new(backend.urgently());
+    // `start` holds it, and so does each renewal until it is answered.
+    let holders = Arc::downgrade(&backend);
     let backlog = Backlog::new(requests.map_ok(|request| request.id).boxed(), backend.account.clone());
     let backlog = Arc::new(Mutex::new(backlog));
     let start = move |(request, count): (Answer<i64>, usize)| {
@@ -90,9 +95,32 @@ pub fn keep_alive(
     let renewals = stream::poll_fn(move |context| source.lock().poll_next(context)).map(start);
     let mut answers =
         Box::pin(in_turn(renewals).map(finish).buffer_unordered(RENEWALS_AT_ONCE).try_flatten());
-    stream::poll_fn(move |context| {
+    let answers = stream::poll_fn(move |context| {
         backlog.lock().read(context);
         answers.poll_next_unpin(context)
+    });
+    denial_last(answers, move || holders.strong_count() > 1)
+}
+
+/// A denial is about one lease, but can be told only by ending the stream. The client then sends the same renewals on a new one,
+/// so those behind the denied one would never be answered. So it waits for the end of the requests, or a [`LULL`].
+fn denial_last<T>(
+    answers: impl Stream<Item = Answer<T>> + Unpin,
+    is_busy: impl Fn() -> bool,
+) -> impl Stream<Item = Answer<T>> {
+    stream::unfold((answers.fuse(), is_busy, None), |(mut answers, is_busy, mut denial)| async move {
+        loop {
+            let next = match denial {
+                None => Ok(answers.next().await),
+                Some(_) => tokio::time::timeout(LULL, answers.next()).await,
+            };
+            match next {
+                Ok(Some(Err(error))) if error.code() == Code::PermissionDenied => denial = Some(error),
+                Ok(Some(answer)) => return Some((answer, (answers, is_busy, denial))),
+                Err(_) if is_busy() => {}
+                Ok(None) | Err(_) => return Some((Err(denial?), (answers, is_busy, None))),
+            }
+        }
     })
 }
 

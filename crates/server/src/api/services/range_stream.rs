@@ -5,6 +5,7 @@
 //! once the client has taken the last, so a stream holds no more than a page.
 
 use super::{Answer, Backend, Kept, kv};
+use crate::admission::{Claim, Resource};
 use crate::proto::etcdserverpb::range_request::{SortOrder, SortTarget};
 use crate::proto::etcdserverpb::{RangeRequest, RangeResponse, RangeStreamResponse, ResponseHeader};
 use futures_util::{Stream, stream};
@@ -23,7 +24,9 @@ pub fn range_stream(
     request: RangeRequest,
 ) -> impl Stream<Item = Answer<RangeStreamResponse>> {
     let wanted = usize::try_from(request.limit).ok().filter(|&limit| limit > 0).unwrap_or(usize::MAX);
-    let pager = Pager { backend, request, wanted, page_keys: FIRST_PAGE_KEYS, totals: None, _next: None };
+    let _call = backend.account.charge(Resource::Calls, 1);
+    let pager =
+        Pager { backend, request, wanted, page_keys: FIRST_PAGE_KEYS, totals: None, _next: None, _call };
     stream::try_unfold(Some(pager), |pager| async {
         let Some(mut pager) = pager else { return Ok(None) };
         let page = pager.next().await?;
@@ -43,6 +46,8 @@ struct Pager {
     totals: Option<(ResponseHeader, i64)>,
     /// The key that the next page begins with.
     _next: Option<Kept>,
+    /// It ends by itself, so a clean stop waits for it as for a unary call.
+    _call: Claim,
 }
 
 impl Pager {

@@ -10,7 +10,6 @@ use crate::Handle;
 use crate::admission::{Account, Claim, Resource};
 use caulk_node::kv::{AuthUpdate, Command, Credential, TokenDigest};
 use caulk_node::{Error, Request};
-use futures_util::FutureExt;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use std::collections::HashMap;
@@ -50,9 +49,11 @@ impl TokensInUse {
         self.ttl.saturating_add(self.ttl / RENEWALS_PER_TTL)
     }
 
-    /// Anybody can make up tokens, and each costs a request to the leader. So a token is charged to the source that
-    /// showed it: against a small share until it has proved valid, and a large one for as long as it is renewed. One that
-    /// finds no room works all the same, but this use does not renew it.
+    /// A token is charged to the source that showed it, for as long as it is renewed. One that finds no room works all the
+    /// same, but this use does not renew it.
+    ///
+    /// Anybody can make up tokens, and each costs a request to the leader. So only a few of a source's first renewals are under
+    /// way at once. The rest wait their turn, for a stream shows its token only once.
     pub fn note_use(
         self: &Arc<Self>,
         token: TokenDigest,
@@ -65,10 +66,14 @@ impl TokensInUse {
             return Some(used.clone());
         }
         // Not a claim, which would report overload: the call itself goes ahead.
-        let charge = |resource| account.has_room(resource, 1).then(|| account.charge(resource, 1));
-        let (unchecked, renewed) = (charge(Resource::UncheckedTokens)?, charge(Resource::Tokens)?);
-        let keep_alive = self.clone().keep_alive(token, handle.clone(), Some(unchecked));
-        tokio::spawn(keep_alive.map(|()| drop(renewed)));
+        let renewed = account.has_room(Resource::Tokens, 1).then(|| account.charge(Resource::Tokens, 1))?;
+        let (tokens, handle, account) = (self.clone(), handle.clone(), account.clone());
+        tokio::spawn(async move {
+            let unchecked = account.charge_in_turn(Resource::UncheckedTokens).await;
+            // Boxed, so that one that waits is small.
+            Box::pin(tokens.keep_alive(token, handle, Some(unchecked))).await;
+            drop(renewed);
+        });
         Some(in_use.entry(token).or_default().clone())
     }
 
@@ -104,21 +109,55 @@ impl TokensInUse {
 mod tests {
     use super::*;
     use crate::admission::two_sources;
+    use crate::handle::{Input, ReplySender};
+
+    /// Those that reach the node before every task has come to rest.
+    async fn renewals(handle: &Handle) -> Vec<ReplySender> {
+        let mut inputs = Vec::new();
+        for _ in 0..4096 {
+            tokio::task::yield_now().await;
+        }
+        handle.0.inbox.collect(&mut inputs);
+        Vec::from_iter(inputs.into_iter().map(|input| match input {
+            Input::Request(.., reply_to, _) => reply_to,
+            _ => panic!(),
+        }))
+    }
+
+    fn node() -> Handle {
+        let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+        handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+        handle
+    }
 
     #[tokio::test]
     async fn made_up_tokens_do_not_keep_another_sources_token_from_being_renewed() {
-        let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
-        let (tokens, [flooder, other]) =
-            (Arc::new(TokensInUse::new(Duration::from_secs(300))), two_sources());
+        let (handle, tokens, [flooder, other]) =
+            (node(), Arc::new(TokensInUse::new(Duration::from_secs(300))), two_sources());
         let show = |account| tokens.note_use(digest(generate().as_bytes()), &handle, account);
-        assert_eq!((0..1 << 16).filter_map(|_| show(&flooder)).count(), 1024);
-        assert!(show(&other).is_some());
+        (0..1 << 16).for_each(|_| drop(show(&flooder)));
+        let unanswered = renewals(&handle).await;
+        assert_eq!(unanswered.len(), 1024);
+        show(&other);
+        assert_eq!(renewals(&handle).await.len(), 1);
+    }
+
+    /// W750.
+    #[tokio::test]
+    async fn tokens_that_are_shown_together_and_only_once_are_all_renewed() {
+        let (handle, tokens, [account, _]) =
+            (node(), Arc::new(TokensInUse::new(Duration::from_secs(3600))), two_sources());
+        (0..2500).for_each(|_| drop(tokens.note_use(digest(generate().as_bytes()), &handle, &account)));
+        for expected in [1024, 1024, 452, 0] {
+            let renewals = renewals(&handle).await;
+            assert_eq!(renewals.len(), expected);
+            renewals.into_iter().for_each(|it| it.send(Ok(caulk_node::Reply::LeaderMoved)).unwrap());
+        }
     }
 
     #[tokio::test]
     async fn nor_do_valid_ones() {
-        let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
-        handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+        let handle = node();
         let (tokens, [hoarder, other]) =
             (Arc::new(TokensInUse::new(Duration::from_secs(3600))), two_sources());
         let show = |account| tokens.note_use(digest(generate().as_bytes()), &handle, account);
@@ -128,7 +167,7 @@ mod tests {
             tokio::task::yield_now().await;
             handle.0.inbox.collect(&mut inputs);
             for input in inputs.drain(..) {
-                let crate::handle::Input::Request(.., reply_to, _) = input else { continue };
+                let Input::Request(.., reply_to, _) = input else { continue };
                 reply_to.send(Ok(caulk_node::Reply::LeaderMoved)).unwrap();
             }
         }
@@ -137,17 +176,14 @@ mod tests {
 
     #[tokio::test]
     async fn a_renewal_covers_the_uses_that_only_this_process_will_know_of() {
-        let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
-        handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+        let handle = node();
         let (tokens, mut inputs) = (Arc::new(TokensInUse::new(Duration::from_secs(400))), Vec::new());
         tokens.note_use(digest(b"token"), &handle, &two_sources()[0]);
         while inputs.is_empty() {
             tokio::task::yield_now().await;
             handle.0.inbox.collect(&mut inputs);
         }
-        let crate::handle::Input::Request(_, _, _, Request::Kv { command, .. }, ..) = &inputs[0] else {
-            panic!()
-        };
+        let Input::Request(_, _, _, Request::Kv { command, .. }, ..) = &inputs[0] else { panic!() };
         let renewal = AuthUpdate::RenewToken { token: digest(b"token"), ttl: Duration::from_secs(500) };
         assert_eq!(*command, Command::AuthUpdate(renewal));
     }
@@ -165,7 +201,7 @@ mod tests {
                     tokio::time::sleep(Duration::from_millis(10)).await;
                     handle.0.inbox.collect(&mut inputs);
                 }
-                let Some(crate::handle::Input::Request(.., reply_to, _)) = inputs.pop() else { panic!() };
+                let Some(Input::Request(.., reply_to, _)) = inputs.pop() else { panic!() };
                 reply_to.send(Err(Error::NoLeader)).unwrap();
             }
         };
