@@ -104,7 +104,9 @@ impl Store {
                 meter.charge(Resource::Visits, tree.len() + self.bytes() as usize / BYTES_PER_VISIT)?;
                 Outcome::Hash { hash: hash(tree)?, at, compacted: self.compacted }
             }
-            Command::AuthQuery(query) => Outcome::Auth(self.auth.query(query).map_err(Error::Auth)?),
+            Command::AuthQuery(query) => {
+                Outcome::Auth(self.auth.query(query, self.clock).map_err(Error::Auth)?)
+            }
             _ => unreachable!("{command:?} is not a read"),
         };
         Ok(Response { revision: self.revision, outcome })

@@ -124,6 +124,8 @@ pub enum AuthQuery {
     RequireRoot,
     /// Succeeds for a caller who may read these keys.
     RequireRead(Keys),
+    /// For the node alone, and from version 3 on. Succeeds if the token is this user's, and has at least so long to live.
+    RequireToken(TokenDigest, Name, Duration),
 }
 
 /// The answer to an [`AuthQuery`]. An [`AuthUpdate`] and a requirement are just `Done`.
@@ -205,6 +207,7 @@ impl AuthQuery {
     pub(crate) fn bytes(&self) -> usize {
         match self {
             AuthQuery::User(name) | AuthQuery::Role(name) | AuthQuery::PasswordHash(name) => name.len(),
+            AuthQuery::RequireToken(_, user, _) => user.len(),
             AuthQuery::RequireRead(keys) => keys.key.len() + keys.end.len(),
             AuthQuery::Status | AuthQuery::Users | AuthQuery::Roles | AuthQuery::RequireRoot => 0,
         }

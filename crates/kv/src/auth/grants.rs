@@ -135,7 +135,7 @@ impl Grants<'_> {
 
     fn require_for_query(&self, query: &AuthQuery) -> Verdict {
         match query {
-            AuthQuery::PasswordHash(_) => self.require_node(),
+            AuthQuery::PasswordHash(_) | AuthQuery::RequireToken(..) => self.require_node(),
             AuthQuery::Status | AuthQuery::Users | AuthQuery::Roles | AuthQuery::RequireRoot => {
                 self.require_root()
             }

@@ -77,7 +77,7 @@ impl Auth {
         if bytes.len() > MAX_RECORD_BYTES { Err(TooLarge) } else { Ok(Some(change)) }
     }
 
-    pub fn query(&self, query: &AuthQuery) -> Result<AuthOutcome, AuthError> {
+    pub fn query(&self, query: &AuthQuery, clock: u64) -> Result<AuthOutcome, AuthError> {
         Ok(match query {
             AuthQuery::Status => AuthOutcome::Status { enabled: self.enabled, revision: self.revision },
             AuthQuery::User(user) => AuthOutcome::Names(self.user(user)?.roles.iter().cloned().collect()),
@@ -89,6 +89,11 @@ impl Auth {
             AuthQuery::Roles => AuthOutcome::Names(self.roles.keys().cloned().collect()),
             AuthQuery::PasswordHash(user) => AuthOutcome::PasswordHash(self.password_hash(user)?.clone()),
             AuthQuery::RequireRoot | AuthQuery::RequireRead(_) => AuthOutcome::Done,
+            AuthQuery::RequireToken(digest, user, least) => {
+                let token = self.tokens.get(digest).ok_or(InvalidToken)?;
+                let left = Duration::from_millis(token.deadline.saturating_sub(clock));
+                (token.user == *user && left >= *least).then_some(AuthOutcome::Done).ok_or(InvalidToken)?
+            }
         })
     }
 

@@ -207,6 +207,22 @@ fn a_token_ends_by_the_lease_clock_unless_it_is_renewed() {
     assert_eq!(cluster.follower.next_deadline(), Some(Duration::from_secs(19)));
 }
 
+/// H754.
+#[test]
+fn a_token_is_given_back_only_to_its_user_and_not_near_its_end() {
+    let mut cluster = Cluster::new();
+    enable(&mut cluster);
+    issue(&mut cluster, 1, "first").unwrap();
+    cluster.tick(4);
+    for (number, user, seconds, is_good) in
+        [(1, ROOT, 6, true), (1, ROOT, 7, false), (1, "eve", 6, false), (2, ROOT, 0, false)]
+    {
+        let query =
+            AuthQuery::RequireToken(TokenDigest([number; 16]), user.into(), Duration::from_secs(seconds));
+        assert_eq!(cluster.follower.read(&Command::AuthQuery(query), &[]).is_ok(), is_good);
+    }
+}
+
 #[test]
 fn a_token_counts_again_from_when_a_member_was_missed_but_only_once() {
     let lifetime = |misses: &[u64]| {
@@ -244,6 +260,7 @@ fn only_the_node_issues_tokens_or_sees_a_hash_even_with_authentication_off() {
     let (token, user) = (TokenDigest([1; 16]), Name::from(ROOT));
     for command in [
         Command::AuthQuery(AuthQuery::PasswordHash(user.clone())),
+        Command::AuthQuery(AuthQuery::RequireToken(token, user.clone(), TTL)),
         Command::AuthUpdate(AuthUpdate::IssueToken { token, user, verified: hash("first"), ttl: TTL }),
     ] {
         assert_eq!(

@@ -3,12 +3,17 @@
 use super::{Answer, Backend, errors, mismatch, tokens};
 use crate::proto::authpb::{self, permission::Type};
 use crate::proto::etcdserverpb as pb;
+use caulk_node::Version;
 use caulk_node::kv::{
     Access, AuthError, AuthOutcome, AuthQuery, AuthUpdate, Command, Keys, Name, Outcome, PasswordHash,
     Permission,
 };
 use std::sync::Arc;
+use std::time::Duration;
 use tonic::{Code, Status};
+
+/// A token that is given back must last until this use of it is logged. The committed lease clock may be 30 s behind.
+const LEAST_TIME_LEFT: Duration = Duration::from_secs(60);
 
 type Header = Option<pb::ResponseHeader>;
 
@@ -26,7 +31,7 @@ pub async fn status(backend: Arc<Backend>, (): ()) -> Answer<pb::AuthStatusRespo
     Ok(pb::AuthStatusResponse { header, enabled, auth_revision: revision })
 }
 
-/// Whatever credential came with the call is ignored: it is often the very token that has just ended.
+/// Only the password decides whether it succeeds. The call's credential is often the very token that has just ended.
 pub async fn authenticate(
     backend: Arc<Backend>,
     pb::AuthenticateRequest { name, password }: pb::AuthenticateRequest,
@@ -43,9 +48,23 @@ pub async fn authenticate(
     if !backend.caller.hasher.verify(&backend.account, password, &hash).await? {
         return Err(failed);
     }
+    if let Some(answer) = give_token_back(&node, &user).await {
+        return Ok(answer);
+    }
     let (token, ttl) = (tokens::generate(), backend.caller.tokens.logged_ttl());
     let issue = AuthUpdate::IssueToken { token: tokens::digest(token.as_bytes()), user, verified: hash, ttl };
     Ok(pb::AuthenticateResponse { header: update(&node, issue).await?, token })
+}
+
+/// etcd's Go client signs in again for each stream. A new token is a write, which may take W, and its leases would run out
+/// meanwhile. So it keeps the one that it came with, if a linearizable read shows that to be as good.
+async fn give_token_back(node: &Backend, user: &Name) -> Option<pb::AuthenticateResponse> {
+    let text = node.caller.token_text?;
+    node.handle.status().await.cluster_version.filter(|&version| version >= Version::THIRD)?;
+    let least = LEAST_TIME_LEFT + node.handle.ageing().get();
+    let (header, _) =
+        query(node, AuthQuery::RequireToken(tokens::digest(&text), user.clone(), least)).await.ok()?;
+    Some(pb::AuthenticateResponse { header, token: String::from_utf8(text.into()).ok()? })
 }
 
 pub async fn user_add(

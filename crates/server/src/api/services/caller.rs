@@ -38,6 +38,8 @@ pub struct Caller {
     pub has_administrators_certificate: bool,
     /// Keeps the token from ending while the call lasts.
     _token: Option<TokenUse>,
+    /// The token itself, if this call renews it.
+    pub(super) token_text: Option<[u8; tokens::LENGTH]>,
     /// These two are shared by all callers.
     pub(super) tokens: Arc<TokensInUse>,
     pub(super) hasher: Arc<Hasher>,
@@ -49,6 +51,7 @@ impl Caller {
             credential: Credential::Anonymous,
             has_administrators_certificate: false,
             _token: None,
+            token_text: None,
             tokens: Arc::new(TokensInUse::new(args.token_ttl())),
             hasher: Arc::new(Hasher::new(args.bcrypt_cost)),
         }
@@ -65,10 +68,12 @@ impl Backend {
     pub fn for_request(self: &Arc<Backend>, headers: &HeaderMap) -> Arc<Backend> {
         let token = TOKEN_HEADERS.iter().find_map(|name| headers.get(name)).map(|value| value.as_bytes());
         let Some(token) = token.filter(|token| !token.is_empty()) else { return self.clone() };
-        let digest = tokens::digest(token.strip_prefix(b"Bearer ").unwrap_or(token));
+        let token = token.strip_prefix(b"Bearer ").unwrap_or(token);
+        let digest = tokens::digest(token);
         let mut backend = Backend::clone(self);
         backend.caller.credential = Credential::Token(digest);
         backend.caller._token = self.caller.tokens.note_use(digest, &self.handle, &self.account);
+        backend.caller.token_text = backend.caller._token.as_ref().and(token.try_into().ok());
         Arc::new(backend)
     }
 

@@ -17,13 +17,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+pub const LENGTH: usize = 32;
 const RENEWALS_PER_TTL: u32 = 4;
 /// Before a renewal that failed is tried again.
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// A new token, from a generator that is fit for secrets.
 pub fn generate() -> String {
-    format!("{:032x}", rand::random::<u128>())
+    format!("{:0LENGTH$x}", rand::random::<u128>())
 }
 
 pub fn digest(token: &[u8]) -> TokenDigest {
