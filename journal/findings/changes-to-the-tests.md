@@ -581,3 +581,4 @@ The verdicts are those of second readers, who wrote none of the changes.
 | In `a_loss_that_has_been_ruled_out_is_not_reported_again` the entry returns, where its mark was ruined | It demanded that a report end with its evidence, which is L405 | Its assertions are the same |
 | The ceiling of usual seeds for "a majority lost both their memos and the ends of their logs" is 208, not 170 | 0.2 already had 156, about one standard deviation below it. 208 is the usual margin over that count | It excuses a refusal, and no loss |
 | W565's test waits until `peer-hints` is written | The file is written a second after a change | The story does not turn on that second |
+| The test of made-up tokens counts the renewals that reach the node, and not the tokens that are noted | It demanded W750 | The node's bound is the same 1,024. Up to 65,536 may now wait in the port. Not read by a second reader |
