@@ -11,6 +11,7 @@ large answers and backups. A connection in HTTP/2 then stays open until its clie
 would draw a reset, which drops the bytes that the kernel still has.
 
 **Cost.** A stalled client makes a stop take 6 s. Calls that need longer are still cut off, because the service units allow 10 s for a whole stop.
+`caulk dev` now allows as long.
 
 **Tests.** [`h752_a_clean_stop_cuts_off_the_ports_calls`](../../bug-tests/fixed/h752_a_clean_stop_cuts_off_the_ports_calls.py), and
 `at_a_clean_stop_a_connection_that_has_sent_all_still_takes_acknowledgements` in `serve.rs`.

@@ -11,6 +11,7 @@ another. A stream shows its token only once, and so may a client that calls seld
 **Fix.** The rest wait their turn, whether or not their calls last. They count in the address's share of 65,536 renewed tokens, beyond which a use
 still renews nothing.
 
-**Cost.** An address that makes up tokens can keep that many small tasks waiting. It has no more requests in the node than before.
+**Cost.** An address that makes up tokens can keep that many tasks waiting, which took 32 MB beyond its share of memory.
+It has no more requests in the node than before.
 
 **Test.** `tokens_that_are_shown_together_and_only_once_are_all_renewed`, in `services/tokens.rs`.

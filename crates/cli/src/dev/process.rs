@@ -9,7 +9,7 @@ use std::process::Stdio;
 use std::time::Duration;
 use tokio::process::{Child, Command};
 
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn start(mut command: Command, log: &Path) -> io::Result<Child> {
     let log = File::options().create(true).append(true).open(log)?;
