@@ -1,6 +1,6 @@
 # H754: signing in again waited for a slow write
 
-**Status: fixed,** from format version 3 on. Found by a test with real clients.
+**Status: fixed.** Found by a test with real clients.
 
 **How it showed.** With authentication on, a clean stop of one of three members cost a quarter of etcd's Go clients a renewed lease of 5 s.
 

@@ -1,6 +1,6 @@
 # K753: with users, no lease is renewed through etcd's proxy
 
-**Status: open, because two promises collide.** Found by a test with real clients.
+**Status: open.** Two promises collide. Found by a test with real clients.
 
 **How it showed.** With authentication on, every lease that a client held through `etcd grpc-proxy` 3.5.1 ended. On etcd 3.5.1 they last.
 
