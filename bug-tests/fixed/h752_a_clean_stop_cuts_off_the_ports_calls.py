@@ -39,7 +39,7 @@ def unread_backup():
 
 
 def unread_range_stream():
-    pieces = []
+    pieces: list[bytes] = []
     link = Connection(1, on_data=pieces.append)
     stream = link.call("/etcdserverpb.KV/RangeStream", field(1, b"k") + field(2, b"l"))
     assert until(lambda: pieces)
@@ -47,7 +47,7 @@ def unread_range_stream():
     def finish():
         link.socket.sendall(frame(WINDOW_UPDATE, 0, stream, struct.pack(">I", 2**30)))
         until(lambda: link.ended or link.is_closed)
-        return link.ended and sum(map(len, pieces)) > MEGABYTES * 10**6
+        return link.ended and len(b"".join(pieces)) > MEGABYTES * 10**6
 
     return finish
 

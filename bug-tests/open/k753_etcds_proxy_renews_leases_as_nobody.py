@@ -19,7 +19,7 @@ flags = [f"--endpoints={client_url(1)}", f"--listen-addr=127.0.0.1:{client_port(
 launch(PROGRAM, "grpc-proxy", "start", *flags, f"--data-dir={SCRATCH}/proxy", stderr=subprocess.DEVNULL)
 assert until(lambda: "Refused" not in str(c.call(PROXY, "/version"))), "the proxy did not start"
 
-answers = []
+answers: list[bytes] = []
 link = Connection(PROXY, on_data=answers.append)
 link.call("/etcdserverpb.Lease/LeaseGrant", field(1, TTL) + field(2, LEASE), token=root)
 assert until(lambda: answers), "no lease was granted"
