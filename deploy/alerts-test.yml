@@ -58,6 +58,27 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{alertname="CaulkKeeperDoesNotCount", keeper="dead"}', value: 1 }
+  - name: a voter that runs but is cut off is reported
+    interval: 1m
+    input_series:
+      - { series: 'caulk_counts{cluster="a", instance="cut"}', values: 0x12 }
+      - { series: 'caulk_state{state="serving", cluster="a", instance="cut"}', values: 1x12 }
+      - { series: 'caulk_counts{cluster="a", instance="back"}', values: 0x5 1x7 }
+      - { series: 'caulk_state{state="serving", cluster="a", instance="back"}', values: 1x12 }
+      - { series: 'caulk_counts{cluster="a", instance="held"}', values: 0x12 }
+      - { series: 'caulk_state{state="serving", cluster="a", instance="held"}', values: 1x12 }
+      - { series: 'caulk_counts{cluster="a", instance="keeper"}', values: 0x12 }
+      - { series: 'caulk_state{state="serving", cluster="a", instance="keeper"}', values: 1x12 }
+      - { series: 'caulk_counts{cluster="a", instance="learner"}', values: 0x12 }
+      - { series: 'caulk_state{state="serving", cluster="a", instance="learner"}', values: 1x12 }
+      - { series: 'caulk_held{cluster="a", instance="back", target="held"}', values: 1x12 }
+      - { series: 'caulk_is_keeper{cluster="a", instance="keeper"}', values: 1x12 }
+      - { series: 'etcd_server_is_learner{cluster="a", instance="learner"}', values: 1x12 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="CaulkVoterDoesNotCount", instance="cut"}', value: 1 }
   - name: a backup may be slow, but not be missed
     interval: 1m
     input_series:

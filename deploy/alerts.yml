@@ -50,6 +50,16 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has had {{ $labels.instance }} out of service for 15 minutes."
           action: "`caulk status` says how far its repair has come, or whom it waits for."
+      - alert: CaulkVoterDoesNotCount
+        expr: >-
+          caulk_counts == 0 and on (cluster, instance) caulk_state{state="serving"} == 1
+          unless on (cluster, instance) (caulk_is_keeper == 1 or etcd_server_is_learner == 1)
+          unless on (cluster, instance) label_replace(max by (cluster, target) (caulk_held), "instance", "$1", "target", "(.+)")
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has not counted {{ $labels.instance }} for ten minutes, though it runs."
+          action: "It is cut off from its peers, or is still fetching log. `caulk status` says which."
       - alert: CaulkKeeperDoesNotCount
         expr: max by (cluster, keeper) (caulk_keeper_counts unless on (cluster, target) caulk_held) == 0
         for: 10m

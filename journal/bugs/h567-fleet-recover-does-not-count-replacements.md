@@ -1,6 +1,6 @@
 # H567: fleet recover does not count replacements
 
-**Status: open.** Found by a test of the fleet's tools.
+**Status: fixed.** Found by a test of the fleet's tools.
 
 **How it shows.** `caulk fleet recover` has no plan for a cluster that has lost most of its machines for good, even
 once their planned replacements run.
@@ -8,6 +8,9 @@ once their planned replacements run.
 **Cause.** `recover` leaves out a newcomer that has not been added, and `call_roll` knows a replacement only by the
 old name or address.
 
-**Lead.** Let an arriving member stand for its predecessor.
+**Fix.** If the machines that are retired as dead leave no majority, `fleet recover` enters each blank newcomer in the roll call under its
+predecessor's name. That is what an operator does by hand for `caulk recover`, so the rules of a recovery are the same. The plan says that
+there may be newer voters, and so needs `--only cluster=NAME`.
 
-**Test,** expected to fail: [`h567_fleet_recover_does_not_count_replacements.py`](../../bug-tests/open/h567_fleet_recover_does_not_count_replacements.py).
+**Test.** `planned_replacements_stand_for_a_majority_that_is_retired_as_dead` in
+[fleet/consent.rs](../../crates/lab/tests/operator/fleet/consent.rs).

@@ -7,6 +7,7 @@ use crate::grpc::{connect_to_any, may_pass};
 use crate::session::Session;
 use crate::status::{keepers, list, outlook};
 use anyhow::{Result, bail, ensure};
+use caulk_admin::replace::check_machine;
 use caulk_node::{KeeperStatus, Status};
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Dialer};
@@ -37,6 +38,11 @@ pub enum Keeper {
         /// The peer URL that it advertises
         #[arg(long, value_name = "URL", alias = "peer-url", value_delimiter = ',', required = true)]
         peer_urls: Vec<Url>,
+        /// Go on although a member or another keeper is on that machine
+        // For a trial; there is no gain to measure. Off because one disk would count as two copies of a write. See
+        // journal/bugs/w763-a-keeper-shared-a-machine.md.
+        #[arg(long)]
+        allow_shared_machine: bool,
         #[command(flatten)]
         reach: Reach,
     },
@@ -61,11 +67,14 @@ pub struct Reach {
 impl Keeper {
     pub async fn run(self) -> Result<()> {
         let words = match self {
-            Keeper::Add { name, peer_urls, reach } => {
+            Keeper::Add { name, peer_urls, allow_shared_machine, reach } => {
                 // A terminal that has gone away is no reason to stop waiting.
                 let tell = |words: &str| _ = writeln!(stdout(), "{words}");
-                let leader =
-                    Run::begin(reach.dial, reach.timeout).await?.add(&name, &peer_urls, tell).await?;
+                let run = Run::begin(reach.dial, reach.timeout).await?;
+                run.check_machine(&peer_urls[0], allow_shared_machine)
+                    .await?
+                    .inspect(|warning| tell(warning));
+                let leader = run.add(&name, &peer_urls, tell).await?;
                 let warnings = keepers::placement(&leader).into_iter().map(|it| format!("Warning: {it}"));
                 let counts = leader.keepers.iter().any(|it| it.name == name && it.is_ready());
                 let lines = [format!("Added {name}{}.", if counts { ", and it counts" } else { "" })]
@@ -104,6 +113,26 @@ impl Run {
         let began = Instant::now();
         crate::pin::pin(&mut dial, timeout).await?;
         Ok(Run { dialer: dial.dialer()?, dial, timeout, began })
+    }
+
+    /// See [`check_machine`]. A keeper that is on record already passes, so that an addition can be repeated.
+    async fn check_machine(&self, url: &Url, is_allowed: bool) -> Result<Option<String>> {
+        let ask = async |url: &Url| {
+            self.dialer.status(url, STATUS_TIMEOUT).await.ok().filter(|it| !it.members.is_empty()).ok_or(())
+        };
+        let guide = loop {
+            match select_ok(self.dial.endpoints.iter().map(|url| Box::pin(ask(url)))).await {
+                Ok((status, _)) => break status,
+                Err(()) => self.pause("no member answers").await?,
+            }
+        };
+        let (address, keepers) = (url.to_string(), guide.keepers.iter().map(|it| &*it.address));
+        let everyone = Vec::from_iter(guide.members.iter().map(|it| &*it.address).chain(keepers));
+        if everyone.contains(&&*address) {
+            Ok(None)
+        } else {
+            check_machine(&address, None, &everyone, is_allowed)
+        }
     }
 
     /// Puts a keeper on record, and returns its address there.

@@ -322,6 +322,21 @@ impl Lock {
         self.members().flat_map(|(cluster, member)| self.sockets_of(member).map(|it| (cluster.as_str(), it)))
     }
 
+    /// Those, in use or not, at which clients may know a cluster that has been founded.
+    pub fn served_sockets(&self) -> impl Iterator<Item = (&str, Socket<'_>)> {
+        let all = self.sockets().chain(self.former_ports.sockets());
+        all.filter(|&(owner, _)| {
+            owner == FORGOTTEN || self.clusters.get(owner).is_some_and(Cluster::is_founded)
+        })
+    }
+
+    /// An empty one, from which no plan gives these to another cluster.
+    pub fn with_former_ports<'a>(sockets: impl Iterator<Item = (&'a str, Socket<'a>)>) -> Lock {
+        let mut lock = Lock::default();
+        sockets.for_each(|(owner, socket)| lock.former_ports.insert(owner, socket));
+        lock
+    }
+
     /// Remembers each port that `old` knew of, and that is not in use now.
     pub(crate) fn remember_ports_of(&mut self, old: &Lock) {
         let in_use = BTreeSet::from_iter(self.sockets().map(|(_, socket)| socket));

@@ -9,7 +9,7 @@ use caulk_node::storage::{Failure, Refusal, Unsupported};
 use caulk_node::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, Status};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// For a member to say what it holds. One that is slower counts as absent.
@@ -46,6 +46,9 @@ impl GivenUp {
     }
 }
 
+/// See [`Options::stand_ins`](super::Options::stand_ins).
+type StandIns = BTreeMap<String, String>;
+
 /// One run of `caulk recover`.
 pub struct Inquiry<'a, D: Driver> {
     driver: &'a D,
@@ -54,15 +57,16 @@ pub struct Inquiry<'a, D: Driver> {
     /// Why each of the others did not.
     pub silences: Vec<anyhow::Error>,
     pub plan: Plan,
+    stand_ins: &'a StandIns,
 }
 
 impl<'a, D: Driver> Inquiry<'a, D> {
     /// Asks the members, and changes nothing. Fails unless the cluster cannot go on by itself.
-    pub async fn open(driver: &'a D, endpoints: &[D::Endpoint]) -> Result<Self> {
+    pub async fn open(driver: &'a D, endpoints: &[D::Endpoint], stand_ins: &'a StandIns) -> Result<Self> {
         let (mut retry, mut patience) =
             (Retry::within(driver, 4 * SECOND_LOOK), Retry::within(driver, STEP_DOWN_TIME));
         loop {
-            let error = match Inquiry::look_twice(driver, endpoints).await {
+            let error = match Inquiry::look_twice(driver, endpoints, stand_ins).await {
                 Ok(inquiry) => return Ok(inquiry),
                 Err(error) => error,
             };
@@ -87,19 +91,19 @@ impl<'a, D: Driver> Inquiry<'a, D> {
         }
     }
 
-    async fn look_twice(driver: &'a D, endpoints: &[D::Endpoint]) -> Result<Self> {
+    async fn look_twice(driver: &'a D, endpoints: &[D::Endpoint], stand_ins: &'a StandIns) -> Result<Self> {
         let mut patience = Retry::within(driver, REREADING_TIME);
         loop {
-            let first = Inquiry::look(driver, endpoints).await?;
+            let first = Inquiry::look(driver, endpoints, stand_ins).await?;
             driver.sleep(SECOND_LOOK.max(first.plan.too_early_by())).await;
-            let second = Inquiry::look(driver, endpoints).await?;
+            let second = Inquiry::look(driver, endpoints, stand_ins).await?;
             if !first.silences.iter().chain(&second.silences).any(is_rereading) || !patience.again().await {
                 return Ok(second);
             }
         }
     }
 
-    async fn look(driver: &'a D, endpoints: &[D::Endpoint]) -> Result<Self> {
+    async fn look(driver: &'a D, endpoints: &[D::Endpoint], stand_ins: &'a StandIns) -> Result<Self> {
         let asked =
             endpoints.iter().map(|endpoint| take_step(driver, endpoint, &RecoverStep::Ask, ANSWER_TIME));
         let (mut present, mut replies, mut silences) = (Vec::new(), Vec::new(), Vec::new());
@@ -107,7 +111,7 @@ impl<'a, D: Driver> Inquiry<'a, D> {
             match answer {
                 Ok(reply) => {
                     present.push(endpoint.clone());
-                    replies.push(reply);
+                    replies.push(under_its_voters_name(reply, stand_ins));
                 }
                 // It is there, so what it holds must not be given up.
                 Err(error)
@@ -131,7 +135,7 @@ impl<'a, D: Driver> Inquiry<'a, D> {
         }
         let plan = Plan::new(&replies, driver.wall_clock())?;
         Unsupported::check("the cluster", plan.version(), D::VERSIONS)?;
-        Ok(Inquiry { driver, present, silences, plan })
+        Ok(Inquiry { driver, present, silences, plan, stand_ins })
     }
 
     /// Asks the members what `plan` would take from them. Changes nothing.
@@ -232,8 +236,20 @@ impl<'a, D: Driver> Inquiry<'a, D> {
 
     async fn tell_all(&self, step: &RecoverStep, timeout: Duration) -> Result<Vec<RecoverReply>> {
         let told = self.present.iter().map(|endpoint| take_step(self.driver, endpoint, step, timeout));
-        join_all(told).await.into_iter().collect()
+        join_all(told)
+            .await
+            .into_iter()
+            .map(|reply| Ok(under_its_voters_name(reply?, self.stand_ins)))
+            .collect()
     }
+}
+
+/// A plan knows a voter's new machine by its name.
+fn under_its_voters_name(mut reply: RecoverReply, stand_ins: &StandIns) -> RecoverReply {
+    if let Some(name) = stand_ins.get(&reply.own.address) {
+        reply.own.name.clone_from(name);
+    }
+    reply
 }
 
 fn is_rereading(silence: &anyhow::Error) -> bool {

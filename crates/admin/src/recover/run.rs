@@ -6,6 +6,7 @@ use super::summary::{PlanHash, Summary, name_of};
 use crate::Driver;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{EntryId, Plan};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const UNFINISHED: &str = "recover did not finish, and the cluster may be halted; run it again";
@@ -37,6 +38,8 @@ pub struct Options {
     pub without_memory: bool,
     /// A revision that clients may have seen.
     pub min_revision: u64,
+    /// The peer addresses of new machines, each with the name of the voter that it stands for, if that is not its own.
+    pub stand_ins: BTreeMap<String, String>,
     /// For each step.
     pub timeout: Duration,
 }
@@ -89,7 +92,8 @@ pub async fn recover<D: Driver>(
     options: &Options,
     mut tell: impl FnMut(News) -> Result<()>,
 ) -> Result<Outcome, Failure> {
-    let mut inquiry = Inquiry::open(driver, endpoints).await.map_err(Failure::without_a_plan)?;
+    let mut inquiry =
+        Inquiry::open(driver, endpoints, &options.stand_ins).await.map_err(Failure::without_a_plan)?;
     inquiry.silences.iter().try_for_each(|silence| tell(News::Silent(silence)))?;
     check_silent(&inquiry.plan, inquiry.silences.len(), endpoints.len())?;
     inquiry.plan = options.shape(inquiry.plan);

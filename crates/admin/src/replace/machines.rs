@@ -1,23 +1,21 @@
-//! Whether a new member would share a machine, as far as the addresses show. No name is resolved.
+//! Whether a new member or keeper would share a machine, as far as the addresses show. No name is resolved.
 
-use super::calls::Listed;
 use anyhow::{Result, ensure};
 use std::net::IpAddr;
 
 /// Fails if a member at `address` would share its machine with one that stays. Only warns on loopback, or if it `is_allowed`.
 pub fn check_machine(
     address: &str,
-    old: &Listed,
-    members: &[Listed],
+    old: Option<&str>,
+    members: &[&str],
     is_allowed: bool,
 ) -> Result<Option<String>> {
     let host = host_of(address);
-    let is_there = |member: &Listed| host_of(&member.address) == host;
-    let neighbour = members.iter().find(|&member| member != old && is_there(member));
+    let is_there = |member: &&str| host_of(member) == host;
+    let neighbour = members.iter().find(|&member| Some(*member) != old && is_there(member));
     let Some(neighbour) = neighbour.filter(|_| !members.iter().all(is_there)) else { return Ok(None) };
     let fact = format!(
-        "{address} is on the same machine as the member at {}, so one failure would take both",
-        neighbour.address
+        "{address} is on the same machine as the member at {neighbour}, so one failure would take both"
     );
     ensure!(
         is_allowed || host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()),
@@ -35,12 +33,8 @@ fn host_of(address: &str) -> String {
 #[test]
 fn a_second_member_on_a_machine_is_refused_unless_that_is_plainly_meant() {
     let judge = |new: &str, hosts: [&str; 2], is_allowed| {
-        let at = |id: u64| Listed {
-            id,
-            address: format!("http://{}:{id}", hosts[id as usize]),
-            ..Listed::default()
-        };
-        match check_machine(&format!("http://{new}:9"), &at(0), &[at(0), at(1)], is_allowed) {
+        let [old, other] = [0, 1].map(|id| format!("http://{}:{id}", hosts[id]));
+        match check_machine(&format!("http://{new}:9"), Some(&old), &[&old, &other], is_allowed) {
             Ok(None) => "goes on",
             Ok(Some(_)) => "warns",
             Err(_) => "refuses",

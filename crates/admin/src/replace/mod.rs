@@ -10,5 +10,6 @@ mod newcomer;
 mod run;
 
 pub use calls::{Amendment, CallError, Listed, MemberCalls};
+pub use machines::check_machine;
 pub use newcomer::Newcomer;
 pub use run::{News, Options, replace};

@@ -7,6 +7,8 @@ use crate::Driver;
 use anyhow::{Result, bail, ensure};
 use caulk_node::{ChangeError, Role};
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use std::future::ready;
 use std::time::Duration;
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -56,9 +58,11 @@ struct Run<'a, D: Driver, C> {
     has_added: bool,
     /// It has listed the old member, whose name is therefore not mistyped.
     has_seen_old: bool,
+    /// The new member votes, and the old one is no member.
+    has_swapped: bool,
 }
 
-/// Returns once the new member votes, and the old one is no member.
+/// Returns once the new member votes and has all the log, and the old one is no member.
 pub async fn replace<D: Driver>(
     driver: &D,
     client: &impl MemberCalls<D::Endpoint>,
@@ -76,6 +80,7 @@ pub async fn replace<D: Driver>(
         others_at_first: None,
         has_added: false,
         has_seen_old: false,
+        has_swapped: false,
     };
     let (mut news, mut news_at) = (None, driver.now());
     loop {
@@ -95,9 +100,14 @@ pub async fn replace<D: Driver>(
         }
         ensure!(
             driver.now() - news_at < options.timeout,
-            "nothing has happened for {:?}. Run this again to go on, or remove the learner with `etcdctl member \
-             remove` to give up",
-            options.timeout
+            "nothing has happened for {:?}. {}",
+            options.timeout,
+            match run.has_swapped {
+                true =>
+                    "The old member is gone and the new one votes. Replace no other until its /readyz passes",
+                false =>
+                    "Run this again to go on, or remove the learner with `etcdctl member remove` to give up",
+            }
         );
         driver.sleep(pause).await;
     }
@@ -121,7 +131,10 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
         match (cause, old) {
             (ChangeError::LearnerBehind, _) if new.name.is_empty() => wait(self.how_to_start(&members, old)),
             (ChangeError::LearnerBehind, _) => Ok(Round::Waiting(self.progress().await)),
-            (ChangeError::NotLearner, None) => Ok(Round::Done),
+            (ChangeError::NotLearner, None) => {
+                self.has_swapped = true;
+                Ok(self.shortfall().await.map_or(Round::Done, Round::Waiting))
+            }
             (ChangeError::NotLearner | ChangeError::TooManyVoters, Some(old)) => match new.name.is_empty() {
                 true => wait("Waiting for the new member to say its name.".into()),
                 false => removed(old, self.client.amend(&over, Amendment::Remove(old)).await),
@@ -233,11 +246,11 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
             );
             bail!("there is no member {wanted}; nothing was changed");
         }
-        let keepers =
-            status.keepers.into_iter().map(|it| Listed { address: it.address, ..Listed::default() });
-        let everyone = Vec::from_iter(members.iter().cloned().chain(keepers));
+        let keepers = status.keepers.iter().map(|it| &*it.address);
+        let everyone = Vec::from_iter(members.iter().map(|it| &*it.address).chain(keepers));
         if let Some(old) = old
-            && let Some(warning) = check_machine(address, old, &everyone, *allow_shared_machine)?
+            && let Some(warning) =
+                check_machine(address, Some(&old.address), &everyone, *allow_shared_machine)?
         {
             tell(&News::Words(warning));
         }
@@ -272,6 +285,22 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
              --initial-advertise-peer-urls {url} --initial-cluster-state existing --initial-cluster {name}={url},{}{flag}",
             Vec::from_iter(others).join(",")
         )
+    }
+
+    /// A member votes before it has fetched the older log, and only it knows when it has.
+    async fn shortfall(&self) -> Option<News> {
+        let asked = FuturesUnordered::from_iter(
+            self.endpoints.iter().map(|at| self.driver.status(at, STATUS_TIMEOUT)),
+        );
+        let mut own =
+            asked.filter_map(|status| ready(status.ok().filter(|it| it.address == self.options.new)));
+        let words = |words: &str| Some(News::Words(words.into()));
+        match own.next().await {
+            None => words("Waiting for the new member to answer at its client URL."),
+            Some(own) if own.lacking_bytes > 0 => Some(News::CatchingUp(own.lacking_bytes)),
+            Some(own) if !own.counts => words("Waiting for the new member to count."),
+            Some(_) => None,
+        }
     }
 
     async fn progress(&self) -> News {

@@ -11,6 +11,7 @@ use caulk_node::{Redo, RedoPage};
 use caulk_server::archive::{Archive, Gap, Page, Place, Writer, leads_to};
 use caulk_server::dial::DialArgs;
 use std::fs::{DirBuilder, File};
+use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -23,7 +24,7 @@ const LOCK: &str = "follow.lock";
 
 struct Follower {
     dir: PathBuf,
-    label: String,
+    manner: Manner,
     source: Source,
     full: FullBackups,
     /// The file that is being written, and where it ends.
@@ -54,7 +55,7 @@ async fn follow_until_displaced(folder: Folder, manner: Manner, dial: DialArgs) 
     let source = Source::new(dial, Archive::open(&dir)?.clusters(), manner.label.clone())?;
     let mut follower = Follower {
         dir,
-        label: manner.label.clone(),
+        manner: manner.clone(),
         source,
         full: FullBackups::new(folder, manner.clone()),
         writer: None,
@@ -83,7 +84,7 @@ async fn follow_until_displaced(folder: Folder, manner: Manner, dial: DialArgs) 
 
 impl Follower {
     async fn resume(&mut self) -> Result<(u64, Place)> {
-        let (archive, label) = (Archive::open(&self.dir)?, &self.label);
+        let (archive, label) = (Archive::open(&self.dir)?, &self.manner.label);
         archive
             .unreadable()
             .chain(&archive.check_end().err())
@@ -91,7 +92,7 @@ impl Follower {
         match archive.last_file() {
             Ok(Some(file)) => {
                 let (end, _) = file.end();
-                println!("{label}Going on from {end}.");
+                _ = writeln!(self.manner.out(), "{label}Going on from {end}.");
                 Ok((file.head.cluster, end))
             }
             other => {
@@ -117,12 +118,12 @@ impl Follower {
                 after = Place { entry, revision, ..before.set_back_to(after.read_at) };
             }
         }
-        let label = &self.label;
+        let label = &self.manner.label;
         match gap {
             Some(gap) => eprintln!(
                 "{label}Warning: there is a gap before {after}, because {gap}. No moment in it can be restored."
             ),
-            None => println!("{label}Following cluster {cluster:x} from {after}."),
+            None => _ = writeln!(self.manner.out(), "{label}Following cluster {cluster:x} from {after}."),
         }
         self.writer = Some((Archive::open(&self.dir)?.begin_file(version, cluster, after, gap)?, after));
         self.full.look_again();
@@ -147,7 +148,7 @@ impl Follower {
         let complete_at = complete_at.unwrap_or(SystemTime::UNIX_EPOCH);
         let end = Place { entry, revision: revision.unwrap_or(after.revision), complete_at, read_at };
         if entries.iter().any(|(_, redo)| matches!(redo, Redo::Opening { leaps_in_doubt: 1.. })) {
-            let label = &self.label;
+            let label = &self.manner.label;
             eprintln!(
                 "{label}Warning: the cluster may have lost writes in a blackout after {after}. It skips their revisions."
             );

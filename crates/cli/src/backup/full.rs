@@ -5,7 +5,6 @@ use super::manner::Manner;
 use anyhow::{Context, Result};
 use caulk_server::archive::Archive;
 use caulk_server::dial::DialArgs;
-use std::io::stdout;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
@@ -50,9 +49,10 @@ impl FullBackups {
         let begins = self.running.is_none() && self.due <= Some(Instant::now());
         if begins {
             let (folder, dial, turns) = (self.folder.clone(), dial.clone(), self.manner.turns.clone());
+            let mut out = self.manner.out();
             self.running = Some(tokio::spawn(async move {
                 let _turn = turns.acquire().await?;
-                folder.take(dial, &mut stdout()).await
+                folder.take(dial, &mut out).await
             }));
         }
         Ok(begins)

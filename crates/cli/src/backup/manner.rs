@@ -1,5 +1,6 @@
 //! How a follower goes about its work. A fleet runs one for each cluster in a single process.
 
+use std::io::{Write, stderr, stdout};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tokio::sync::{Semaphore, watch};
@@ -14,17 +15,25 @@ pub struct Manner {
     pub turns: Arc<Semaphore>,
     /// It begins each message.
     pub label: String,
+    /// Standard output is for JSON alone.
+    pub is_json: bool,
     /// Where it tells the time before which every acknowledged write is saved.
     pub complete_at: watch::Sender<Option<SystemTime>>,
 }
 
 impl Manner {
+    /// Where its words go.
+    pub fn out(&self) -> Box<dyn Write + Send> {
+        if self.is_json { Box::new(stderr()) } else { Box::new(stdout()) }
+    }
+
     pub fn alone(every: Duration) -> Manner {
         Manner {
             every,
             ask_every: Duration::from_millis(250),
             turns: Semaphore::new(1).into(),
             label: String::new(),
+            is_json: false,
             complete_at: watch::Sender::default(),
         }
     }

@@ -6,7 +6,7 @@ use crate::asker::Asker;
 use crate::status::{Report, listing, look};
 use anyhow::{Context, Error, Result, bail, ensure};
 use caulk_fleet::{FleetFile, Running, RunningMember, Settings};
-use caulk_node::{MemberKind, Status};
+use caulk_node::{MemberKind, Role, Status};
 use caulk_server::{Url, token_digest};
 use futures_util::future::join_all;
 use std::path::Path;
@@ -59,7 +59,7 @@ fn running(name: &str, report: &Report, file: &FleetFile, program: &ThisProgram)
     Ok(Running { name: name.into(), id: leader.cluster_id, members })
 }
 
-/// The first member to restart from the lock must still be accepted by the others.
+/// The first member to restart from the lock must still be accepted by the others, and keep as much history as before.
 fn check_settings(member: &Status, settings: &Settings, program: &ThisProgram) -> Result<()> {
     let (args, who) = (program.parse(settings).map_err(Error::msg)?, &member.name);
     let token = args.token();
@@ -68,9 +68,16 @@ fn check_settings(member: &Status, settings: &Settings, program: &ThisProgram) -
         "the initial-cluster-token of {who} is not {token:?}. Put the right one among the cluster's settings. If it was \
          given none, that is etcd-cluster"
     );
-    for (setting, planned) in args.agreed_settings() {
+    let planned = if member.role == Role::Keeper { args.agreed_settings() } else { args.shared_settings() };
+    let differences = Vec::from_iter(planned.into_iter().filter_map(|(setting, planned)| {
         let running = member.settings.get(&setting).map_or("unknown", String::as_str);
-        ensure!(running == planned, "{setting} is {running} on {who}, and {planned} in the fleet file");
-    }
+        (running != planned)
+            .then(|| format!("{setting} is {running} on {who}, and {planned} in the fleet file"))
+    }));
+    ensure!(
+        differences.is_empty(),
+        "{}. Adopt it with the settings that it has. A later plan can change them",
+        differences.join("; ")
+    );
     Ok(())
 }

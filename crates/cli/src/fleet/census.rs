@@ -2,6 +2,7 @@
 
 use super::scope::Scope;
 use crate::asker::{Answer, Asker};
+use crate::status::keepers::could_help;
 use crate::status::{Condition, Report, diagnose, look};
 use anyhow::{Context, Result};
 use caulk_fleet::{Cluster, Founding, Lock, Member, Selection, Stage, Tls};
@@ -292,6 +293,18 @@ impl<'a> Seen<'a> {
             && self.keepers.iter().any(|(it, own)| *it == keeper && own.as_ref().is_ok_and(|own| own.counts))
     }
 
+    /// It runs, but cannot count until voters have other racks, as while the racks are being renamed.
+    pub fn is_barred_by_its_rack(&self, keeper: &Member) -> bool {
+        let runs = |rack| {
+            self.keepers
+                .iter()
+                .any(|(it, own)| *it == keeper && own.as_ref().is_ok_and(|own| &own.rack == rack))
+        };
+        self.keeper_record(keeper).zip(self.leader()).is_some_and(|(it, (_, leader))| {
+            runs(&it.rack) && it.answers == Some(true) && !could_help(it, leader)
+        })
+    }
+
     /// What the leader has on record for `member`.
     pub fn record_of(&self, member: &Member) -> Option<&MemberStatus> {
         self.leader()?.1.members.iter().find(|it| it.address == self.lock.peer_url(member))
@@ -300,7 +313,9 @@ impl<'a> Seen<'a> {
     /// Whether `new` votes, and those that it replaces are gone, by a configuration that no later leader can undo.
     pub fn has_moved(&self, new: &Member) -> bool {
         self.leader().is_some_and(|(_, leader)| leader.change.is_none())
-            && self.heard().any(|(member, status)| member == new && status.counts)
+            && self
+                .heard()
+                .any(|(member, status)| member == new && status.counts && status.lacking_bytes == 0)
             && self.record_of(new).is_some_and(|it| it.kind == MemberKind::Voter)
             && self.cluster.predecessors(new).all(|old| self.record_of(old).is_none())
     }

@@ -1,12 +1,13 @@
 //! Reads the fleet's two files, and changes the lock so that neither a kill nor a second operator can harm it.
 
+use super::foundings::Foundings;
 use super::settings::ThisProgram;
 use anyhow::{Context, Result, anyhow};
 use caulk_fleet::{FleetFile, Lock};
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// The context of an error in a file or a flag, which trying again would not cure.
 #[derive(Debug)]
@@ -71,12 +72,9 @@ impl Writer<'_> {
         let path = self.path.display();
         lock.check()
             .map_err(|cause| anyhow!("{path} was left as it is, since it would be unusable: {cause}"))?;
-        // A first lock begins another fleet, whose directories have the same names.
-        let foundings = foundings_beside(self.path);
-        if !self.path.exists() && foundings.exists() {
-            fs::remove_file(&foundings).with_context(|| format!("cannot remove {}", foundings.display()))?;
-        }
-        write_whole(&self.path.canonicalize().unwrap_or(self.path.into()), &lock.to_text())
+        let foundings = Foundings::beside(self.path)?;
+        write_whole(&self.path.canonicalize().unwrap_or(self.path.into()), &lock.to_text())?;
+        foundings.add(lock)
     }
 }
 
@@ -110,9 +108,4 @@ pub fn write_whole(path: &Path, text: &str) -> Result<()> {
 
 fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."))
-}
-
-/// Where `apply` notes the clusters that it has founded.
-pub fn foundings_beside(lock: &Path) -> PathBuf {
-    lock.with_file_name(format!(".{}.founded", lock.file_name().unwrap_or_default().display()))
 }

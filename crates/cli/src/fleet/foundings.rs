@@ -1,58 +1,65 @@
-//! A second record of the clusters that have been founded, beside the lock and outside version control.
+//! A second record of the clusters that have been founded and of their ports, beside the lock and outside version control.
 //!
-//! A checkout can bring back the lock from before a founding. While the members are down, or lack their disks, nothing else
-//! can tell that lock from a new cluster's.
+//! The lock can be lost, or a checkout can bring back one from before a founding. While the members are down, or lack their
+//! disks, nothing else can tell a cluster from a new one. And no member knows which ports its cluster has left.
 
-use super::files::{foundings_beside, unusable};
+use super::files::{unusable, write_whole};
 use anyhow::{Context, Result};
-use caulk_fleet::Cluster;
-use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use caulk_fleet::{Cluster, Lock};
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 pub struct Foundings {
     path: PathBuf,
-    lines: BTreeSet<String>,
+    /// The name of a cluster, by a machine's address and a port there.
+    owners: BTreeMap<String, BTreeMap<u16, String>>,
 }
 
 impl Foundings {
     /// Call this before the lock is read, or a founding in between would make that look old.
     pub fn beside(lock: &Path) -> Result<Foundings> {
-        let path = foundings_beside(lock);
-        let text = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-            text => text.with_context(|| unusable(&path))?,
+        let path =
+            lock.with_file_name(format!(".{}.founded", lock.file_name().unwrap_or_default().display()));
+        let read = || match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(BTreeMap::new()),
+            bytes => {
+                serde_json::from_slice(&bytes?).context("it is damaged. If the lock is the newest, delete it")
+            }
         };
-        Ok(Foundings { path, lines: text.lines().map(String::from).collect() })
+        Ok(Foundings { owners: read().with_context(|| unusable(&path))?, path })
     }
 
-    /// For clusters that the lock has just recorded.
-    pub fn add(&self, founded: &[(&String, &Cluster)]) -> Result<()> {
-        if founded.is_empty() {
-            return Ok(());
+    /// For a lock that has just been written.
+    pub fn add(mut self, lock: &Lock) -> Result<()> {
+        let before = self.owners.clone();
+        for (owner, (address, port)) in lock.served_sockets() {
+            self.owners.entry(address.into()).or_default().insert(port, owner.into());
         }
-        let text =
-            String::from_iter(founded.iter().flat_map(|(name, it)| lines(name, it)).map(|line| line + "\n"));
-        let append = || {
-            let mut file = File::options().create(true).append(true).open(&self.path)?;
-            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
-        };
-        append().with_context(|| format!("cannot write {}", self.path.display()))
+        if self.owners == before {
+            Ok(())
+        } else {
+            write_whole(&self.path, &serde_json::to_string(&self.owners)?)
+        }
+    }
+
+    /// One to plan from, where there is no lock.
+    pub fn empty_lock(&self) -> Lock {
+        Lock::with_former_ports(self.owners.iter().flat_map(|(address, ports)| {
+            ports.iter().map(|(&port, owner)| (owner.as_str(), (address.as_str(), port)))
+        }))
     }
 
     /// What to tell a person, if the lock has missed the founding of this cluster.
     pub fn missed(&self, name: &str, cluster: &Cluster) -> Option<String> {
-        (!cluster.is_founded() && lines(name, cluster).any(|line| self.lines.contains(&line))).then(|| {
+        (!cluster.is_founded() && self.owners.values().flat_map(BTreeMap::values).any(|it| it == name)).then(|| {
             format!(
-                "founded since this lock was written. Take the newest lock, or run `caulk fleet apply` once the members are \
-                 up on their disks. Only if their data was deleted on purpose, delete {} too",
+                "founded since this lock was written, or under one that was lost. Take the newest lock. Or, once the members \
+                 are up on their disks, run `caulk fleet apply`, or else `caulk fleet plan --adopt`. Only if their data was \
+                 deleted on purpose, delete {} too",
                 self.path.display()
             )
         })
     }
-}
-
-fn lines(name: &str, cluster: &Cluster) -> impl Iterator<Item = String> {
-    cluster.members.iter().map(move |member| format!("{name} {} {}", member.machine, member.dir))
 }

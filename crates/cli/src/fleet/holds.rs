@@ -5,6 +5,7 @@
 //! all those calls in one order, so of two commands at once at least one sees the other's, and gives way.
 
 use super::census::{Identity, Seen, see};
+use super::settings::has_window;
 use super::work::{Hindrance, Work};
 use crate::session::Session;
 use anyhow::Result;
@@ -140,6 +141,7 @@ pub struct Remainder<'a> {
     keepers: usize,
     /// What is the matter with any that stay.
     pub keeper_doubts: Vec<String>,
+    has_window: bool,
 }
 
 impl<'a> Remainder<'a> {
@@ -175,8 +177,14 @@ impl<'a> Remainder<'a> {
         let keeper_doubts = Vec::from_iter(staying.iter().filter_map(doubt));
         let keepers =
             if keeper_doubts.is_empty() && staying.len() == leader.keepers.len() { staying.len() } else { 0 };
-        let mut rest =
-            Remainder { voters: voters.len(), sound: Vec::new(), doubts: Vec::new(), keepers, keeper_doubts };
+        let mut rest = Remainder {
+            voters: voters.len(),
+            sound: Vec::new(),
+            doubts: Vec::new(),
+            keepers,
+            keeper_doubts,
+            has_window: has_window(&leader.settings),
+        };
         for member in voters.into_iter().filter(|member| !going.contains(member)) {
             let doubt = match seen.heard().find(|(it, _)| *it == member) {
                 _ if holds.iter().any(|hold| hold.member == member) => "is held",
@@ -199,7 +207,7 @@ impl<'a> Remainder<'a> {
     }
 
     pub fn is_quick(&self) -> bool {
-        is_quick(self.voters, self.sound.len(), self.keepers)
+        !self.has_window || is_quick(self.voters, self.sound.len(), self.keepers)
     }
 
     pub fn is_quick_without_keepers(&self) -> bool {

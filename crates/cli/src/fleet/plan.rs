@@ -4,7 +4,7 @@ use super::census::{Reach, see};
 use super::files::{Misuse, Writer, read_file, read_lock_if_any, unusable};
 use super::foundings::Foundings;
 use super::scope::{Exit, Scope, count, some_of};
-use super::settings::ThisProgram;
+use super::settings::{ThisProgram, has_window};
 use anyhow::{Context, Result, bail, ensure};
 use caulk_fleet::{Consent, Founding, Lock, Move, Plan, Reason, Retirement, is_quick, names};
 use caulk_server::units::format_size;
@@ -51,14 +51,19 @@ impl PlanArgs {
             None => Vec::new(),
         };
         let writer = self.write.then(|| Writer::wait_for(&scope.lock)).transpose()?;
-        let old = read_lock_if_any(&scope.lock)?.unwrap_or_default();
+        let foundings = Foundings::beside(&scope.lock)?;
+        let old = read_lock_if_any(&scope.lock)?.unwrap_or_else(|| foundings.empty_lock());
         let [stopped, forget] =
             [&self.stopped, &self.forget].map(|names| names.as_deref().unwrap_or_default());
         let consent = Consent { stopped, forget, adopt: &running };
         let plan = caulk_fleet::plan(&file, &old, scope.selection(), consent, &ThisProgram::default());
         let mut plan = plan.with_context(|| unusable(&self.file))?;
         let presumed = Vec::from_iter(plan.presumed_blank(&old).filter(|name| !forget.contains(name)));
-        plan.notes.extend(self.check_blank(scope, &old, &presumed).await?);
+        plan.notes.extend(self.check_blank(&foundings, &old, &presumed).await?);
+        let missed =
+            plan.lock.clusters.iter().filter_map(|(name, it)| Some((name, foundings.missed(name, it)?)));
+        let (names, words): (Vec<_>, Vec<_>) = missed.unzip();
+        plan.notes.extend(words.first().map(|words| format!("{}: {words}.", some_of(names))));
 
         let (path, serial, changed) = (scope.lock.display(), plan.lock.serial, plan.lock != old);
         let ending = match writer {
@@ -78,8 +83,12 @@ impl PlanArgs {
     }
 
     /// Fails if one of these clusters has been founded since `old` was written. Returns a note on those that cannot say.
-    async fn check_blank(&self, scope: &Scope, old: &Lock, names: &[&String]) -> Result<Option<String>> {
-        let foundings = Foundings::beside(&scope.lock)?;
+    async fn check_blank(
+        &self,
+        foundings: &Foundings,
+        old: &Lock,
+        names: &[&String],
+    ) -> Result<Option<String>> {
         for name in names {
             if let Some(words) = foundings.missed(name, &old.clusters[*name]) {
                 bail!(Misuse(format!("nothing was changed: {name} has been {words}")));
@@ -160,7 +169,11 @@ impl Outcome {
                     (racks.len() - lost.len(), losses.entry(lost[0]).or_default());
                 *stopped += usize::from(left <= lost.len());
                 let keepers = cluster.planned_keepers().filter(|it| lock.machine_of(it).rack != *lost[0]);
-                *slowed += usize::from(left > lost.len() && !is_quick(racks.len(), left, keepers.count()));
+                *slowed += usize::from(
+                    left > lost.len()
+                        && has_window(&cluster.settings)
+                        && !is_quick(racks.len(), left, keepers.count()),
+                );
             }
         }
         let [stopped_by_a_rack, slowed_by_a_rack] =

@@ -10,7 +10,7 @@ use crate::status::Condition;
 use anyhow::{Context, Result, anyhow};
 use caulk_admin::recover::{Consent, Failure, Options, Outcome, Reason, Summary};
 use caulk_fleet::{Founding, Lock, Member, Retirement, Selector};
-use caulk_node::Status;
+use caulk_node::{State, Status};
 use caulk_server::admin::Remote;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -105,8 +105,7 @@ impl RecoverArgs {
         self.out.iter().filter(|path| path.exists()).try_for_each(|path| read_review(path).map(drop))?;
 
         let clusters = census(&work.asker, lock, scope).await;
-        let stopped =
-            clusters.iter().filter(|seen| seen.leader().is_none() && seen.identity() != Identity::Unfounded);
+        let stopped = clusters.iter().filter(has_stopped);
         let plan = async |seen: &Seen<'_>| {
             Some((seen.name.clone(), work.note(seen.name, propose(work, seen, &gone).await)?))
         };
@@ -131,6 +130,28 @@ impl RecoverArgs {
         let exit = work.conclude(scope, text, json!({"costs": costs, "plans": review.plans}))?;
         Ok(if review.plans.is_empty() { exit } else { Exit::NeedsPerson })
     }
+}
+
+fn has_stopped(seen: &&Seen) -> bool {
+    seen.leader().is_none() && seen.identity() != Identity::Unfounded
+}
+
+/// If the machines that are retired as dead leave no majority, each blank newcomer stands for the member that it is to replace.
+fn stand_ins(seen: &Seen) -> BTreeMap<String, String> {
+    let Seen { lock, cluster, .. } = *seen;
+    let is_on_record = |it: &Member| {
+        seen.heard()
+            .flat_map(|(_, status)| &status.members)
+            .any(|on| on.address == lock.peer_url(it) && on.directory.is_some())
+    };
+    let is_dead = |it: &Member| lock.machine_of(it).retired == Some(Retirement::Dead);
+    let (dead, alive): (Vec<_>, Vec<_>) = cluster.settled().partition(|it| is_dead(it));
+    let blank = seen.heard().filter(|(new, status)| status.state == State::Blank && !is_on_record(new));
+    let stand_in = |(new, _)| {
+        let old = cluster.predecessors(new).find(|old| dead.contains(old))?;
+        cluster.planned().any(|it| it == new).then(|| (lock.peer_url(new), old.name.clone()))
+    };
+    blank.filter(|_| alive.len() <= dead.len()).filter_map(stand_in).collect()
 }
 
 fn read_review(path: &Path) -> Result<Review> {
@@ -191,20 +212,19 @@ async fn carry_out(work: &Work<'_>, lock: &Lock, scope: &Scope, review: &Review)
             .any(|it| matches!(it, Selector::Clusters(names) if names.len() == 1 && names.contains(name)))
     };
     let clusters = census(&work.asker, lock, scope).await;
-    let stopped = clusters.iter().filter(|seen| seen.leader().is_none());
-    let runs =
-        stopped.filter_map(|seen| Some((seen, review.plans.get(seen.name)?))).map(async |(seen, plan)| {
-            let outcome = match Cost::of(plan) {
-                cost if cost >= Cost::KnownWrites && !is_named(seen.name) => Err(Hindrance::for_a_person(
-                    format!("{}. To accept that, add --only cluster=NAME", cost.words()),
-                )),
-                _ => recover(work, seen, Consent::Plan(plan.hash())).await,
-            };
-            let has_recovered = |outcome| {
-                matches!(outcome, Outcome::Recovered { .. }).then_some(seen.name).ok_or_else(changed)
-            };
-            work.note(seen.name, outcome.and_then(has_recovered))
-        });
+    let runs = clusters.iter().filter(has_stopped).map(async |seen| {
+        let unplanned = || Hindrance::for_a_person("stopped, and not in that file. Review it again");
+        let plan = work.note(seen.name, review.plans.get(seen.name).ok_or_else(unplanned))?;
+        let outcome = match Cost::of(plan) {
+            cost if cost >= Cost::KnownWrites && !is_named(seen.name) => Err(Hindrance::for_a_person(
+                format!("{}. To accept that, add --only cluster=NAME", cost.words()),
+            )),
+            _ => recover(work, seen, Consent::Plan(plan.hash())).await,
+        };
+        let has_recovered =
+            |outcome| matches!(outcome, Outcome::Recovered { .. }).then_some(seen.name).ok_or_else(changed);
+        work.note(seen.name, outcome.and_then(has_recovered))
+    });
     let recovered = Vec::from_iter(join_all(runs).await.into_iter().flatten());
     work.conclude(
         scope,
@@ -215,17 +235,19 @@ async fn carry_out(work: &Work<'_>, lock: &Lock, scope: &Scope, review: &Review)
 
 async fn recover(work: &Work<'_>, seen: &Seen<'_>, consent: Consent) -> Result<Outcome, Hindrance> {
     let _turn = work.turns.acquire().await;
-    // Without a newcomer that has not been added. One is taught the log before it is on record.
+    let stand_ins = stand_ins(seen);
+    // Without any other newcomer that has not been added. One is taught the log before it is on record.
     let is_asked = |(member, status): &&(&Member, Result<Status, String>)| {
         let url = client_url(seen.lock, member).to_string();
         seen.report.nodes.iter().any(|it| it.endpoint == url)
+            || stand_ins.contains_key(&seen.lock.peer_url(member))
             || status.as_ref().is_ok_and(|it| it.last_index > 0)
     };
     let endpoints =
         Vec::from_iter(seen.answers.iter().filter(is_asked).map(|(member, _)| client_url(seen.lock, member)));
     let (driver, options) = (
         Remote::new(work.asker.dialer.clone().pinned_to(Some(seen.id()))),
-        Options { consent, timeout: STEP_TIMEOUT, ..Options::default() },
+        Options { consent, stand_ins, timeout: STEP_TIMEOUT, ..Options::default() },
     );
     let hindrance = |Failure { reason, error, has_begun }| match reason {
         Reason::PlanChanged if !has_begun => changed(),

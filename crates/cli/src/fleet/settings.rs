@@ -30,6 +30,11 @@ impl ThisProgram {
     }
 }
 
+/// Without an `--fsync-window`, no write ever has to age.
+pub fn has_window(settings: &Settings) -> bool {
+    !settings.get("fsync-window").is_some_and(|it| units::parse_duration(it).is_ok_and(|it| it.is_zero()))
+}
+
 fn in_one_line(error: clap::Error) -> String {
     match (error.kind(), error.get(ContextKind::InvalidArg), error.get(ContextKind::SuggestedArg)) {
         (ErrorKind::UnknownArgument, Some(flag), Some(like)) => {

@@ -156,6 +156,7 @@ impl Recover {
             accept_few_copies: self.accept_few_copies,
             without_memory: self.without_memory,
             min_revision: self.min_revision,
+            stand_ins: Default::default(),
             timeout: self.timeout,
         };
         let outcome = caulk_admin::recover(&Remote::new(dialer), &self.dial.endpoints, &options, tell).await;

@@ -2,7 +2,7 @@
 
 use crate::{Running, command, endpoints, fails, outcome, post, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::{Cluster, Node, Options, PROMISED_RECOVERY, poll};
+use caulk_lab::cluster::{Cluster, Node, Options, PROMISED_RECOVERY, poll, status_at};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;
 
@@ -139,6 +139,34 @@ fn replace_the_leader_of(nodes: usize) -> Result<()> {
     ensure!(
         poll(PROMISED_RECOVERY, status).context("it is not healthy")?.contains("the cluster has removed it")
     );
+    Ok(())
+}
+
+#[test]
+fn replace_returns_only_once_the_new_member_has_the_older_log() -> Result<()> {
+    let args =
+        ["--segment-bytes=1MB", "--retain-bytes=64MB", "--fsync-window=100ms", "--allow-lone-voter-changes"]
+            .map(String::from);
+    let mut cluster = Cluster::found(&Options { nodes: 3, args: args.to_vec(), ..Options::default() })?;
+    let (leader, new) = (cluster.wait_for_leader()?, cluster.add_machine()?);
+    let put = format!(r#"{{"key": "YQ==", "value": "{}"}}"#, "A".repeat(400_000));
+    (0..100).try_for_each(|_| post(&cluster[leader].endpoint(), "/v3/kv/put", &put).map(drop))?;
+    cluster.wait_for(&[leader], "a checkpoint", PROMISED_RECOVERY, |status| status.checkpoint_index > 50)?;
+
+    let (old, output) = (&cluster[(leader + 1) % 3], cluster.dir().join("replace.log"));
+    let line = format!(
+        "replace {} --peer-url {} --endpoints {}",
+        old.name,
+        peer_url(&cluster[new]),
+        cluster[leader].endpoint()
+    );
+    let mut replace = Running(command(&line)?.stdout(File::create(&output)?).spawn()?);
+    let printed = wait_for_words(&output, "--initial-cluster ")?;
+    let flags = printed.lines().last().context("it printed no flags")?;
+    let _running = start_with(&cluster[new], &format!("{flags} {} --recovery-budget=4MB", args.join(" ")))?;
+    ensure!(replace.0.wait()?.success());
+    let status = status_at(&cluster[new].endpoint())?;
+    ensure!(status.lacking_bytes == 0 && status.log_bytes > 30_000_000, "it lacks {}", status.lacking_bytes);
     Ok(())
 }
 

@@ -2,7 +2,6 @@
 
 use crate::fleet::census::{Identity, Seen, client_url, see};
 use crate::fleet::files::change_lock;
-use crate::fleet::foundings::Foundings;
 use crate::fleet::holds;
 use crate::fleet::work::{Hindrance, STEP_TIMEOUT, Work};
 use anyhow::Result;
@@ -17,7 +16,6 @@ pub async fn found_and_record(
     clusters: &[&Seen<'_>],
     may_found: bool,
     path: &Path,
-    foundings: &Foundings,
 ) -> Result<(usize, Lock)> {
     // First, so that no plan takes a cluster for an empty one if this is killed before it has recorded the id.
     let begun = change_lock(path, |lock| {
@@ -52,17 +50,16 @@ pub async fn found_and_record(
         };
         work.note(seen.name, outcome)
     };
-    let (ids, mut recorded) = (join_all(clusters.iter().copied().map(id)).await, Vec::new());
+    let (ids, mut recorded) = (join_all(clusters.iter().copied().map(id)).await, 0);
     let lock = change_lock(path, |lock| {
         for (seen, id) in clusters.iter().zip(ids) {
             if let Some((cluster, id)) = unrecorded(lock, seen).zip(id) {
                 cluster.state = Founding::with_id(id);
-                recorded.push((seen.name, seen.cluster));
+                recorded += 1;
             }
         }
     })?;
-    foundings.add(&recorded)?;
-    Ok((recorded.len(), lock))
+    Ok((recorded, lock))
 }
 
 /// The cluster's entry, unless another command has meanwhile recorded its id or placed it anew.

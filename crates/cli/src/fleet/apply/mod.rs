@@ -48,8 +48,7 @@ impl Apply {
         let clusters = Vec::from_iter(
             all.iter().filter(|seen| work.note(seen.name, check_lock(seen, &foundings)).is_some()),
         );
-        let (founded, lock) =
-            founding::found_and_record(&work, &clusters, self.found, &scope.lock, &foundings).await?;
+        let (founded, lock) = founding::found_and_record(&work, &clusters, self.found, &scope.lock).await?;
 
         let (outgrown, clusters): (Vec<_>, Vec<_>) =
             clusters.into_iter().partition(|seen| seen.has_outgrown_the_lock());

@@ -24,6 +24,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(2500);
 pub struct Followers {
     running: BTreeMap<String, Follower>,
     turns: Arc<Semaphore>,
+    is_json: bool,
 }
 
 struct Follower {
@@ -35,8 +36,8 @@ struct Follower {
 }
 
 impl Followers {
-    pub fn new(backups_at_once: usize) -> Followers {
-        Followers { running: BTreeMap::new(), turns: Semaphore::new(backups_at_once).into() }
+    pub fn new(backups_at_once: usize, is_json: bool) -> Followers {
+        Followers { running: BTreeMap::new(), turns: Semaphore::new(backups_at_once).into(), is_json }
     }
 
     /// A follower takes the full backups too.
@@ -85,6 +86,7 @@ impl Followers {
                 ask_every: pause_for(Duration::from_secs(lag)),
                 turns: self.turns.clone(),
                 label: format!("{}: ", seen.name),
+                is_json: self.is_json,
                 complete_at: watch::Sender::default(),
             };
             let complete_at = manner.complete_at.subscribe();

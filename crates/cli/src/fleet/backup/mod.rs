@@ -20,6 +20,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use serde_json::json;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use xxhash_rust::xxh3::xxh3_64;
@@ -66,7 +67,7 @@ impl FromStr for Shard {
 
 impl BackupArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
-        let mut followers = Followers::new(self.at_once.into());
+        let mut followers = Followers::new(self.at_once.into(), scope.json);
         loop {
             // The lock and the certificates may both have been replaced.
             let lock = scope.read_lock()?;
@@ -81,9 +82,7 @@ impl BackupArgs {
             if self.once {
                 return Ok(exit);
             }
-            // A follower must hear of new members before it falls behind.
-            let lag = backups.changes_s.map_or(Duration::MAX, Duration::from_secs);
-            tokio::time::sleep((Duration::from_secs(backups.every_s) / 10).min(lag).min(LONGEST_PAUSE)).await;
+            tokio::time::sleep(pause(backups)).await;
         }
     }
 
@@ -116,17 +115,31 @@ impl BackupArgs {
         let longest_waiting_first = stream::iter(due.into_iter().rev());
         let taken = longest_waiting_first
             .map(async |(_, name)| work.note(name, take(&work, lock, backups, name).await));
-        let taken: Vec<_> =
-            taken.buffer_unordered(self.at_once.into()).filter_map(async |it| it).collect().await;
-        if let Some(path) = &self.metrics {
-            write_whole(path, &metrics(backups, &own, followers))?;
-        }
+        let mut taking =
+            pin!(taken.buffer_unordered(self.at_once.into()).filter_map(async |it| it).collect());
+        // The followers go on through a long round, and so must their metrics.
+        let taken: Vec<_> = loop {
+            let taken = tokio::time::timeout(pause(backups), &mut taking).await;
+            let written = self
+                .metrics
+                .iter()
+                .try_for_each(|path| write_whole(path, &metrics(backups, &own, followers)));
+            if let Ok(taken) = taken {
+                break written.map(|()| taken)?;
+            }
+        };
         if is_idle {
             return Ok(Exit::Done);
         }
         let text = format!("{}Backed up {}.", taken.concat(), count(taken.len(), "cluster"));
         work.conclude(scope, text, json!({"backed_up": taken.len()}))
     }
+}
+
+/// Between two rounds. A follower must hear of new members before it falls behind.
+fn pause(backups: &Backups) -> Duration {
+    let lag = backups.changes_s.map_or(Duration::MAX, Duration::from_secs);
+    (Duration::from_secs(backups.every_s) / 10).min(lag).min(LONGEST_PAUSE)
 }
 
 /// Returns what there is to say of it.

@@ -106,3 +106,24 @@ fn a_port_that_has_passed_to_another_cluster_is_not_followed() -> Result<()> {
     trial.comes_to_say(0, "backup list --dir backups/small", "Any moment")?;
     trial.says(0, "backup extract --dir backups/small --at latest moment", &format!("It is cluster {id} "))
 }
+
+#[test]
+fn under_json_the_followers_keep_off_the_standard_output() -> Result<()> {
+    let trial = &Trial::found(&(FILE.replace("  cell", "#") + "backups: {to: /mnt/backups, changes: 1s}\n"))?;
+    let [out, log] = ["out", "log"].map(|name| trial.path(name));
+    let mut service = trial.command("fleet backup --json")?;
+    let _service = Running(service.stdout(fs::File::create(&out)?).stderr(fs::File::create(&log)?).spawn()?);
+    wait_for_words(&log, "Saved and verified")?;
+    fs::read_to_string(out)?.lines().try_for_each(|line| Ok(serde_json::from_str::<Value>(line).map(drop)?))
+}
+
+#[test]
+fn the_metrics_are_written_while_a_round_lasts() -> Result<()> {
+    let trial =
+        &Trial::found(&(FILE.replace("  cell", "#") + "backups: {to: /mnt/backups, full: 10s, keep: 1m}\n"))?;
+    let (machine, url) = &trial.members()?["small"][0];
+    trial.order(&format!("power-off {machine}"))?;
+    let _silent = std::net::TcpListener::bind(url.trim_start_matches("https://"))?;
+    let _service = Running(trial.command("fleet backup --timeout 10m --metrics backup.prom")?.spawn()?);
+    wait_for_words(&trial.path("backup.prom"), "caulk_backup_timestamp_seconds").map(drop)
+}

@@ -1,7 +1,7 @@
 //! What a person is told, and must say, before a fleet loses a write or a spare.
 
 use super::five_machines;
-use super::trial::{TLS, Trial, urls};
+use super::trial::{FILE, TLS, Trial, WAIT, urls};
 use anyhow::{Context, Result, ensure};
 use std::fs;
 use std::path::Path;
@@ -23,6 +23,12 @@ fn a_known_loss_is_accepted_only_for_one_cluster_by_its_name() -> Result<()> {
     for selector in ["", "--only cluster=cell-[1-2]", "--only machine=m1"] {
         trial.says(3, &format!("{accept} {selector}"), "add --only cluster=NAME")?;
     }
+    fs::write(trial.path("none.json"), r#"{"plans": {}}"#)?;
+    trial.says(
+        3,
+        &format!("{} --only cluster=cell-2", accept.replace("plans", "none")),
+        "not in that file",
+    )?;
     trial.says(0, &format!("{accept} --only cluster=cell-2"), "Recovered 1 cluster.")?;
     let records = trial.caulk(0, &format!("log read {at}"))?;
     ensure!(records.contains("the-first") && !records.contains("the-last"), "{records}");
@@ -52,6 +58,37 @@ fn replace_says_that_a_machine_has_a_member_already() -> Result<()> {
     let mut replace = trial.command(&format!("replace {old} --peer-url {host}:30099 {at}"))?;
     let _run = crate::Running(replace.stdout(fs::File::create(&log)?).spawn()?);
     crate::wait_for_words(&log, "is on the same machine as the member at").map(drop)
+}
+
+#[test]
+fn keeper_add_says_that_a_machine_has_a_member_already() -> Result<()> {
+    let trial = &Trial::found(&five_machines("cell"))?;
+    let members = &trial.members()?["cell"];
+    let (host, _) = members[1].1.rsplit_once(':').context("no port")?;
+    let (at, log) = (format!("{TLS} --endpoints {}", urls(members).join(",")), trial.path("add.log"));
+    let mut add = trial.command(&format!("keeper add k1 --peer-urls {host}:30099 {at}"))?;
+    let _run = crate::Running(add.stdout(fs::File::create(&log)?).spawn()?);
+    crate::wait_for_words(&log, "is on the same machine as the member at").map(drop)
+}
+
+#[test]
+fn planned_replacements_stand_for_a_majority_that_is_retired_as_dead() -> Result<()> {
+    let file = FILE.replace("  cell", "#").replace("voters: 3", "voters: 3, keepers: 0");
+    let trial = &Trial::found(&file)?;
+    let at = || anyhow::Ok(format!("{TLS} --endpoints {}", urls(&trial.members()?["small"]).join(",")));
+    let members = &trial.members()?["small"];
+    trial.caulk(0, &format!("log append precious {}", at()?))?;
+    trial.comes_to_say(0, &format!("log read {TLS} --endpoints {}", members[0].1), "precious")?;
+    let [one, other] = [1, 2].map(|number| &members[number].0);
+    trial.order(&format!("power-off {one},{other}"))?;
+    trial.plan(&format!("{file}retire: {{{one}: dead, {other}: dead}}\n"), "2 members to move")?;
+    trial.comes_to_say(3, "fleet recover --timeout 30s --out plans.json", "1 cluster can be recovered")?;
+    let accept = "fleet recover --timeout 30s --plan plans.json --accept-loss";
+    trial.says(3, accept, "may have newer voters")?;
+    trial.says(0, &format!("{accept} --only cluster=small"), "Recovered 1 cluster.")?;
+    trial.says(0, &format!("fleet apply {WAIT}"), "moved 2 members")?;
+    trial.says(0, &format!("fleet status {WAIT}"), "All is well")?;
+    trial.says(0, &format!("log read {}", at()?), "precious")
 }
 
 /// Spoils every copy of `value` under `path`.

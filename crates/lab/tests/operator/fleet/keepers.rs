@@ -2,7 +2,6 @@
 
 use super::trial::{Load, TLS, Trial, WAIT, urls};
 use anyhow::{Context, Result, ensure};
-use serde_json::Value;
 
 /// Each cluster has a voter in three of the racks, and its keepers in the other two.
 const FILE: &str = "\
@@ -16,8 +15,7 @@ clusters:
 
 /// The machine of the cluster's first of its `members` or `keepers`.
 fn first_of(trial: &Trial, kind: &str) -> Result<String> {
-    let lock: Value = serde_json::from_slice(&std::fs::read(trial.path("fleet.lock"))?)?;
-    Ok(lock["clusters"]["small"][kind][0]["machine"].as_str().context("it has none")?.into())
+    Ok(trial.lock()?["clusters"]["small"][kind][0]["machine"].as_str().context("it has none")?.into())
 }
 
 #[test]

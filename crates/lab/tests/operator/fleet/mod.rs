@@ -3,6 +3,7 @@
 mod backups;
 mod broken_moves;
 mod consent;
+mod holds;
 mod keepers;
 mod kubernetes;
 mod trial;
@@ -203,11 +204,7 @@ fn a_fleet_is_adopted_as_it_runs_and_is_never_founded_twice() -> Result<()> {
     let trial = &Trial::found(FILE)?;
     let read = |name| anyhow::Ok(serde_json::from_slice::<Value>(&fs::read(trial.path(name))?)?);
     let lock = read("fleet.lock")?;
-    let subnet = lock["trial"]["subnet"].as_str().context("no subnet")?;
-    fs::write(
-        trial.path("other.yaml"),
-        FILE.replace(" m[", &format!(" {subnet}.[")).replace(".example", ""),
-    )?;
+    fs::write(trial.path("other.yaml"), trial.by_address(FILE)?)?;
     fs::write(trial.path("listing"), format!("small {}\n", urls(&trial.members()?["small"]).join(",")))?;
     let adopt = format!("fleet plan --file other.yaml --lock other.lock --adopt listing --write {TLS}");
     trial.comes_to_say(0, &adopt, "adopt    1  small")?;

@@ -102,6 +102,17 @@ impl Trial {
         self.says(0, "fleet plan --write", words)
     }
 
+    pub fn lock(&self) -> Result<Value> {
+        Ok(serde_json::from_slice(&fs::read(self.path("fleet.lock"))?)?)
+    }
+
+    /// The same fleet, as a file that can be planned without the trial's lock.
+    pub fn by_address(&self, file: &str) -> Result<String> {
+        let lock = self.lock()?;
+        let subnet = lock["trial"]["subnet"].as_str().context("no subnet")?;
+        Ok(file.replace(" m[", &format!(" {subnet}.[")).replace(".example", ""))
+    }
+
     pub fn order(&self, order: &str) -> Result<()> {
         self.caulk(0, &format!("dev --dir . {order}")).map(drop)
     }

@@ -1,6 +1,6 @@
 //! A lock that is old, or made anew, or leaves a cluster behind, is held against the members.
 
-use super::trial::{FILE, Trial, WAIT};
+use super::trial::{FILE, TLS, Trial, WAIT, urls};
 use anyhow::{Context, Result, ensure};
 use std::fs;
 
@@ -91,4 +91,44 @@ fn a_drain_is_not_done_while_a_cluster_that_the_file_lacks_is_on_the_machine() -
     trial.plan(&drained, "(drain)")?;
     trial.caulk(0, APPLY)?;
     trial.says(0, &format!("fleet status {WAIT}"), "All is well")
+}
+
+#[test]
+fn a_lock_that_is_lost_and_made_anew_founds_nothing_twice() -> Result<()> {
+    let trial = &Trial::start(&one_cluster())?;
+    let first = fs::read(trial.path("fleet.lock"))?;
+    trial.caulk(0, APPLY)?;
+    trial.order("power-off m[1-6]")?;
+    fs::rename(trial.path("machines"), trial.path("unmounted"))?;
+    fs::remove_file(trial.path("fleet.lock"))?;
+    trial.caulk(0, PLAN)?;
+    // That plan is the first one again, but for the trial's addresses.
+    fs::write(trial.path("fleet.lock"), first)?;
+    trial.order("power-on m[1-6]")?;
+    trial.says(3, APPLY, "under one that was lost")
+}
+
+#[test]
+fn an_adoption_keeps_the_settings_and_the_former_ports() -> Result<()> {
+    let trial = &Trial::found(&one_cluster())?;
+    let (file, former) = (trial.by_address(&one_cluster())?, urls(&trial.members()?["small"]));
+    trial.plan(&format!("{}retire: {{{}: drain}}\n", one_cluster(), a_machine(trial)?), "(drain)")?;
+    trial.caulk(0, APPLY)?;
+    fs::write(trial.path("listing"), format!("small {}\n", urls(&trial.members()?["small"]).join(",")))?;
+    fs::copy(trial.path(".fleet.lock.founded"), trial.path(".lost.lock.founded"))?;
+    let adopt = &format!("{PLAN} --file other.yaml --lock lost.lock --adopt listing {TLS}");
+
+    fs::write(trial.path("other.yaml"), file.clone() + "  new-[1-3]: {}\n")?;
+    trial.comes_to_say(0, adopt, "adopt    1")?;
+    let mut endpoints = trial.json("fleet render endpoints --lock lost.lock")?;
+    endpoints["small"].take();
+    ensure!(
+        former.iter().all(|url| !endpoints.to_string().contains(url)),
+        "{former:?} are among {endpoints}"
+    );
+
+    fs::write(trial.path("other.yaml"), file.replace("quota-backend-bytes: 512MB", "retain-bytes: 64MB"))?;
+    let said = trial.comes_to_say(1, adopt, "quota-backend-bytes is 512000000")?;
+    ensure!(said.contains("retain-bytes is"), "{said}");
+    Ok(())
 }
