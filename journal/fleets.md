@@ -104,3 +104,8 @@ runs and falls behind, and reading the file's end takes up to 128 MB for each cl
 a round that takes over seven minutes, with full backups of clusters that have no follower, would fire the alert for all.
 
 `render kubernetes` leaves the founding Job out unless asked. Manifests are applied again and again, and with it they would found an empty cluster on volumes that were lost.
+
+## Fewer than three zones
+
+The rendered manifests spread voters over the zones that there are, so with two, one has a majority. `minDomains: 3` would forbid that. It
+was left out: in a running cluster of one or two zones, each pod that was replaced would never be scheduled again.

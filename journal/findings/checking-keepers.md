@@ -34,7 +34,7 @@ while the script read them. With its reads reordered, a third run flagged none o
 | K1 | The manual said that a report takes a restart of each keeper. One that had stopped counting need not have restarted | Not checked again |
 | K2 | Three voters that had stopped cleanly waited for absent keepers | Fixed: they resume within 13 s |
 | K3 | After a blackout, voters that are all back wait for dead keepers. That is a stated limit. The advice was that only a keeper's old directory helps, but an empty one ended the wait | Not checked again |
-| M1 | A keeper with other settings than the voters' advised `caulk keeper add`, and named no setting | Not checked again |
+| M1 | A keeper with other settings than the voters' advised `caulk keeper add`, and named no setting | Gone. With another `--fsync-window`, it names that and both values |
 | T1 | `--at latest` passed over a full backup that was newer than the changes | Fixed |
 | T2 | `backup verify` passed with a file of changes missing from the middle | Fixed. A lost or cut end can still pass |
 | T3 | A time up to 10 s into a gap was restored | Fixed |
