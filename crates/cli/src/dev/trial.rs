@@ -2,8 +2,9 @@
 
 use super::order::SOCKET;
 use super::supervisor::Supervisor;
-use crate::fleet::files::{Writer, read_file, read_lock_if_any, unusable};
+use crate::fleet::files::{read_file, read_lock_if_any, unusable};
 use crate::fleet::settings::ThisProgram;
+use crate::fleet::writer::Writer;
 use anyhow::{Context, Result, ensure};
 use caulk_fleet::{Consent, Lock, Selection, Trial};
 use caulk_server::process::StopSignals;

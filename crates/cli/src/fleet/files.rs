@@ -1,6 +1,5 @@
-//! Reads the fleet's two files, and changes the lock so that neither a kill nor a second operator can harm it.
+//! Reads the fleet's two files, and replaces a file so that a kill cannot harm it.
 
-use super::foundings::Foundings;
 use super::settings::ThisProgram;
 use anyhow::{Context, Result, anyhow};
 use caulk_fleet::{FleetFile, Lock};
@@ -55,41 +54,6 @@ fn read_with(path: &Path, parse: impl Fn(&str) -> Result<Lock, String>) -> Resul
     read().with_context(|| unusable(path))
 }
 
-/// While this lives, no other command changes the lock.
-pub struct Writer<'a> {
-    path: &'a Path,
-    _folder: File,
-}
-
-impl Writer<'_> {
-    pub fn wait_for(path: &Path) -> Result<Writer<'_>> {
-        let real = path.canonicalize().unwrap_or(path.into());
-        let folder = File::open(folder_of(&real)).and_then(|folder| folder.lock().map(|()| folder));
-        Ok(Writer { path, _folder: folder.with_context(|| format!("cannot write {}", path.display()))? })
-    }
-
-    pub fn write(self, lock: &Lock) -> Result<()> {
-        let path = self.path.display();
-        lock.check()
-            .map_err(|cause| anyhow!("{path} was left as it is, since it would be unusable: {cause}"))?;
-        let foundings = Foundings::beside(self.path)?;
-        write_whole(&self.path.canonicalize().unwrap_or(self.path.into()), &lock.to_text())?;
-        foundings.add(lock)
-    }
-}
-
-/// Applies `change` to the lock as it is now, which may not be as the caller last read it. Returns the new lock.
-pub fn change_lock(path: &Path, change: impl FnOnce(&mut Lock)) -> Result<Lock> {
-    let (writer, old) = (Writer::wait_for(path)?, read_lock(path)?);
-    let mut lock = old.clone();
-    change(&mut lock);
-    if lock != old {
-        lock.succeed(&old);
-        writer.write(&lock)?;
-    }
-    Ok(lock)
-}
-
 /// A reader sees the old file or the new, also after a power cut.
 pub fn write_whole(path: &Path, text: &str) -> Result<()> {
     let name = path.file_name().unwrap_or_default().display();
@@ -106,6 +70,6 @@ pub fn write_whole(path: &Path, text: &str) -> Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn folder_of(path: &Path) -> &Path {
+pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."))
 }

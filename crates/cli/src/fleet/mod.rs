@@ -17,6 +17,7 @@ mod scope;
 pub mod settings;
 mod status;
 mod work;
+pub mod writer;
 
 use anyhow::Result;
 use files::Misuse;

@@ -1,10 +1,11 @@
 //! `caulk fleet plan`: makes the next lock, and says what it changes.
 
 use super::census::{Reach, see};
-use super::files::{Misuse, Writer, read_file, read_lock_if_any, unusable};
+use super::files::{Misuse, read_file, read_lock_if_any, unusable};
 use super::foundings::Foundings;
 use super::scope::{Exit, Scope, count, some_of};
 use super::settings::{ThisProgram, has_window};
+use super::writer::Writer;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_fleet::{Consent, Founding, Lock, Move, Plan, Reason, Retirement, is_quick, names};
 use caulk_server::units::format_size;

@@ -1,9 +1,9 @@
 //! Founds clusters, and records their ids. A cluster that has one in the lock is never founded again.
 
 use crate::fleet::census::{Identity, Seen, client_url, see};
-use crate::fleet::files::change_lock;
 use crate::fleet::holds;
 use crate::fleet::work::{Hindrance, STEP_TIMEOUT, Work};
+use crate::fleet::writer::change_lock;
 use anyhow::Result;
 use caulk_fleet::{Cluster, Founding, Lock};
 use caulk_server::admin;

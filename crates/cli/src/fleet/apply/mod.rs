@@ -9,11 +9,11 @@ mod keepers;
 mod moving;
 
 use super::census::{Identity, Seen, census};
-use super::files::change_lock;
 use super::foundings::Foundings;
 use super::leading;
 use super::scope::{Exit, Scope, count};
 use super::work::{Hindrance, WorkArgs};
+use super::writer::change_lock;
 use anyhow::Result;
 use futures_util::future::join_all;
 use serde_json::json;
