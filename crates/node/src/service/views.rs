@@ -331,6 +331,10 @@ fn small_bytes(view: &HistoricalView) -> u64 {
 }
 
 impl ViewCache {
+    pub fn jobs(&self) -> usize {
+        self.running.len()
+    }
+
     fn has_job_for(&self, priority: Priority) -> bool {
         let most = if priority == Priority::Page { MAX_PAGE_JOBS } else { MAX_JOBS };
         self.running.iter().filter(|job| job.priority == priority).count() < most

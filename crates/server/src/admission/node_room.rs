@@ -25,6 +25,8 @@ const ROOM_BYTES: usize = 12 << 20;
 const LEAST_REQUEST_BYTES: usize = 2 << 10;
 /// The least while commits age. There is then room for 8,000 writes a second, which take 2 s each, and half as many again.
 const LEAST_AGEING_REQUEST_BYTES: usize = 512;
+/// With more than that in the node, from all sources together, slow commits are no excuse: the line takes too much memory.
+const MOST_EXCUSED_REQUESTS: usize = ROOM_BYTES / LEAST_AGEING_REQUEST_BYTES;
 /// This much is not withheld from a source,
 const LEAST_ROOM_BYTES: usize = 256 * LEAST_REQUEST_BYTES;
 /// unless so many are late that together they would keep more than this.
@@ -50,10 +52,17 @@ impl Ageing {
     }
 }
 
+/// What the rooms of one node's sources know of each other.
+#[derive(Default)]
+pub(super) struct Crowd {
+    /// Those that have room withheld.
+    late_sources: AtomicUsize,
+    requests: AtomicUsize,
+}
+
 pub(super) struct NodeRoom {
     ageing: Arc<Ageing>,
-    /// How many of this node's sources have room withheld.
-    late_sources: Arc<AtomicUsize>,
+    crowd: Arc<Crowd>,
     free: Arc<Semaphore>,
     withheld: Mutex<Withheld>,
 }
@@ -74,9 +83,9 @@ pub(crate) struct Admitted {
 }
 
 impl NodeRoom {
-    pub fn new(ageing: Arc<Ageing>, late_sources: Arc<AtomicUsize>) -> Arc<NodeRoom> {
+    pub fn new(ageing: Arc<Ageing>, crowd: Arc<Crowd>) -> Arc<NodeRoom> {
         let withheld = Mutex::new(Withheld { bytes: 0, until: Instant::now() });
-        Arc::new(NodeRoom { ageing, late_sources, free: Arc::new(Semaphore::new(ROOM_BYTES)), withheld })
+        Arc::new(NodeRoom { ageing, crowd, free: Arc::new(Semaphore::new(ROOM_BYTES)), withheld })
     }
 
     /// Waits for room for a request of this size, whose `timeout` it is. `None` if there is none in time.
@@ -94,6 +103,7 @@ impl NodeRoom {
                 Box::pin(self.wait(cost, patience)).await?
             }
         };
+        self.crowd.requests.fetch_add(1, Relaxed);
         Some(Admitted { room: self.clone(), permit, arrived, timeout })
     }
 
@@ -109,13 +119,14 @@ impl NodeRoom {
 
 impl Drop for NodeRoom {
     fn drop(&mut self) {
-        self.late_sources.fetch_sub(usize::from(self.withheld.get_mut().bytes > 0), Relaxed);
+        self.crowd.late_sources.fetch_sub(usize::from(self.withheld.get_mut().bytes > 0), Relaxed);
     }
 }
 
 impl Drop for Admitted {
     fn drop(&mut self) {
         self.leave(Instant::now());
+        self.room.crowd.requests.fetch_sub(1, Relaxed);
     }
 }
 
@@ -125,11 +136,12 @@ impl Admitted {
     fn leave(&mut self, now: Instant) {
         let cost = self.permit.num_permits();
         let mut permit = self.permit.split(cost).expect("it is the whole");
-        let took = (now - self.arrived).saturating_sub(self.room.ageing.get());
+        let is_excused = self.room.crowd.requests.load(Relaxed) <= MOST_EXCUSED_REQUESTS;
+        let took = (now - self.arrived).saturating_sub(self.room.ageing.get() * u32::from(is_excused));
         let mut withheld = self.room.withheld.lock();
         if took > self.timeout * 2 / 3 {
             let is_new = usize::from(withheld.bytes == 0);
-            let sources = self.room.late_sources.fetch_add(is_new, Relaxed) + is_new;
+            let sources = self.room.crowd.late_sources.fetch_add(is_new, Relaxed) + is_new;
             let least = (LEAST_ROOM_OF_ALL_BYTES / sources).clamp(LAST_ROOM_BYTES, LEAST_ROOM_BYTES);
             let wanted = (cost * sources).min((ROOM_BYTES - least).saturating_sub(withheld.bytes));
             let own = wanted.min(cost);
@@ -139,7 +151,7 @@ impl Admitted {
         } else if withheld.bytes > 0 && withheld.until <= now && took < self.timeout / 4 {
             let bytes = cost.min(withheld.bytes);
             withheld.bytes -= bytes;
-            self.room.late_sources.fetch_sub(usize::from(withheld.bytes == 0), Relaxed);
+            self.room.crowd.late_sources.fetch_sub(usize::from(withheld.bytes == 0), Relaxed);
             self.room.free.add_permits(bytes);
         }
     }
@@ -225,9 +237,24 @@ mod tests {
 
     /// H695.
     #[tokio::test]
+    async fn slow_commits_excuse_no_longer_line_than_one_source_may_have() {
+        let (ageing, crowd) = <(Arc<Ageing>, Arc<Crowd>)>::default();
+        ageing.set(Duration::from_secs(6));
+        let (rooms, mut line) = ([(); 2].map(|()| NodeRoom::new(ageing.clone(), crowd.clone())), Vec::new());
+        for (requests, late_sources) in [(24_000, 0), (25_000, 1)] {
+            for at in line.len()..requests {
+                line.push(rooms[at % 2].enter(1, TIMEOUT).await.unwrap());
+            }
+            line.pop().unwrap().leave(Instant::now() + TIMEOUT);
+            assert_eq!(crowd.late_sources.load(Relaxed), late_sources);
+        }
+    }
+
+    /// H695.
+    #[tokio::test]
     async fn many_sources_that_are_late_shrink_together_and_one_that_is_not_keeps_its_room() {
-        let late_sources = Arc::<AtomicUsize>::default();
-        let rooms = Vec::from_iter((0..=200).map(|_| NodeRoom::new(Arc::default(), late_sources.clone())));
+        let crowd = Arc::<Crowd>::default();
+        let rooms = Vec::from_iter((0..=200).map(|_| NodeRoom::new(Arc::default(), crowd.clone())));
         // One second of the usual load.
         for room in rooms[1..].iter().cycle().take(8000) {
             room.enter(600, TIMEOUT).await.unwrap().leave(Instant::now() + TIMEOUT);
@@ -235,7 +262,7 @@ mod tests {
         let requests = |room: &Arc<NodeRoom>| room.free.available_permits() / LEAST_REQUEST_BYTES;
         assert_eq!((requests(&rooms[0]), rooms[1..].iter().map(requests).sum()), (6144, 4000));
         drop(rooms);
-        assert_eq!(late_sources.load(Relaxed), 0);
+        assert_eq!(crowd.late_sources.load(Relaxed), 0);
     }
 
     #[tokio::test]

@@ -11,7 +11,7 @@
 //! only a little of each. Its connections count in that sum too, and so do the old revisions that the node holds for it.
 
 use super::line::{LastRelease, Line};
-use super::node_room::{Admitted, Ageing, NodeRoom};
+use super::node_room::{Admitted, Ageing, Crowd, NodeRoom};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
 use caulk_node::{ClientAddress, MemoryShare, OverloadCause};
@@ -166,7 +166,7 @@ pub(crate) struct Pools {
     slicers: TimeSlicers,
     refusals: Arc<Refusals>,
     ageing: Arc<Ageing>,
-    late_sources: Arc<AtomicUsize>,
+    crowd: Arc<Crowd>,
 }
 
 #[derive(Default)]
@@ -211,7 +211,7 @@ impl Pools {
             slicers: TimeSlicers::default(),
             refusals,
             ageing,
-            late_sources: Arc::default(),
+            crowd: Arc::default(),
         })
     }
 
@@ -223,7 +223,7 @@ impl Pools {
         let mut accounts = self.accounts.lock();
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (held, released, lines) = Default::default();
-            let in_node = NodeRoom::new(self.ageing.clone(), self.late_sources.clone());
+            let in_node = NodeRoom::new(self.ageing.clone(), self.crowd.clone());
             let slicer = self.slicers.for_new_source();
             let reserve = Semaphore::new(RESERVE_REQUESTS);
             let number = ACCOUNTS.fetch_add(1, Relaxed);

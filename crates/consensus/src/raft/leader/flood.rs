@@ -32,12 +32,13 @@ impl Flood {
 impl Leader {
     /// Large writes of so many `bytes` are about to be proposed. If they begin a flood, tells the followers, and returns true.
     pub fn warn_of_flood(&mut self, bytes: u64, cx: &mut Context) -> bool {
-        if self.is_idle || self.flood.lasts(cx.now) {
+        if self.flood.lasts(cx.now) {
             return false;
         }
         self.flood.on_batch(bytes, cx);
         let begins = self.flood.lasts(cx.now);
         if begins {
+            self.stay_busy(cx);
             self.alive(cx).iter().for_each(|peer| self.send_append(peer, AppendPayload::Nothing, cx));
         }
         begins

@@ -33,6 +33,8 @@ const MAX_JOBS: usize = 8;
 const MAX_LONG_JOBS: usize = 2;
 /// How many may read the log while that has a bulky entry. They then wait for each other, each on a thread that others need.
 const MAX_BULKY_JOBS: usize = 2;
+/// Blocked reads are tried by [`Turns`] for so long, and then for as long in the order of arrival.
+const ORDER_LASTS_MS: u128 = 7;
 const STRETCHES_RETAINED: u64 = 4;
 
 /// The lists may name calls that have since moved on, so a call's own stage is what counts.
@@ -290,7 +292,11 @@ impl Calls {
         let mut numbers = std::mem::take(&mut self.reads.applying);
         if std::mem::replace(&mut self.reads.last_record, last_record) != last_record || woken {
             let mut blocked = std::mem::take(&mut self.reads.blocked);
-            blocked.sort_by_cached_key(|number| self.reads.turns.place(self.calls.get(number)?.address()));
+            blocked.sort();
+            if (cx.now.as_millis() / ORDER_LASTS_MS).is_multiple_of(2) {
+                blocked
+                    .sort_by_cached_key(|number| self.reads.turns.place(self.calls.get(number)?.address()));
+            }
             numbers.splice(..0, blocked);
         }
         for number in numbers {
@@ -514,7 +520,12 @@ impl Calls {
             ReadResult::Needs(keys, revision) => {
                 let call = &self.calls[&number];
                 let (extent, held) = (Extent::of(&call.request), &call.read().views);
-                match views::find(&keys, revision, extent, Some(held), call.share.as_ref(), cx) {
+                let jobs = cx.views.jobs();
+                let found = views::find(&keys, revision, extent, Some(held), call.share.as_ref(), cx);
+                if cx.views.jobs() > jobs {
+                    self.reads.turns.note_served(call.address());
+                }
+                match found {
                     Found::Ready(view) => {
                         self.calls.get_mut(&number).expect("it is being served").read_mut().views.push(view);
                         self.block(number, cx);
