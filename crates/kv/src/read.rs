@@ -15,8 +15,10 @@ use xxhash_rust::xxh3::Xxh3Default;
 const VISITS_PER_SORTED_KEY: usize = 4;
 /// The most old revisions that one command may read.
 const MAX_REVISIONS: usize = 16;
-/// Until it has so many [`HistoricalView`]s, a command gets one for each key or page. It is run again for each.
-const MAX_NARROW_VIEWS: usize = 160;
+/// With so many [`HistoricalView`]s of one revision, a command insists on one of all keys. Each page takes a search of the log.
+const VIEWS_PER_REVISION: usize = 14;
+/// If that is too large, it gets pages until it has so many views in all. It is run again for each.
+const MAX_VIEWS: usize = 160;
 /// A compare or a hash that meets an absent value asks for those of this many keys.
 const KEYS_ASKED_FOR: usize = 4096;
 
@@ -219,13 +221,12 @@ fn find<'a>(
     if revisions.len() > MAX_REVISIONS {
         return Err(Error::TooManyRevisions.into());
     }
-    // A transaction may read many ranges at one revision, and one view of everything serves them all. But that is large if
-    // much else has changed, so single keys and the pages of a listing have their own for as long as there is room.
-    let is_narrow = keys.is_single() || at_revision().any(|view| view.lists(keys, revision));
-    let has_its_own = match is_narrow {
-        true => views.len() < MAX_NARROW_VIEWS || at_revision().next().is_none(),
-        false => at_revision().all(|view| view.keys.is_single()),
-    };
+    // A transaction may read many ranges at one revision. One view of everything serves all the rest. If that comes as a
+    // listing, it is large, and so is insisted on only after some pages.
+    let may_page = at_revision().count() < VIEWS_PER_REVISION
+        || HistoricalView::has_last_resort(views, revision) && views.len() < MAX_VIEWS;
+    let has_its_own =
+        at_revision().next().is_none() || may_page && at_revision().any(|view| view.lists(keys, revision));
     Err(NotRun::Needs(if has_its_own { keys.clone() } else { Keys::all() }, revision))
 }
 

@@ -20,6 +20,8 @@ pub struct HistoricalView {
     /// versions: it gives a read its count, and tells the few keys of which that needs a real view. A record in it that is
     /// newer than `revision` stands for an old version, to which the way backwards leads from that record's entry.
     pub(crate) is_listing: bool,
+    /// See [`HistoricalView::as_last_resort`].
+    pub(crate) is_last_resort: bool,
     /// Shared by the clones, so that they can be counted.
     pub(crate) own_bytes: Arc<u64>,
 }
@@ -33,6 +35,17 @@ impl HistoricalView {
     /// Whether it is a listing of all of `keys` at `revision`.
     pub fn lists(&self, keys: &Keys, revision: Revision) -> bool {
         self.is_listing && self.revision == revision && self.keys.covers(keys)
+    }
+
+    /// For a command that has this listing, and has insisted on a view that is too large. Given this, it asks only for its
+    /// pages. `None` if it `holds` one already.
+    pub fn as_last_resort(&self, holds: &[HistoricalView]) -> Option<HistoricalView> {
+        (!HistoricalView::has_last_resort(holds, self.revision))
+            .then(|| HistoricalView { is_last_resort: true, ..self.clone() })
+    }
+
+    pub(crate) fn has_last_resort(views: &[HistoricalView], revision: Revision) -> bool {
+        views.iter().any(|view| view.is_last_resort && view.revision == revision)
     }
 
     /// The memory of the old versions that were read from the log for it.
@@ -77,7 +90,8 @@ impl Rewind {
     pub(crate) fn from_tree(tree: &Tree<Record>, keys: &Keys, revision: Revision) -> Rewind {
         let tree = tree.excerpt(keys.ranks(tree));
         let (keys, own_bytes) = (keys.detached(), Arc::default());
-        let view = HistoricalView { revision, keys, tree, is_listing: false, own_bytes };
+        let view =
+            HistoricalView { revision, keys, tree, is_listing: false, is_last_resort: false, own_bytes };
         Rewind { view, undone: Tree::default() }
     }
 

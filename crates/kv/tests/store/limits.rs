@@ -180,16 +180,24 @@ fn the_limit_is_on_old_revisions_however_many_keys_are_read_at_each() {
 
 /// H663. A view of all keys may be too large, whatever has become of these.
 #[test]
-fn a_transaction_that_reads_single_keys_at_an_old_revision_needs_no_others() {
+fn many_keys_at_an_old_revision_take_one_view_of_all_unless_that_is_too_large() {
     let mut cluster = Cluster::new();
     (0..256).for_each(|at| _ = cluster.op(put(&format!("k{}", at % 128), "value")));
     let get = |at| Op::Range(Range { revision: Revision(129), ..range(&format!("k{at}"), "") });
-    let (command, mut views) = (Command::Op(txn((0..128).map(get).collect(), Vec::new())), Vec::new());
-    while let Err(NotRun::Needs(keys, revision)) = cluster.leader.read(&command, &views) {
-        assert!(keys.end.is_empty(), "{keys:?}");
-        views.push(cluster.view(&keys, revision));
-    }
-    assert!(cluster.leader.read(&command, &views).is_ok());
+    let command = Command::Op(txn((0..128).map(get).collect(), Vec::new()));
+    // The first of these stands for a large view of all keys, and the second for one that is too large.
+    let listing = cluster.listing(&Keys::all(), Revision(129));
+    let stand_ins = [listing.clone(), listing.as_last_resort(&[]).unwrap()];
+    let views_taken = [0, 1, 2].map(|count| {
+        let (mut views, mut stand_ins) = (Vec::new(), stand_ins[..count].iter().cloned());
+        while let Err(NotRun::Needs(keys, revision)) = cluster.leader.read(&command, &views) {
+            let stand_in = if keys == Keys::all() { stand_ins.next() } else { None };
+            views.push(stand_in.unwrap_or_else(|| cluster.view(&keys, revision)));
+        }
+        assert!(cluster.leader.read(&command, &views).is_ok());
+        views.len()
+    });
+    assert_eq!(views_taken, [2, 15, 130]);
 }
 
 /// The tree has a second copy of the first key of each leaf, and a client can make those the long ones.

@@ -287,7 +287,12 @@ pub(super) fn find(
             Ok(Some(_)) if is_small_page => SMALL_BYTES,
             Ok(Some(allowance)) => allowance,
             Ok(None) => return Found::Later,
-            Err(error) => return Found::Refused(error),
+            Err(error) => {
+                let instead = listing.filter(|_| error == kv::Error::TooMuchChanged.into());
+                return instead
+                    .and_then(|it| it.as_last_resort(held))
+                    .map_or(Found::Refused(error), Found::Ready);
+            }
         };
     }
     wanted.keys = keys.detached();

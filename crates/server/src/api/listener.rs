@@ -4,8 +4,8 @@ use super::browsers::{self, BrowserPolicy, Rejection};
 use super::deadlines::{Activity, Counted, Deadlines, Order, Orders};
 use super::frames::MAX_HEAD_BYTES;
 use super::http2::{self, Duty, Received, Responder};
-use super::services::{Caller, ClientCertificate};
-use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, StreamLimit, grpc, text};
+use super::services::{Caller, ClientCertificate, StreamLimit};
+use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
 use super::{Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
 use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot};
@@ -349,7 +349,8 @@ impl Listener {
                 return Ok(());
             }
             let port = &self.ports[connection.routes as usize];
-            let settings = port.http2(*client.stream_limit.get_or_init(|| port.stream_limit(most_streams)));
+            let limit = &connection.service.0.backend.lasting.limit;
+            let settings = port.http2(*limit.get_or_init(|| port.stream_limit(most_streams)));
             let begin = |request, responder| {
                 note_request();
                 self.begin(&connection, request, responder)

@@ -305,3 +305,28 @@ async fn a_waiter_keeps_its_place_while_its_node_cannot_watch_yet() {
     cluster.settle(SLOW).await;
     assert!(waiter.await.unwrap().is_ok());
 }
+
+/// H664.
+#[tokio::test]
+async fn only_a_lock_that_waits_for_another_counts_against_its_connection() {
+    let mut cluster = Cluster::new(false);
+    let backend = cluster.nodes[SLOW].0.0.backend.clone();
+    backend.lasting.limit.get_or_init(|| super::services::StreamLimit { lasting: 1, spare: 2 });
+    let lock_all = |lease| {
+        ["a", "b"].map(|name| {
+            tokio::spawn(election::lock(backend.clone(), LockRequest { name: name.into(), lease }))
+        })
+    };
+    let holders = lock_all(HOLDER);
+    cluster.settle(SLOW).await;
+    for holder in holders {
+        holder.await.unwrap().unwrap();
+    }
+    let waiters = lock_all(RETRIER);
+    cluster.settle(SLOW).await;
+    assert_eq!((waiters.iter().filter(|it| it.is_finished()).count(), cluster.store.key_count()), (1, 3));
+    assert_eq!(
+        cluster.call(SLOW, RETRIER).await.unwrap().unwrap_err().message(),
+        "etcdserver: too many requests"
+    );
+}

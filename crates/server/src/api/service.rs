@@ -20,8 +20,15 @@ impl Service {
     ) -> Service {
         let (account, max_message_bytes) = (client.account.clone(), settings.max_request_bytes);
         let room = Room::Each(settings.request_timeout);
-        let backend =
-            Arc::new(Backend { handle, account, max_message_bytes, caller, room, seen: Arc::default() });
+        let backend = Arc::new(Backend {
+            handle,
+            account,
+            max_message_bytes,
+            caller,
+            room,
+            seen: Arc::default(),
+            lasting: Arc::default(),
+        });
         let backend_with_room = Arc::new(backend.with_room(Room::Held));
         Service(Transports { backend, backend_with_room, calls, settings, client })
     }

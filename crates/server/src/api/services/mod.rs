@@ -13,6 +13,7 @@ mod header;
 pub mod health;
 pub mod keepers;
 pub mod kv;
+mod lasting;
 pub mod lease;
 pub mod log;
 pub mod maintenance;
@@ -27,6 +28,7 @@ pub mod upgrade;
 pub mod watch;
 
 pub use caller::{Caller, ClientCertificate};
+pub use lasting::StreamLimit;
 pub use room::Room;
 
 use crate::Handle;
@@ -73,6 +75,8 @@ pub struct Backend {
     pub handle: Handle,
     /// What the caller's source holds. A call that makes the node keep something claims it here.
     pub account: Arc<Account>,
+    /// Those of the caller's connection.
+    pub lasting: Arc<lasting::LastingCalls>,
     /// Watch responses larger than this are split, for those who ask.
     pub max_message_bytes: usize,
     pub caller: Caller,

@@ -85,6 +85,8 @@ impl Queue {
         if *stopping.borrow() {
             return Err(stopped());
         }
+        // Only now can it be refused without a trace.
+        drop(self.backend.begin_lasting(false)?);
         // A write that the node still holds is then dropped. If it has been sent, its key may have to be withdrawn.
         let mut joining = pin!(self.join(lease, value));
         let (place, written) = tokio::select! {
@@ -173,10 +175,13 @@ impl Queue {
 
     /// Each waiter watches only the one before it, so that a release wakes one client.
     async fn wait(&self, place: &Place) -> Answer<Revision> {
-        let began = Instant::now();
+        let (began, mut lasting) = (Instant::now(), None);
         loop {
             let (ahead, revision) = self.ahead_of(place).await?;
             let Some(ahead) = ahead else { return Ok(revision) };
+            if lasting.is_none() {
+                lasting = Some(self.backend.begin_lasting(false)?);
+            }
             let _claim = self
                 .backend
                 .account

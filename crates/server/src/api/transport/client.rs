@@ -18,8 +18,8 @@ use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, HeaderValue, Response};
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout};
@@ -40,27 +40,12 @@ const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
 /// A line that has stood for this long is reported as overload.
 const STANDSTILL: Duration = Duration::from_millis(500);
 
-/// The calls that one HTTP/2 connection may have open.
-///
-/// gRPC queues any more without an error. So those that never end by themselves must leave some over, or the waiters for a lock
-/// would keep its holder from unlocking.
-#[derive(Clone, Copy)]
-pub struct StreamLimit {
-    /// Streams, and calls that wait for others.
-    pub lasting: u32,
-    /// Besides those. Urgent streams may take half.
-    pub spare: u32,
-}
-
 pub struct Client {
     address: SocketAddr,
     /// That of its certificate.
     common_name: Option<String>,
     pub(crate) account: Arc<Account>,
     open_calls: AtomicUsize,
-    lasting_calls: AtomicUsize,
-    /// Only in HTTP/2.
-    pub stream_limit: OnceLock<StreamLimit>,
     unread_bytes: AtomicUsize,
     /// What those take in HTTP/2's tables besides.
     unread_table_bytes: AtomicUsize,
@@ -78,10 +63,7 @@ pub struct OpenCall {
     claim: Claim,
 }
 
-struct CountedCall {
-    client: Arc<Client>,
-    is_lasting: bool,
-}
+struct CountedCall(Arc<Client>);
 
 /// The room for one answer.
 pub struct Charge {
@@ -109,8 +91,6 @@ impl Client {
             common_name,
             account,
             open_calls,
-            lasting_calls: 0.into(),
-            stream_limit: OnceLock::new(),
             unread_bytes,
             unread_table_bytes,
             has_read,
@@ -138,21 +118,7 @@ impl Client {
     pub(crate) fn open(self: &Arc<Self>, resource: Resource) -> Answer<OpenCall> {
         let claim = self.account.claim(resource, 1).ok_or_else(too_many_requests)?;
         self.open_calls.fetch_add(1, Relaxed);
-        Ok(OpenCall { counted: CountedCall { client: self.clone(), is_lasting: false }, claim })
-    }
-
-    /// For a stream, or a call that waits for others.
-    pub(super) fn open_lasting(self: &Arc<Self>, is_urgent: bool) -> Answer<OpenCall> {
-        let mut open = self.open(Resource::Streams)?;
-        open.counted.is_lasting = true;
-        let others = self.lasting_calls.fetch_add(1, Relaxed);
-        if let Some(&StreamLimit { lasting, spare }) = self.stream_limit.get()
-            && others >= lasting.saturating_add(if is_urgent { spare / 2 } else { 0 }) as usize
-        {
-            self.account.report_shortage(Resource::Streams);
-            return Err(too_many_requests());
-        }
-        Ok(open)
+        Ok(OpenCall { counted: CountedCall(self.clone()), claim })
     }
 
     /// Room for a unary call's answer. The refusal is fit only for a read.
@@ -293,21 +259,18 @@ impl fmt::Display for Client {
 
 impl OpenCall {
     pub(super) fn client(&self) -> &Arc<Client> {
-        &self.counted.client
+        &self.counted.0
     }
 
     /// A small answer counts just as its call did, so no pool changes.
     pub(super) fn answer(self, bytes: usize) -> Charge {
-        self.counted.client.charge_with(self.claim, resource_for(bytes), bytes)
+        self.counted.0.charge_with(self.claim, resource_for(bytes), bytes)
     }
 }
 
 impl Drop for CountedCall {
     fn drop(&mut self) {
-        self.client.open_calls.fetch_sub(1, Relaxed);
-        if self.is_lasting {
-            self.client.lasting_calls.fetch_sub(1, Relaxed);
-        }
+        self.0.open_calls.fetch_sub(1, Relaxed);
     }
 }
 

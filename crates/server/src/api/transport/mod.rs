@@ -18,7 +18,7 @@ mod to_json;
 
 pub use body::{Body, json, text};
 pub use call::Call;
-pub use client::{CALL_TABLE_BYTES, Client, FRAME_TABLE_BYTES, StreamLimit, too_many_requests};
+pub use client::{CALL_TABLE_BYTES, Client, FRAME_TABLE_BYTES, too_many_requests};
 pub use reader::{STREAM_WINDOW_BYTES, cancelled};
 #[cfg(test)]
 pub(super) use to_json::LARGEST_DECODED;
@@ -30,7 +30,6 @@ use crate::tls::Tls;
 use bytes::Bytes;
 use call::{Dialect, Messages, Pieces, StreamFn, UnaryFn};
 use caulk_node::Error;
-use client::OpenCall;
 use futures_util::{StreamExt, stream};
 use http::{HeaderMap, HeaderName};
 use outgoing::{Framing, Outgoing};
@@ -152,13 +151,6 @@ impl Transports {
         CallRecord::start(call.metrics.clone(), self.client.clone(), slow_after)
     }
 
-    fn open(&self, call: &Call) -> Answer<OpenCall> {
-        match call.waits_for_others {
-            true => self.client.open_lasting(call.is_urgent),
-            false => self.client.open(Resource::Calls),
-        }
-    }
-
     /// Returns a framed message.
     async fn unary<R: Future<Output = Answer<(Bytes, Claim)>>>(
         &self,
@@ -170,7 +162,8 @@ impl Transports {
     ) -> Answer<Bytes> {
         let record = self.record(call);
         let answer = async {
-            let mut ticket = Ticket::issue(self.open(call)?);
+            let resource = if call.waits_for_others { Resource::Streams } else { Resource::Calls };
+            let mut ticket = Ticket::issue(self.client.open(resource)?);
             let (request, claim) = read().await?;
             if needs_leader {
                 self.await_leader().await?;
@@ -219,7 +212,8 @@ impl Transports {
         translate: impl Fn(Bytes, Piece) -> F + Send + 'static,
     ) -> Messages {
         let (record, client, pool) = (self.record(call), self.client.clone(), call.streams_from);
-        let (responses, open) = match self.check_leader(needs_leader).and_then(|()| self.open(call)) {
+        let open = |()| Ok((client.open(Resource::Streams)?, backend.begin_lasting(call.is_urgent)?));
+        let (responses, open) = match self.check_leader(needs_leader).and_then(open) {
             Ok(open) => {
                 let requests = reader::in_turns(record.received_all(requests));
                 let (outline, max_txn_ops) = (call.outline, self.settings.max_txn_ops);
