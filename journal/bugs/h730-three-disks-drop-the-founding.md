@@ -7,6 +7,6 @@ recover`, which keeps every write.
 
 **Cause.** Writes are taken before the members' directory ids have aged, so the three look like disks that were never admitted.
 
-**Lead.** Let `init` wait out the window between its two phases, with the ids saved in the first.
+**Lead.** Acknowledge nothing until the founding has aged.
 
 **Test,** expected to fail: [`h730_three_disks_drop_the_founding.py`](../../bug-tests/open/h730_three_disks_drop_the_founding.py).
