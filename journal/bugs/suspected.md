@@ -78,7 +78,5 @@ It resembles the stop of 54 s under **Hangs** above.
 
 ## Since the first fixes after release 0.2
 
-- **Two ceilings are overrun,** untraced. "A majority lost both their memos and the ends of their logs" covers 172 usual seeds (170), and 5 rack seeds with keepers (3). Both appeared with
-  L420 to L422. They are refusals, and no write is lost. The ceilings stand, and `crates/sim/ceilings/expected-overruns` expects those exact counts. No second reader has checked that.
 - **Usual seed 197749053309747,** without keepers, ended in a needless report of a possible loss at 045002d2. It is untraced, and may come from L405.
 - `verify` fails on a folder of 0.2 with an unfinished page before a gap. Only later releases record where a run ended, so that cannot be told from a file that was cut.

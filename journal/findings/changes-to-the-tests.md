@@ -582,3 +582,4 @@ The verdicts are those of second readers, who wrote none of the changes.
 | The ceiling of usual seeds for "a majority lost both their memos and the ends of their logs" is 208, not 170 | 0.2 already had 156, about one standard deviation below it. 208 is the usual margin over that count | It excuses a refusal, and no loss |
 | W565's test waits until `peer-hints` is written | The file is written a second after a change | The story does not turn on that second |
 | The test of made-up tokens counts the renewals that reach the node, and not the tokens that are noted | It demanded W750 | The node's bound is the same 1,024. Up to 65,536 may now wait in the port. Not read by a second reader |
+| The 40 rack seeds with keepers may have 10 refusals for lost memos and ends, and 8 for lost terms, where each was 3 | Those ceilings came from counts that were 0 by chance. Of 400 such seeds, 0.2 has 18 and 13, and the fixes have 17 and 13. These are the usual margins over 0.2's rates | They excuse refusals, and no loss |

@@ -16,13 +16,10 @@ pub fn check(report: &Report) {
     let suffix = if report.keepers == WithKeepers::Always { "-with-keepers" } else { "" };
     let name = format!("ceilings/{:?}{suffix}", report.climate).to_lowercase();
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(&name);
-    let mut counts = Counts::from_iter(report.excuses.iter().map(|(&excuse, cases)| (excuse, cases.count)));
+    let counts = Counts::from_iter(report.excuses.iter().map(|(&excuse, cases)| (excuse, cases.count)));
     if env::var_os(UPDATE).is_some() {
         fs::write(&path, file_for(&counts)).unwrap();
     }
-    // Expected failures, each at its exact count. `journal/bugs/suspected.md` has what is known of them.
-    let expected = fs::read_to_string(path.with_file_name("expected-overruns")).unwrap();
-    counts.retain(|excuse, count| !expected.lines().any(|line| line == format!("{name} {count} {excuse}")));
     if let Err(table) = compare(&counts, &fs::read_to_string(path).unwrap()) {
         panic!(
             "more seeds are excused than crates/sim/{name} allows. Find out why. If the rise is needed, run \
