@@ -77,6 +77,7 @@ impl World {
         let mut probes = Probes::new(self.setup.everyone().except(unruly), self.now);
         // A long log would only make the run slow.
         self.setup.load.pause *= 12;
+        self.draw_disk_speeds();
         for _ in 0..spells {
             let mut habits = Vec::new();
             for member in unruly.iter() {
@@ -87,6 +88,9 @@ impl World {
             self.endure(unruly, &mut habits, &mut probes)?;
         }
         self.network.distant = Default::default();
+        for member in self.setup.everyone().iter() {
+            self[member].host.state().sync_time = self.setup.timing.sync;
+        }
         self.end_all_faults()?;
         self.everyone_ends_whole()?;
         self.clients.demand_no_gap()
@@ -95,11 +99,45 @@ impl World {
     /// For scripts: `member` stops and starts again `every` so often, and the others that run must serve meanwhile.
     #[cfg(test)]
     pub fn restart_repeatedly(&mut self, member: NodeId, loses_power: bool, every: Duration) -> Check {
-        let (vice, rhythm) =
-            (if loses_power { Vice::Powerless } else { Vice::Crashed }, Some([every, millis(1)]));
-        let habit = Habit { member, vice, rhythm, is_erratic: false, is_on: false, turns_at: self.now };
+        self.endure_one(member, if loses_power { Vice::Powerless } else { Vice::Crashed }, [every, millis(1)])
+    }
+
+    /// For scripts: `member` is `awake` and `frozen` by turns, and the others that run must serve meanwhile.
+    #[cfg(test)]
+    pub fn freeze_repeatedly(&mut self, member: NodeId, awake: Duration, frozen: Duration) -> Check {
+        self.endure_one(member, Vice::Frozen, [awake, frozen])
+    }
+
+    #[cfg(test)]
+    fn endure_one(&mut self, member: NodeId, vice: Vice, rhythm: [Duration; 2]) -> Check {
+        let habit =
+            Habit { member, vice, rhythm: Some(rhythm), is_erratic: false, is_on: false, turns_at: self.now };
         let mut probes = Probes::new(self.running().without(member), self.now);
         self.endure(NodeSet::default().with(member), &mut [habit], &mut probes)
+    }
+
+    /// For scripts: one of `members` fails `every` so often, each in its turn, and is down for a quarter of that time. If it leads, it
+    /// `hands_over` first or not. The others must serve meanwhile.
+    #[cfg(test)]
+    pub fn fail_in_turn(&mut self, members: NodeSet, hands_over: bool, every: Duration) -> Check {
+        let (mut probes, end) = (Probes::new(self.running().except(members), self.now), self.now + SPELL);
+        let mut serve_for = |world: &mut World, time: Duration| {
+            (0..50).try_for_each(|_| world.demand_writes(&mut probes).and_then(|()| world.run_for(time / 50)))
+        };
+        for member in Vec::from_iter(members.iter()).into_iter().cycle() {
+            if self.now >= end {
+                break;
+            }
+            if hands_over {
+                self.deliver(member, super::process::Input::TransferLeadership);
+                self.run_for(millis(50))?;
+            }
+            self.kill(member, Kill::Crash)?;
+            serve_for(self, every / 4)?;
+            self.start_all(members)?;
+            serve_for(self, every * 3 / 4)?;
+        }
+        Ok(())
     }
 
     fn endure(&mut self, unruly: NodeSet, habits: &mut [Habit], probes: &mut Probes) -> Check {
@@ -111,6 +149,19 @@ impl World {
             self.run_for(next.saturating_sub(self.now))?;
         }
         Ok(())
+    }
+
+    /// A member is healthy even if its disk is hundreds of times slower than its peers'. The slowest here only just raise no alert.
+    fn draw_disk_speeds(&mut self) {
+        if !self.rng.percent(30) {
+            return;
+        }
+        self.tally.add("runs with disks of very different speeds", 1);
+        for member in self.setup.everyone().iter() {
+            let longest = self.setup.config.election_timeout * self.rng.pick(&[1, 1, 1, 30, 200, 500]) / 1000;
+            note!(self, Story, "== {member:?}'s syncs take up to {longest:?}");
+            self[member].host.state().sync_time = longest;
+        }
     }
 
     /// Often the leader is one of them, and often they leave the healthy three alone in one rack.

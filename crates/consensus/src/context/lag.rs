@@ -20,6 +20,11 @@ const MEMORY: u32 = 5;
 /// A change of leader can take several such waits in a row, and promise 5 allows it 30 s whatever the timeout is.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The most that a peer is allowed, however late it or this node has been.
+pub fn most_patience(config: &Config) -> Duration {
+    LONGEST_PATIENCE.min(config.election_timeout * MOST_PATIENCE)
+}
+
 #[derive(Debug, Default)]
 pub struct LocalLag {
     /// The last period and this one.
@@ -66,7 +71,7 @@ impl LocalLag {
         if self.periods[1].forgotten_at <= now + period {
             self.periods = [self.periods[1], Period { forgotten_at: now + period * 2, ..Period::default() }];
         }
-        self.limit = LONGEST_PATIENCE.min(config.election_timeout * MOST_PATIENCE);
+        self.limit = most_patience(config);
         let delay = delay.min(self.limit);
         let [longest, second] = self.periods[1].worst;
         self.periods[1].worst = [longest.max(delay), second.max(delay.min(longest))];

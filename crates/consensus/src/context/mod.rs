@@ -10,12 +10,14 @@ mod disk;
 mod lag;
 mod long_write;
 mod outbox;
+mod peer_lag;
 mod peers;
 mod promise;
+mod rack_stalls;
 mod schedule;
 mod usual_delay;
 
-pub(crate) use lag::LocalLag;
+pub(crate) use lag::{LocalLag, most_patience};
 pub(crate) use long_write::LongWrite;
 
 use crate::hard_state::HardStateWriter;
@@ -32,7 +34,9 @@ pub use address_book::AddressBook;
 use ageing::{LogAgeing, Retraction};
 use commit_wait::CommitWait;
 use outbox::Outbox;
+use peer_lag::PeerLag;
 use peers::Peers;
+use rack_stalls::RackStalls;
 use schedule::SaveSchedule;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,7 +71,9 @@ pub(crate) struct Context {
     /// The configuration that the operator was last told of.
     reported: Arc<Configuration>,
     pub lag: LocalLag,
+    pub peer_lag: PeerLag,
     pub wait: CommitWait,
+    pub rack_stalls: RackStalls,
     /// The present leader's, with the patience that it gives this node.
     pub long_write: Option<(LongWrite, Duration)>,
     /// Until then it does not give up a leadership for being slow (R14).
@@ -114,7 +120,9 @@ impl Context {
             nonces,
             peers,
             lag,
+            peer_lag: PeerLag::default(),
             wait: CommitWait::default(),
+            rack_stalls: RackStalls::default(),
             long_write: None,
             keeps_leading_until: Time::ZERO,
             made_way_in: None,
@@ -169,18 +177,33 @@ impl Context {
     }
 
     /// How long a peer may be silent or behind before it is given up: the election timeout, or longer if this node has
-    /// been late itself, or a huge batch is under way.
+    /// been late itself, or every majority has, or a huge batch is under way.
     pub fn patience(&self) -> Duration {
         self.usual_patience().max(self.long_write_patience())
     }
 
-    /// For how long a leader goes on without hearing a majority.
+    /// For how long a leader goes on without hearing a majority. A slow peer may have two saves to make in one step.
     pub fn patience_for_a_majority(&self) -> Duration {
-        self.patience() * 5 / 4
+        (self.patience() * 5 / 4).max(self.peer_lag.allowance() * 2)
     }
 
     fn usual_patience(&self) -> Duration {
-        self.lag.allowance(self.now).max(self.config.election_timeout)
+        self.lag.allowance(self.now).max(self.peer_lag.allowance()).max(self.config.election_timeout)
+    }
+
+    pub fn review_peer_lag(&mut self) {
+        let (fellows, needed) = (self.fellow_voters(), self.voters().majority() - 1);
+        self.peer_lag.review(fellows, needed, |peer| self.peers.heard_at(peer), self.now, &self.config);
+    }
+
+    /// R14: the voters that have failed while this node has waited for a commit, if the rest can do without them.
+    pub fn failing_voters(&self) -> Members {
+        self.wait.failing(self.fellow_voters(), |rest| self.has_majority_with(rest))
+    }
+
+    /// How many terms have begun since that of the last commit.
+    pub fn terms_without_a_commit(&self) -> u32 {
+        self.term().0.saturating_sub(self.log.commit().leader_id.term.0)
     }
 
     pub fn long_write_patience(&self) -> Duration {
@@ -284,6 +307,7 @@ impl Context {
             || self.hard.records().names(trio)
             || others.iter().all(|peer| self.peers.has_closed(peer))
             || outsiders.union(voters.well_placed_keepers()).iter().any(is_heard)
+            || self.rack_stalls.recur(self.now)
             || since + RACK_PATIENCE <= self.now
     }
 

@@ -22,9 +22,10 @@ struct Peer {
 }
 
 impl Peers {
-    pub fn on_link(&mut self, peer: Member, link: Link) {
-        self.0[peer].link = Some(link);
+    /// Returns whether a connection has broken. A new one shows that too.
+    pub fn on_link(&mut self, peer: Member, link: Link) -> bool {
         self.0[peer].heard_at.take_if(|_| link != Link::Up);
+        self.0[peer].link.replace(link).is_some() || link != Link::Up
     }
 
     pub fn retain(&mut self, peers: Members) {

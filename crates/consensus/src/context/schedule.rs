@@ -17,6 +17,10 @@ const LAG_PER_WAIT: u32 = 8;
 const LONGEST_SAVE_LAG: Duration = Duration::from_secs(1);
 /// The copies of the metadata that a lazy save does not write to.
 const RESTING_COPIES: u8 = 3;
+/// After a save that is slower than this they rest longer, by so many times the excess, up to a limit.
+const SLOW_SAVE: Duration = Duration::from_millis(500);
+const REST_PER_SAVE: u32 = 4;
+const LONGEST_EXTRA_REST: Duration = Duration::from_secs(10);
 
 pub struct SaveSchedule {
     /// When to look for chores.
@@ -29,6 +33,8 @@ pub struct SaveSchedule {
     /// How many of the metadata's resting copies are behind, and when the next may be refreshed.
     copies_behind: u8,
     refresh_at: Time,
+    /// The sync that is under way writes to one of them.
+    is_writing_copies: bool,
 }
 
 impl SaveSchedule {
@@ -40,6 +46,7 @@ impl SaveSchedule {
             syncs: Default::default(),
             copies_behind: 0,
             refresh_at: now,
+            is_writing_copies: false,
         }
     }
 
@@ -104,6 +111,10 @@ impl SaveSchedule {
 
     pub(super) fn on_synced(&mut self, took: Duration) {
         self.syncs = [self.syncs[1], took];
+        // A copy begins to age only once it is written. Nor may a slow disk spend most of its time on refreshes.
+        if std::mem::take(&mut self.is_writing_copies) {
+            self.refresh_at += (took.saturating_sub(SLOW_SAVE) * REST_PER_SAVE).min(LONGEST_EXTRA_REST);
+        }
     }
 
     pub(super) fn on_saved(&mut self, now: Time, config: &Config) {
@@ -115,6 +126,7 @@ impl SaveSchedule {
     /// left alone until it has aged.
     fn rest(&mut self, now: Time, config: &Config) {
         self.refresh_at = now + config.fsync_window * 5 / 4 + SAVE_LAG * 2;
+        self.is_writing_copies = true;
         self.look_at(self.refresh_at);
     }
 }

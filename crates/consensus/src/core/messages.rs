@@ -21,7 +21,9 @@ impl Consensus {
         if !self.cx.book.members().contains(peer) {
             return;
         }
-        self.cx.peers.on_link(peer, link);
+        if self.cx.peers.on_link(peer, link) {
+            self.cx.wait.note_broken_link(peer);
+        }
         self.repair.on_link(peer, link == Link::Up, now);
         if link == Link::Up {
             self.ask_again(Members::default().with(peer));

@@ -67,6 +67,7 @@ impl Consensus {
     pub fn advance(&mut self, now: Time) {
         self.cx.now = now;
         self.cx.lag.woke(now, &self.cx.config);
+        self.cx.review_peer_lag();
         self.review_silence();
         let (has_leader, commit) = (self.leader().is_some(), self.cx.log.commit().end);
         if has_leader || self.role() == RoleName::Candidate {
@@ -176,6 +177,12 @@ impl Consensus {
             || self.follower.has_live_leader(&self.cx) || self.takes_writes() && !self.is_full();
         let is_blocked = commit == end && !could_write();
         self.cx.wait.observe(commit, Index(end.0.saturating_add(is_blocked.into())), self.cx.now);
+        if !self.cx.is_commit_overdue() {
+            self.cx.rack_stalls.observe(false, self.cx.now);
+        }
+        if let Some(leader) = self.follower.last_followed() {
+            self.cx.wait.note_leader(leader);
+        }
     }
 
     /// R16: a majority may have gone on with keepers, and lost power. A voter of release 0.2 reports that after a blackout only on this sign.

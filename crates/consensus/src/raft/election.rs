@@ -1,7 +1,7 @@
 //! One campaign: asking for pre-votes or for votes, and counting them by R3's quorums.
 
 use super::leader::KeptTerm;
-use crate::context::Context;
+use crate::context::{Context, most_patience};
 use crate::message::{Fitness, Request, VoteRequest};
 use crate::records::{Attendance, Conditions, Promise};
 use crate::{Member, Members, PerMember, Roster, Run, RunId, Term, TermIndex, Time, Version};
@@ -9,6 +9,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 const MAX_SETBACKS: u32 = 4;
+/// A vote is saved to each copy of the metadata in turn.
+const SYNCS_PER_VOTE: u32 = 4;
 /// R14: however late a candidate has been itself, it asks for a trio once it has waited this long for a commit.
 const MOST_TIMEOUTS_BEFORE_A_TRIO: u32 = 3;
 
@@ -65,6 +67,8 @@ pub struct Campaign {
     keepers: PerMember<Option<RunId>>,
     /// The voters that have replied, and so are serving, since the last campaign that timed out.
     heard: Members,
+    /// R14: those that granted the pre-vote, and have yet to answer the real one. They may be saving it.
+    expected: Members,
     /// R14: a mere suspicion never asks for a trio. This is when the election timeout would have run out.
     trio_from: Time,
     /// The best rival that is asking for pre-votes too. Both would carry and then split the vote, so the lesser waits.
@@ -123,6 +127,10 @@ impl Campaign {
                 .filter(|_| ballot == Ballot::Vote)
                 .map(|previous| previous.heard)
                 .unwrap_or_default(),
+            expected: previous
+                .filter(|_| ballot == Ballot::Vote)
+                .map(|previous| previous.granted)
+                .unwrap_or_default(),
             trio_from,
             rival: None,
             has_incumbent: false,
@@ -170,7 +178,10 @@ impl Campaign {
 
     pub fn advance(&mut self, cx: &mut Context) -> Outcome {
         if self.ends_at <= cx.now {
-            return Outcome::TimedOut;
+            if !self.awaits_slow_voters(cx) {
+                return Outcome::TimedOut;
+            }
+            self.ends_at = cx.now + cx.config.heartbeat_interval;
         }
         if cx.now < self.ask_at {
             return Outcome::Undecided;
@@ -214,6 +225,9 @@ impl Campaign {
         }
         (self.granted, self.denied) = (self.granted.with(from), self.denied.without(from));
         (self.conditions[from], self.heard) = (conditions, self.heard.with(from));
+        if self.expected.contains(from) {
+            self.on_first_vote(from, cx);
+        }
         if cx.has_majority_with(self.granted) {
             self.ask_at = self.ask_at.min(cx.now + cx.retry_interval() / 2);
         }
@@ -230,6 +244,7 @@ impl Campaign {
             return;
         }
         (self.denied, self.heard) = (self.denied.with(from), self.heard.with(from));
+        self.expected = self.expected.without(from);
         match ballot {
             Ballot::PreVote => self.granted = self.granted.without(from),
             Ballot::Vote if self.ageing_trio(cx).is_some_and(|trio| !trio.contains(from)) => {}
@@ -239,6 +254,26 @@ impl Campaign {
                 let retry = unit / 4 + cx.rng.up_to(unit * (1 << self.setbacks));
                 self.ends_at = self.ends_at.min(cx.now + retry);
             }
+        }
+    }
+
+    /// R14: whether there is no majority without voters that may still be saving their votes. They would be no quicker in another term.
+    fn awaits_slow_voters(&self, cx: &Context) -> bool {
+        let saving = self.expected.filter(|voter| !cx.peers.is_disconnected(voter));
+        !cx.has_majority_with(self.granted.union(self.denied))
+            && cx.has_majority_with(self.granted.union(saving))
+            && cx.now < self.began_at + most_patience(&cx.config) * 2
+    }
+
+    /// A vote shows how slow its voter's disk is, and begins to age only now.
+    fn on_first_vote(&mut self, voter: Member, cx: &mut Context) {
+        self.expected = self.expected.without(voter);
+        cx.peer_lag.note(voter, cx.now.saturating_sub(self.began_at) / SYNCS_PER_VOTE, &cx.config);
+        cx.review_peer_lag();
+        let ages = self.ageing_trio(cx).is_some_and(|trio| trio.contains(voter));
+        let ageing = if ages { cx.config.longest_window() } else { Duration::ZERO };
+        if self.denied.is_empty() || self.awaits_ageing(cx) {
+            self.ends_at = self.ends_at.max(cx.now + cx.patience() + ageing);
         }
     }
 
@@ -279,7 +314,7 @@ impl Campaign {
     /// a voter that has only just started.
     fn may_waste_a_term(&self, voter: Member, cx: &Context) -> bool {
         let conditions = if voter == cx.config.me { cx.own_conditions(None) } else { self.conditions[voter] };
-        conditions.is_newly_started && cx.log.commit().leader_id.term < cx.term()
+        conditions.is_newly_started && cx.terms_without_a_commit() > 0
     }
 
     fn attendance(&self, cx: &Context) -> Attendance {
@@ -288,7 +323,7 @@ impl Campaign {
 
     /// R3: asks for a trio if just three are willing. To name it can hold up their next recovery, so a fourth node
     /// first gets time to reply, and one that has a better log gets time to win.
-    fn consider_trio(&mut self, cx: &Context) {
+    fn consider_trio(&mut self, cx: &mut Context) {
         let willing = self.usable(cx);
         // A fourth node may grant every pre-vote, which needs no disk, and fail every real one.
         let expects_a_fourth = self.ballot == Ballot::Vote && self.setbacks == 0;
@@ -315,7 +350,9 @@ impl Campaign {
         // This node's own lateness has stretched all those times. But it is awake now, and so are the two that answer.
         let latest = cx.wait.since(cx.now) + cx.config.election_timeout * MOST_TIMEOUTS_BEFORE_A_TRIO;
         let ask_at = ask_at.min(latest.max(self.began_at + cx.config.election_timeout));
-        if ask_at <= cx.now && cx.may_ask_for(willing) {
+        if !cx.may_ask_for(willing) {
+            cx.rack_stalls.observe(cx.is_commit_overdue(), cx.now);
+        } else if ask_at <= cx.now {
             let is_first = self.trio.replace(willing).is_none();
             if is_first && self.ageing_trio(cx).is_some() {
                 self.ends_at += cx.config.longest_window();

@@ -12,6 +12,8 @@ use std::time::Duration;
 const FALSE_ALARM_WITHIN: Duration = Duration::from_secs(5);
 /// Each false suspicion doubles the time before the next. This long without one halves it.
 const CALM_AFTER: Duration = Duration::from_secs(600);
+/// R14: for how many election timeouts the others may go first, after they have given up on a leader that failed.
+const HEAD_START: u32 = 3;
 
 /// Raft's election timer, and R14's quicker suspicion. Both are stopped while the node campaigns or leads.
 pub struct Follower {
@@ -19,6 +21,8 @@ pub struct Follower {
     leader: Option<KnownLeader>,
     /// The last that it followed, and in which term.
     followed: Option<(Member, Term)>,
+    /// When it last heard a leader.
+    followed_at: Time,
     /// Raft's timeout: when to forget the leader and, if serving, to campaign.
     until: Time,
     /// The leader that was last suspected, and when.
@@ -27,7 +31,7 @@ pub struct Follower {
     doublings: (u32, Time),
     /// It does not campaign before this.
     holds_back_until: Time,
-    /// R3: the candidate that is waiting for this node's vote to age, and until when that is believed.
+    /// R3: the candidate that is waiting for this node's vote, and until when that is believed.
     backs: Option<(Member, Time)>,
 }
 
@@ -52,6 +56,7 @@ impl Follower {
         Follower {
             leader: None,
             followed: None,
+            followed_at: Time::ZERO,
             until: Time::MAX,
             suspected: None,
             doublings: (0, Time::ZERO),
@@ -72,6 +77,18 @@ impl Follower {
         self.followed == Some((member, term))
     }
 
+    pub fn last_followed(&self) -> Option<Member> {
+        self.followed.map(|(member, _)| member)
+    }
+
+    /// R14: once a leader has committed nothing, voters that keep failing get no pre-votes for a while. Two of them could otherwise
+    /// succeed each other for ever. It is only for a while, because one of them may be the only one who can win.
+    pub fn passes_over(&self, candidate: Member, cx: &Context) -> bool {
+        self.followed.is_some_and(|(_, term)| cx.log.commit().leader_id.term < term)
+            && cx.now < self.followed_at + cx.patience() + cx.config.election_timeout * HEAD_START
+            && cx.failing_voters().contains(candidate)
+    }
+
     pub fn is_counted(&self) -> bool {
         self.leader.is_some_and(|leader| leader.counts_this_node)
     }
@@ -80,11 +97,16 @@ impl Follower {
         self.leader.is_some_and(|leader| cx.now < leader.suspected_at)
     }
 
-    /// R3: `candidate` is waiting for this node's vote to age. It counts as a live leader, or two of them could depose each other for ever.
+    /// R3: `candidate` is waiting for this node's vote to be saved, or to age. It counts as a live leader, or two of them could depose each other for ever.
     pub fn back(&mut self, candidate: Member, cx: &mut Context) {
         if self.leader.is_none() {
             (self.backs, self.until) = (Some((candidate, cx.now + cx.patience())), cx.election_deadline());
         }
+    }
+
+    /// Returns whether it did back `candidate`.
+    pub fn stop_backing(&mut self, candidate: Member) -> bool {
+        self.backs.take_if(|&mut (backed, _)| backed == candidate).is_some()
     }
 
     pub fn backs_another_than(&self, candidate: Member, cx: &Context) -> bool {
@@ -136,7 +158,7 @@ impl Follower {
         cx: &mut Context,
     ) {
         assert_ne!(member, cx.config.me);
-        (self.followed, self.backs) = (Some((member, id.term)), None);
+        (self.followed, self.followed_at, self.backs) = (Some((member, id.term)), cx.now, None);
         let (doublings, changed_at) = self.doublings;
         let own_silence = cx.config.shortest_silence() * (1 << doublings);
         if self
@@ -233,7 +255,7 @@ impl Follower {
 
     /// `peer` is known to be down, or has resigned. If it led, the others campaign in turn, so as not to split the vote.
     pub fn on_peer_gone(&mut self, peer: Member, cx: &Context) {
-        let was_backed = self.backs.take_if(|&mut (backed, _)| backed == peer).is_some();
+        let was_backed = self.stop_backing(peer);
         if self.leader.take_if(|leader| leader.member == peer).is_some() || was_backed {
             self.campaign_within(turn_after(peer, cx), cx);
         }

@@ -150,12 +150,15 @@ impl Role {
         cx: &mut Context,
     ) -> Reply {
         let VoteRequest { pre_vote, last, fitness, attendance, .. } = request;
+        if pre_vote {
+            follower.stop_backing(from);
+        }
         let has_live_leader = match self {
             Role::Leader(_) => true,
             Role::Candidate(campaign) if campaign.awaits_ageing(cx) => true,
             _ => follower.has_live_leader(cx) || follower.backs_another_than(from, cx),
         };
-        if term < cx.term() || pre_vote && has_live_leader {
+        if term < cx.term() || pre_vote && (has_live_leader || follower.passes_over(from, cx)) {
             return Reply::Denied { pre_vote };
         }
         if !pre_vote && term > cx.term() {
@@ -185,7 +188,8 @@ impl Role {
             Vote::For(candidate) if candidate == from => {}
             Vote::For(_) | Vote::Spent => return Reply::Denied { pre_vote },
         }
-        if cx.votes_must_age(attendance.roster.trio) {
+        let is_slow = cx.lag.allowance(cx.now) > cx.config.election_timeout;
+        if is_slow || cx.votes_must_age(attendance.roster.trio) {
             follower.back(from, cx);
         }
         Reply::Granted { pre_vote, conditions: cx.conditions(attendance, Promise::Vote) }

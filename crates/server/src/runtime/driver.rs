@@ -9,6 +9,7 @@ use crate::host::{Budget, Crowding, Jobs, Monotonic, Naps, Timer};
 use crate::net::{Names, Port};
 use crate::peer::{Event, Handshaker, Links};
 use crate::restoring::Restoring;
+use crate::runtime::arrears::make_up_for;
 use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
 use caulk_node::storage::Unsupported;
@@ -96,9 +97,13 @@ impl NodeThread {
         };
         driver.links.set_peers(&driver.node.peers());
         driver.links.take_part_in(restoring);
-        while standby.during(|| driver.step()).is_continue() {
+        loop {
+            let began = Instant::now();
+            if standby.during(|| driver.step()).is_break() {
+                break;
+            }
             // Unlike `LocalSet::run_until`, this lets the links read what has come before the node is asked.
-            let mut rest = pin!(driver.rest());
+            let mut rest = pin!(driver.rest(began.elapsed()));
             runtime.block_on(poll_fn(|context| {
                 let _ = Pin::new(&mut link_tasks).poll(context);
                 rest.as_mut().poll(context)
@@ -297,7 +302,8 @@ impl Driver {
 
     /// Returns when there is work, but never before the links have run. They must send what this step made. And after a
     /// slow sync, the next step must see the heartbeats that arrived meanwhile, or it would suspect a healthy leader.
-    async fn rest(&mut self) {
+    async fn rest(&mut self, step: Duration) {
+        make_up_for(step).await;
         let now = Monotonic.now();
         let deadline = self.node.deadline().min(now + LONGEST_SLEEP);
         let naps_until = Some(self.node.clients_wait_until()).filter(|&until| until > now);

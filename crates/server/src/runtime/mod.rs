@@ -4,5 +4,6 @@
 //! runs the peer links and the clients' tasks there too. `standby` serves the clients while a step blocks, or when one
 //! thread is not enough. Those tasks reach the node through a [`Handle`](crate::Handle).
 
+mod arrears;
 pub(crate) mod driver;
 pub(crate) mod standby;

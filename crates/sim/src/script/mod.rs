@@ -176,6 +176,19 @@ impl Story {
                 world.restart_repeatedly(args.node(everyone)?, args.has("power-loss"), every)?;
                 return Ok("writes went on".into());
             }
+            "freeze-repeatedly" => {
+                let (awake, frozen) = args.time("awake")?.zip(args.time("frozen")?).ok_or("for how long?")?;
+                world.freeze_repeatedly(args.node(everyone)?, awake, frozen)?;
+                return Ok("writes went on".into());
+            }
+            "fail-in-turn" => {
+                world.fail_in_turn(
+                    nodes,
+                    args.has("handing-over"),
+                    args.time("every")?.ok_or("how often?")?,
+                )?;
+                return Ok("writes went on".into());
+            }
             "partition" => world.network.isolate(nodes, machines),
             "cut" => {
                 let far = args.nodes_in("from", machines).ok_or("from whom?")?;

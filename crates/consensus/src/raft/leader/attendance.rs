@@ -3,34 +3,19 @@
 
 use super::Leader;
 use crate::context::Context;
-use crate::quorum::RACK_PATIENCE;
 use crate::records::{Attendance, Conditions};
-use crate::{Event, Member, Members, Roster, Time};
+use crate::{Event, Member, Members, Roster};
 use std::time::Duration;
 
 /// How long the others go on before an absent voter is called away. Their rosters then take another W to deny anything. A
 /// member that is only restarted is back sooner.
 const AWAY_AFTER: Duration = Duration::from_secs(3);
 
-/// R13: the spells in which a commit was overdue, and only one rack's three kept up, and were not named. An outsider that keeps coming back for a moment never lets one last
-/// for the rack's patience. One such return says nothing, since it is how any outage ends.
-#[derive(Default)]
-pub struct RackStalls {
-    is_under_way: bool,
-    /// When the last two ended, the older first.
-    ended_at: [Option<Time>; 2],
-}
-
-impl RackStalls {
-    fn observe(&mut self, is_stalled: bool, now: Time) {
-        if std::mem::replace(&mut self.is_under_way, is_stalled) && !is_stalled {
-            self.ended_at = [self.ended_at[1], Some(now)];
-        }
-    }
-
-    fn recur(&self, now: Time) -> bool {
-        self.ended_at[0].is_some_and(|at| now < at + RACK_PATIENCE * 2)
-    }
+/// The record takes two saves on each voter. Where those take seconds, the writes that are waiting go first.
+fn away_after(cx: &Context) -> Duration {
+    let allowance = cx.peer_lag.allowance();
+    let would_hold_up_writes = allowance >= cx.config.election_timeout * 2 && cx.log.commit() != cx.log.end();
+    if would_hold_up_writes { AWAY_AFTER.max(allowance * 4) } else { AWAY_AFTER }
 }
 
 impl Leader {
@@ -38,13 +23,15 @@ impl Leader {
         let (now, fellows, suspicion_time) = (cx.now, cx.fellow_voters(), cx.suspicion_time());
         fellows.iter().for_each(|peer| self.followers[peer].watch_for_stalls(suspicion_time, now));
         self.blame_for_overdue_commit(cx);
+        if cx.rules.every_commit_ages() {
+            self.distrust_failing_voters(cx);
+        }
         let silent = fellows.except(self.alive(cx).filter(|peer| self.followers[peer].has_answered()));
         let wanted = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
         let is_asked_for = |trio| self.attendance.roster.trio == Some(trio);
         let is_one_rack = wanted.is_some_and(|trio| cx.voters().share_a_rack(trio) && !is_asked_for(trio));
-        self.rack_stalls.observe(is_one_rack && cx.is_commit_overdue(), now);
-        let trio =
-            wanted.filter(|&trio| is_asked_for(trio) || self.rack_stalls.recur(now) || cx.may_ask_for(trio));
+        cx.rack_stalls.observe(is_one_rack && cx.is_commit_overdue(), now);
+        let trio = wanted.filter(|&trio| is_asked_for(trio) || cx.may_ask_for(trio));
 
         let prompt = self.keeping_up(cx).filter(|voter| !self.followers[voter].is_stalled());
         // If two are absent, one is enough, for any four that lack a member of the trio include both. The other then counts as soon as it is back.
@@ -54,7 +41,8 @@ impl Leader {
         let known = self.absentee.filter(|&(member, _)| absent.contains(member));
         let is_new = |&member: &Member| !cx.own_conditions(None).roster.away.contains(member);
         self.absentee = known.or_else(|| absent.iter().min_by_key(is_new).map(|member| (member, now)));
-        let away = self.absentee.filter(|&(_, since)| since + AWAY_AFTER <= now).map(|(member, _)| member);
+        let away =
+            self.absentee.filter(|&(_, since)| since + away_after(cx) <= now).map(|(member, _)| member);
         let away = Members::from_iter(away);
 
         let roster = Roster { away, trio, keepers: self.choose_keepers(prompt, trio.is_some(), cx) };
@@ -91,6 +79,15 @@ impl Leader {
             // The others are left out already, and are welcome back at once.
             for peer in late.filter(|peer| self.followers[peer].lags_less_than(cx.patience(), cx.now)).iter()
             {
+                self.followers[peer].distrust(cx.now + cx.config.fsync_window);
+            }
+        }
+    }
+
+    /// R14: if every commit takes W, or a term has already come to nothing, promise 5 leaves no time to give them another chance.
+    pub(super) fn distrust_failing_voters(&mut self, cx: &Context) {
+        if cx.is_commit_overdue() {
+            for peer in cx.failing_voters().iter() {
                 self.followers[peer].distrust(cx.now + cx.config.fsync_window);
             }
         }

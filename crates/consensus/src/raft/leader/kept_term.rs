@@ -5,7 +5,7 @@
 //! votes, and its trio's rosters age together with its writes, and not before them.
 
 use super::Leader;
-use crate::context::Context;
+use crate::context::{Context, most_patience};
 use crate::{LeaderId, Members, Offset};
 
 /// A fourth voter that is recovering is waited for during this part of the usual patience.
@@ -44,6 +44,7 @@ impl Leader {
             read_seq: kept.read_seq,
             attendance_changes: kept.attendance_changes.saturating_add(1),
             resumed_from: kept.commit,
+            returning: (voters.filter(|_| ends_an_outage), cx.now + most_patience(&cx.config) * 2),
             ..Leader::new(voters, trio, cx)
         };
         if trio.is_some_and(|trio| !cx.hard.records().names(trio)) {

@@ -27,7 +27,6 @@ use crate::records::{Attendance, Releases};
 use crate::{
     Batch, Configuration, EntryId, Introduction, LeaderId, Member, Members, Offset, PerMember, Time,
 };
-use attendance::RackStalls;
 use brake::Brake;
 pub use brake::{Backlog, MOST_HELD_BYTES};
 use feed::Feed;
@@ -55,6 +54,9 @@ pub struct Leader {
     since: Time,
     /// Where the commit was when it last lost its majority.
     resumed_from: Offset,
+    /// The voters that have ended an outage and have yet to acknowledge, and until when they count as heard. Nothing shows yet how slow
+    /// their disks are.
+    returning: (Members, Time),
     followers: PerMember<Progress>,
     pub feed: Feed,
     unnamed: Option<Unnamed>,
@@ -68,7 +70,6 @@ pub struct Leader {
     attendance_changes: u32,
     /// The one voter that is silent, and since when.
     absentee: Option<(Member, Time)>,
-    rack_stalls: RackStalls,
     shortage: Option<Shortage>,
     /// The voters that some live voter has on record as away, as of the last heartbeat.
     shunned: Members,
@@ -129,6 +130,7 @@ impl Leader {
             id: LeaderId { term: cx.term(), nonce: cx.rng.draw() },
             since: now,
             resumed_from: 0,
+            returning: Default::default(),
             followers,
             feed: Feed::default(),
             unnamed: None,
@@ -138,7 +140,6 @@ impl Leader {
             attendance_changes: 0,
             absentee: None,
             shortage: None,
-            rack_stalls: RackStalls::default(),
             shunned: Members::default(),
             releases: Releases::default(),
             is_idle: false,
@@ -163,6 +164,9 @@ impl Leader {
             lesson: None,
             taught_at: Time::ZERO,
         };
+        if cx.terms_without_a_commit() > 1 {
+            leader.distrust_failing_voters(cx);
+        }
         Leader::stay_if_nobody_took_over(cx);
         leader.begin_round(cx);
         cx.peers.forget_reported_losses();
@@ -333,7 +337,9 @@ impl Leader {
         let (now, fellows) = (cx.now, cx.fellow_voters());
         let heard =
             fellows.filter(|peer| self.followers[peer].was_heard_within(cx.patience_for_a_majority(), now));
-        if !cx.has_majority_with(heard) {
+        let (returning, until) = self.returning;
+        let returning = returning.filter(|peer| now < until && !cx.peers.is_disconnected(peer));
+        if !cx.has_majority_with(heard.union(returning)) {
             return Err(MajorityLost);
         }
         self.transfer.take_if(|transfer| transfer.until <= now);

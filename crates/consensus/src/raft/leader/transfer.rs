@@ -79,9 +79,15 @@ impl Leader {
             let follower = &self.followers[peer];
             follower.fitness().serving && follower.lags_less_than(cx.config.election_timeout / 2, cx.now)
         });
-        let rack = cx.voters().majority_rack();
-        let merit =
-            |&peer: &Member| (self.followers[peer].fitness(), self.is_in_trio(peer), !rack.contains(peer));
+        let (rack, failing) = (cx.voters().majority_rack(), cx.failing_voters());
+        let merit = |&peer: &Member| {
+            (
+                self.followers[peer].fitness(),
+                !failing.contains(peer),
+                self.is_in_trio(peer),
+                !rack.contains(peer),
+            )
+        };
         ready.iter().max_by_key(merit)
     }
 
