@@ -236,7 +236,7 @@ pub enum Note {
     Members(Configurations),
     /// To the leader: the sender's name or rack is not the one on record.
     Labels(Introduction),
-    /// The sender has begun to serve, or to acknowledge, so a candidate or a leader should ask it again.
+    /// The sender has begun to serve or to acknowledge, or wants a sign of life (R14). So a candidate or a leader should ask it again.
     Serving,
     /// Only in version 1: the sender is repairing, and will need this trio afterwards. Its permits can age meanwhile.
     Trio(Members),

@@ -65,6 +65,13 @@ impl Node {
         }
     }
 
+    /// Tells that a long message from `peer` is arriving, so that it is not taken to be silent.
+    pub fn handle_partial_message(&mut self, peer: Member) {
+        if let Kind::Full(replica, _) = &mut self.0 {
+            replica.handle_partial_message(peer);
+        }
+    }
+
     /// Tells of a call to the peer port, whether or not it was admitted.
     pub fn handle_caller(&mut self, caller: Caller) {
         match &mut self.0 {

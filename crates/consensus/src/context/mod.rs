@@ -191,9 +191,10 @@ impl Context {
         self.lag.allowance(self.now).max(self.peer_lag.allowance()).max(self.config.election_timeout)
     }
 
-    pub fn review_peer_lag(&mut self) {
-        let (fellows, needed) = (self.fellow_voters(), self.voters().majority() - 1);
-        self.peer_lag.review(fellows, needed, |peer| self.peers.heard_at(peer), self.now, &self.config);
+    /// If this node asks for a `trio`, no other majority will do.
+    pub fn review_peer_lag(&mut self, trio: Option<Members>) {
+        let peers = trio.unwrap_or_else(|| self.fellow_voters().except(self.failing_voters()));
+        self.peer_lag.review(peers, self.voters().majority() - 1, self.now);
     }
 
     /// R14: the voters that have failed while this node has waited for a commit, if the rest can do without them.
@@ -343,6 +344,7 @@ impl Context {
     fn update_book(&mut self) {
         if self.book.update(self.log.configurations(), &self.config) {
             self.peers.retain(self.book.members());
+            self.peer_lag.retain(self.book.members());
             self.out.tell(Event::PeersChanged);
         }
     }

@@ -1,7 +1,7 @@
 //! R14: how late the peers are that this node cannot do without.
 //!
 //! A peer answers only between its syncs, and a vote or a roster takes four in a row. While the others make a majority, a slow peer is
-//! given up at the usual time. But if they do not, that only brings on another election, and more syncs.
+//! given up at the usual time. But if they do not, that only brings on another election or another trio, and more syncs.
 
 use super::lag::most_patience;
 use crate::{Config, Member, Members, PerMember, Time};
@@ -12,36 +12,41 @@ const ALLOWANCE: u32 = 8;
 
 #[derive(Default)]
 pub struct PeerLag {
-    /// What each would be allowed if it were needed.
-    allowances: PerMember<Duration>,
-    /// That of the slowest in the quickest majority.
+    peers: PerMember<Peer>,
     allowance: Duration,
 }
 
+#[derive(Default)]
+struct Peer {
+    /// What it is allowed if it is needed.
+    allowance: Duration,
+    /// From then on it is no part of any majority, unless it helps again.
+    helps_until: Time,
+}
+
 impl PeerLag {
-    /// `peer` has lately kept messages waiting for `delay`.
-    pub fn note(&mut self, peer: Member, delay: Duration, config: &Config) {
-        self.allowances[peer] = delay.saturating_mul(ALLOWANCE).min(most_patience(config));
+    /// `peer` has voted or can take entries. It may have shown that it keeps messages waiting for `delay`.
+    pub fn note(&mut self, peer: Member, delay: Option<Duration>, now: Time, config: &Config) {
+        let peer = &mut self.peers[peer];
+        if let Some(delay) = delay {
+            peer.allowance = delay.saturating_mul(ALLOWANCE).min(most_patience(config));
+        }
+        peer.helps_until = now + config.election_timeout.max(peer.allowance * 2);
     }
 
-    /// A majority takes `needed` of the `peers`. One that has been silent for twice its allowance is no part of any.
-    pub fn review(
-        &mut self,
-        peers: Members,
-        needed: usize,
-        heard_at: impl Fn(Member) -> Option<Time>,
-        now: Time,
-        config: &Config,
-    ) {
-        self.allowances.retain(peers);
-        let allowed = |peer| self.allowances[peer];
-        let longest_silence = |peer| config.election_timeout.max(allowed(peer) * 2);
-        let there = peers.filter(|peer| heard_at(peer).is_some_and(|at| now < at + longest_silence(peer)));
+    /// A majority takes `needed` of the `peers`.
+    pub fn review(&mut self, peers: Members, needed: usize, now: Time) {
+        let (there, allowed) =
+            (peers.filter(|peer| now < self.peers[peer].helps_until), |peer| self.peers[peer].allowance);
         let is_enough = |&time: &Duration| there.filter(|peer| allowed(peer) <= time).len() >= needed;
         self.allowance = there.iter().map(allowed).filter(is_enough).min().unwrap_or_default();
     }
 
-    /// How long a peer should be allowed before it is given up.
+    pub fn retain(&mut self, peers: Members) {
+        self.peers.retain(peers);
+    }
+
+    /// What the slowest member of the quickest majority should be allowed before it is given up.
     pub fn allowance(&self) -> Duration {
         self.allowance
     }

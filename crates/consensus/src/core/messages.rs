@@ -34,6 +34,20 @@ impl Consensus {
         }
     }
 
+    /// Part of a long message has come from `peer`. Only speed depends on it.
+    pub fn handle_partial_message(&mut self, now: Time, peer: Member) {
+        self.cx.now = now;
+        self.follower.on_partial_message(peer, &mut self.cx);
+    }
+
+    /// R14: a client's call has been sent to the leader. If that was idle, all its followers now expect to hear from it soon.
+    pub fn expect_leader(&mut self, now: Time) {
+        self.cx.now = now;
+        if self.is_acknowledging() && self.follower.hurry_idle_leader(&self.cx).is_some() {
+            self.cx.fellow_voters().iter().for_each(|voter| self.cx.note(voter, Note::Serving));
+        }
+    }
+
     /// Any entries in the message must have been verified.
     pub fn handle_message(&mut self, now: Time, from: Member, message: Message) {
         self.cx.now = now;
@@ -108,7 +122,7 @@ impl Consensus {
             // R12: another directory must not answer for the one on record. It says who it is instead.
             Request::Append(append) if append.directory != cx.config.own.directory => Some(self.introduce()),
             Request::Vote(request) if request.directory != cx.config.own.directory => None,
-            Request::Append(append) if term == cx.term() && raft::is_stuck(&append, cx) => {
+            Request::Append(append) if term == cx.term() && follower.is_stuck(&append, cx) => {
                 self.on_append_of_stuck_leader(from, term, *append)
             }
             Request::Append(append) => self.on_append(from, term, *append),
@@ -149,6 +163,9 @@ impl Consensus {
             self.raise_term(term);
         }
         self.repair.pace.on_append(append.commit);
+        if let AppendPayload::Entries(batch) = &append.payload {
+            self.follower.on_batch(batch.range.bytes(), &self.cx);
+        }
         // Even a node that acknowledges nothing wants to know where to forward its clients.
         // The leader cannot judge a node that has restarted until it has heard of its mark.
         let counts = append.counts && !self.cx.hard.records().mark.has_stopped();
@@ -249,8 +266,12 @@ impl Consensus {
             Note::Resigned if term >= self.cx.term() => self.follower.on_peer_gone(from, &self.cx),
             Note::Serving => match self.health.role_mut() {
                 Some(Role::Candidate(campaign)) => campaign.on_peer_serving(&self.cx),
-                Some(Role::Leader(leader)) => leader.ask_again(Members::default().with(from), &self.cx),
-                _ => {}
+                Some(Role::Leader(leader)) => leader.on_call(from, &self.cx),
+                _ => {
+                    if let Some(leader) = self.follower.hurry_idle_leader(&self.cx) {
+                        self.cx.note(leader, Note::Serving);
+                    }
+                }
             },
             Note::Check(check) => self.checker.on_request(from, check, &mut self.cx),
             Note::Checked(id, spans) => {

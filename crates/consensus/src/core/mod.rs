@@ -67,7 +67,7 @@ impl Consensus {
     pub fn advance(&mut self, now: Time) {
         self.cx.now = now;
         self.cx.lag.woke(now, &self.cx.config);
-        self.cx.review_peer_lag();
+        self.cx.review_peer_lag(self.health.role().and_then(Role::trio));
         self.review_silence();
         let (has_leader, commit) = (self.leader().is_some(), self.cx.log.commit().end);
         if has_leader || self.role() == RoleName::Candidate {

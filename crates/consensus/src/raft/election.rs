@@ -55,7 +55,7 @@ pub struct Campaign {
     /// R14: this node won the present term, and has done nothing but ask for pre-votes since it lost its majority.
     pub kept: Option<KeptTerm>,
     /// The trio that it asks for, once it has given up on a fourth node.
-    trio: Option<Members>,
+    pub trio: Option<Members>,
     /// These five hold replies of the current round only (R4), and never this node's own.
     granted: Members,
     denied: Members,
@@ -227,6 +227,8 @@ impl Campaign {
         (self.conditions[from], self.heard) = (conditions, self.heard.with(from));
         if self.expected.contains(from) {
             self.on_first_vote(from, cx);
+        } else if ballot == Ballot::Vote {
+            cx.peer_lag.note(from, None, cx.now, &cx.config);
         }
         if cx.has_majority_with(self.granted) {
             self.ask_at = self.ask_at.min(cx.now + cx.retry_interval() / 2);
@@ -268,8 +270,13 @@ impl Campaign {
     /// A vote shows how slow its voter's disk is, and begins to age only now.
     fn on_first_vote(&mut self, voter: Member, cx: &mut Context) {
         self.expected = self.expected.without(voter);
-        cx.peer_lag.note(voter, cx.now.saturating_sub(self.began_at) / SYNCS_PER_VOTE, &cx.config);
-        cx.review_peer_lag();
+        cx.peer_lag.note(
+            voter,
+            Some(cx.now.saturating_sub(self.began_at) / SYNCS_PER_VOTE),
+            cx.now,
+            &cx.config,
+        );
+        cx.review_peer_lag(self.trio);
         let ages = self.ageing_trio(cx).is_some_and(|trio| trio.contains(voter));
         let ageing = if ages { cx.config.longest_window() } else { Duration::ZERO };
         if self.denied.is_empty() || self.awaits_ageing(cx) {

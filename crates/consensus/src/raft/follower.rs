@@ -1,6 +1,8 @@
 //! Following: who leads, when to give up on it, and taking its entries.
 
-use crate::context::Context;
+use super::desertion::Desertion;
+use super::flood::Flood;
+use crate::context::{Context, LONG_SILENCE};
 use crate::hard_state::Halt;
 use crate::message::{Ack, Append, AppendPayload, Note, Reply};
 use crate::records::Promise;
@@ -33,6 +35,9 @@ pub struct Follower {
     holds_back_until: Time,
     /// R3: the candidate that is waiting for this node's vote, and until when that is believed.
     backs: Option<(Member, Time)>,
+    desertion: Desertion,
+    /// A flooded leader asks for the same silence as an idle one.
+    flood: Flood,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +54,8 @@ struct KnownLeader {
     counts_this_node: bool,
     /// That append also showed that it commits nothing.
     is_stuck: bool,
+    /// It asked for an idle leader's silence, and has not been hurried since.
+    is_idle: bool,
 }
 
 impl Follower {
@@ -62,6 +69,8 @@ impl Follower {
             doublings: (0, Time::ZERO),
             holds_back_until: Time::ZERO,
             backs: None,
+            desertion: Desertion::default(),
+            flood: Flood::default(),
         }
     }
 
@@ -105,7 +114,7 @@ impl Follower {
     }
 
     /// Returns whether it did back `candidate`.
-    pub fn stop_backing(&mut self, candidate: Member) -> bool {
+    fn stop_backing(&mut self, candidate: Member) -> bool {
         self.backs.take_if(|&mut (backed, _)| backed == candidate).is_some()
     }
 
@@ -170,9 +179,8 @@ impl Follower {
         } else if changed_at + CALM_AFTER <= cx.now {
             self.doublings = (doublings.saturating_sub(1), cx.now);
         }
-        let own_silence =
-            (cx.config.shortest_silence() * (1 << self.doublings.0)).min(cx.config.election_timeout);
-        let silence = silence.max(own_silence).max(cx.long_write_patience()).min(cx.patience());
+        let is_idle = silence == cx.config.election_timeout && cx.long_write.is_none();
+        let silence = silence.max(self.least_silence(cx)).max(cx.long_write_patience()).min(cx.patience());
         let own_wait = silence.max(cx.suspicion_time());
         // An idle leader, or one on an overloaded machine, is given Raft's usual randomised timeout.
         self.until = cx.election_deadline();
@@ -187,7 +195,56 @@ impl Follower {
             campaign_at,
             counts_this_node: counts,
             is_stuck: false,
+            is_idle,
         });
+    }
+
+    fn least_silence(&self, cx: &Context) -> Duration {
+        (cx.config.shortest_silence() * (1 << self.doublings.0)).min(cx.config.election_timeout)
+    }
+
+    pub fn on_batch(&mut self, bytes: u64, cx: &Context) {
+        self.flood.on_batch(bytes, cx);
+    }
+
+    /// R14: a client is waiting, so an idle leader gets only a busy one's time. Returns it if so, and it must then be called.
+    pub fn hurry_idle_leader(&mut self, cx: &Context) -> Option<Member> {
+        let silence = self.least_silence(cx).max(cx.suspicion_time());
+        let leader = self.leader.as_mut().filter(|leader| leader.is_idle && !self.flood.lasts(cx.now))?;
+        leader.is_idle = false;
+        leader.suspected_at = leader.suspected_at.min(cx.now + silence);
+        leader.campaign_at = leader.campaign_at.min(cx.now + silence + turn_after(leader.member, cx));
+        Some(leader.member)
+    }
+
+    /// R14: part of a long message has come from `peer`. If that is the leader, its heartbeats are queued behind the rest, and it gets no
+    /// replies meanwhile. Neither is silence.
+    pub fn on_partial_message(&mut self, peer: Member, cx: &mut Context) {
+        let (waited, timeout) = (cx.now.saturating_sub(self.followed_at), cx.config.election_timeout);
+        let is_awaited =
+            |it: &&mut KnownLeader| it.member == peer && !it.is_stuck && waited < timeout * LONG_SILENCE;
+        let Some(leader) = self.leader.as_mut().filter(is_awaited) else { return };
+        self.until = cx.election_deadline();
+        (leader.heard_at, leader.campaign_at, leader.is_idle) = (cx.now, self.until, false);
+        leader.suspected_at = leader.suspected_at.max(cx.now + timeout);
+        if waited >= timeout / 2 {
+            cx.note(peer, Note::Serving);
+        }
+    }
+
+    /// Whoever asks for one is no longer waiting for a real vote.
+    pub fn on_pre_vote(&mut self, from: Member, cx: &Context) {
+        self.stop_backing(from);
+        if self.has_live_leader(cx) || self.follows_stuck_leader(cx.now) {
+            self.desertion.on_pre_vote(from, cx);
+        }
+    }
+
+    /// R14: whether the sender has lost its majority, or has waited for a commit for longer than it takes to give up on a follower, name a
+    /// trio, and let an entry age. A node whose disk is full may be the very reason, and would be for the next leader too.
+    pub fn is_stuck(&self, append: &Append, cx: &Context) -> bool {
+        let is_overdue = append.waited >= cx.patience() * 3 + cx.config.fsync_window * 2;
+        (is_overdue || self.desertion.is_general(cx)) && cx.fitness.has_room
     }
 
     /// The leader commits nothing, so this node asks for pre-votes and grants them.
@@ -269,12 +326,6 @@ fn turn_after(leader: Member, cx: &Context) -> Duration {
     let distance = |voter: Member| (rack.contains(voter), u32::from(voter).wrapping_sub(leader.into()));
     let before = cx.voters().all().without(leader).filter(|voter| distance(voter) < distance(cx.config.me));
     cx.config.heartbeat_interval / 8 * before.len() as u32
-}
-
-/// R14: whether the sender has waited for a commit for longer than it takes to give up on a follower, name a trio, and let an
-/// entry age. A node whose disk is full may be the very reason, and would be for the next leader too.
-pub fn is_stuck(append: &Append, cx: &Context) -> bool {
-    append.waited >= cx.patience() * 3 + cx.config.fsync_window * 2 && cx.fitness.has_room
 }
 
 /// Raft's AppendEntries, for a proven node that has accepted the sender as its leader.

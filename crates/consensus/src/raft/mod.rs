@@ -4,11 +4,13 @@
 //! that only a serving node has a [`Role`] at all, so that a damaged one has no way to vote or to campaign. Every node
 //! has a [`Follower`], because even a damaged one wants to know where to forward its clients.
 
+mod desertion;
 mod election;
+mod flood;
 mod follower;
 mod leader;
 
-pub(crate) use follower::{Follower, accept_append, is_stuck};
+pub(crate) use follower::{Follower, accept_append};
 pub(crate) use leader::Leader;
 pub use leader::{Backlog, MOST_HELD_BYTES};
 
@@ -49,6 +51,15 @@ impl Role {
     /// The leadership that it has lost its majority in, and may yet go on with.
     pub fn kept_leadership(&self) -> Option<LeaderId> {
         if let Role::Candidate(campaign) = self { campaign.kept.map(|kept| kept.id) } else { None }
+    }
+
+    /// The trio that it asks for.
+    pub fn trio(&self) -> Option<Members> {
+        match self {
+            Role::Follower => None,
+            Role::Candidate(campaign) => campaign.trio,
+            Role::Leader(leader) => leader.trio(),
+        }
     }
 
     /// Interrupts a campaign for pre-votes, and returns it.
@@ -151,7 +162,7 @@ impl Role {
     ) -> Reply {
         let VoteRequest { pre_vote, last, fitness, attendance, .. } = request;
         if pre_vote {
-            follower.stop_backing(from);
+            follower.on_pre_vote(from, cx);
         }
         let has_live_leader = match self {
             Role::Leader(_) => true,

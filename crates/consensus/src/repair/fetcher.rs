@@ -29,7 +29,7 @@ struct Source {
     request: Option<Request>,
     refusals: Vec<Refusal>,
     /// The multiple of `patience` that it is allowed. It doubles whenever a reply is late, or a slow link would be
-    /// asked for the same thing for ever.
+    /// asked for the same thing for ever. A prompt reply halves it, since the late ones may only have been lost.
     slowness: u32,
     /// What the budget has been paid for its next reply. A refusal moves no bytes, so it leaves this for the next request.
     paid_bytes: u64,
@@ -151,6 +151,15 @@ impl Fetcher {
         let request = source.request.as_mut()?;
         request.due = Some(now + self.patience * source.slowness.max(1));
         Some(request.request.clone())
+    }
+
+    /// `peer` has sent what it was asked for.
+    pub fn on_reply(&mut self, peer: Member, now: Time) {
+        let source = &mut self.sources[peer];
+        let due = source.request.as_ref().and_then(|request| request.due);
+        if due.is_some_and(|due| now + self.patience * source.slowness * 3 / 4 <= due) {
+            source.slowness /= 2;
+        }
     }
 
     /// Stops the time limit while a reply is being stored. `peer` stays busy until `delivered` or `refused`.

@@ -275,6 +275,9 @@ impl Repair {
         cx: &mut Context,
     ) {
         let was_asked = self.fetcher.was_sent(from).is_some();
+        if was_asked {
+            self.fetcher.on_reply(from, cx.now);
+        }
         match response {
             // A request may reach past the end of its leader's entries, where a deposed leader has more of its own.
             FetchResponse::Entries(batch) if was_asked && cx.log.chain().overlap(&batch.range).is_none() => {

@@ -166,3 +166,19 @@ fn a_node_that_is_only_behind_is_not_stalled_while_what_it_skipped_arrives() {
     repair.on_progress(n(2), &mut cx);
     assert_eq!([11, 14, 15].map(|at| is_stalled_at(at, &mut repair, &mut cx)), [false, false, true]);
 }
+
+#[test]
+fn a_source_whose_replies_were_lost_is_allowed_less_time_again_once_they_are_prompt() {
+    let (mut fetcher, peer, mut now) = (Fetcher::new(Time::from_secs(1)), n(2), Time::ZERO);
+    let mut is_tardy_after = |millis| {
+        for _ in 0..4 {
+            fetcher.reserve(peer, FetchRequest::AnyCheckpoint);
+            fetcher.send(peer, now);
+            now += Time::from_millis(millis);
+            fetcher.expire(Members::default().with(peer), now);
+            fetcher.on_reply(peer, now);
+        }
+        fetcher.is_tardy(peer)
+    };
+    assert_eq!([20_000, 5000, 10].map(&mut is_tardy_after), [true, true, false]);
+}

@@ -95,6 +95,15 @@ impl Trial<'_> {
         self.cluster[node].steer(faults)
     }
 
+    /// Gives each of `nodes` a disk of its own speed, until it is brought back. The delay is that of every read and write too.
+    pub fn vary_disk_speeds(&mut self, nodes: &[usize]) -> Result<()> {
+        self.tally("disks of very different speeds");
+        nodes.iter().try_for_each(|&node| {
+            let latency = Duration::from_millis(pick(&mut self.rng, &[0, 0, 10, 100]));
+            self.cluster[node].steer(Faults { latency, ..USUAL_DISK })
+        })
+    }
+
     /// Ends a node's faults, apart from those of its links.
     pub fn bring_back(&mut self, node: usize) -> Result<()> {
         let machine = &mut self.cluster[node];

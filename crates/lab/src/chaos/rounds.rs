@@ -76,8 +76,11 @@ fn minority_of(order: &[usize]) -> &[usize] {
     &order[..order.len() / 2]
 }
 
-/// Whatever is wrong with a minority, the others must take writes while it lasts.
+/// Whatever is wrong with a minority, the others must take writes while it lasts, even if some of their disks are slow.
 fn minority(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
+    if trial.rng.bool() {
+        trial.vary_disk_speeds(order)?;
+    }
     for &node in minority_of(order) {
         trial.disable(node)?;
         trial.wait_and_check(100)?;

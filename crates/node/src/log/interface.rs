@@ -92,6 +92,10 @@ impl Replica {
         {
             self.context.send(to, Packet::Consensus(Box::new(news)));
         }
+        let now = self.now();
+        if let Some(consensus) = self.consensus_mut() {
+            consensus.expect_leader(now);
+        }
         let era = self.era().leader_id;
         let commit = self.log().map(|log| log.commit().term_index()).unwrap_or_default();
         self.context.send(to, Packet::ForwardBatch { era, commit, forwarded });

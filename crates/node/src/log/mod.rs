@@ -285,6 +285,13 @@ impl Replica {
         }
     }
 
+    pub fn handle_partial_message(&mut self, peer: Member) {
+        let now = self.now();
+        if let Life::Open(open) = &mut self.life {
+            open.consensus.handle_partial_message(now, peer);
+        }
+    }
+
     pub fn step(&mut self) {
         match &self.life {
             Life::Blank(_) => self.step_blank(),

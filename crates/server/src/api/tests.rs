@@ -162,6 +162,16 @@ async fn the_status_is_renewed_for_its_reader_unless_the_node_is_stuck() {
 }
 
 #[tokio::test]
+async fn a_leader_that_is_stuck_does_not_say_that_it_leads() {
+    let service = port(Settings::default());
+    let (handle, role) = (&service.0.backend.handle, caulk_node::Role::Leader);
+    handle.publish_step(Default::default(), std::time::Instant::now() - Duration::from_secs(4));
+    handle.publish_status(caulk_node::Status { role, leader: Some("n1".into()), ..Default::default() });
+    let status = handle.status().await;
+    assert_eq!((status.role, status.leader), (caulk_node::Role::Follower, None));
+}
+
+#[tokio::test]
 async fn a_stream_that_requires_a_leader_may_begin_during_an_election() {
     let service = port(Settings { election_timeout: Duration::from_secs(3600), ..Settings::default() });
     step(&service, Some(Duration::ZERO));

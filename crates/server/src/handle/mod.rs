@@ -294,6 +294,10 @@ impl Handle {
         status.overloads = self.0.refusals.overloads();
         if let Some(stall) = self.stall() {
             status.takes_writes = false;
+            // The others have probably elected another by now, and this node could not know.
+            if status.role == caulk_node::Role::Leader {
+                (status.role, status.leader) = (caulk_node::Role::Follower, None);
+            }
             status.detail = format!("{stall} Before that: {}", status.detail);
             if !stall.in_disk {
                 status.overloads.push(Overload { cause: OverloadCause::Work, source: None });

@@ -35,6 +35,15 @@ pub(super) async fn write(stream: &mut (impl AsyncWrite + Unpin), messages: &[By
 
 /// Each message gets an allocation of its own, so that one that the node keeps pins no shared buffer.
 pub(crate) async fn read(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<Bytes> {
+    read_in_parts(stream, max_bytes, |_| ()).await
+}
+
+/// The same. `on_part` is given the message's length whenever some of it has come, but not all.
+pub(super) async fn read_in_parts(
+    stream: &mut (impl AsyncRead + Unpin),
+    max_bytes: usize,
+    mut on_part: impl FnMut(usize),
+) -> io::Result<Bytes> {
     let garbled = || io::Error::new(io::ErrorKind::InvalidData, "it does not speak caulk's peer protocol");
     let found = stream.read_u128_le().await?;
     let length = found as u32 as usize;
@@ -44,6 +53,9 @@ pub(crate) async fn read(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize
     let mut message = Vec::new();
     while message.len() < length {
         let missing = length - message.len();
+        if missing < length {
+            on_part(length);
+        }
         if message.len() == message.capacity() {
             message.reserve_exact(missing.min(message.len().max(TRUSTED_BYTES)));
         }

@@ -55,6 +55,8 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Debug, PartialEq)]
 pub(crate) enum Event {
     Message(Member, Bytes),
+    /// For [`caulk_node::Node::handle_partial_message`].
+    PartialMessage(Member),
     Link(Member, Link),
     Caller(Caller),
     /// For [`caulk_node::Node::handle_foreign_peer`].

@@ -7,6 +7,7 @@ use caulk_node::Outgoing;
 use std::cell::Cell;
 use std::io;
 use std::pin::pin;
+use std::time::{Duration, Instant};
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
 use tokio::sync::oneshot;
 
@@ -15,6 +16,8 @@ const BUFFER_BYTES: usize = 32 << 10;
 const TURN_BYTES: usize = 1 << 20;
 /// To copy, hash and write this much takes longer than to wake another thread for it.
 const OFFLOAD_BYTES: usize = 128 << 10;
+/// Well within the silence after which a leader is suspected.
+const HERALD_EVERY: Duration = Duration::from_millis(25);
 
 pub(super) type Reader = ReadHalf<Box<dyn Stream>>;
 pub(super) type Writer = WriteHalf<Box<dyn Stream>>;
@@ -37,10 +40,11 @@ impl<'a> Traffic<'a> {
     pub async fn relay(&self, reader: Reader) -> io::Error {
         let (mut reader, mut bytes) = (BufReader::with_capacity(BUFFER_BYTES, reader), 0);
         loop {
-            let message = match frame::read(&mut reader, frame::MAX_MESSAGE_BYTES).await {
-                Ok(message) => message,
-                Err(error) => return self.read_failure(error),
-            };
+            let message =
+                match frame::read_in_parts(&mut reader, frame::MAX_MESSAGE_BYTES, self.herald()).await {
+                    Ok(message) => message,
+                    Err(error) => return self.read_failure(error),
+                };
             bytes += message.len();
             self.peer.metrics.received_bytes.add(message.len() as u64);
             if self.peer.heeds(self.process).await {
@@ -49,6 +53,18 @@ impl<'a> Traffic<'a> {
             if bytes >= TURN_BYTES {
                 bytes = 0;
                 tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Tells the node now and then that a message is arriving. It does so at once if that is long, for it may crowd the link.
+    fn herald(&self) -> impl FnMut(usize) {
+        let mut due = None;
+        move |length| {
+            let now = Instant::now();
+            if *due.get_or_insert(if length < TURN_BYTES / 2 { now + HERALD_EVERY } else { now }) <= now {
+                due = Some(now + HERALD_EVERY);
+                self.links.events.post(Event::PartialMessage(self.peer.member));
             }
         }
     }

@@ -147,12 +147,13 @@ impl Driver {
             self.publish_status();
         }
         self.links.events.collect(&mut self.events);
-        if self.events.iter().any(|event| !matches!(event, Event::Message(..))) {
+        if self.events.iter().any(|event| !matches!(event, Event::Message(..) | Event::PartialMessage(_))) {
             self.note_news();
         }
         for event in self.events.drain(..) {
             match event {
                 Event::Message(from, message) => self.node.handle_message(from, message),
+                Event::PartialMessage(from) => self.node.handle_partial_message(from),
                 Event::Link(peer, link) => self.node.handle_link(peer, link),
                 Event::Caller(caller) => self.node.handle_caller(caller),
                 Event::OlderCluster(caller) => self.node.handle_older_cluster(&caller),

@@ -57,6 +57,9 @@ impl Leader {
         }
         if before.roster.trio != trio {
             cx.out.tell(Event::TrioChanged(trio));
+            // Each new trio must age, so two must not take turns.
+            let replaced = before.roster.trio.zip(trio).map(|(old, new)| old.except(new)).unwrap_or_default();
+            replaced.iter().for_each(|peer| self.followers[peer].distrust(now + cx.config.fsync_window));
         }
     }
 

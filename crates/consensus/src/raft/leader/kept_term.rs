@@ -44,9 +44,12 @@ impl Leader {
             read_seq: kept.read_seq,
             attendance_changes: kept.attendance_changes.saturating_add(1),
             resumed_from: kept.commit,
-            returning: (voters.filter(|_| ends_an_outage), cx.now + most_patience(&cx.config) * 2),
             ..Leader::new(voters, trio, cx)
         };
+        // Nothing shows yet how slow their disks are, and after an outage they are often busy.
+        for peer in voters.without(cx.config.me).filter(|_| ends_an_outage).iter() {
+            leader.followers[peer].excused_until = cx.now + most_patience(&cx.config) * 2;
+        }
         if trio.is_some_and(|trio| !cx.hard.records().names(trio)) {
             leader.await_a_fourth(voters, cx);
         }

@@ -9,7 +9,6 @@ mod attendance;
 mod brake;
 mod chase;
 mod feed;
-mod flood;
 mod keeper_changes;
 mod keepers;
 mod kept_term;
@@ -21,6 +20,7 @@ mod quorums;
 mod replication;
 mod transfer;
 
+use super::flood::Flood;
 use crate::context::Context;
 use crate::message::{Ack, AppendPayload, History};
 use crate::records::{Attendance, Releases};
@@ -30,7 +30,6 @@ use crate::{
 use brake::Brake;
 pub use brake::{Backlog, MOST_HELD_BYTES};
 use feed::Feed;
-use flood::Flood;
 use keeper_changes::Unnamed;
 use keepers::Shortage;
 pub use kept_term::KeptTerm;
@@ -54,9 +53,6 @@ pub struct Leader {
     since: Time,
     /// Where the commit was when it last lost its majority.
     resumed_from: Offset,
-    /// The voters that have ended an outage and have yet to acknowledge, and until when they count as heard. Nothing shows yet how slow
-    /// their disks are.
-    returning: (Members, Time),
     followers: PerMember<Progress>,
     pub feed: Feed,
     unnamed: Option<Unnamed>,
@@ -130,7 +126,6 @@ impl Leader {
             id: LeaderId { term: cx.term(), nonce: cx.rng.draw() },
             since: now,
             resumed_from: 0,
-            returning: Default::default(),
             followers,
             feed: Feed::default(),
             unnamed: None,
@@ -204,6 +199,15 @@ impl Leader {
         self.contact(peers.filter(|peer| cx.voters().all().contains(peer)));
         self.feed.ask_again(peers, cx);
         self.stay_busy(cx);
+    }
+
+    /// `peer` has said that it is there, and waits for an append.
+    pub fn on_call(&mut self, peer: Member, cx: &Context) {
+        if cx.fellow_voters().contains(peer) {
+            let until = &mut self.followers[peer].excused_until;
+            *until = (*until).max(cx.now + cx.config.election_timeout);
+        }
+        self.ask_again(Members::default().with(peer), cx);
     }
 
     /// Has the next heartbeat come no later than `at`.
@@ -300,7 +304,7 @@ impl Leader {
     }
 
     /// The trio that it asks for.
-    fn trio(&self) -> Option<Members> {
+    pub fn trio(&self) -> Option<Members> {
         self.attendance.roster.trio
     }
 
@@ -327,7 +331,8 @@ impl Leader {
     /// R14: for how long its followers should let it be silent.
     fn silence(&self, cx: &Context) -> Duration {
         match (self.is_idle, self.flood.lasts(cx.now)) {
-            (true, _) => cx.config.election_timeout,
+            // Any more than that tells them not to hurry it, for its next write would be slow.
+            (true, _) => cx.config.election_timeout + cx.schedule.congestion(),
             (false, true) => cx.config.election_timeout.max(cx.suspicion_time()),
             (false, false) => cx.suspicion_time(),
         }
@@ -337,9 +342,9 @@ impl Leader {
         let (now, fellows) = (cx.now, cx.fellow_voters());
         let heard =
             fellows.filter(|peer| self.followers[peer].was_heard_within(cx.patience_for_a_majority(), now));
-        let (returning, until) = self.returning;
-        let returning = returning.filter(|peer| now < until && !cx.peers.is_disconnected(peer));
-        if !cx.has_majority_with(heard.union(returning)) {
+        let excused = fellows
+            .filter(|peer| now < self.followers[peer].excused_until && !cx.peers.is_disconnected(peer));
+        if !cx.has_majority_with(heard.union(excused)) {
             return Err(MajorityLost);
         }
         self.transfer.take_if(|transfer| transfer.until <= now);

@@ -51,6 +51,8 @@ pub struct Progress {
     commit_sent: Offset,
     fitness: Fitness,
     heard_at: Option<Time>,
+    /// R14: its next reply may take until then, without costing the leader its majority.
+    pub excused_until: Time,
     /// It holds everything that the leader had at this time.
     caught_up_to: Option<Time>,
     /// Where the leader's log ended at some time. Reaching that point moves `caught_up_to` to that time.
@@ -246,6 +248,7 @@ impl Progress {
 
     /// It has replied to an append.
     pub fn on_reply(&mut self, now: Time) {
+        self.excused_until = Time::ZERO;
         (self.heard_at, self.has_answered, self.awaited_since, self.is_stalled) =
             (Some(now), true, None, false);
     }

@@ -52,8 +52,9 @@ impl Leader {
             follower.skip_to(further);
             follower.set_due();
         }
-        self.returning.0 = self.returning.0.without(from);
-        cx.peer_lag.note(from, ack.usual_delay, &cx.config);
+        if ack.fitness.has_room {
+            cx.peer_lag.note(from, Some(ack.usual_delay), cx.now, &cx.config);
+        }
         self.count_acks(cx);
         self.replicate(from, cx);
         if ack.upto == end {
