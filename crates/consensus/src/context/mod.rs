@@ -193,8 +193,17 @@ impl Context {
 
     /// If this node asks for a `trio`, no other majority will do.
     pub fn review_peer_lag(&mut self, trio: Option<Members>) {
-        let peers = trio.unwrap_or_else(|| self.fellow_voters().except(self.failing_voters()));
-        self.peer_lag.review(peers, self.voters().majority() - 1, self.now);
+        self.peer_lag.trio = trio.or(self.peer_lag.trio.filter(|_| self.is_commit_overdue()));
+        if self.peer_lag.is_any_slow(&self.config) {
+            let (fellows, trio) = (self.fellow_voters(), self.peer_lag.trio.unwrap_or_default());
+            let groups = [fellows, fellows.except(self.failing_voters()), trio];
+            self.peer_lag.review(groups, self.voters().majority() - 1, self.now);
+        }
+    }
+
+    /// R14: whether saves take seconds on a peer that this node cannot do without.
+    pub fn needs_a_slow_peer(&self) -> bool {
+        self.peer_lag.allowance() >= self.config.election_timeout * 2
     }
 
     /// R14: the voters that have failed while this node has waited for a commit, if the rest can do without them.

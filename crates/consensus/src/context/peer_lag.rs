@@ -13,6 +13,8 @@ const ALLOWANCE: u32 = 8;
 #[derive(Default)]
 pub struct PeerLag {
     peers: PerMember<Peer>,
+    /// The last that this node asked for. If it were forgotten at once, the patience would shrink, and the trio be wanted again.
+    pub trio: Option<Members>,
     allowance: Duration,
 }
 
@@ -34,12 +36,19 @@ impl PeerLag {
         peer.helps_until = now + config.election_timeout.max(peer.allowance * 2);
     }
 
-    /// A majority takes `needed` of the `peers`.
-    pub fn review(&mut self, peers: Members, needed: usize, now: Time) {
-        let (there, allowed) =
-            (peers.filter(|peer| now < self.peers[peer].helps_until), |peer| self.peers[peer].allowance);
-        let is_enough = |&time: &Duration| there.filter(|peer| allowed(peer) <= time).len() >= needed;
-        self.allowance = there.iter().map(allowed).filter(is_enough).min().unwrap_or_default();
+    /// A majority takes `needed` peers, and may have to be found in any one of these `groups`.
+    pub fn review(&mut self, groups: [Members; 3], needed: usize, now: Time) {
+        let allowed = |peer| self.peers[peer].allowance;
+        let quickest_in = |group: Members| {
+            let there = group.filter(|peer| now < self.peers[peer].helps_until);
+            let is_enough = |&time: &Duration| there.filter(|peer| allowed(peer) <= time).len() >= needed;
+            there.iter().map(allowed).filter(is_enough).min()
+        };
+        self.allowance = groups.into_iter().filter_map(quickest_in).max().unwrap_or_default();
+    }
+
+    pub fn is_any_slow(&self, config: &Config) -> bool {
+        self.peers.values().map(|peer| peer.allowance).fold(self.allowance, Duration::max) > config.election_timeout
     }
 
     pub fn retain(&mut self, peers: Members) {

@@ -21,5 +21,6 @@ mod recycling;
 mod replacement;
 mod revisions;
 mod running_damage;
+mod slowness;
 mod story;
 mod trimming;

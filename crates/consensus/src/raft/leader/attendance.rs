@@ -13,9 +13,8 @@ const AWAY_AFTER: Duration = Duration::from_secs(3);
 
 /// The record takes two saves on each voter. Where those take seconds, the writes that are waiting go first.
 fn away_after(cx: &Context) -> Duration {
-    let allowance = cx.peer_lag.allowance();
-    let would_hold_up_writes = allowance >= cx.config.election_timeout * 2 && cx.log.commit() != cx.log.end();
-    if would_hold_up_writes { AWAY_AFTER.max(allowance * 4) } else { AWAY_AFTER }
+    let would_hold_up_writes = cx.needs_a_slow_peer() && cx.log.commit() != cx.log.end();
+    if would_hold_up_writes { AWAY_AFTER.max(cx.peer_lag.allowance() * 4) } else { AWAY_AFTER }
 }
 
 impl Leader {
@@ -139,10 +138,14 @@ impl Leader {
             |voters: Members| voters.filter(|voter| voter == me || self.followers[voter].is_steady(now));
         let four_can_commit =
             |voters| cx.voters().wide_quorum_among(voters, |voter| self.conditions_of(voter, cx)).is_some();
+        // Members that are merely slow are unsteady too, but they get there in the end.
+        let is_full = |peer| self.followers[peer].ack().is_some_and(|ack| !ack.fitness.has_room);
+        let lasting = || alive.except(cx.failing_voters()).filter(|peer| !is_full(peer)).with(me);
         match self.trio() {
             _ if four_can_commit(steady(prompt(near))) => None,
             _ if self.keepers_help(keeping_up, cx) => None,
             _ if steady(keeping_up).is_trio() => Some(steady(keeping_up)),
+            _ if cx.is_commit_overdue() && cx.needs_a_slow_peer() && lasting().is_trio() => Some(lasting()),
             Some(trio) if keeping_up.contains_all(trio) => Some(trio),
             _ if keeping_up.len() > 3 => None,
             _ if keeping_up.is_trio() => Some(keeping_up),

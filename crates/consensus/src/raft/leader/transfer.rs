@@ -94,7 +94,8 @@ impl Leader {
     /// R14: if this node has been slow for long, the quickest follower that would do far better.
     fn much_quicker(&self, own: Fitness, cx: &Context) -> Option<Member> {
         let delay = cx.lag.usual.at_best();
-        if delay < cx.config.slow_delay() || cx.now < cx.keeps_leading_until {
+        // If the others are slow too, a successor would wait for them, after an election that takes seconds.
+        if delay < cx.config.slow_delay() || cx.now < cx.keeps_leading_until || cx.needs_a_slow_peer() {
             return None;
         }
         // A slow leader is slow to learn how far its followers are, so they need only keep up by its own measure.

@@ -1,0 +1,57 @@
+//! Disks and links that are slow, and do not fail.
+
+use crate::story::Story;
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::{BACKGROUND, Link, PROMISED_RECOVERY};
+use caulk_lab::disk::Faults;
+use caulk_server::proto::etcdserverpb as pb;
+use caulk_server::proto::etcdserverpb::kv_client::KvClient;
+use std::time::Duration;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpSocket;
+use tokio::task::JoinSet;
+
+/// H641. The follower is in a sync nearly all the time, and a second address makes its slices short.
+#[test]
+fn a_member_with_slow_syncs_keeps_up_with_its_clients() -> Result<()> {
+    let story = Story::begin_with(5, &[])?;
+    let [.., slow] = story.cast::<5>()?;
+    story[slow].steer(Faults { latency: Duration::from_millis(100), ..Faults::default() })?;
+    let endpoint = story[slow].endpoint();
+    let read_much = async {
+        let monitor = TcpSocket::new_v4()?;
+        monitor.bind("127.0.0.2:0".parse()?)?;
+        let mut monitor = monitor.connect(endpoint.trim_start_matches("http://").parse()?).await?;
+        monitor.write_all(b"GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n").await?;
+        let kv = KvClient::connect(endpoint.clone()).await?;
+        let read = pb::RangeRequest { key: "k".into(), serializable: true, ..Default::default() };
+        let readers = JoinSet::from_iter(std::iter::repeat_n((kv, read), 1000).map(async |(mut kv, read)| {
+            for _ in 0..5 {
+                kv.range(read.clone()).await?;
+            }
+            anyhow::Ok(())
+        }));
+        readers.join_all().await.into_iter().collect::<Result<()>>()
+    };
+    let t = std::time::Instant::now(); //ZZ
+    BACKGROUND
+        .block_on(async { tokio::time::timeout(PROMISED_RECOVERY, read_much).await })
+        .context("the clients were starved")??;
+    eprintln!("TOOK {:?}", t.elapsed()); //ZZ
+    story[slow].steer(Faults::default())?;
+    story.finish()
+}
+
+/// H644. The entry takes over three election timeouts to reach the followers, and the heartbeats are queued behind it.
+#[test]
+fn a_large_put_over_slow_links_deposes_nobody() -> Result<()> {
+    let story = Story::begin_idle(5, &["--heartbeat-interval", "400", "--election-timeout", "2000"])?;
+    let [leader, ..] = story.cast::<5>()?;
+    let term = story[leader].status()?.term;
+    story.set_border(&[leader], Link::Slow { bytes_per_second: 150_000 });
+    let put = pb::PutRequest { key: "large".into(), value: vec![7; 1_000_000].into(), ..Default::default() };
+    story[leader].call(&put)??;
+    ensure!(story[leader].status()?.term == term, "there was an election");
+    story.set_border(&[leader], Link::Open);
+    story.finish()
+}
