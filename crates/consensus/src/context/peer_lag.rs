@@ -48,7 +48,8 @@ impl PeerLag {
     }
 
     pub fn is_any_slow(&self, config: &Config) -> bool {
-        self.peers.values().map(|peer| peer.allowance).fold(self.allowance, Duration::max) > config.election_timeout
+        self.peers.values().map(|peer| peer.allowance).fold(self.allowance, Duration::max)
+            > config.election_timeout
     }
 
     pub fn retain(&mut self, peers: Members) {

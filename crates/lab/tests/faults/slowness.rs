@@ -23,21 +23,19 @@ fn a_member_with_slow_syncs_keeps_up_with_its_clients() -> Result<()> {
         monitor.bind("127.0.0.2:0".parse()?)?;
         let mut monitor = monitor.connect(endpoint.trim_start_matches("http://").parse()?).await?;
         monitor.write_all(b"GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n").await?;
-        let kv = KvClient::connect(endpoint.clone()).await?;
         let read = pb::RangeRequest { key: "k".into(), serializable: true, ..Default::default() };
-        let readers = JoinSet::from_iter(std::iter::repeat_n((kv, read), 1000).map(async |(mut kv, read)| {
-            for _ in 0..5 {
-                kv.range(read.clone()).await?;
+        let mut calls = JoinSet::new();
+        for _ in 0..12 {
+            let kv = KvClient::connect(endpoint.clone()).await?;
+            for (mut kv, read) in std::iter::repeat_n((kv, read.clone()), 2000) {
+                calls.spawn(async move { kv.range(read).await.map(drop) });
             }
-            anyhow::Ok(())
-        }));
-        readers.join_all().await.into_iter().collect::<Result<()>>()
+        }
+        anyhow::Ok(calls.join_all().await.into_iter().collect::<Result<(), _>>()?)
     };
-    let t = std::time::Instant::now(); //ZZ
     BACKGROUND
         .block_on(async { tokio::time::timeout(PROMISED_RECOVERY, read_much).await })
         .context("the clients were starved")??;
-    eprintln!("TOOK {:?}", t.elapsed()); //ZZ
     story[slow].steer(Faults::default())?;
     story.finish()
 }
