@@ -13,7 +13,10 @@ one more. So they asked for their trio 0.1 s too soon. In version 1 that was har
 
 **Cost.** Where the one who denies cannot win either, the trio is elected 0.35 s later.
 
-**What is left.** A leader that has been late itself resigns later, and a candidate that cannot reach the last follower is never denied. So a busy machine still loses this race, and the failover is then one among three, which the documents put at up to 6 s.
+**What that left.** A leader that has been late itself resigns later. So a busy machine still lost this race, and the failover was then one among three, which the documents put at up to 6 s.
 With the fix, that happened in 2 of 15 runs at a load of about 120 on 32 cores, and in 8 of 18 at about 200, where it took up to 7.0 s. In the simulator it happened in none of 11. Real processes were not run on a quiet machine.
+
+**The second fix.** The last follower no longer waits for the leader. Once a majority have been asking it for pre-votes for a heartbeat, it asks for them itself. The script's second story and the planted bug
+`deserted-leader-is-followed` show that. If that follower cannot reach all three, a trio is still needed.
 
 **Test.** [`a_trio_lets_the_last_follower_of_a_leader_win`](../../crates/sim/scripts/leaders/a_trio_lets_the_last_follower_of_a_leader_win), in which writes stopped for 5.2 s without the fix.

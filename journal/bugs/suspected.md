@@ -74,7 +74,7 @@ n5's disk is slow, and n4 restarts every few seconds, so its log never ages. No 
 The leader asked for the trio at 24.7 s, gave it up 50 ms later when n4 came back, and asked again at 27.7 s. A trio must age for W. Just as it came into force, at 34.1 s, the followers replaced the leader,
 by all signs under [H9](h09-a-leader-that-cannot-commit.md)'s rule. n4 won, and crashed. The next leader asked for the trio only at 41.5 s, and it had to age again.
 The likely cause is that what [H40](h40-a-fourth-that-never-stays.md)'s fix learns of an unsteady member is lost with the leader, and each step costs W. Writes would probably have resumed at about 48 s.
-It resembles the stop of 54 s under **Hangs** above.
+It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-members-kept-the-leadership.md) has since dealt with that cause.
 
 ## Since the first fixes after release 0.2
 

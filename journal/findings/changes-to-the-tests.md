@@ -583,3 +583,11 @@ The verdicts are those of second readers, who wrote none of the changes.
 | W565's test waits until `peer-hints` is written | The file is written a second after a change | The story does not turn on that second |
 | The test of made-up tokens counts the renewals that reach the node, and not the tokens that are noted | It demanded W750 | The node's bound is the same 1,024. Up to 65,536 may now wait in the port. Not read by a second reader |
 | The 40 rack seeds with keepers may have 10 refusals for lost memos and ends, and 8 for lost terms, where each was 3 | Those ceilings came from counts that were 0 by chance. Of 400 such seeds, 0.2 has 18 and 13, and the fixes have 17 and 13. These are the usual margins over 0.2's rates | They excuse refusals, and no loss |
+
+## With H529 and H640 to H646
+
+No second reader has checked these.
+
+- Four scripts have new output, with the same stories and limits. In three, only a delay, the voters or the first to suspect differ. In `a_member_that_skipped_an_entry_is_no_witness_for_it`, other members have found
+  the damage by the first status. Still no write is taken, and the loss is reported.
+- H529's timed program on real processes is replaced by a script, whose limit is half of that program's.

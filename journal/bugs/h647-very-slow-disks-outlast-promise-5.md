@@ -1,0 +1,15 @@
+# H647: very slow disks can outlast promise 5
+
+**Status: open.** The simulator found it, after the fix of [H640](h640-a-slow-disk-caused-election-after-election.md).
+
+**How it shows.** If all three members that are left take a second for each sync, the first write takes about 40 s. And when `unruly` gave healthy members syncs of up to 500 ms, 4 of 1,000 seeds took no write
+for 30 s. Three of those had a window of 5 s. So that climate stops at 200 ms.
+
+**Cause.** The candidate's vote, the others' votes, the end of the old roster and the first entry are saved one after another, most with four syncs in a row. A slow follower also allows a leader that commits
+nothing 15 s and 2 W, where a quick one allows 3 s and 2 W. In one seed the leader kept changing its trio.
+
+**What was tried.** Two more rounds of H640's rules took those seeds from 12 to 9, and then to 4.
+
+**Lead.** Fewer syncs in a row for a save, or replies that need not wait for the save that drops an old roster. Both bear on what a power cut can tear.
+
+**Test,** expected to fail: [`h647_three_very_slow_disks_need_over_30_s`](../../crates/sim/open-bugs/h647_three_very_slow_disks_need_over_30_s).
