@@ -6,7 +6,7 @@
 
 **Cause.** A source's time limit doubled with each reply that was late or lost, and never shrank. So each later loss cost the longest limit.
 
-**Fix.** A reply that takes under a quarter of the limit halves it. The run on real links was not repeated.
+**Fix.** A reply that takes under a quarter of the limit halves it, and the lost replies then stop counting as refusals. The run on real links was not repeated.
 
 **Cost.** A link whose speed swings widely has more requests repeated.
 

@@ -157,8 +157,11 @@ impl Fetcher {
     pub fn on_reply(&mut self, peer: Member, now: Time) {
         let source = &mut self.sources[peer];
         let due = source.request.as_ref().and_then(|request| request.due);
-        if due.is_some_and(|due| now + self.patience * source.slowness * 3 / 4 <= due) {
+        if source.slowness > 1 && due.is_some_and(|due| now + self.patience * source.slowness * 3 / 4 <= due)
+        {
             source.slowness /= 2;
+            // A lost reply counted as a refusal, and is remembered by the old time limit.
+            source.refusals.retain(|refusal| refusal.is_lacking);
         }
     }
 
