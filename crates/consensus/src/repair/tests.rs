@@ -17,7 +17,7 @@ fn turns_until_stalled(lost_to: u64, turn: Duration) -> Option<u32> {
     log.adopt(chain(5000), e(0), &founded(5));
     let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
     cx.review_members();
-    (2..=5).for_each(|peer| cx.peers.on_link(n(peer), Link::Up));
+    (2..=5).for_each(|peer| _ = cx.peers.on_link(n(peer), Link::Up));
     let (mut repair, mut waiting) = (Repair::new(&cx.config, cx.now, Vec::new()), VecDeque::new());
     repair.on_target(Members::default(), cx.now);
     let mut turns = 0;
@@ -169,7 +169,7 @@ fn a_node_that_is_only_behind_is_not_stalled_while_what_it_skipped_arrives() {
 
 #[test]
 fn a_source_whose_replies_were_lost_is_allowed_less_time_again_once_they_are_prompt() {
-    let (mut fetcher, peer, mut now) = (Fetcher::new(Time::from_secs(1)), n(2), Time::ZERO);
+    let (mut fetcher, peer, mut now) = (super::fetcher::Fetcher::new(Time::from_secs(1)), n(2), Time::ZERO);
     let mut is_tardy_after = |millis| {
         for _ in 0..4 {
             fetcher.reserve(peer, FetchRequest::AnyCheckpoint);
