@@ -8,6 +8,9 @@ gives it up 15 s after the last answer. No renewal is answered for over 10 s, so
 **Cause.** `LeaseClock::advance` stops the lease's time meanwhile, so caulk would keep it. But a renewal waits for the entries before it to commit,
 and the client's own clock runs on.
 
-**Lead.** Answer renewals while a rack of three waits to go on alone, or shorten that wait.
+**What was tried.** The pause is the rack's patience and 2 W, so it is under 10 s only if that patience is halved, to 5 s. We did that. In `a_rack_that_is_cut_off_waits_before_it_takes_permits`, where the switch
+dies 8 s before the power, the first node back then waited for a second, and no write was taken. That trades promise 5 for a lease, so it was undone.
+
+**Lead.** Answer renewals while the three have no leader. Each such answer would have to bind whoever leads next.
 
 **Test,** expected to fail: [`h530_a_failover_to_one_rack_outlasts_leases`](../../bug-tests/open/h530_a_failover_to_one_rack_outlasts_leases.py).
