@@ -1,7 +1,7 @@
 //! Following: who leads, when to give up on it, and taking its entries.
 
 use super::desertion::Desertion;
-use super::flood::Flood;
+use super::leader::Flood;
 use crate::context::{Context, LONG_SILENCE};
 use crate::hard_state::Halt;
 use crate::message::{Ack, Append, AppendPayload, Note, Reply};

@@ -6,7 +6,6 @@
 
 mod desertion;
 mod election;
-mod flood;
 mod follower;
 mod leader;
 

@@ -9,6 +9,7 @@ mod attendance;
 mod brake;
 mod chase;
 mod feed;
+mod flood;
 mod keeper_changes;
 mod keepers;
 mod kept_term;
@@ -20,7 +21,6 @@ mod quorums;
 mod replication;
 mod transfer;
 
-use super::flood::Flood;
 use crate::context::Context;
 use crate::message::{Ack, AppendPayload, History};
 use crate::records::{Attendance, Releases};
@@ -30,6 +30,7 @@ use crate::{
 use brake::Brake;
 pub use brake::{Backlog, MOST_HELD_BYTES};
 use feed::Feed;
+pub(super) use flood::Flood;
 use keeper_changes::Unnamed;
 use keepers::Shortage;
 pub use kept_term::KeptTerm;
@@ -333,7 +334,9 @@ impl Leader {
         match (self.is_idle, self.flood.lasts(cx.now)) {
             // Any more than that tells them not to hurry it, for its next write would be slow.
             (true, _) => cx.config.election_timeout + cx.schedule.congestion(),
-            (false, true) => cx.config.election_timeout.max(cx.suspicion_time()),
+            (false, true) => {
+                (cx.config.election_timeout + cx.config.heartbeat_interval).max(cx.suspicion_time())
+            }
             (false, false) => cx.suspicion_time(),
         }
     }

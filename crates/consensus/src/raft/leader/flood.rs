@@ -12,7 +12,7 @@ use crate::message::AppendPayload;
 const LASTS: u32 = 3;
 
 #[derive(Default)]
-pub(super) struct Flood {
+pub struct Flood {
     until: Time,
 }
 
