@@ -588,6 +588,6 @@ The verdicts are those of second readers, who wrote none of the changes.
 
 No second reader has checked these.
 
-- Four scripts have new output, with the same stories and limits. In three, only a delay, the voters or the first to suspect differ. In `a_member_that_skipped_an_entry_is_no_witness_for_it`, other members have found
+- Three scripts have new output, with the same stories and limits. In two, only a delay or the voters differ. In `a_member_that_skipped_an_entry_is_no_witness_for_it`, other members have found
   the damage by the first status. Still no write is taken, and the loss is reported.
 - H529's timed program on real processes is replaced by a script, whose limit is half of that program's.
