@@ -1,13 +1,16 @@
-# L520: a blackout in which disks plainly dropped writes is not reported
+# L520: a blackout in which disks plainly dropped writes was not reported
 
-**Status: open.** A test of outages on real processes found it.
+**Status: fixed.** That needs version 3. A test of outages on real processes found it.
 
-**How it shows.** All five lose power under load, and each disk drops a different part of its last two seconds. The cluster goes on without the last
-writes, although the best disk records a commit that the other four do not reach.
+**How it showed.** All five lost power under load, and each disk dropped a different part of its last two seconds. The cluster went on without the last
+writes, although the best disk recorded a commit that the other four did not reach.
 
-**Cause.** `Table::read` (`health/survey.rs`) looks only for signs beyond the best chain. It never asks how many disks lack what they are known to
+**Cause.** `Table::read` (`health/survey.rs`) looked only for signs beyond the best chain. It never asked how many disks lack what they are known to
 have acknowledged. This is the part of [K1](k01-every-disk-drops-a-write.md) that leaves evidence.
 
-**Lead.** Report a possible loss when disks are shown to have dropped syncs, and too few others corroborate the end of the log.
+**Fix.** [Stamps](../stamps.md). `caulk recover` names the disks that were caught, and sets `may_give_up_writes`.
 
-**Test,** expected to fail: [`l520_a_blackout_under_load_loses_writes_in_silence`](../../bug-tests/open/l520_a_blackout_under_load_loses_writes_in_silence.py).
+**Cost.** A blackout needs a person if four disks drop syncs, or three beside a dead voter, even if the last disk has everything.
+
+**Tests.** Script `recovery/disks_that_plainly_dropped_writes_are_reported`, the simulator's `study`, and
+[`l520_a_blackout_under_load_loses_writes_in_silence`](../../bug-tests/fixed/l520_a_blackout_under_load_loses_writes_in_silence.py). Planted bugs `stamps-unheeded` and `the-dead-corroborate`.

@@ -591,3 +591,6 @@ No second reader has checked these.
 - Three scripts have new output, with the same stories and limits. In two, only a delay or the voters differ. In `a_member_that_skipped_an_entry_is_no_witness_for_it`, other members have found
   the damage by the first status. Still no write is taken, and the loss is reported.
 - H529's timed program on real processes is replaced by a script, whose limit is half of that program's.
+| The simulator excuses a refusal after a blackout in which at most one disk has the newest commit and dropped nothing | L520's price | Looser for refusals only. Not read by a second reader |
+| The pinned shapes leave out a flattened field | A member's report to `recover`, which is JSON, gained the stamps | Postcard cannot encode such a field. Not read by a second reader |
+| Three scripts in which four disks drop syncs run at version 2, with the same output | At version 3 that is reported (L520) | As strict for the rules that they guard. Not read by a second reader |

@@ -55,6 +55,9 @@ pub struct Answer {
     /// The entry that its last save before this boot named, if that save could be read. It is sent with the aged logs.
     #[serde(skip)]
     pub last_saved: Option<TermIndex>,
+    /// What the newest entries on its disk say of who acknowledged what. It is sent beside the rest.
+    #[serde(skip)]
+    pub stamps: crate::AckStamps,
     /// The node's term, which the message has.
     #[serde(skip)]
     pub term: Term,
@@ -152,6 +155,8 @@ pub enum LossCause {
     Fenced,
     /// Since version 2: these voters may have committed more with keepers, and they and those keepers have all restarted (R16).
     Kept(Members),
+    /// Since version 3: after a blackout, these voters lack what they acknowledged, and only one disk shows where the log ended.
+    Dropped(Members),
 }
 
 /// The chunks of the checkpoint at `at` that none of the copies that are `held` has.

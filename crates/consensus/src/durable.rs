@@ -162,6 +162,8 @@ pub struct Found {
     pub dropped_after: Option<EntryId>,
     /// The highest intact entry of which the dates in the log show that its leader had synced all before it.
     pub past_a_sync: Option<EntryRange>,
+    /// What the entries that were read say of who acknowledged what.
+    pub stamps: crate::AckStamps,
     /// The highest entry anywhere that is corrupt rather than unfinished.
     pub corrupt: AckBound,
     /// Up to here no intact entry can have been overlooked.

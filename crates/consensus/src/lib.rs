@@ -69,6 +69,7 @@ mod rng;
 mod rules;
 mod secrets;
 mod source;
+mod stamp;
 #[cfg(test)]
 mod tests;
 mod version;
@@ -109,6 +110,7 @@ pub use revision::{
 pub use rng::Rng;
 pub use rules::Assumptions;
 pub use secrets::Secret;
+pub use stamp::{AckStamp, AckStamps};
 pub use version::{Version, Versions};
 
 /// A reading of the node's monotonic clock. Only differences mean anything.

@@ -170,12 +170,16 @@ pub enum Reply {
     Kept(Box<Kept>),
     /// Since version 2: from a keeper, to a survey.
     Tail(Box<Tail>),
+    /// Since version 3: as `AnswerWithAgedLogs`, and its [`Answer::stamps`].
+    AnswerWithStamps(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>),
 }
 
 impl From<Answer> for Reply {
     fn from(mut answer: Answer) -> Reply {
         let last_saved = answer.last_saved.take();
+        let stamps = Box::new(std::mem::take(&mut answer.stamps));
         match std::mem::take(&mut answer.aged_logs) {
+            logs if !stamps.is_empty() => Reply::AnswerWithStamps(Box::new(answer), logs, last_saved, stamps),
             logs if logs.is_empty() => Reply::Answer(Box::new(answer)),
             logs => Reply::AnswerWithAgedLogs(Box::new(answer), logs, last_saved),
         }
@@ -402,8 +406,13 @@ impl Message {
     pub fn tells_what_is_held(&self) -> bool {
         matches!(
             self.body,
-            Body::Reply { reply: Reply::Answer(_) | Reply::AnswerWithAgedLogs(..) | Reply::Tail(_), .. }
-                | Body::Stale(_)
+            Body::Reply {
+                reply: Reply::Answer(_)
+                    | Reply::AnswerWithAgedLogs(..)
+                    | Reply::AnswerWithStamps(..)
+                    | Reply::Tail(_),
+                ..
+            } | Body::Stale(_)
                 | Body::Note(Note::Fetched(_) | Note::Refused { .. })
         )
     }

@@ -95,7 +95,7 @@ impl World {
         Ok(must_write)
     }
 
-    fn cut_power_as_planned(&mut self, member: NodeId, planned: PlannedDamage) -> Check {
+    pub fn cut_power_as_planned(&mut self, member: NodeId, planned: PlannedDamage) -> Check {
         let last_append = last_append(&*self[member].host.disk).expect("memory does not fail");
         let loss = planned.power_loss(self.now, &mut self.rng);
         self.kill(member, Kill::PowerLoss { forget: loss.forget, remains: loss.remains })?;
@@ -107,7 +107,7 @@ impl World {
     }
 
     /// Returns whether a copy of the metadata is surely left.
-    fn damage_as_planned(&mut self, member: NodeId, planned: PlannedDamage) -> bool {
+    pub fn damage_as_planned(&mut self, member: NodeId, planned: PlannedDamage) -> bool {
         if planned.wiped {
             self.damage_disk(member, DiskDamage::Wipe);
             return false;

@@ -48,6 +48,8 @@ pub enum Excuse {
     OldImages,
     /// Refused: a majority lost power and may have run on keepers, none of which has outlived that.
     NoKeeperVouches,
+    /// Refused: in a blackout several disks dropped entries, and at most one that dropped none has the newest commit.
+    OneHonestDisk,
 }
 
 impl Excuse {
@@ -79,6 +81,9 @@ impl Excuse {
             }
             Excuse::NoKeeperVouches => {
                 "refused because a majority and the keepers that it may have run on all stopped"
+            }
+            Excuse::OneHonestDisk => {
+                "refused because all disks but one dropped writes in a blackout, or were behind"
             }
             Excuse::DiskMayComeBack => "waited after a blackout for a disk that is wiped or not mounted",
             Excuse::MembersUnknown => {

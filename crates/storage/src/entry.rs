@@ -80,7 +80,8 @@ pub struct Header {
     pub id: EntryId,
     /// The hash of the entry before, which this entry's hash covers in turn.
     pub parent_hash: Hash,
-    /// What its leader's wall clock read when it was written, in microseconds since 1970 (R10).
+    /// What its leader's wall clock read when it was written, in microseconds since 1970 (R10). From version 3, the top bits are an
+    /// [`caulk_consensus::AckStamp`].
     pub time: u64,
 }
 

@@ -61,7 +61,7 @@ impl Findings {
     fn note(&mut self, cursor: &mut Cursor, entry @ Intact { header, .. }: &Intact) {
         self.writes.note(entry);
         if header.id.term_index() > self.newest.id.term_index() {
-            self.newest = DatedEntry { id: header.id, time: header.time };
+            self.newest = DatedEntry { id: header.id, time: caulk_consensus::AckStamp::split(header.time).1 };
         }
         self.trim =
             header.trim(cursor.entry(header)).filter(|to| to.end > self.trim.end).unwrap_or(self.trim);

@@ -5,7 +5,7 @@
 //! its lowest bit. From version 2 on, that bit is set in just the first of them.
 
 use crate::cursor::Intact;
-use caulk_consensus::{EntryRange, Version};
+use caulk_consensus::{AckStamp, AckStamps, EntryRange, Version};
 
 const FIRST_OF_A_WRITE: u64 = 1;
 const MARKED_SINCE: Version = Version(2);
@@ -42,12 +42,16 @@ pub struct Writes {
     followed: Option<EntryRange>,
     /// The highest whose date says that it began a write.
     marked: Option<EntryRange>,
+    pub stamps: AckStamps,
 }
 
 impl Writes {
     pub fn note(&mut self, intact: &Intact) {
         let (entry, time) = (intact.range(), intact.header.time);
         self.marked = higher(self.marked, Some(entry).filter(|_| time & FIRST_OF_A_WRITE != 0));
+        if time & FIRST_OF_A_WRITE != 0 {
+            self.stamps.note(entry, AckStamp::split(time).0);
+        }
         let new = (entry, time & !FIRST_OF_A_WRITE);
         let mut both = [self.last.unwrap_or(new), new];
         both.sort_by_key(|(entry, _)| entry.last.term_index());

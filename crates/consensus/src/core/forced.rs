@@ -44,6 +44,7 @@ impl Consensus {
             fenced_for: self.fence.era(),
             may_forget_fence: !self.cx.hard.records().is_void_for_good(self.cx.now),
             inventory,
+            added: crate::forced::Added { stamps: self.answer().stamps },
         }
     }
 

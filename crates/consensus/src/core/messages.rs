@@ -76,9 +76,10 @@ impl Consensus {
             Body::Reply { round, reply } if round == self.cx.nonces.round() => {
                 self.on_reply(from, message.term, reply)
             }
-            Body::Reply { reply: Reply::Answer(_) | Reply::AnswerWithAgedLogs(..), .. } => {
-                self.recovery.iter_mut().for_each(|recovery| recovery.on_late_answer(from, &self.cx))
-            }
+            Body::Reply {
+                reply: Reply::Answer(_) | Reply::AnswerWithAgedLogs(..) | Reply::AnswerWithStamps(..),
+                ..
+            } => self.recovery.iter_mut().for_each(|recovery| recovery.on_late_answer(from, &self.cx)),
             Body::Stale(_) | Body::Reply { .. } => {}
             Body::Note(note) => self.on_note(from, message.term, note),
         }
@@ -220,6 +221,9 @@ impl Consensus {
             (Reply::Answer(answer), _) => self.on_answer(from, term, *answer),
             (Reply::AnswerWithAgedLogs(answer, aged_logs, last_saved), _) => {
                 self.on_answer(from, term, Answer { aged_logs, last_saved, ..*answer })
+            }
+            (Reply::AnswerWithStamps(answer, aged_logs, last_saved, stamps), _) => {
+                self.on_answer(from, term, Answer { aged_logs, last_saved, stamps: *stamps, ..*answer })
             }
             (Reply::Tail(tail), _) => {
                 self.tails.note(from, &tail, &self.cx);

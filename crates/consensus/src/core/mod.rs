@@ -264,6 +264,11 @@ impl Consensus {
         }
     }
 
+    /// For the next write of this leader.
+    pub fn ack_stamp(&self) -> crate::AckStamp {
+        self.health.leader().map(|leader| leader.ack_stamp(&self.cx)).unwrap_or_default()
+    }
+
     /// Appends `batch`, which must follow the log's end and be of the id that `may_propose` gave.
     pub fn propose(&mut self, now: Time, batch: Batch) {
         self.cx.now = now;

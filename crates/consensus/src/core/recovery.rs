@@ -26,6 +26,8 @@ pub(super) struct Search {
     ruined_next: Option<EntryRange>,
     /// See [`Found::past_a_sync`].
     past_a_sync: Option<EntryRange>,
+    /// See [`Found::stamps`].
+    stamps: crate::AckStamps,
     /// The metadata said that a cut was about to begin.
     was_retracting: bool,
     /// There has been a second look since the last damage was found.
@@ -93,6 +95,7 @@ impl Consensus {
                 proposed_trim,
                 ruined_next,
                 past_a_sync: found.past_a_sync,
+                stamps: found.stamps,
                 was_retracting,
                 is_thorough: false,
                 wants_second_look: false,
@@ -272,6 +275,9 @@ impl Consensus {
             configurations: log.configurations().clone(),
             aged_logs: hard.aged_logs().clone(),
             last_saved: evidence.last_saved(),
+            stamps: Some(self.search.stamps)
+                .filter(|_| self.cx.formats >= crate::Version::THIRD)
+                .unwrap_or_default(),
             term: hard.term(),
             run: None,
         }

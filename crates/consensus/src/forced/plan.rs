@@ -9,11 +9,13 @@
 use super::MemberReport;
 use super::branches::{Branch, TERM_JUMP, Tree};
 use super::roll_call::call_roll;
-use crate::answer::lacking_everywhere;
+use crate::answer::{Answer, lacking_everywhere};
+use crate::health::answers::{Answers, who};
+use crate::health::drops::caught_dropping;
 use crate::revision::first_of_era;
 use crate::{
     AckBound, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Introduction,
-    LeaderId, Member, Stage, Term,
+    LeaderId, Member, Members, Stage, Term,
 };
 use std::collections::BTreeMap;
 
@@ -159,6 +161,8 @@ pub fn plan_recovery(
     let keepers = call.configuration.keepers().iter();
     let keepers =
         keepers.filter(|it| fails_to_vouch(it.member(), present, call.absent.len(), call.needed, end));
+    let may_have_had_more =
+        call.on_other_directories.union(caught_in_a_blackout(present, &chain, call.needed));
     RecoveryPlan {
         keepers_relied_on: keepers.map(|info| info.name.clone()).collect(),
         discarded_to,
@@ -166,7 +170,7 @@ pub fn plan_recovery(
         branches: ends,
         open_ended: present
             .iter()
-            .filter(|(own, report)| is_unbounded(report) || call.on_other_directories.contains(own.member()))
+            .filter(|(own, report)| is_unbounded(report) || may_have_had_more.contains(own.member()))
             .map(|(own, _)| own.name.clone())
             .collect(),
         must_age: call.absent.len() + call.moved.len() > 0 && may_forget_fence,
@@ -190,6 +194,21 @@ pub fn plan_recovery(
             is_by_administrator: true,
         },
     }
+}
+
+/// The disks that have provably dropped syncs, wherever a survey could report that (R5).
+fn caught_in_a_blackout(
+    present: &[(Introduction, Option<MemberReport>)],
+    kept: &Chain,
+    majority: usize,
+) -> Members {
+    let mut answers = Answers::default();
+    for (own, report) in present {
+        answers[own.member()] =
+            report.as_ref().map(|report| Answer { stamps: report.added.stamps, ..report.answer.clone() });
+    }
+    let (caught, unproven) = (caught_dropping(kept, &answers), who(&answers, |it| !it.is_proven()));
+    caught.filter(|_| caught.len() >= 2 && unproven.len() >= majority)
 }
 
 /// See [`RecoveryPlan::keepers_relied_on`]. Fenced records may be from an old image, so a keeper must vouch for every unproven node.

@@ -22,6 +22,16 @@ pub struct MemberReport {
     /// A power loss could still undo its fence, because the voiding of its records with that has yet to age.
     pub may_forget_fence: bool,
     pub(crate) inventory: Inventory,
+    #[serde(flatten)]
+    pub(crate) added: Added,
+}
+
+/// What release 0.2 neither says nor reads. A report travels as JSON, which allows for both.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Added {
+    /// See [`Answer::stamps`].
+    pub stamps: crate::AckStamps,
 }
 
 impl MemberReport {

@@ -21,6 +21,12 @@ fn answer_of(run: Run, answers: &Answers) -> Option<&Answer> {
     answers[run.keeper].as_ref().filter(|answer| answer.run == Some(run.id))
 }
 
+/// Whether this is a keeper's answer, in a run that some voter's roster names.
+pub fn has_outlived(keeper: &Answer, answers: &Answers) -> bool {
+    let mut named = all(answers).flat_map(|it| it.records.rosters()).flat_map(|roster| roster.keepers.iter());
+    named.any(|run| keeper.run == Some(run.id))
+}
+
 /// The keepers that have not answered, unless another has, in a run that has outlasted the voters' outage. That one knows as much,
 /// if a majority still name it.
 pub fn missed(configuration: &Configuration, answers: &Answers) -> Members {

@@ -15,6 +15,7 @@ pub(crate) mod answers;
 mod blackout;
 pub(crate) mod boot;
 mod denials;
+pub(crate) mod drops;
 mod early;
 mod keepers;
 mod recovery;

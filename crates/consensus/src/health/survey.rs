@@ -18,6 +18,7 @@ use super::answers::{
 };
 use super::blackout::{past_a_synced_gap, unmounted};
 use super::denials::Denials;
+use super::drops;
 use super::keepers::KeptMajorities;
 use crate::answer::Answer;
 use crate::quorum::Voters;
@@ -110,6 +111,7 @@ impl Table<'_> {
             self.row_4_may_be_acked()?;
             self.row_4_lone_voter()?;
             self.row_4_kept(&kept)?;
+            self.row_4_dropped(is_blackout)?;
         }
         let chain = from_a_base(self.trim, &self.best, answers)?;
         let wait = (self.unheard_by_a_lone_voter().map(Verdict::Waiting))
@@ -168,6 +170,12 @@ impl Table<'_> {
     /// R16: a commit that rested on keepers must not vanish in silence, where one that had to age would have survived.
     fn row_4_kept(&self, kept: &KeptMajorities) -> Result<(), Loss> {
         kept.uncleared().map_or(Ok(()), |voters| self.lost_if(true, LossCause::Kept(voters)))
+    }
+
+    /// So many disks have provably dropped syncs that nothing corroborates the end of the best chain.
+    fn row_4_dropped(&self, is_blackout: bool) -> Result<(), Loss> {
+        let dropped = drops::leave_one_disk(self.configuration, &self.best, self.answers);
+        dropped.map_or(Ok(()), |voters| self.lost_if(is_blackout, LossCause::Dropped(voters)))
     }
 
     fn row_4a_unmounted(&self, is_blackout: bool) -> Option<Members> {

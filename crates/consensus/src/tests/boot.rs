@@ -30,6 +30,7 @@ fn disk_of(size: usize) -> Found {
         tail: AckBound::default(),
         dropped_after: None,
         past_a_sync: None,
+        stamps: Default::default(),
         corrupt: AckBound::default(),
         searched_to: u64::MAX,
         trim: e(0),

@@ -20,6 +20,7 @@ pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
         fenced_for,
         may_forget_fence,
         inventory,
+        added: Default::default(),
     })
 }
 

@@ -18,6 +18,7 @@ fn holding(intact: &[u64]) -> Answer {
     let unbroken = (1..).take_while(|index| intact.contains(index)).last().unwrap_or(0);
     Answer {
         aged_logs: Default::default(),
+        stamps: Default::default(),
         last_saved: None,
         term: Default::default(),
         run: None,

@@ -376,7 +376,10 @@ impl Open {
     }
 
     pub(super) fn propose(&mut self, context: &mut Context, draft: Draft) -> Result<Option<Batch>, Failure> {
-        let batch = draft.finish(self.write_date.for_batch(context.machine.clock.wall_clock()));
+        let batch = draft.finish(
+            self.write_date
+                .for_batch(self.consensus.ack_stamp().with_date(context.machine.clock.wall_clock())),
+        );
         // Making room may sync, and so give consensus a turn.
         if !self.make_room(context, batch.range.span())?
             || self.consensus.role() != caulk_consensus::RoleName::Leader

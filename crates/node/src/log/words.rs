@@ -186,6 +186,10 @@ pub fn report_loss(contacts: &Contacts, loss: &consensus::Loss) -> Loss {
     let (cause, reason) = match loss.cause {
         LossCause::Written(who) => no_copy(format!("{} finished writing further", contacts.list(who))),
         LossCause::MayBeAcked(who) => no_copy(format!("{} may have acknowledged more", contacts.list(who))),
+        LossCause::Dropped(who) => no_copy(format!(
+            "the disks of {} have dropped synced writes, so the one that is left may have too",
+            contacts.list(who)
+        )),
         LossCause::Checkpoints => {
             no_copy("they are trimmed, and no checkpoint can be pieced together".into())
         }

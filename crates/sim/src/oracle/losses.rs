@@ -343,9 +343,14 @@ impl Oracle {
         self.reasons_to_refuse().min_by_key(Stop::weakness)
     }
 
-    /// At most one for each set of voters that may be in force.
+    /// Those of each set of voters that may be in force. Keepers and dropped syncs are reported differently, so both may be given.
     pub(super) fn reasons_to_refuse(&self) -> impl Iterator<Item = Stop> {
-        self.possible_voter_sets().into_iter().filter_map(|voters| self.why_refuse_among(voters))
+        self.possible_voter_sets().into_iter().flat_map(|voters| {
+            let reason = self.why_refuse_among(voters);
+            let may_be_reported = matches!(reason, None | Some(Stop::Excused(Excuse::NoKeeperVouches)))
+                && self.leaves_one_honest_disk(voters);
+            reason.into_iter().chain(may_be_reported.then_some(Stop::Excused(Excuse::OneHonestDisk)))
+        })
     }
 
     fn why_refuse_among(&self, voters: NodeSet) -> Option<Stop> {

@@ -250,6 +250,7 @@ impl Storage {
             tail: scan.tail.acked_at_most,
             dropped_after: scan.dropped_after,
             past_a_sync: scan.findings.writes.past_a_sync(version::marked(&files)),
+            stamps: scan.findings.writes.stamps,
             corrupt: scan.corrupt,
             searched_to: scan.searched_to,
             trim: scan.findings.trim,

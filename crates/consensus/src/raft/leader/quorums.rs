@@ -4,7 +4,7 @@ use super::Leader;
 use crate::context::Context;
 use crate::message::Ack;
 use crate::records::{Conditions, Promise};
-use crate::{EntryId, Exposure, MAX_VOTERS, Member, Members, Run};
+use crate::{AckStamp, EntryId, Exposure, MAX_VOTERS, Member, Members, Run, Version};
 use std::time::Duration;
 
 impl Leader {
@@ -52,6 +52,22 @@ impl Leader {
         cx.rules
             .exposure(cx.voters(), holders)
             .filter(|_| cx.rules.waits_to_age() && !self.keepers_help(holders, cx))
+    }
+
+    /// R5: who holds the commit. If some voter lags, every other write or so says how far they all have come instead.
+    pub fn ack_stamp(&self, cx: &Context) -> AckStamp {
+        let (commit, end, voters) = (cx.log.commit(), cx.log.end(), cx.voters().all());
+        if commit.leader_id != self.id || cx.version() < Version::THIRD {
+            return AckStamp::default();
+        }
+        let acked = |voter| {
+            let upto = if voter == cx.config.me { self.synced } else { self.followers[voter].ack()?.upto };
+            (upto.leader_id == self.id).then_some(upto.end.min(commit.end))
+        };
+        let least = voters.iter().filter_map(acked).min().filter(|_| end.hash.0[0] & 1 == 1);
+        let point = least.unwrap_or(commit.end);
+        let holders = voters.iter().enumerate().filter(|&(_, voter)| acked(voter) >= Some(point));
+        AckStamp::new(holders.map(|(place, _)| place), end.end - point)
     }
 
     /// Whether too few disks have room.

@@ -1,11 +1,15 @@
 """All five lose power under load, and each disk drops a different part of its last two seconds.
 
-What happens: the cluster goes on without the last writes, although the best disk records a commit that the other
+What happened: the cluster went on without the last writes, although the best disk records a commit that the other
 four do not reach.
 What should: promise 2. It reports a possible loss.
 """
 
-from plumbing import judge
+import json
+import subprocess
+
+from plumbing import endpoints, judge, until
+from plumbing.machine import PROGRAMS
 from plumbing.power import Moment
 from plumbing.racks import Racks
 
@@ -20,5 +24,10 @@ c.cut_power(*c.all)
 for moment in moments:
     moment.drop_later_writes()
 c.start(*c.all)
+until(lambda: c.state(1) in ("lost", "serving"), 30)
+if c.state(1) == "lost":
+    dry_run = [PROGRAMS / "caulk", "recover", "--json", endpoints(*c.all)]
+    plan = json.loads(subprocess.run(dry_run, capture_output=True, check=False).stdout)
+    judge(not plan["may_give_up_writes"], f"it is reported, and may_give_up_writes is {plan['may_give_up_writes']}")
 read = c.resumes(1) and c.get(1, "precious")
 judge(read == [], f"an acknowledged key reads as {read}: {c.states()}")

@@ -1,0 +1,265 @@
+//! Counts the silent losses and the needless reports in each kind of blackout, under load and with the default timeouts.
+
+use crate::dice::{Dice, millis};
+use crate::disk::drill::PlannedDamage;
+use crate::disk::{Faults, Remains, Rng};
+use crate::fault_kinds::Kill;
+use crate::nodes::{NodeId, NodeSet};
+use crate::outcome::{Check, Stop};
+use crate::setup::Setup;
+use crate::trace::Detail;
+use crate::world::World;
+use caulk_node::State;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Duration;
+
+/// Times are in milliseconds.
+#[derive(Clone, Copy)]
+struct Class {
+    voters: usize,
+    has_keepers: bool,
+    /// How many machines lose power, and how many of those drop syncs, each between these two times.
+    dark: usize,
+    dropping: usize,
+    drops: (u64, u64),
+    /// What is left of what they drop.
+    remains: Remains,
+    /// How many get a torn tail, flipped bits and missing segments.
+    damaged: usize,
+    /// The power fails over so long.
+    stagger: u64,
+    /// The mean time between two writes.
+    pace: u64,
+    before: Before,
+}
+
+#[derive(Clone, Copy)]
+enum Before {
+    Nothing,
+    /// So many followers, which drop nothing, have been dead for ten seconds.
+    Dead(usize),
+    /// So many followers are cut off, between these two times earlier.
+    CutOff(usize, u64, u64),
+    LeaderCutOff(u64, u64),
+}
+
+fn classes() -> Vec<(&'static str, Class)> {
+    let all = Class {
+        voters: 5,
+        has_keepers: false,
+        dark: 9,
+        dropping: 9,
+        drops: (1, 1900),
+        remains: Remains::Nothing,
+        damaged: 0,
+        stagger: 0,
+        pace: 1,
+        before: Before::Nothing,
+    };
+    let (honest, three) = (Class { dropping: 0, ..all }, Class { dropping: 3, ..all });
+    let kept = Class { has_keepers: true, pace: 4, ..all };
+    let kept_honest = Class { dropping: 0, ..kept };
+    vec![
+        ("A: all drop 0-1.9 s", all),
+        ("A: all drop 1-1.9 s", Class { drops: (1000, 1900), ..all }),
+        ("A: all drop 0-200 ms", Class { drops: (1, 200), ..all }),
+        ("A: all drop 0-20 ms", Class { drops: (1, 20), ..all }),
+        ("A: all drop just 1 s", Class { drops: (1000, 1000), ..all }),
+        ("A: all drop scattered blocks", Class { remains: Remains::Patchwork, ..all }),
+        ("A: all drop, over 1 s", Class { stagger: 1000, ..all }),
+        ("A: all drop, one was dead", Class { before: Before::Dead(1), ..all }),
+        ("A: all drop, 10 writes/s", Class { pace: 100, ..all }),
+        ("A: all drop, 1 write/s", Class { pace: 1000, ..all }),
+        ("A: all of three voters drop", Class { voters: 3, ..all }),
+        ("A: K13", Class { before: Before::LeaderCutOff(300, 600), drops: (450, 1900), ..all }),
+        ("B: honest", honest),
+        ("B: honest, over 1 s", Class { stagger: 1000, ..honest }),
+        ("B: honest, three damaged", Class { damaged: 3, ..honest }),
+        ("B: honest, three damaged, over 1 s", Class { damaged: 3, stagger: 1000, ..honest }),
+        ("B: honest, three damaged, one was dead", Class { damaged: 3, before: Before::Dead(1), ..honest }),
+        ("B: rack drops and is damaged", Class { dark: 3, damaged: 3, ..three }),
+        ("B: three drop", three),
+        ("B: three drop, 10 writes/s", Class { pace: 100, ..three }),
+        ("B: three drop, over 1 s", Class { stagger: 1000, ..three }),
+        ("B: three drop, three damaged", Class { damaged: 3, ..three }),
+        ("B: three drop, one was dead", Class { before: Before::Dead(1), ..three }),
+        ("B: three drop, two were dead", Class { before: Before::Dead(2), pace: 4, ..three }),
+        ("B: four drop", Class { dropping: 4, ..all }),
+        ("C: keepers, all drop", kept),
+        ("C: keepers, L170", Class { before: Before::CutOff(2, 100, 1000), drops: (1000, 1900), ..kept }),
+        (
+            "C: keepers, L170, 1 write/s",
+            Class { before: Before::CutOff(2, 100, 1000), drops: (1000, 1900), pace: 1000, ..kept },
+        ),
+        ("C: keepers, cut 0-5 s before, all drop", Class { before: Before::CutOff(2, 0, 5000), ..kept }),
+        ("C: keepers, honest", kept_honest),
+        ("C: keepers, honest, over 0.4 s", Class { stagger: 400, ..kept_honest }),
+        ("C: keepers, honest, over 1 s", Class { stagger: 1000, ..kept_honest }),
+        ("C: keepers, honest, over 3 s", Class { stagger: 3000, ..kept_honest }),
+        ("C: keepers, honest, over 10 s", Class { stagger: 10_000, pace: 20, ..kept_honest }),
+    ]
+}
+
+/// How often each ending comes in these `seeds`.
+fn endings(class: Class, seeds: Range<u64>, threads: usize) -> BTreeMap<String, u64> {
+    let counts = Mutex::new(BTreeMap::new());
+    std::thread::scope(|scope| {
+        for thread in 0..threads {
+            let (counts, seeds) = (&counts, seeds.clone().skip(thread).step_by(threads));
+            scope.spawn(move || {
+                for ending in seeds.map(|seed| ending(class, seed)) {
+                    *counts.lock().unwrap().entry(ending).or_default() += 1;
+                }
+            });
+        }
+    });
+    counts.into_inner().unwrap()
+}
+
+fn always_ends(name: &str, expected: &str) {
+    let (_, class) = classes().into_iter().find(|&(it, _)| it == name).unwrap();
+    assert_eq!(endings(class, 0..4, 2), BTreeMap::from([(expected.into(), 4)]), "{name}");
+}
+
+#[test]
+fn a_blackout_in_which_every_disk_drops_syncs_is_reported() {
+    always_ends("A: all drop 0-1.9 s", "loss reported");
+    always_ends("A: all of three voters drop", "loss reported");
+}
+
+#[test]
+fn a_voter_that_was_dead_corroborates_nothing() {
+    always_ends("A: all drop, one was dead", "loss reported");
+}
+
+#[test]
+fn a_blackout_in_which_three_disks_drop_syncs_needs_no_person() {
+    always_ends("B: three drop", "resumed whole");
+    always_ends("B: three drop, over 1 s", "resumed whole");
+}
+
+/// To measure more, set `CAULK_STUDY='FIRST_SEED SEEDS START OF A NAME'`, and read what this prints.
+#[test]
+fn no_blackout_breaks_a_rule() {
+    let asked = std::env::var("CAULK_STUDY").unwrap_or("0 1 B:".into());
+    let mut words = asked.splitn(3, ' ');
+    let [first, count] = [(); 2].map(|()| words.next().unwrap().parse::<u64>().unwrap());
+    let start = words.next().unwrap_or_default();
+    for (name, class) in classes().into_iter().filter(|(name, _)| name.starts_with(start)) {
+        let endings = endings(class, first..first + count, 8);
+        println!("{name:42} {endings:?}");
+        assert!(endings.keys().all(|ending| !ending.contains("violation")));
+    }
+}
+
+fn ending(class: Class, seed: u64) -> String {
+    let mut setup = Setup::plain(class.voters);
+    (setup.config.segment_bytes, setup.config.io_unit_bytes) = (256 << 10, 128 << 10);
+    if class.has_keepers {
+        setup.racks = "aabbc".into();
+        setup.keeper_racks = NodeSet::keepers().iter().zip("cd".chars()).collect();
+        setup.keepers = setup.keeper_racks.keys().copied().collect();
+    }
+    let mut world = World::new(setup, Rng::with_seed(seed), Detail::Off);
+    let was_kept = match world.stage(class) {
+        Ok(was_kept) => was_kept,
+        Err(stop) => return format!("seed {seed} was not staged: {stop}"),
+    };
+    let is_gone = world.oracle.is_any_commit_gone();
+    let result = world.everyone_resumes();
+    let is_reported = !world.those(|status| status.state == State::Lost).is_empty();
+    match (is_gone, result) {
+        (_, Err(stop @ Stop::Violation(_))) => format!("seed {seed}: {stop}"),
+        (true, _) if is_reported => "loss reported".into(),
+        (false, _) if is_reported => "NEEDLESS report".into(),
+        (true, Err(Stop::Excused(excuse))) if !excuse.is_refusal() && was_kept => {
+            "SILENT loss of a kept commit".into()
+        }
+        (true, Err(Stop::Excused(excuse))) if !excuse.is_refusal() => "SILENT loss".into(),
+        (false, Ok(())) => "resumed whole".into(),
+        (_, result) => format!("seed {seed}: {result:?}"),
+    }
+}
+
+impl World {
+    /// Returns whether the last commit was on a bare majority.
+    fn stage(&mut self, class: Class) -> Check<bool> {
+        self.clients.wind_down(false);
+        self.found()?;
+        self.add_first_keepers()?;
+        self.await_normal_operation()?;
+        let (everyone, machines) = (self.setup.everyone(), self.setup.machines());
+        machines.iter().for_each(|node| self.steer(node, |faults| Faults { dropped_syncs: 1.0, ..faults }));
+        let time = self.between(2200, 2700);
+        self.write_for(time, class.pace, everyone)?;
+        let leader = NodeSet::from_iter(self.leader());
+        let (mut dead, mut away) = (NodeSet::default(), NodeSet::default());
+        match class.before {
+            Before::Nothing => {}
+            Before::Dead(count) => {
+                dead = self.rng.subset(everyone.except(leader), count);
+                dead.iter().try_for_each(|node| self.kill(node, Kill::Crash))?;
+                self.write_for(millis(8000), 50, everyone)?;
+                let time = self.between(2000, 2500);
+                self.write_for(time, class.pace, everyone)?;
+            }
+            Before::CutOff(count, least, most) => {
+                away = self.rng.subset(everyone.except(leader), count);
+                self.network.isolate(away, machines);
+                let time = self.between(least, most);
+                self.write_for(time, class.pace, everyone.except(away))?;
+            }
+            Before::LeaderCutOff(least, most) => {
+                self.network.isolate(leader, machines);
+                let time = self.between(least, most);
+                self.write_for(time, class.pace, everyone)?;
+            }
+        }
+        let dark = self.rng.subset(machines, class.dark);
+        let dropping = self.rng.subset(dark.except(dead), class.dropping);
+        let damaged = self.rng.subset(dark.except(dead), class.damaged);
+        let start = self.now;
+        let mut order = Vec::from_iter(dark.iter().map(|node| (self.between(0, class.stagger), node)));
+        order.sort();
+        let was_kept = self.oracle.rests_on_keepers();
+        for (after, node) in order {
+            self.write_for((start + after).saturating_sub(self.now), class.pace, everyone.except(away))?;
+            self.darken(node, class, dropping.contains(node), damaged.contains(node))?;
+        }
+        self.run_for(millis(3000))?;
+        Ok(was_kept)
+    }
+
+    fn darken(&mut self, node: NodeId, class: Class, drops: bool, is_damaged: bool) -> Check {
+        let (flipped_bits, missing_segments) = (self.rng.u32(1..=10), self.rng.pick(&[0, 0, 1]));
+        let planned = PlannedDamage { torn_tail: true, flipped_bits, missing_segments, ..Default::default() };
+        if drops {
+            let forget = self.between(class.drops.0, class.drops.1);
+            self.kill(node, Kill::PowerLoss { forget, remains: class.remains })?;
+        } else if is_damaged {
+            self.cut_power_as_planned(node, planned)?;
+        } else {
+            self.kill(node, Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::Prefix })?;
+        }
+        if is_damaged {
+            self.damage_as_planned(node, planned);
+        }
+        Ok(())
+    }
+
+    fn write_for(&mut self, time: Duration, pace: u64, through: NodeSet) -> Check {
+        let until = self.now + time;
+        while self.now < until {
+            let pause = self.rng.up_to(millis(2 * pace));
+            self.probe(self.running().filter(|node| through.contains(node)));
+            self.run_for(pause.min(until - self.now))?;
+        }
+        Ok(())
+    }
+
+    fn between(&mut self, least: u64, most: u64) -> Duration {
+        Duration::from_micros(self.rng.u64(least * 1000..=most * 1000))
+    }
+}
