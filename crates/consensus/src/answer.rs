@@ -64,6 +64,9 @@ pub struct Answer {
     /// If this stands for a keeper's answer, its run.
     #[serde(skip)]
     pub run: Option<RunId>,
+    /// And its [`Tail::stopped`].
+    #[serde(skip)]
+    pub stopped_runs: Vec<RunId>,
 }
 
 /// R16: like a learner's, a keeper's answer offers copies and may show a loss. Its end is `written_at_least`.
@@ -71,6 +74,7 @@ impl From<Tail> for Answer {
     fn from(tail: Tail) -> Answer {
         Answer {
             run: Some(tail.run),
+            stopped_runs: tail.stopped,
             written_at_least: tail.end.term_index(),
             commit: tail.commit,
             unchained: tail.entries,

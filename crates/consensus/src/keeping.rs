@@ -46,7 +46,10 @@ pub struct Kept {
 pub struct Tail {
     /// The run that answers.
     pub run: RunId,
-    /// The highest entry that it knows of. This run has acknowledged none beyond.
+    /// See [`crate::KeeperState::stopped`]. They are sent beside the rest.
+    #[serde(skip)]
+    pub stopped: Vec<RunId>,
+    /// The highest entry that it knows of. These runs have acknowledged none beyond.
     pub end: EntryId,
     /// The highest that it knows to be committed. It names none if its directory is blank, or is not wholly read. A survey has then not
     /// heard its disk.

@@ -172,6 +172,17 @@ pub enum Reply {
     Tail(Box<Tail>),
     /// Since version 3: as `AnswerWithAgedLogs`, and its [`Answer::stamps`].
     AnswerWithStamps(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>),
+    /// Since version 3: a tail, and its [`Tail::stopped`].
+    TailWithStops(Box<Tail>, Vec<crate::RunId>),
+}
+
+impl From<Tail> for Reply {
+    fn from(mut tail: Tail) -> Reply {
+        match std::mem::take(&mut tail.stopped) {
+            stopped if stopped.is_empty() => Reply::Tail(Box::new(tail)),
+            stopped => Reply::TailWithStops(Box::new(tail), stopped),
+        }
+    }
 }
 
 impl From<Answer> for Reply {
@@ -410,7 +421,8 @@ impl Message {
                 reply: Reply::Answer(_)
                     | Reply::AnswerWithAgedLogs(..)
                     | Reply::AnswerWithStamps(..)
-                    | Reply::Tail(_),
+                    | Reply::Tail(_)
+                    | Reply::TailWithStops(..),
                 ..
             } | Body::Stale(_)
                 | Body::Note(Note::Fetched(_) | Note::Refused { .. })

@@ -225,6 +225,10 @@ impl Consensus {
             (Reply::AnswerWithStamps(answer, aged_logs, last_saved, stamps), _) => {
                 self.on_answer(from, term, Answer { aged_logs, last_saved, stamps: *stamps, ..*answer })
             }
+            (Reply::TailWithStops(mut tail, stopped), _) => {
+                tail.stopped = stopped;
+                self.on_reply(from, term, Reply::Tail(tail))
+            }
             (Reply::Tail(tail), _) => {
                 self.tails.note(from, &tail, &self.cx);
                 self.on_answer(from, term, Answer::from(*tail))

@@ -280,6 +280,7 @@ impl Consensus {
                 .unwrap_or_default(),
             term: hard.term(),
             run: None,
+            stopped_runs: Vec::new(),
         }
     }
 

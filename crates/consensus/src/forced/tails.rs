@@ -39,11 +39,13 @@ impl Tails {
         self.heard[keeper] = Some((tail.clone(), cx.now));
     }
 
-    /// This node's `answer`, as if it held and remembered what the keepers do. Its rosters name only the runs that still answer.
+    /// This node's `answer`, as if it held and remembered what the keepers do. Its rosters name only the runs that are still answered for.
     pub fn add_to(&self, mut answer: Answer, cx: &Context) -> Answer {
         let fresh =
             self.heard.values().flatten().filter(|(_, at)| cx.now < *at + cx.patience() * BELIEVED_FOR);
-        answer.records.retain_runs(|run| fresh.clone().any(|(tail, _)| tail.run == run.id));
+        answer.records.retain_runs(|run| {
+            fresh.clone().any(|(tail, _)| tail.run == run.id || tail.stopped.contains(&run.id))
+        });
         for (tail, _) in fresh {
             let untrimmed = tail.entries.ranges().iter().filter(|range| range.last.end > answer.trim.end);
             untrimmed.for_each(|&range| answer.unchained.insert(range));

@@ -1,8 +1,8 @@
 //! R16: what a survey must allow for where a majority may have acted with keepers.
 //!
 //! Such a majority needed every keeper that its rosters name. So any one of those *vouches* that it did nothing beyond a target, by
-//! answering in that very run with its end within the target. If none does, the only copies of a commit may have been on that
-//! majority and its keepers.
+//! answering in that very run, or after its clean stop, with its end within the target. If none does, the only copies of a commit
+//! may have been on that majority and its keepers.
 
 use super::answers::{Answers, all, on_named_directories, who};
 use crate::answer::Answer;
@@ -10,11 +10,15 @@ use crate::quorum::Voters;
 use crate::rules::Rules;
 use crate::{Configuration, EntryId, Members, Run, Runs};
 
-/// Whether one of these `runs` has answered, and has acknowledged nothing beyond `end`.
+/// Whether one of these `runs` is answered for, and has acknowledged nothing beyond `end`.
 pub fn has_voucher(runs: Runs, end: EntryId, answers: &Answers) -> bool {
     runs.iter()
-        .filter_map(|run| answer_of(run, answers))
+        .filter_map(|run| answer_of(run, answers).or(answer_after_a_stop(run, answers)))
         .any(|answer| answer.written_at_least <= end.term_index())
+}
+
+fn answer_after_a_stop(run: Run, answers: &Answers) -> Option<&Answer> {
+    answers[run.keeper].as_ref().filter(|answer| answer.stopped_runs.contains(&run.id))
 }
 
 fn answer_of(run: Run, answers: &Answers) -> Option<&Answer> {

@@ -78,6 +78,13 @@ impl Keeper {
         self.void_replies();
     }
 
+    /// From version 3: ends this run in good order, so that later ones can vouch for it once the state is saved.
+    pub fn stop(&mut self) {
+        self.state.note_stop(self.run);
+        self.leader = None;
+        self.begin_run();
+    }
+
     /// What was not synced is gone, so what this run has yet to send is void. It has forgotten nothing that it did send, and still vouches.
     pub fn void_replies(&mut self) {
         self.stream = None;
@@ -128,7 +135,7 @@ impl Keeper {
         match message.body {
             Body::Request { round, receiver, request } if self.is_fresh(now, from, receiver, &request) => {
                 let (reply, work) = match request {
-                    Request::Survey { .. } => (Reply::Tail(Box::new(self.tail(held))), None),
+                    Request::Survey { .. } => (self.tail(held).into(), None),
                     Request::KeepTerm if self.disk != KeeperDisk::Failed => {
                         self.state.raise_term(message.term);
                         (Reply::Kept(Box::new(self.kept(None))), None)
@@ -285,7 +292,8 @@ impl Keeper {
             true => (std::cmp::max_by_key(end, commit, EntryId::term_index), EntryId::GENESIS),
             false => (end, commit),
         };
-        Tail { run: self.run, end, commit, entries: Unchained::joining(ranges), configurations }
+        let stopped = self.state.stopped.clone();
+        Tail { run: self.run, stopped, end, commit, entries: Unchained::joining(ranges), configurations }
     }
 
     /// Everyone whom it should connect to and admit.

@@ -1,9 +1,13 @@
 //! What a keeper saves beside the entries, and which of those it still needs.
 
 use crate::{
-    Configurations, EntryId, EntryRange, ForcedRecovery, LeaderId, LoggedConfiguration, Term, TermIndex,
+    Configurations, EntryId, EntryRange, ForcedRecovery, LeaderId, LoggedConfiguration, RunId, Term,
+    TermIndex,
 };
 use serde::{Deserialize, Serialize};
+
+/// For how many runs that stopped cleanly a keeper still vouches.
+const STOPS_REMEMBERED: usize = 16;
 
 /// A batch on a keeper's disk, without its bytes.
 #[derive(Clone, Debug)]
@@ -14,7 +18,7 @@ pub struct KeptBatch {
     pub configurations: Vec<LoggedConfiguration>,
 }
 
-/// A keeper's metadata. Any earlier state, or the default, is as good after a restart: the new run vouches for nothing before it.
+/// A keeper's metadata. Any earlier state, or the default, is as safe after a restart: it vouches only for runs that had ended when it was saved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeeperState {
     /// The highest term of a candidate or a leader.
@@ -28,6 +32,9 @@ pub struct KeeperState {
     /// As a voter last told them. They only say whom to talk to.
     pub configurations: Configurations,
     forced_recovery: Option<ForcedRecovery>,
+    /// The last runs of this era that stopped cleanly. `term` and `end` cover all that they promised. From version 3, it is saved after the rest.
+    #[serde(skip)]
+    pub stopped: Vec<RunId>,
 }
 
 impl KeeperState {
@@ -58,6 +65,11 @@ impl KeeperState {
         }
     }
 
+    pub(super) fn note_stop(&mut self, run: RunId) {
+        self.stopped.insert(0, run);
+        self.stopped.truncate(STOPS_REMEMBERED);
+    }
+
     pub(super) fn raise_term(&mut self, term: Term) {
         self.term = self.term.max(term);
     }
@@ -82,6 +94,6 @@ impl KeeperState {
         let first =
             LoggedConfiguration { at: forced.chain.end(), configuration: forced.configuration.clone() };
         self.configurations = Configurations::starting_with(first);
-        self.forced_recovery = Some(forced);
+        (self.forced_recovery, self.stopped) = (Some(forced), Vec::new());
     }
 }

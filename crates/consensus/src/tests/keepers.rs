@@ -111,7 +111,14 @@ fn a_run_counts_once_its_roster_has_aged_and_is_needed_until_the_next_has() {
 /// A keeper that knows of a commit of entry 1, and holds those after it, up to `end`.
 fn tail(run: RunId, end: u64) -> Option<Tail> {
     let entries = Unchained::try_from(Vec::from_iter(EntryRange::between(e(1), e(end)))).unwrap();
-    Some(Tail { run, end: e(end), commit: e(1), entries, configurations: Configurations::default() })
+    Some(Tail {
+        run,
+        stopped: Vec::new(),
+        end: e(end),
+        commit: e(1),
+        entries,
+        configurations: Configurations::default(),
+    })
 }
 
 struct Survey {

@@ -22,6 +22,7 @@ fn holding(intact: &[u64]) -> Answer {
         last_saved: None,
         term: Default::default(),
         run: None,
+        stopped_runs: Vec::new(),
         serving: None,
         is_repairing: false,
         written_at_least: e(0).term_index(),

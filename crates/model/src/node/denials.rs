@@ -45,7 +45,9 @@ impl Node {
     pub(super) fn is_kept_denied(&self, q: NodeSet, target: EntryId, env: &Environment) -> bool {
         let vouches = |k: usize, named: Run| {
             self.tails[k].is_some_and(|(run, tail)| {
-                (run == named || named != 0 && env.on(Switch::AnyRunVouches))
+                (run == named
+                    || tail.stopped & run_bit(named) != 0
+                    || named != 0 && env.on(Switch::AnyRunVouches))
                     && env.tree.term_index(tail.end) <= env.tree.term_index(target)
             })
         };

@@ -7,6 +7,7 @@ use crate::api::Level;
 use crate::packet::Packet;
 use caulk_consensus::{
     Batch, FetchRequest, Keeper, KeeperDisk, KeeperState, KeeperWork, Member, Message, TermIndex, Time,
+    Version,
 };
 use caulk_storage::{self as storage, BadBatch, Failure, KeeperStore};
 
@@ -109,6 +110,10 @@ impl Joined {
     }
 
     pub fn stop(&mut self, context: &mut Context) {
+        if self.store.version() >= Version::THIRD {
+            self.step(context);
+            self.keeper.stop();
+        }
         self.save_at = Time::ZERO;
         self.step(context);
     }

@@ -228,7 +228,15 @@ impl KeeperStore {
             let (purpose, record) =
                 (Purpose::KeeperState(store.cluster), StateFile { sequence, name, state: state.clone() });
             let file = store.disk.open(&Name::State(sequence % STATE_COPIES).of(store.cluster))?;
-            file.write(0, &envelope::seal_at(store.version, purpose, &record, store.disk.block_bytes()))?;
+            file.write(
+                0,
+                &envelope::seal_at(
+                    store.version,
+                    purpose,
+                    &(record, &state.stopped),
+                    store.disk.block_bytes(),
+                ),
+            )?;
             sync_file(&*file).map(|()| store.sequence = sequence)
         })
     }
@@ -368,5 +376,9 @@ pub fn read_state(disk: &dyn Disk, cluster: ClusterId, copy: u64) -> Option<(Ver
     let bytes = (0..crate::disk::READ_ATTEMPTS)
         .find_map(|_| envelope::read(&*file, 0, disk.block_bytes()).ok())??;
     let purpose = Purpose::KeeperState(cluster);
-    Some((envelope::version(purpose, &bytes)?, envelope::open_any(purpose, &bytes).map(|(_, file)| file)))
+    let file = envelope::open_with_rest::<StateFile>(purpose, &bytes).map(|(_, mut file, rest)| {
+        file.state.stopped = postcard::from_bytes(rest).unwrap_or_default();
+        file
+    });
+    Some((envelope::version(purpose, &bytes)?, file))
 }

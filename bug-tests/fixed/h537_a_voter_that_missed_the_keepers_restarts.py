@@ -1,7 +1,7 @@
 """n5 is switched off, and the keepers are restarted one at a time, as in an upgrade. Later the rack of n1 and n2 fails,
 and n5 is switched on.
 
-What happens: n5 waits for n1 and n2 without end, although n3 and n4 never lost power.
+What happened: n5 waits for n1 and n2 without end, although n3 and n4 never lost power.
 What should: promise 5. Writes resume without a person.
 """
 

@@ -1,6 +1,6 @@
 """Three voters and two keepers are shut down just as a fourth member is being promoted. All boot on untouched disks.
 
-What happens: a loss is reported.
+What happened: a loss is reported.
 What should: promise 5. Writes resume without a person.
 """
 

@@ -1,7 +1,7 @@
 """A rack of two loses power, and three voters go on with the keepers. One is shut down 4 s later, and the rest 3 s
 after that. All seven boot on untouched disks.
 
-What happens: a loss is reported.
+What happened: a loss is reported.
 What should: promise 5. Writes resume without a person.
 """
 

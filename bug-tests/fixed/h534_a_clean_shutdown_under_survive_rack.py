@@ -1,7 +1,7 @@
 """Three voters and two keepers run with --survive-power-loss-of rack. n3 loses power. Much later the rest are shut
 down, and all five boot on untouched disks.
 
-What happens: a loss is reported.
+What happened: a loss is reported.
 What should: promise 5. Writes resume without a person.
 """
 
