@@ -2,9 +2,12 @@
 
 use crate::{Batch, Configurations, EntryId, Introduction, LeaderId, RunId, TermIndex, Unchained};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// How long a keeper hears nothing while there is no news, in election timeouts.
 pub const QUIET_TIMEOUTS: u32 = 10;
+/// And at most, since a keeper does not know the election timeout of its leader.
+pub const LONGEST_QUIET: Duration = Duration::from_secs(10);
 
 /// From a leader to a keeper. Without entries it is a heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ mod tests;
 pub use state::{KeeperState, KeptBatch};
 
 use crate::context::AddressBook;
-use crate::keeping::{Keep, Kept, QUIET_TIMEOUTS, Tail};
+use crate::keeping::{Keep, Kept, LONGEST_QUIET, Tail};
 use crate::message::{Body, Note, Reply, Request};
 use crate::nonces::{Nonces, ReceiverNonce};
 use crate::{
@@ -308,7 +308,7 @@ impl Keeper {
 
     /// Who leads, and when that was last heard. A quiet leader is silent for long.
     pub fn leader(&self, now: Time) -> Option<(Member, Time)> {
-        let longest = self.config.election_timeout * (QUIET_TIMEOUTS + 2);
+        let longest = LONGEST_QUIET + self.config.election_timeout * 2;
         self.leader.filter(|it| now < it.heard_at + longest).map(|it| (it.leader, it.heard_at))
     }
 

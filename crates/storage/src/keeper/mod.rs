@@ -42,6 +42,8 @@ pub struct KeeperStore {
     shelves: BTreeSet<u32>,
     /// Those that may have batches which are not among the held.
     unread: BTreeSet<u32>,
+    /// Those that were given up unread. They may be no more writable than readable, so they are not filled again.
+    bad: BTreeSet<u32>,
     filling: Option<Filling>,
     /// The number of the last filling, of any shelf.
     round: u64,
@@ -104,6 +106,7 @@ impl KeeperStore {
             held_bytes,
             unread: shelves.clone(),
             shelves,
+            bad: BTreeSet::new(),
             filling,
             round,
         };
@@ -126,9 +129,9 @@ impl KeeperStore {
         self.scan_unread(&self.disk.list().unwrap_or_default(), state)
     }
 
-    /// Whatever they may have has been released, so they are shelves like any other.
+    /// Whatever they may have has been released, so they may be removed.
     pub fn give_up_unread(&mut self) {
-        self.unread.clear();
+        self.bad.append(&mut self.unread);
     }
 
     fn scan_unread(&mut self, files: &[(String, u64)], state: &KeeperState) -> Vec<(Term, EntryRange)> {
@@ -338,7 +341,9 @@ impl KeeperStore {
     fn begin_shelf(&mut self) -> Result<(), Failure> {
         self.sync()?;
         let in_use = BTreeSet::from_iter(self.held.iter().map(|held| held.shelf).chain(self.unread.clone()));
-        let shelf = (0..).find(|shelf| !in_use.contains(shelf)).expect("only so many are in use");
+        let shelf = (0..)
+            .find(|shelf| !in_use.contains(shelf) && !self.bad.contains(shelf))
+            .expect("only so many are in use");
         let file = self.disk.create(&Name::Shelf(shelf).of(self.cluster))?;
         // Even a known name may just have been made again, if somebody removed its file.
         self.shelves.insert(shelf);

@@ -95,6 +95,17 @@ fn a_shelf_that_cannot_be_read_is_neither_filled_nor_removed_and_is_found_later(
 }
 
 #[test]
+fn a_shelf_that_was_given_up_unread_is_not_filled_again() {
+    let batches = batches(2);
+    let (disk, _) = holding(&batches[..1]);
+    disk.state().unreadable = Some("keeper-shelf-0");
+    let mut store = open_store(&disk).unwrap().0;
+    store.give_up_unread();
+    store.put(LEADER.term, batches[1].clone()).and_then(|()| store.sync()).unwrap();
+    assert_eq!(store.read(LEADER, &(0..Offset::MAX)).unwrap().unwrap().range, batches[1].range);
+}
+
+#[test]
 fn a_batch_of_over_256_mib_is_read_back() {
     let batch = Batch { bytes: vec![0; 257 << 20].into(), ..batches(1).remove(0) };
     let (_, mut store) = holding(std::slice::from_ref(&batch));

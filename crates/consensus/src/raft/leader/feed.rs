@@ -5,7 +5,7 @@
 
 use super::Leader;
 use crate::context::Context;
-use crate::keeping::{Keep, Kept, QUIET_TIMEOUTS};
+use crate::keeping::{Keep, Kept, LONGEST_QUIET, QUIET_TIMEOUTS};
 use crate::message::{Note, Request};
 use crate::{Batch, EntryId, Member, Members, Offset, PerMember, RunId, Task, TermIndex, Time};
 use std::time::Duration;
@@ -119,8 +119,8 @@ impl Line {
             Some(since) if at < since + timeout => cx.retry_interval(),
             Some(_) => timeout,
             None if told.counts != news.counts => Duration::ZERO,
-            None if told != news || self.refuses_entries => timeout / 2,
-            None => timeout * QUIET_TIMEOUTS,
+            None if told != news || self.refuses_entries => (timeout / 2).min(LONGEST_QUIET),
+            None => (timeout * QUIET_TIMEOUTS).min(LONGEST_QUIET),
         }
     }
 

@@ -16,6 +16,8 @@ pub struct Shortage {
     since: Time,
     /// The keeper that is left out, and until when.
     laggard: Option<(Member, Time)>,
+    /// Those that have been taken back. One that is left out is sent no entries, so its prompt answers may have proved nothing.
+    retried: Members,
 }
 
 impl Leader {
@@ -100,7 +102,9 @@ impl Leader {
         let (voters, named) = (cx.voters(), self.attendance.roster.keepers.keepers());
         let is_short = voters.wide_quorum_among(prompt, |voter| self.conditions_of(voter, cx)).is_none()
             || cx.rules.exposure(voters, prompt).is_some();
-        self.shortage = is_short.then(|| self.shortage.unwrap_or(Shortage { since: cx.now, laggard: None }));
+        self.shortage = is_short.then(|| {
+            self.shortage.unwrap_or(Shortage { since: cx.now, laggard: None, retried: Members::default() })
+        });
         let (shortage, feed) = (self.shortage.as_mut()?, &mut self.feed);
         let stalls_at = |keeper| Some((feed.silent_since(keeper, cx)? + cx.suspicion_time(), keeper));
         let watched = shortage.laggard.map_or(named, |(keeper, _)| Members::default().with(keeper));
@@ -113,9 +117,15 @@ impl Leader {
                 shortage.laggard = Some((keeper, cx.now + cx.config.election_timeout * LAGGARD_TIMEOUTS));
             }
         }
-        let stays_out = |&(keeper, until): &(Member, Time)| {
-            cx.now < until && voters.are_enough_keepers(answering.without(keeper))
+        let retried = shortage.retried;
+        // Answers that all come late can still come steadily, so it must also have caught up.
+        let is_due = |&mut (keeper, until): &mut (Member, Time)| {
+            until <= cx.now && !retried.contains(keeper) && feed.silent_since(keeper, cx).is_none()
         };
+        if let Some((keeper, _)) = shortage.laggard.take_if(is_due) {
+            shortage.retried = retried.with(keeper);
+        }
+        let stays_out = |&(keeper, _): &(Member, Time)| voters.are_enough_keepers(answering.without(keeper));
         shortage.laggard = shortage.laggard.filter(stays_out);
         shortage.laggard.map(|(keeper, _)| keeper)
     }

@@ -1,6 +1,6 @@
 """The voters of an idle cluster have --election-timeout 2500, and its keepers have the default.
 
-What happens: a keeper fails /readyz/keeper half of the time, although the leader counts it.
+What happened: a keeper fails /readyz/keeper half of the time, although the leader counts it.
 What should: the probe passes while the keeper counts.
 """
 
