@@ -154,6 +154,7 @@ pub struct Writer {
 struct Summary {
     sequence: u64,
     records: Records,
+    is_lone: bool,
     log_start: Offset,
     /// The length of the file, whose name is known to be durable.
     length: u64,
@@ -174,12 +175,27 @@ impl Summary {
         } else {
             metadata.synced_to.start().end
         };
-        Summary { sequence: *sequence, records: metadata.hard_state.records.clone(), log_start, length }
+        Summary {
+            sequence: *sequence,
+            records: metadata.hard_state.records.clone(),
+            is_lone: is_lone(metadata),
+            log_start,
+            length,
+        }
     }
 
     fn may_stand_for(&self, metadata: &Metadata) -> bool {
-        self.records.may_stand_for(&metadata.hard_state.records)
+        self.records.may_stand_for(&metadata.hard_state.records) && !self.is_outgrown_by(metadata)
     }
+
+    /// R11: a node that is left with this copy would lead alone, and ask nobody.
+    fn is_outgrown_by(&self, metadata: &Metadata) -> bool {
+        self.is_lone && !is_lone(metadata)
+    }
+}
+
+fn is_lone(metadata: &Metadata) -> bool {
+    metadata.configurations.newest().is_some_and(|newest| newest.configuration.is_lone())
 }
 
 impl Writer {
@@ -264,6 +280,9 @@ impl Writer {
         if !metadata.hard_state.promises_the_same(&self.stored.metadata.hard_state) {
             return self.save(disk, metadata);
         }
+        if self.copies.iter().flatten().any(|copy| copy.is_outgrown_by(&metadata)) {
+            return self.save(disk, metadata);
+        }
         if refresh && self.is_mark_due && metadata.acked_at_most.is_none() {
             self.mark(disk)?;
         }
@@ -300,7 +319,7 @@ impl Writer {
 
     /// Whether the newest configuration that was saved has only one voter.
     pub fn is_lone(&self) -> bool {
-        self.stored.metadata.configurations.newest().is_some_and(|newest| newest.configuration.is_lone())
+        is_lone(&self.stored.metadata)
     }
 
     /// Writes the copies again if their files have all gone.

@@ -126,10 +126,15 @@ pub fn best_configuration(answers: &Answers) -> Arc<Configuration> {
     configurations(answers).at_end_of(&best).map(|logged| logged.configuration.clone()).unwrap_or_default()
 }
 
-/// The learners that have a directory on record, and have not answered. One that has never started holds nothing.
-pub fn silent_learners(configuration: &Configuration, answers: &Answers) -> Members {
+/// The learners that have not answered. One with no directory on record has never started, unless the voters `may_have_forgotten` that.
+pub fn silent_learners(
+    configuration: &Configuration,
+    may_have_forgotten: bool,
+    answers: &Answers,
+) -> Members {
     let members = configuration.members().iter();
-    let started = members.filter(|info| info.directory.is_some()).map(|info| info.member());
+    let started =
+        members.filter(|info| may_have_forgotten || info.directory.is_some()).map(|info| info.member());
     let started = started.filter(|&member| !configuration.voters().contains(member));
     started.filter(|&member| answers[member].is_none()).collect()
 }

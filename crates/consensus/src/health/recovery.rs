@@ -89,7 +89,10 @@ impl Survey {
         let minds_keepers = !has_witness || matches!(verdict, Verdict::Lost(_));
         let configuration = answers::best_configuration(&self.answers);
         let keepers = keepers::missed(&configuration, &self.answers).filter(|_| minds_keepers);
-        let silent = answers::silent_learners(&configuration, &self.answers).union(keepers);
+        let silent = answers::silent_learners(&configuration, false, &self.answers).union(keepers);
+        // A learner that may never have started is not waited for without end.
+        let is_endless = is_endless && !silent.is_empty();
+        let silent = silent.union(answers::silent_learners(&configuration, !has_witness, &self.answers));
         if silent.is_empty() {
             return verdict;
         }

@@ -1,7 +1,7 @@
 """With --allow-lone-voter-changes, n1 gains n2, and both acknowledge a write. n1 loses power. The copies of its
 metadata that name n2 are zeroed, its log drops more than the window, and n2 is out of reach.
 
-What happens: n1 serves alone, without the write.
+What happened: n1 serves alone, without the write.
 What should: promise 1. It waits for n2, or reports a loss.
 """
 

@@ -1,7 +1,7 @@
 """The voters' disks go back by more than the window, to before a learner first started. It has the last copy of a
 write, and boots 6 s after them.
 
-What happens: by then they answer reads without the write.
+What happened: by then they answer reads without the write.
 What should: they give a learner 10 s, as the limits say.
 """
 
