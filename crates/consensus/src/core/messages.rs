@@ -238,7 +238,7 @@ impl Consensus {
         }
     }
 
-    fn on_answer(&mut self, from: Member, term: Term, answer: Answer) {
+    fn on_answer(&mut self, from: Member, term: Term, mut answer: Answer) {
         let round = self.cx.nonces.round();
         self.look_for_own_image(from, &answer.aged_logs);
         self.cx.hear_of_members(&answer.configurations);
@@ -253,6 +253,10 @@ impl Consensus {
             self.consider_offer(term, &Offer { history, checkpoints, checkpoint_bytes: u64::MAX });
         }
         self.review_health();
+        let own = self.cx.config.own.versions.newest.min(Version::THIRD);
+        if self.cx.versions_of(from).is_some_and(|theirs| theirs.newest < own) {
+            answer.discount_an_older_verdict(term);
+        }
         let is_current = round == self.cx.nonces.round() && !self.cx.is_halted();
         if is_current && self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, term, answer))
         {

@@ -1,7 +1,7 @@
 """Two of five members still run release 0.1. In a blackout four disks drop a write. n5 has it, but starts before its
 disk is mounted.
 
-What happens: the cluster goes on without the write.
+What happened: the cluster goes on without the write.
 What should: promise 1. It waits for that disk, as it does once all five are upgraded.
 """
 
