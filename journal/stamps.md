@@ -20,5 +20,48 @@ since other entries may rightly be cut. Only stamps in the best chain are believ
 The rule only adds refusals, and is not in the model. `caulk recover` is more cautious than the survey: two caught disks and an unproven majority make it
 say that writes may be given up.
 
+**What failed.** The first version passed in the simulator, and lost the write on real processes in two runs of three. A quick start puts off reading
+what the metadata calls committed, and so may see no stamp. Such a node now takes a second look after a blackout.
+
+**Measured** with `crates/sim/src/study.rs`, on fresh seeds, before that mend. With keepers, every blackout is reported anyway
+([H410](bugs/h410-a-blackout-with-keepers-needs-a-person.md)).
+
+| Blackout | Seeds | Silent losses | Reported losses | Needless reports |
+|---|---|---|---|---|
+| all drop 0-1.9 s | 600 | 10 | 588 | 2 |
+| honest | 60 | 0 | 0 | 0 |
+| honest, over 1 s | 60 | 0 | 0 | 0 |
+| honest, three damaged | 60 | 0 | 0 | 0 |
+| honest, three damaged, over 1 s | 60 | 0 | 0 | 3 |
+| honest, three damaged, one was dead | 60 | 0 | 0 | 0 |
+| rack drops and is damaged | 60 | 0 | 0 | 0 |
+| three drop | 60 | 0 | 0 | 0 |
+| three drop, 10 writes/s | 60 | 0 | 0 | 0 |
+| three drop, over 1 s | 60 | 0 | 0 | 0 |
+| three drop, three damaged | 60 | 5 | 1 | 2 |
+| three drop, one was dead | 60 | 0 | 0 | 60 |
+| three drop, two were dead | 60 | 0 | 0 | 0 |
+| four drop | 60 | 0 | 0 | 59 |
+| all drop 1-1.9 s | 60 | 2 | 58 | 0 |
+| all drop 0-200 ms | 60 | 7 | 51 | 1 |
+| all drop 0-20 ms | 60 | 32 | 4 | 7 |
+| all drop just 1 s | 60 | 60 | 0 | 0 |
+| all drop scattered blocks | 60 | 0 | 5 | 38 |
+| all drop, over 1 s | 60 | 0 | 29 | 21 |
+| all drop, one was dead | 60 | 1 | 59 | 0 |
+| all drop, 10 writes/s | 60 | 20 | 32 | 5 |
+| all drop, 1 write/s | 60 | 19 | 0 | 1 |
+| all of three voters drop | 60 | 0 | 60 | 0 |
+| K13 | 60 | 1 | 59 | 0 |
+| keepers, all drop | 40 | 0 | 39 | 1 |
+| keepers, L170 | 40 | 0 | 40 | 0 |
+| keepers, L170, 1 write/s | 40 | 0 | 40 | 0 |
+| keepers, cut 0-5 s before, all drop | 40 | 0 | 40 | 0 |
+| keepers, honest | 40 | 0 | 0 | 40 |
+| keepers, honest, over 0.4 s | 40 | 0 | 0 | 40 |
+| keepers, honest, over 1 s | 40 | 0 | 0 | 40 |
+| keepers, honest, over 3 s | 40 | 0 | 0 | 40 |
+| keepers, honest, over 10 s | 40 | 0 | 0 | 40 |
+
 **What remains** is a loss in which the two best disks end within a few batches of each other, as in a quiet cluster. Damage that hides where a log ends
 makes that disk count as innocent. Remembering which disks were caught in earlier outages has not been tried.

@@ -594,3 +594,5 @@ No second reader has checked these.
 | The simulator excuses a refusal after a blackout in which at most one disk has the newest commit and dropped nothing | L520's price | Looser for refusals only. Not read by a second reader |
 | The pinned shapes leave out a flattened field | A member's report to `recover`, which is JSON, gained the stamps | Postcard cannot encode such a field. Not read by a second reader |
 | Three scripts in which four disks drop syncs run at version 2, with the same output | At version 3 that is reported (L520) | As strict for the rules that they guard. Not read by a second reader |
+| In `a_change_beyond_a_gap_is_not_forgotten`, n1 also says that it is damaged | Its last copy of the metadata is now a newer one (L524) | It still waits. But the metadata now tells it of n2, so the script guards less |
+| A ragged clean shutdown may need a person only before version 3, or if a keeper lost power | H411 is fixed | Stricter |

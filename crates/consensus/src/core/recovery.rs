@@ -28,6 +28,8 @@ pub(super) struct Search {
     past_a_sync: Option<EntryRange>,
     /// See [`Found::stamps`].
     stamps: crate::AckStamps,
+    /// The boot put off reading the newest commits, and so has not seen their stamps.
+    lacks_stamps: bool,
     /// The metadata said that a cut was about to begin.
     was_retracting: bool,
     /// There has been a second look since the last damage was found.
@@ -68,6 +70,7 @@ impl Consensus {
             start.configurations,
         )
         .with_skipped(start.skipped);
+        let lacks_stamps = found.unread.is_some();
         log.set_unread(found.unread);
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
         (cx.remembered, cx.passed_on) = (start.remembered.max(start.passed_on), start.passed_on);
@@ -96,6 +99,7 @@ impl Consensus {
                 ruined_next,
                 past_a_sync: found.past_a_sync,
                 stamps: found.stamps,
+                lacks_stamps,
                 was_retracting,
                 is_thorough: false,
                 wants_second_look: false,
@@ -240,6 +244,7 @@ impl Consensus {
     /// What this node tells a survey.
     pub(super) fn answer(&self) -> Answer {
         let (Context { config, hard, log, .. }, evidence) = (&self.cx, self.evidence());
+        let has_stamps = self.cx.formats >= crate::Version::THIRD;
         let mut unchained = log.unchained().clone();
         self.past_a_sync(evidence).into_iter().for_each(|range| unchained.insert(range));
         Answer {
@@ -263,6 +268,10 @@ impl Consensus {
                 true => Offset::MAX,
                 // A target that no witness gives rests on what the disks really hold.
                 false if log.unread().is_some() => 0,
+                // After a blackout, this calls for a second look.
+                false if self.search.lacks_stamps && has_stamps => {
+                    self.search.searched_to.min(Answer::PROVEN - 1)
+                }
                 false => self.search.searched_to,
             },
             checkpoints: log.checkpoints().to_vec(),
@@ -275,9 +284,7 @@ impl Consensus {
             configurations: log.configurations().clone(),
             aged_logs: hard.aged_logs().clone(),
             last_saved: evidence.last_saved(),
-            stamps: Some(self.search.stamps)
-                .filter(|_| self.cx.formats >= crate::Version::THIRD)
-                .unwrap_or_default(),
+            stamps: Some(self.search.stamps).filter(|_| has_stamps).unwrap_or_default(),
             term: hard.term(),
             run: None,
             stopped_runs: Vec::new(),
