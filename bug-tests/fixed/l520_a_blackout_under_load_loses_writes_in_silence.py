@@ -26,8 +26,8 @@ for moment in moments:
 c.start(*c.all)
 until(lambda: c.state(1) in ("lost", "serving"), 30)
 if c.state(1) == "lost":
-    dry_run = [PROGRAMS / "caulk", "recover", "--json", endpoints(*c.all)]
-    plan = json.loads(subprocess.run(dry_run, capture_output=True, check=False).stdout)
+    dry_run = [str(PROGRAMS / "caulk"), "recover", "--json", endpoints(*c.all)]
+    plan = json.loads(subprocess.run(dry_run, capture_output=True, check=False).stdout)["plan"]
     judge(not plan["may_give_up_writes"], f"it is reported, and may_give_up_writes is {plan['may_give_up_writes']}")
 read = c.resumes(1) and c.get(1, "precious")
 judge(read == [], f"an acknowledged key reads as {read}: {c.states()}")

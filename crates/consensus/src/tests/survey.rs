@@ -482,3 +482,13 @@ fn beside_two_proven_voters_neither_a_gap_nor_another_directory_holds_a_recovery
     let beside_one = verdict([whole(2), whole(2), stranger(wiped()), whole(2), damaged(2)]);
     assert_eq!(beside_one, Verdict::Unmounted(members(&[3])));
 }
+
+#[test]
+fn an_older_program_is_no_witness_until_a_leader_has_written_in_its_epoch() {
+    let term = e(2).leader_id.term;
+    for (term, is_witness) in [(term, true), (term.next_epoch(), false), (term.leap(), false)] {
+        let mut answer = serving(2);
+        answer.discount_an_older_verdict(term);
+        assert_eq!((answer.serving.is_some(), answer.is_proven()), (is_witness, is_witness));
+    }
+}
