@@ -1,10 +1,12 @@
 """A fleet. Each machine is a loopback address with a /var/lib of its own. The stories are about the cluster `billing`."""
 
+import contextlib
 import json
 import os
 import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
 from http.client import HTTPConnection, HTTPException
 from typing import Any
 
@@ -49,6 +51,18 @@ class Fleet:
         need(until(lambda: caulk("fleet", "apply", "--found")[0]), "a founded fleet")
         need(caulk("fleet", "status", "--wait=30s")[0], "a healthy fleet")
         return self
+
+    @contextlib.contextmanager
+    def founded_with_a_hung_disk(self, machine: str) -> Iterator[None]:
+        (SCRATCH / machine).mkdir()
+        subprocess.run(["mkfs.ext4", "-q", "disk.img", "256M"], check=True)
+        subprocess.run(["mount", "-o", "loop", "disk.img", machine], check=True)
+        need(self.found().leader() != machine, "another leader")
+        subprocess.run(["fsfreeze", "--freeze", machine], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", machine], check=True)
 
     def stop(self, *machines: str, how: int = signal.SIGTERM) -> None:
         processes = [process for unit, process in self.units.items() if unit[0] in machines]

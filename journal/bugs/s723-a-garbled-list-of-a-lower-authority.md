@@ -11,6 +11,8 @@ lies outside its blocks.
 **Fix.** `check_issuers` verifies such a list with the key in the caller's chain that signed the certificate. A PEM file with a zero byte,
 or half of a block's frame, is garbled.
 
+Its first form also demanded the key of a root above the trusted authority, and so refused valid callers.
+
 **What remains.** A file that has lost one whole list, or whose damage is in that list's issuer's name, looks like one that never had it.
 
 **Test.** `a_garbled_or_forged_list_of_a_lower_authority_admits_nobody`.

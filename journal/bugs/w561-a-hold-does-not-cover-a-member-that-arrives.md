@@ -8,7 +8,7 @@ too, and stopping both stops the cluster.
 **Cause.** A hold is a lease in each cluster that was on the machine at the time. `set_aside` and `HoldArgs::judge`
 look only in the cluster that moves, which cannot have it.
 
-**Fix.** Before `apply` adds a member or a keeper on a machine, or founds a cluster there, `holds::check_free` asks a cluster that stays on
+**Fix.** Before `apply` adds a member or a keeper on a machine, or founds a cluster there, `holds::check_free` asks a cluster on
 that machine whether it is held. If so, the step waits.
 
 **What remains.** A machine with no founded cluster has nowhere to keep its hold.

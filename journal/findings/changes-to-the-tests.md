@@ -578,9 +578,9 @@ The verdicts are those of second readers, who wrote none of the changes.
 | The simulator lets `Created` and `Compacted` echo a client's own start | W440 | Stricter on the whole. But `is_echo` loosens the check for uncommitted revisions, and passes if no watcher matches |
 | The test of the known issues passes over the section "Without a test" | That section links to fixed bugs | Not read by a second reader. The other sections are checked as before |
 | The simulator judges a transaction's "compacted" by its last range, and not only by its last step | The script of H575 reads before it writes | As strict: that revision must have been trimmed or compacted |
-| In `a_loss_that_has_been_ruled_out_is_not_reported_again` the entry returns, where its mark was ruined | It demanded that a report end with its evidence, which is L405 | Its assertions are the same |
-| The ceiling of usual seeds for "a majority lost both their memos and the ends of their logs" is 208, not 170 | 0.2 already had 156, about one standard deviation below it. 208 is the usual margin over that count | It excuses a refusal, and no loss |
-| W565's test waits until `peer-hints` is written | The file is written a second after a change | The story does not turn on that second |
+| In `a_loss_that_has_been_ruled_out_is_not_reported_again` the entry returns, where its mark was ruined | It demanded that a report end with its evidence, which is L405 | Sound, with the same assertions. It is now `a_loss_that_has_been_mended_is_not_reported_again` |
+| W565's test waits until `peer-hints` is written | The file is written a second after a change | Slightly **looser:** a restart within that second still forgets the URLs |
+| A program in `bug-tests` that misses a step is reported as not staged, and not as a pass | It looked like evidence | As strict. It still fails nothing |
 | The test of made-up tokens counts the renewals that reach the node, and not the tokens that are noted | It demanded W750 | The node's bound is the same 1,024. Up to 65,536 may now wait in the port. Not read by a second reader |
 | The 40 rack seeds with keepers may have 10 refusals for lost memos and ends, and 8 for lost terms, where each was 3 | Those ceilings came from counts that were 0 by chance. Of 400 such seeds, 0.2 has 18 and 13, and the fixes have 17 and 13. These are the usual margins over 0.2's rates | They excuse refusals, and no loss |
 

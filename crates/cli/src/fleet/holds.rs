@@ -16,6 +16,8 @@ use futures_util::future::try_join_all;
 use std::time::{Duration, Instant};
 use tonic::Code;
 
+/// How long `apply` holds a member that it removes. It is short, since a run that is killed leaves the hold behind.
+pub const FOR_A_DEPARTURE: Duration = Duration::from_secs(120);
 /// For the voters to store an entry, and for a new leader to count its keepers.
 const PROOF_TIME: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(20);
@@ -53,25 +55,32 @@ async fn list_of<'a>(
 }
 
 /// Fails if `machine` is held. Only the clusters that were on it at the time know of that, so no other may come to rely on it.
-/// A member that is moving away is not asked, since its move holds it.
 pub async fn check_free(work: &Work<'_>, lock: &Lock, machine: &str) -> Result<(), Hindrance> {
+    let mut verdict = Ok(());
     for (name, cluster) in lock.clusters.iter().filter(|(_, it)| matches!(it.state, Founding::Founded(_))) {
-        let keepers = cluster.keepers.iter().filter(|it| it.keeper != Some(Stage::Leaving));
-        let Some(member) = cluster.planned().chain(keepers).find(|it| it.machine == machine) else {
+        let keepers = cluster.keepers.iter().filter(|it| it.keeper != Some(Stage::Planned));
+        let Some(member) = cluster.settled().chain(keepers).find(|it| it.machine == machine) else {
             continue;
         };
-        if member.replaces.is_some() || member.keeper.is_some_and(|stage| stage != Stage::Added) {
+        let stays = cluster.planned().chain(cluster.planned_keepers()).any(|it| it == member);
+        let seen = see(&work.asker, lock, name).await;
+        if seen.leader().is_none() {
             continue;
         }
-        let seen = see(&work.asker, lock, name).await;
-        if seen.leader().is_some() {
-            return match list_of(work, &seen, [member].into_iter()).await?.is_empty() {
-                true => Ok(()),
-                false => Err(Hindrance::for_now(format!("{machine} is held"))),
-            };
+        match list_of(work, &seen, [member].into_iter()).await.map_err(Hindrance::from) {
+            Ok(holds) if holds.iter().any(|hold| stays || hold.left > 2 * FOR_A_DEPARTURE) => {
+                return Err(Hindrance::for_now(format!("{machine} is held")));
+            }
+            Ok(_) if stays => return Ok(()),
+            Ok(_) => {}
+            Err(Hindrance { words, .. }) => {
+                verdict = Err(Hindrance::for_now(format!(
+                    "{name} does not say whether {machine} is held: {words}"
+                )));
+            }
         }
     }
-    Ok(())
+    verdict
 }
 
 /// The verdict of `judge`, for which a voter must have stored all that the leader has now. Whatever else a member says of itself

@@ -94,31 +94,28 @@ impl HoldArgs {
         let lock = scope.read_lock()?;
         let (mut parts, work) = (self.machines.parts(&lock, scope)?, self.machines.work.begin(&lock)?);
         let machines = self.machines.names(&lock)?;
-        // A later lock may have moved any cluster here.
+        // A later lock may move any cluster here, until the holds are in force. So this comes last.
         let check = async |name| {
             let seen = see(&work.asker, &lock, name).await;
             let is_outdated = machines.iter().any(|machine| seen.has_a_stranger_on(machine));
             work.note(name, if is_outdated { Err(Hindrance::other_members()) } else { Ok(()) })
         };
-        let refuse = |work: &Work| {
-            work.conclude(
-                scope,
-                format!("Refused. Do not stop {}.", self.machines.which),
-                json!({"held": false}),
-            )
-        };
-        if join_all(lock.clusters.keys().map(check)).await.contains(&None) {
-            return refuse(&work);
-        }
         let attempt = async || {
             work.forget_hindrances();
-            let granted = self.hold_all(&work, &mut parts).await;
-            if granted.is_none() {
+            let mut granted =
+                self.hold_all(&work, &mut parts).await.ok_or_else(|| Hindrance::for_now("refused"));
+            if granted.is_ok() && join_all(lock.clusters.keys().map(check)).await.contains(&None) {
+                granted = Err(Hindrance::other_members());
+            }
+            if granted.is_err() {
                 join_all(parts.iter_mut().map(|part| part.give_way(&work))).await;
             }
-            granted.ok_or_else(|| Hindrance::for_now("refused"))
+            granted
         };
-        let Ok(granted) = work.patiently(attempt).await else { return refuse(&work) };
+        let Ok(granted) = work.patiently(attempt).await else {
+            let text = format!("Refused. Do not stop {}.", self.machines.which);
+            return work.conclude(scope, text, json!({"held": false}));
+        };
         let slow = granted.iter().filter(|it| it.is_slow).count();
         let led = granted.iter().filter(|it| it.has_moved_leader).count();
         let text = format!(

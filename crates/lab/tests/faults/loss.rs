@@ -123,7 +123,7 @@ fn only_a_receipt_reveals_a_write_that_all_five_forgot() -> Result<()> {
 /// Only a leader that was cut off had the entry, so it was never acknowledged. But its mark says that it was
 /// finished, and no one can know more until the entry can be read again.
 #[test]
-fn a_loss_that_has_been_ruled_out_is_not_reported_again() -> Result<()> {
+fn a_loss_that_has_been_mended_is_not_reported_again() -> Result<()> {
     let mut story = Story::begin_idle(5, &[])?;
     let all @ [leader, ..] = story.cast::<5>()?;
     let spot = story.ruin_an_entry_that_one_alone_has(leader)?;

@@ -80,7 +80,9 @@ impl Moment {
             Moment::Latest => false,
             Moment::Revision(revision) => revision <= next.revision,
             Moment::Time(time) => {
-                time < next.read_at || next.set_back_from() >= Some(time) || next.read_at < begins.read_at
+                time < next.read_at
+                    || next.set_back_from().is_some_and(|it| time < it + MOST_LAG)
+                    || next.read_at < begins.read_at
             }
         }
     }
@@ -91,7 +93,9 @@ impl Moment {
             Moment::Latest => true,
             Moment::Revision(revision) => place.revision == revision,
             Moment::Time(time) => {
-                let goes_on = run.goes_on_from(at) && time < run.files[at + 1].head.after.read_at;
+                // The clock may have run on for a while after its last note.
+                let reaches = |next: Place| time < next.read_at || next.set_back_from().is_some();
+                let goes_on = run.goes_on_from(at) && reaches(run.files[at + 1].head.after);
                 time < place.complete_at + MOST_LAG && (time <= end.read_at || place != end || goes_on)
             }
         };

@@ -179,6 +179,7 @@ fn a_clock_that_is_set_back_hides_no_time_and_one_that_it_showed_twice_is_refuse
         followed.place = followed.place.set_back_to(second(10) - Duration::from_secs(seconds));
         followed.begin_file(None);
         followed.run_for(5);
+        assert_eq!(followed.at(Moment::Time(second(11))).ok(), (twice > 10).then_some(21));
         for number in 0..=10 {
             match followed.at(Moment::Time(second(number))) {
                 Ok(revision) => {

@@ -123,10 +123,13 @@ impl Revocations {
         for (at, own) in chain.iter().enumerate() {
             let own = Signed::new(own.issuer(), &own.tbs_certificate, &own.signature_value.data);
             let named = Vec::from_iter(lists.others.iter().filter(|list| list.issuer == own.issuer));
-            let mut issuers =
+            let issuers =
                 chain.iter().filter(|it| it.subject().to_string() == own.issuer && self.has_signed(it, &own));
+            // A chain need not have the authorities above the trusted one.
+            let issuers = Vec::from_iter(issuers.take_while(|_| !named.is_empty()));
             ensure!(
-                named.is_empty() || issuers.any(|it| named.iter().any(|list| self.has_signed(it, list))),
+                issuers.is_empty()
+                    || issuers.iter().any(|it| named.iter().any(|list| self.has_signed(it, list))),
                 "it lacks the signature of the authority {:?}",
                 own.issuer
             );

@@ -231,6 +231,15 @@ async fn a_garbled_or_forged_list_of_a_lower_authority_admits_nobody() {
 }
 
 #[tokio::test]
+async fn a_list_may_come_from_an_authority_above_the_trusted_one() {
+    let root = Authority::new("root", None);
+    let lower = Authority::new("lower", Some(&root));
+    let node = Party::new(&lower, &[&lower], 1);
+    node.write("revoked", &[root.revoking(&[]), lower.revoking(&[2])].concat());
+    assert_eq!(call(&node, &node).await.map(|end| end.err()), [None, None]);
+}
+
+#[tokio::test]
 async fn a_revocation_breaks_that_certificates_open_connections_and_no_other() {
     let root = Authority::new("root", None);
     let [node, revoked, other] = [1, 2, 3].map(|serial| Party::new(&root, &[&root], serial));

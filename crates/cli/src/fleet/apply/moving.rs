@@ -1,7 +1,7 @@
 //! Moves a cluster's members, one at a time and in an order that the lock fixes, so that two operators make the same move.
 
 use crate::fleet::census::{Identity, Seen, see};
-use crate::fleet::holds::{self, Hold, Remainder};
+use crate::fleet::holds::{self, FOR_A_DEPARTURE, Hold, Remainder};
 use crate::fleet::leading;
 use crate::fleet::work::{Hindrance, Work};
 use crate::replace;
@@ -16,8 +16,6 @@ use tokio::sync::Semaphore;
 const PATIENCE: Duration = Duration::from_secs(120);
 /// For the new member to learn that it counts, or for another operator's last step.
 const SETTLING: Duration = Duration::from_secs(10);
-/// The hold on a departing member. It is short, since a run that is killed leaves it behind.
-const HOLD: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// Returns the new members whose moves are done. `room` limits the copies to each machine.
@@ -63,7 +61,7 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
         set_aside(work, &seen, old, new, &mut taken).await?;
         let mut replacement = std::pin::pin!(replacement);
         loop {
-            match tokio::time::timeout(HOLD / 3, &mut replacement).await {
+            match tokio::time::timeout(FOR_A_DEPARTURE / 3, &mut replacement).await {
                 Ok(result) => return result,
                 Err(_) => set_aside(work, &seen, old, new, &mut taken).await?,
             }
@@ -98,7 +96,8 @@ async fn set_aside<'a>(
     };
     let (holds, seen, _) = judge(0).await?;
     // An id that has run out may be another's by the end of the move.
-    if let Some(earlier) = taken.replace(Hold::new(&seen, &holds, old, HOLD).take(work, &seen, &holds).await?)
+    if let Some(earlier) =
+        taken.replace(Hold::new(&seen, &holds, old, FOR_A_DEPARTURE).take(work, &seen, &holds).await?)
         && taken.is_some_and(|hold| !hold.has_id_of(earlier))
     {
         earlier.end(work, &seen).await?;
