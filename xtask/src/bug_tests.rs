@@ -161,6 +161,7 @@ impl Test {
         let mut command = in_namespaces();
         command.arg(python).args(["-B", "-u"]).arg(&self.path).args(args);
         command.stdout(output.try_clone()?).stderr(output);
+        command.env("PATH", tools::path_with_sbin());
         command.env("PYTHONPATH", root().join("bug-tests")).env_remove("PYTHONOPTIMIZE");
         let mut child = command.env("CAULK_TEST_BIN", programs).env("CAULK_TEST_DISK", &folder).spawn()?;
         while child.try_wait()?.is_none() && began.elapsed() < time_limit {
