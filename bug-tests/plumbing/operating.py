@@ -50,9 +50,9 @@ def release_0_1() -> Path:
     return program
 
 
-def old_cluster(size: int) -> Cluster:
+def old_cluster(size: int, flags: str = "") -> Cluster:
     """Founded by release 0.1."""
-    cluster = Cluster(size)
+    cluster = Cluster(size, flags)
     cluster.start(*cluster.all, program=(release_0_1(), "serve"))
     need(until(lambda: launch(release_0_1(), "init", endpoints(*cluster.all)).wait() == 0), "a founding")
     need(until(lambda: cluster.put(1, "first")), "a write")

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,6 +23,15 @@ def need(fact: T, what: str) -> T:
         print(f"it takes {what}", flush=True)
         os._exit(NOT_STAGED)
     return fact
+
+
+@contextlib.contextmanager
+def needing(what: str) -> Iterator[None]:
+    """Like `need`, for steps that `assert`."""
+    try:
+        yield
+    except AssertionError:
+        need(False, what)
 
 
 def _by_inode(folder: Path) -> dict[int, Path]:

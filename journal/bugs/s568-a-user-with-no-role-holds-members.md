@@ -14,4 +14,6 @@ may grant any id.
 shows such a hold, and `release` ends it. A reserved range of ids would close that, but commands and nodes of 0.2 would not see holds in it,
 during the very upgrade that needs them.
 
+The rest is open, as [S800](s800-any-user-holds-a-member-that-is-yet-to-be-added.md).
+
 **Test.** [`s568_a_user_with_no_role_holds_members.py`](../../bug-tests/fixed/s568_a_user_with_no_role_holds_members.py).

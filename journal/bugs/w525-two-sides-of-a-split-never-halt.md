@@ -16,4 +16,6 @@ that it does not keep a blank node at a reused address from being founded.
 **What is left.** The old side serves until a call reaches it, and so for as long as the network keeps the sides apart. Only the last recovery's
 addresses are called.
 
+The rest is open, as [W790](w790-a-replaced-majority-serves-until-it-is-called.md).
+
 **Test.** [`w525_two_sides_of_a_split_never_halt`](../../bug-tests/fixed/w525_two_sides_of_a_split_never_halt.py).

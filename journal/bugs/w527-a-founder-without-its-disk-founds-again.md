@@ -15,4 +15,6 @@ add` could halt a stranger.
 **What is left.** The empty cluster serves until the first call, also after each restart. Until then nothing tells it from a first start. A founder
 that lists others too knows only until its process ends that nobody asked for its cluster. Callers that run 0.2 do not halt it.
 
+The rest is open, as [W791](w791-an-empty-cluster-serves-until-it-is-called.md).
+
 **Test.** [`w527_a_founder_without_its_disk_founds_again`](../../bug-tests/fixed/w527_a_founder_without_its_disk_founds_again.py).

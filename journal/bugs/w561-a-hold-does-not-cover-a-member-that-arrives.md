@@ -13,5 +13,7 @@ that machine whether it is held. If so, the step waits.
 
 **What remains.** A machine with no founded cluster has nowhere to keep its hold.
 
+The rest is open, as [W798](w798-the-hold-of-an-empty-machine-is-kept-nowhere.md).
+
 **Test.**
 [`w561_a_hold_does_not_cover_a_member_that_arrives.py`](../../bug-tests/fixed/w561_a_hold_does_not_cover_a_member_that_arrives.py).

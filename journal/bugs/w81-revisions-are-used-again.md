@@ -11,5 +11,7 @@ on a lost revision then held against another value, and a resumed watch missed t
 
 **Cost.** A new kind of entry, and a longer first chunk of a checkpoint. Revisions are not consecutive across a blackout, or across a lone voter's reboot.
 
+The rest is open, as [W795](w795-revisions-repeat-until-an-upgrade-is-finalized.md).
+
 **Test.** Scripts `revisions/*`, `revisions_that_all_five_disks_dropped_are_not_used_again`, and `crates/kv/tests/store/gaps.rs`. The simulator goes on after a lost write
 that it excuses, and fails on a revision that is used again.
