@@ -1,6 +1,6 @@
 """The lease that marks a member as held for maintenance. Any client can work out its id."""
 
-from .cluster import Cluster, peer_url
+from .cluster import peer_url
 
 
 def _xxh3(data: bytes) -> int:

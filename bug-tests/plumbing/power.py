@@ -27,10 +27,10 @@ def need(fact: T, what: str) -> T:
 
 @contextlib.contextmanager
 def needing(what: str) -> Iterator[None]:
-    """Like `need`, for steps that `assert`."""
+    """Like `need`, for steps that `assert`, or that take an answer's fields for granted."""
     try:
         yield
-    except AssertionError:
+    except (AssertionError, KeyError):
         need(False, what)
 
 

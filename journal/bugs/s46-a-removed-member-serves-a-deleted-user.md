@@ -17,5 +17,7 @@ caught up with a leader, which a removed one never does.
 **Cost.** The refusal has a new field, and the status has `last_term` and `commit_term`. A member that is added again says "removed" until it hears a leader. A member that is cut off cannot know that it was removed, and like [any that is cut off](../../docs/operating/users.md#when-a-change-takes-effect)
 it shows its old keys by its old permissions.
 
+One case that is left is open, as [S802](s802-a-member-that-is-cut-off-serves-a-deleted-user.md).
+
 **Test.** [`s46_a_removed_member_serves_a_deleted_user`](../../bug-tests/fixed/s46_a_removed_member_serves_a_deleted_user.py), and
 `a_removal_outlasts_whatever_the_peer_says_next_and_ends_with_a_leader` in `crates/server/src/peer/tests.rs`, and the tests in `peer/removal.rs`.

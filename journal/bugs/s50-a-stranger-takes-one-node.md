@@ -22,5 +22,7 @@ a majority call it with peers' certificates, but that proves nothing in plain te
 **Cost.** Unlike in etcd, `auth enable` needs every member, so a dead one must be removed first. It takes `--fsync-window` longer. If it fails after the members
 were told, `recover` needs an administrator's certificate or the secret all the same.
 
+One case that is left is open, as [S803](s803-anybody-recovers-an-image-from-before-authentication.md).
+
 **Test.** `authentication_is_not_turned_on_behind_a_members_back` and `a_wiped_node_that_has_joined_a_waiting_cluster_is_not_founded_again`, in
 `crates/lab/tests/operator/guarded_recovery.rs`.

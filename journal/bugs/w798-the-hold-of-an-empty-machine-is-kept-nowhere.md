@@ -6,7 +6,7 @@
 too, and stopping both stops the cluster.
 
 **Cause.** A hold is a lease in each cluster that is on the machine. With none there, `caulk fleet hold` records nothing, and still says
-that the machine is safe to stop. The same happens if all that it has is a keeper that the plan moves away.
+that the machine is safe to stop. The same happens if all that it has is a keeper whose place the voter takes.
 
 **Lead.** Keep such a hold in a cluster on other machines, or refuse to promise it. Neither has been tried.
 

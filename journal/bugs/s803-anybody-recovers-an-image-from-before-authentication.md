@@ -1,0 +1,12 @@
+# S803: anybody recovers an image from before authentication
+
+**Status: open.** The fix of [S50](s50-a-stranger-takes-one-node.md) leaves it, as its author noted.
+
+**How it shows.** A cluster with users loses every disk. n1 gets an image from before authentication was turned on. Anybody can run `caulk
+recover`, and then read the image's keys.
+
+**Cause.** No disk that is left says that the cluster has users.
+
+**Why no fix is known.** The disks are those of a cluster that never had any, where `caulk recover` must need no password.
+
+**Test,** expected to fail: [`s803_anybody_recovers_an_image_from_before_authentication`](../../bug-tests/open/s803_anybody_recovers_an_image_from_before_authentication.py).
