@@ -147,6 +147,7 @@ impl Story {
             "relabel" => self.relabel(args.node(everyone)?, args)?,
             "settle-keepers" => self.settle_keepers()?,
             "keepers" => return self.keepers(),
+            "on-keepers" => return Ok(format!("{:?} are on keepers", world.those(|it| it.on_keepers))),
             "upgrade" => self.restart_with(NEW_PROGRAM, nodes)?,
             "roll-back" => self.restart_with(self.world.setup.program, nodes)?,
             "finalize" => return self.finalize(args, nodes),
