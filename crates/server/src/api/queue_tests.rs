@@ -330,3 +330,32 @@ async fn only_a_lock_that_waits_for_another_counts_against_its_connection() {
         "etcdserver: too many requests"
     );
 }
+
+/// H810.
+#[tokio::test]
+async fn a_waiter_gets_a_free_lock_although_its_node_cannot_watch_yet() {
+    let mut cluster = Cluster::new(false);
+    let held = cluster.hold(HOLDER).await;
+    let waiter = cluster.call(SLOW, RETRIER);
+    cluster.settle(SLOW).await;
+    cluster.watchers.pop().unwrap().send((Err(Error::TimedOut), 0));
+    cluster.release(held);
+    while !waiter.is_finished() {
+        cluster.settle(SLOW).await;
+        assert!(cluster.watchers.is_empty(), "it waits for a key that is gone");
+    }
+    assert!(waiter.await.unwrap().is_ok());
+}
+
+/// H810.
+#[tokio::test]
+async fn a_waiter_that_becomes_first_as_its_node_gives_up_is_told_so() {
+    let mut cluster = Cluster::new(false);
+    let held = cluster.hold(HOLDER).await;
+    let waiter = cluster.call(SLOW, RETRIER);
+    // It joins, and its first look at the queue fails.
+    cluster.serve(SLOW, 2, true).await;
+    cluster.release(held);
+    cluster.settle(SLOW).await;
+    assert!(waiter.await.unwrap().is_ok());
+}

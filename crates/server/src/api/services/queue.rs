@@ -104,9 +104,9 @@ impl Queue {
             Err(failure) => failure,
         };
         let withdrawn = self.withdraw(&place, written).await;
-        // It reached the front just as the node began to stop, and nobody else can tell its client so.
+        // It reached the front just as the node began to stop or gave up watching, and nobody else can tell its client so.
         if matches!(withdrawn, Ok(false))
-            && *stopping.borrow()
+            && (*stopping.borrow() || failure.code() == Code::Unavailable)
             && let Ok((None, revision)) = self.ahead_of(&place).await
         {
             return Ok((place, revision));
@@ -190,8 +190,8 @@ impl Queue {
             let key = Bytes::copy_from_slice(&ahead.key);
             // It shares its memory with a value, which may be replaced while this waits.
             drop(ahead);
-            // Only a watch tells if the caller has lost its right to the place, so reading again would not do.
-            while let Err(error) = self.await_deletion(&key, place, revision).await {
+            // Only a watch tells if the caller has lost its right to the place, so reading alone would not do.
+            if let Err(error) = self.await_deletion(&key, place, revision).await {
                 let may_pass =
                     error.code() == Code::Unavailable && !*self.backend.handle.0.is_removed.borrow();
                 if !may_pass || began.elapsed() >= NEW_MEMBER_WATCHES_WITHIN {
