@@ -330,11 +330,13 @@ impl Lock {
         })
     }
 
-    /// An empty one, from which no plan gives these to another cluster.
-    pub fn with_former_ports<'a>(sockets: impl Iterator<Item = (&'a str, Socket<'a>)>) -> Lock {
-        let mut lock = Lock::default();
-        sockets.for_each(|(owner, socket)| lock.former_ports.insert(owner, socket));
-        lock
+    /// Adds those that it does not know of, so that no plan gives them to another cluster.
+    pub fn with_former_ports<'a>(mut self, sockets: impl Iterator<Item = (&'a str, Socket<'a>)>) -> Lock {
+        let known = BTreeSet::from_iter(self.sockets().chain(self.former_ports.sockets()).map(|(_, it)| it));
+        for (owner, socket) in Vec::from_iter(sockets.filter(|(_, it)| !known.contains(it))) {
+            self.former_ports.insert(owner, socket);
+        }
+        self
     }
 
     /// Remembers each port that `old` knew of, and that is not in use now.

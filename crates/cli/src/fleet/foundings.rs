@@ -44,9 +44,9 @@ impl Foundings {
         }
     }
 
-    /// One to plan from, where there is no lock.
-    pub fn empty_lock(&self) -> Lock {
-        Lock::with_former_ports(self.owners.iter().flat_map(|(address, ports)| {
+    /// One to plan from, even if `lock` is old or empty.
+    pub fn reserve_in(&self, lock: Lock) -> Lock {
+        lock.with_former_ports(self.owners.iter().flat_map(|(address, ports)| {
             ports.iter().map(|(&port, owner)| (owner.as_str(), (address.as_str(), port)))
         }))
     }

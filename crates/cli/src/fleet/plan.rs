@@ -53,7 +53,7 @@ impl PlanArgs {
         };
         let writer = self.write.then(|| Writer::wait_for(&scope.lock)).transpose()?;
         let foundings = Foundings::beside(&scope.lock)?;
-        let old = read_lock_if_any(&scope.lock)?.unwrap_or_else(|| foundings.empty_lock());
+        let old = foundings.reserve_in(read_lock_if_any(&scope.lock)?.unwrap_or_default());
         let [stopped, forget] =
             [&self.stopped, &self.forget].map(|names| names.as_deref().unwrap_or_default());
         let consent = Consent { stopped, forget, adopt: &running };
@@ -68,7 +68,12 @@ impl PlanArgs {
 
         let (path, serial, changed) = (scope.lock.display(), plan.lock.serial, plan.lock != old);
         let ending = match writer {
-            _ if !changed => format!("{path} is up to date, at serial {serial}."),
+            writer if !changed => {
+                if let Some(writer) = writer {
+                    writer.keep(&old);
+                }
+                format!("{path} is up to date, at serial {serial}.")
+            }
             Some(writer) => writer.write(&plan.lock).map(|()| format!("Wrote {path}, serial {serial}."))?,
             None => format!("Nothing was changed. --write makes this serial {serial} of {path}."),
         };

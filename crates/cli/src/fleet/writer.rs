@@ -28,6 +28,15 @@ impl Writer<'_> {
         write_whole(&self.path.canonicalize().unwrap_or(self.path.into()), &lock.to_text())?;
         foundings.add(lock)
     }
+
+    /// For a lock that needs no change. Release 0.2, or another checkout, may have left it without its second record.
+    ///
+    /// A command that changes no lock must still work in a folder that is read-only.
+    pub fn keep(self, lock: &Lock) {
+        if let Err(error) = Foundings::beside(self.path).and_then(|foundings| foundings.add(lock)) {
+            eprintln!("Warning: only the lock records which clusters have been founded: {error:#}");
+        }
+    }
 }
 
 /// Applies `change` to the lock as it is now, which may not be as the caller last read it. Returns the new lock.
@@ -35,7 +44,9 @@ pub fn change_lock(path: &Path, change: impl FnOnce(&mut Lock)) -> Result<Lock> 
     let (writer, old) = (Writer::wait_for(path)?, read_lock(path)?);
     let mut lock = old.clone();
     change(&mut lock);
-    if lock != old {
+    if lock == old {
+        writer.keep(&lock);
+    } else {
         lock.succeed(&old);
         writer.write(&lock)?;
     }

@@ -132,3 +132,35 @@ fn an_adoption_keeps_the_settings_and_the_former_ports() -> Result<()> {
     ensure!(said.contains("retain-bytes is"), "{said}");
     Ok(())
 }
+
+/// W811.
+#[test]
+fn a_lock_that_needs_no_change_gets_its_second_record() -> Result<()> {
+    let trial = &Trial::found(&one_cluster())?;
+    let path = &trial.path(".fleet.lock.founded");
+    let record = fs::read(path)?;
+    for command in [PLAN, APPLY] {
+        fs::remove_file(path)?;
+        trial.caulk(0, command)?;
+        ensure!(fs::read(path).context(command)? == record);
+    }
+    Ok(())
+}
+
+/// W812.
+#[test]
+fn an_older_lock_gives_no_port_of_a_founded_cluster_away() -> Result<()> {
+    let trial = &Trial::found(&one_cluster())?;
+    let with = |name| format!("{}  {name}: {{voters: 3, keepers: 0}}\n", one_cluster());
+    let old = fs::read(trial.path("fleet.lock"))?;
+    trial.plan(&with("orders"), "place    1")?;
+    trial.order("power-on m[1-6]")?;
+    trial.comes_to_say(0, APPLY, "Founded")?;
+    let taken = urls(&trial.members()?["orders"]);
+    trial.order("power-off m[1-6]")?;
+    fs::write(trial.path("fleet.lock"), old)?;
+    trial.plan(&with("search"), "place    1")?;
+    let given = urls(&trial.members()?["search"]);
+    ensure!(given.iter().all(|url| !taken.contains(url)), "{given:?} are among {taken:?}");
+    Ok(())
+}
