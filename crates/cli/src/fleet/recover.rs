@@ -146,7 +146,9 @@ fn stand_ins(seen: &Seen) -> BTreeMap<String, String> {
     };
     let is_dead = |it: &Member| lock.machine_of(it).retired == Some(Retirement::Dead);
     let (dead, alive): (Vec<_>, Vec<_>) = cluster.settled().partition(|it| is_dead(it));
-    let blank = seen.heard().filter(|(new, status)| status.state == State::Blank && !is_on_record(new));
+    // One that an unfinished run has halted says that it is lost.
+    let is_blank = |it: &Status| it.state == State::Blank || (it.state == State::Lost && it.last_index == 0);
+    let blank = seen.heard().filter(|(new, status)| is_blank(status) && !is_on_record(new));
     let stand_in = |(new, _)| {
         let old = cluster.predecessors(new).find(|old| dead.contains(old))?;
         cluster.planned().any(|it| it == new).then(|| (lock.peer_url(new), old.name.clone()))

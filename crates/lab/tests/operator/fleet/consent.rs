@@ -3,6 +3,8 @@
 use super::five_machines;
 use super::trial::{FILE, TLS, Trial, WAIT, urls};
 use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::{PROMISED_RECOVERY, poll};
+use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep};
 use std::fs;
 use std::path::Path;
 
@@ -73,16 +75,53 @@ fn keeper_add_says_that_a_machine_has_a_member_already() -> Result<()> {
 
 #[test]
 fn planned_replacements_stand_for_a_majority_that_is_retired_as_dead() -> Result<()> {
-    let file = FILE.replace("  cell", "#").replace("voters: 3", "voters: 3, keepers: 0");
+    recover_with_replacements(FILE, |_, _| Ok(()))
+}
+
+/// H813.
+#[test]
+fn replacements_that_an_unfinished_recovery_has_halted_still_count() -> Result<()> {
+    recover_with_replacements(&FILE.replace("tls:", "#"), |urls, dead| {
+        let take = |step: &RecoverStep| {
+            let ask = |url| {
+                let request = ureq::post(format!("{url}/admin/recover")).content_type("application/json");
+                let body = request.send(serde_json::to_string(step)?)?.into_body().into_reader();
+                Ok(serde_json::from_reader::<_, Result<RecoverReply, RecoverError>>(body)??)
+            };
+            urls.iter().map(ask).collect::<Result<Vec<_>>>()
+        };
+        let plan = poll(PROMISED_RECOVERY, || {
+            let mut replies = take(&RecoverStep::Ask).ok()?;
+            replies[1..].iter_mut().zip(dead).for_each(|(reply, name)| reply.own.name.clone_from(name));
+            Plan::new(&replies, 1).ok()
+        });
+        take(&plan.context("no plan")?.fence()).map(drop)
+    })
+}
+
+/// `meddle` gets the URLs of the survivor and then of the replacements, and the names of the dead.
+fn recover_with_replacements(
+    file: &str,
+    meddle: impl Fn(&[String], [&String; 2]) -> Result<()>,
+) -> Result<()> {
+    let (scheme, tls) = if file.contains("tls:") { ("https", TLS) } else { ("http", "") };
+    let urls = |members: &[_]| Vec::from_iter(urls(members).iter().map(|it| it.replace("https", scheme)));
+    let file = file.replace("  cell", "#").replace("voters: 3", "voters: 3, keepers: 0");
     let trial = &Trial::found(&file)?;
-    let at = || anyhow::Ok(format!("{TLS} --endpoints {}", urls(&trial.members()?["small"]).join(",")));
+    let at = || anyhow::Ok(format!("{tls} --endpoints {}", urls(&trial.members()?["small"]).join(",")));
     let members = &trial.members()?["small"];
     trial.caulk(0, &format!("log append precious {}", at()?))?;
-    trial.comes_to_say(0, &format!("log read {TLS} --endpoints {}", members[0].1), "precious")?;
+    trial.comes_to_say(0, &format!("log read {tls} --endpoints {}", urls(members)[0]), "precious")?;
     let [one, other] = [1, 2].map(|number| &members[number].0);
     trial.order(&format!("power-off {one},{other}"))?;
     trial.plan(&format!("{file}retire: {{{one}: dead, {other}: dead}}\n"), "2 members to move")?;
-    trial.comes_to_say(3, "fleet recover --timeout 30s --out plans.json", "1 cluster can be recovered")?;
+    let review = || {
+        trial.comes_to_say(3, "fleet recover --timeout 30s --out plans.json", "1 cluster can be recovered")
+    };
+    review()?;
+    let newcomers = trial.members()?["small"].clone().into_iter().filter(|it| !members.contains(it));
+    meddle(&urls(&[vec![members[0].clone()], newcomers.collect()].concat()), [one, other])?;
+    review()?;
     let accept = "fleet recover --timeout 30s --plan plans.json --accept-loss";
     trial.says(3, accept, "may have newer voters")?;
     trial.says(0, &format!("{accept} --only cluster=small"), "Recovered 1 cluster.")?;
