@@ -9,11 +9,14 @@ without its mount. It founds an empty cluster, and denies acknowledged keys even
 refused.
 
 **Fix.** A handshake says whether the caller's cluster has a voter at the address that it calls. A node halts on such a call from an unlisted member
-of another cluster, if its own was founded by the flag, and has been neither restored nor enlarged. Without the first condition, a mistyped `member
+of another cluster, if this very process founded alone by the flag, and no voter was added since. Without the first condition, a mistyped `member
 add` could halt a stranger.
 
-**What is left.** The empty cluster serves until the first call, also after each restart. Until then nothing tells it from a first start. A founder
-that lists others too knows only until its process ends that nobody asked for its cluster. Callers that run 0.2 do not halt it.
+**Cost.** A lone successor that was founded on purpose halts too, if a forgotten machine calls it before its first restart. That restart ends the
+halt for good. A wider rule was [H821](h821-a-forgotten-machine-halts-its-successor.md).
+
+**What is left.** The empty cluster serves until the first call, since until then nothing tells it from a first start. It does not halt at all after
+a restart, or if it has several founders. Callers that run 0.2 do not halt it.
 
 The rest is open, as [W791](w791-an-empty-cluster-serves-until-it-is-called.md).
 

@@ -36,8 +36,8 @@ pub use config::{Clock, Config, Machine, VerifyOnStart};
 pub use holds::hold_leases;
 pub use job::{Done, Job, Pace, Priority, Read};
 pub use log::{
-    Beginning, Caller, Farewell, Plan, Preview, RecoverError, RecoverReply, RecoverStep, RestoreError,
-    SealedCard, restore,
+    Beginning, Caller, Plan, Preview, RecoverError, RecoverReply, RecoverStep, RestoreError, SealedCard,
+    restore,
 };
 pub use node::Node;
 pub use packet::{Outgoing, describe_message, message_checksum};

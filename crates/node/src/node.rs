@@ -91,9 +91,7 @@ impl Node {
     /// Nobody asked for this node's cluster, and that of `caller` has a voter at this address. The node halts.
     pub fn handle_older_cluster(&mut self, caller: &str) {
         if let Kind::Full(replica, _) = &mut self.0 {
-            replica.halt_as_outdated(format!(
-                "--init-if-blank founded a cluster on it, though that of {caller} has a voter at this address"
-            ));
+            replica.handle_older_cluster(caller);
         }
     }
 
@@ -102,14 +100,6 @@ impl Node {
         match &self.0 {
             Kind::Full(replica, _) => replica.card(),
             Kind::Keeper(keeper) => keeper.card(),
-        }
-    }
-
-    /// `None` unless there has been a forced recovery.
-    pub fn farewell(&self) -> Option<crate::Farewell> {
-        match &self.0 {
-            Kind::Full(replica, _) => replica.farewell(),
-            Kind::Keeper(_) => None,
         }
     }
 

@@ -28,8 +28,6 @@ pub(crate) struct Hints {
     pub token: Option<String>,
     /// By [`Member`](caulk_node::Member). Tools pass over a member that is listed without any, and so would not see that it is dead.
     pub client_urls: BTreeMap<u32, Vec<String>>,
-    /// The addresses that `peer::farewell` calls.
-    pub replaced: Vec<String>,
 }
 
 impl Hints {
@@ -61,20 +59,14 @@ impl Hints {
         token: Option<String>,
         handle: Handle,
     ) {
-        let mut replaced = handle.0.replaced.subscribe();
         loop {
             tokio::time::sleep(PAUSE).await;
-            let hints = Hints {
-                addresses: names.all(),
-                token: token.clone(),
-                client_urls: handle.all_client_urls(),
-                replaced: replaced.borrow_and_update().clone(),
-            };
+            let hints =
+                Hints { addresses: names.all(), token: token.clone(), client_urls: handle.all_client_urls() };
             if hints == self {
                 tokio::select! {
                     () = names.changed() => {}
                     () = handle.client_urls_changed() => {}
-                    _ = replaced.changed() => {}
                 }
             // A blank directory stays empty, for `caulk restore` and for a disk that is yet to be mounted on it.
             } else if handle.header_info().cluster_id != 0 {
@@ -105,7 +97,6 @@ fn hints_with_any_flipped_bit_count_as_none() {
         addresses: [("n1.test".into(), vec![[127, 0, 0, 1].into()])].into(),
         token: Some("orders".into()),
         client_urls: [(7, vec!["http://n1.test:2379".into()])].into(),
-        replaced: vec!["http://n2.test:2380".into()],
     };
     hints.write(dir.path()).unwrap();
     assert_eq!(Hints::read(dir.path()), hints);

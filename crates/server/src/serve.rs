@@ -87,7 +87,6 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
 
     let handle = Handle::new(&roster);
     handle.recall_client_urls(hints.client_urls.clone());
-    handle.0.replaced.send_replace(hints.replaced.clone());
     let keeping_hints = hints.keep(directory.clone(), names.clone(), args.token_to_keep(), handle.clone());
     let metrics = handle.0.metrics.clone();
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());

@@ -18,10 +18,6 @@ pub enum Standing {
     Behind,
     /// This node takes itself for the only voter, on a disk from before the cluster grew.
     Outgrown,
-    /// The caller runs on a member's disk, at an address that is not on record.
-    CallerHasMoved,
-    /// A forced recovery has begun a later era, which has no member at this node's address.
-    Replaced,
 }
 
 impl Card {
@@ -38,11 +34,8 @@ impl Card {
 
     /// `None` if it gives no reason to listen to `caller`. `own` is the card of the node at `me`, if it has one.
     pub fn weigh(&self, caller: &str, me: &str, own: Option<&Card>) -> Option<Standing> {
-        if !self.members().any(|it| it == me) {
-            return (self.era > own?.era).then_some(Standing::Replaced);
-        }
-        if !self.members().any(|it| it == caller) {
-            return (self.era == own?.era).then_some(Standing::CallerHasMoved);
+        if !self.members().any(|it| it == caller) || !self.members().any(|it| it == me) {
+            return None;
         }
         let Some(Card { era, committed: LoggedConfiguration { at, configuration } }) = own else {
             return Some(Standing::Behind);
@@ -73,14 +66,6 @@ impl Consensus {
     /// This node's, unless it knows of no committed configuration.
     pub fn card(&self) -> Option<Card> {
         Some(Card { era: self.era(), committed: self.cx.log.configurations().committed()?.clone() })
-    }
-
-    /// What to show at an address that the last forced recovery gave up. Its secrets are those that the member there had.
-    pub fn farewell(&self) -> Option<Card> {
-        let forced = self.forced_recovery()?;
-        let committed =
-            LoggedConfiguration { at: forced.chain.end(), configuration: forced.configuration.clone() };
-        Some(Card { era: forced.era, committed })
     }
 
     /// Whether no member that this node knows to be removed could have made `card`.

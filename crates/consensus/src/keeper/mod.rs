@@ -168,19 +168,15 @@ impl Keeper {
 
     /// R11: from a caller that this keeper does not know. `could_pose` if it might as well have passed for a member.
     pub fn handle_card(&mut self, now: Time, caller: &str, could_pose: bool, card: Card) {
-        if self.leader(now).is_some() || !(could_pose || card.is_genuine(&self.state.configurations)) {
-            return;
+        let is_behind =
+            card.weigh(caller, &self.config.own.address, self.card().as_ref()) == Some(Standing::Behind);
+        if is_behind
+            && self.leader(now).is_none()
+            && (could_pose || card.is_genuine(&self.state.configurations))
+        {
+            self.book.hear(&Configurations::starting_with(card.committed));
+            self.update_book();
         }
-        match card.weigh(caller, &self.config.own.address, self.card().as_ref()) {
-            Some(Standing::Behind) => self.book.hear(&Configurations::starting_with(card.committed)),
-            // As if the flags listed it, so that a forced recovery gets what only this keeper holds.
-            Some(Standing::CallerHasMoved) if !self.config.seeds.iter().any(|it| it == caller) => {
-                self.config.seeds.push(caller.into());
-                self.config.seeds.truncate(2 * crate::MAX_PEERS);
-            }
-            _ => return,
-        }
-        self.update_book();
     }
 
     /// What is to be sent, once all work is synced, and so is the state if it [must be](KeeperState::must_replace).

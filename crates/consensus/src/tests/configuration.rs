@@ -49,12 +49,10 @@ fn a_card_is_believed_only_if_it_is_later_lists_both_and_is_no_removed_members()
     assert_eq!(weigh(card(6, &four), "n4", "n1"), Some(Standing::Behind));
     assert_eq!(weigh(card(5, &four), "n4", "n1"), None);
     assert_eq!(weigh(card(6, &four), "n3", "n1"), None);
-    assert_eq!(weigh(card(6, &four), "n9", "n1"), Some(Standing::CallerHasMoved));
+    assert_eq!(weigh(card(6, &four), "n9", "n1"), None);
     assert_eq!(weigh(card(6, &four), "n4", "n9"), None);
     let era = LeaderId { term: Term(7), nonce: 0 };
     assert_eq!(weigh(Card { era, ..card(6, &four) }, "n4", "n1"), None);
-    assert_eq!(weigh(Card { era, ..card(6, &four) }, "n9", "n1"), None);
-    assert_eq!(weigh(Card { era, ..card(6, &four) }, "n4", "n9"), Some(Standing::Replaced));
 }
 
 #[test]

@@ -252,7 +252,12 @@ impl Node {
 
     /// Whether `GET /readyz` passes.
     pub fn is_ready(&self) -> bool {
-        HTTP.get(format!("{}/readyz", self.endpoint())).call().is_ok()
+        self.passes("readyz")
+    }
+
+    /// Whether the probe at `/path` does.
+    pub fn passes(&self, path: &str) -> bool {
+        HTTP.get(format!("{}/{path}", self.endpoint())).call().is_ok()
     }
 
     /// One gRPC call, on a new connection. The outer error is that none could be made.

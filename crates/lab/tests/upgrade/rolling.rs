@@ -210,7 +210,7 @@ impl Drill {
     fn await_ready(&mut self, member: usize) -> Result<()> {
         let path = if self.cluster.keepers().contains(&member) { "readyz/keeper" } else { "readyz" };
         let node = &self.cluster[member];
-        poll(PROMISED_RECOVERY, || ureq::get(format!("{}/{path}", node.endpoint())).call().ok())
+        poll(PROMISED_RECOVERY, || node.passes(path).then_some(()))
             .with_context(|| format!("not ready: {}", node.describe()))?;
         self.set_in_use(member, true);
         Ok(())

@@ -43,20 +43,13 @@ impl SealedCard {
     }
 }
 
-/// What to show at the addresses that a forced recovery has given up, so that the old history does not go on there.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Farewell {
-    /// The addresses that it has not.
-    pub kept: Vec<String>,
-    /// For the reader's `Node::handle_card`.
-    pub bytes: Vec<u8>,
-}
-
 pub struct Door {
     /// The last such caller. It is never forgotten, since that cluster is still there when it falls silent.
     pub last_caller: Option<Caller>,
     /// A caller has shown that this node runs on the wrong disk.
     pub is_outdated: bool,
+    /// What a person must then do, if this disk may yet be the only copy of what clients need.
+    pub advice: Option<&'static str>,
     /// The last caller whose card was in order, but proved nothing, since a removed member could have made it.
     pub doubted: Option<String>,
     /// When it last had a leader, or else when the process began.
@@ -65,7 +58,7 @@ pub struct Door {
 
 impl Door {
     pub fn new(now: Time) -> Door {
-        Door { last_caller: None, is_outdated: false, doubted: None, in_touch_at: now }
+        Door { last_caller: None, is_outdated: false, advice: None, doubted: None, in_touch_at: now }
     }
 }
 
@@ -91,17 +84,12 @@ impl Replica {
         SealedCard::of(open.storage.cluster(), &open.consensus.card()?)
     }
 
-    pub fn farewell(&self) -> Option<Farewell> {
-        let open = self.opened()?;
-        let SealedCard { readers, bytes } =
-            SealedCard::of(open.storage.cluster(), &open.consensus.farewell()?)?;
-        Some(Farewell { kept: readers, bytes })
-    }
-
     pub fn handle_card(&mut self, caller: &str, could_pose: bool, sealed: &[u8]) {
         // It may have become a peer since it was refused, by a configuration that is not yet known to be committed.
-        let is_peer = self.context.contacts.is_peer(Member::at(caller));
-        let is_cut_off = self.is_cut_off() && !is_peer;
+        if self.context.contacts.is_peer(Member::at(caller)) {
+            return;
+        }
+        let is_cut_off = self.is_cut_off();
         let Life::Open(open) = &mut self.life else { return };
         let Some(card) = SealedCard::open(open.storage.cluster(), sealed) else { return };
         let (config, own) = (&self.context.config, open.consensus.card());
@@ -110,22 +98,26 @@ impl Replica {
         match card.weigh(caller, &config.address, own.as_ref()) {
             Some(Standing::Behind) if is_cut_off && is_credible => open.consensus.believe(card),
             Some(Standing::Behind) if is_cut_off => self.door.doubted = Some(caller.into()),
-            Some(Standing::Outgrown) if is_credible && !is_peer => {
+            Some(Standing::Outgrown) if is_credible => {
                 self.halt_as_outdated(format!("it is from before the cluster had the member {caller}"));
             }
-            // Without a leader it does no harm, and may yet be added again.
-            Some(Standing::Replaced) if is_credible && open.consensus.leader().is_some() => {
-                self.halt_as_outdated(format!(
-                    "`caulk recover` has begun a new history without it, on {caller}"
-                ));
-            }
             // A node that has a leader hears of every member from that.
-            _ => {}
+            Some(Standing::Behind | Standing::Outgrown) | None => {}
         }
     }
 
+    pub fn handle_older_cluster(&mut self, caller: &str) {
+        self.door.advice = Some(
+            "If this node's disk was not mounted, restart it on that disk. If the new cluster is meant, stop the caller, \
+             and restart this node as it is. Keep this directory: it has the only copy of what was written to it.",
+        );
+        self.halt_as_outdated(format!(
+            "--init-if-blank founded a cluster on it, though that of {caller} has a voter at this address"
+        ));
+    }
+
     /// Until the process ends.
-    pub fn halt_as_outdated(&mut self, why: String) {
+    fn halt_as_outdated(&mut self, why: String) {
         if !std::mem::replace(&mut self.door.is_outdated, true) {
             let text = format!("this node serves no more, since its disk is out of date: {why}");
             self.context.notice(Level::Error, text);

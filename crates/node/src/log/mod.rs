@@ -36,7 +36,7 @@ mod work;
 
 pub use capacities::Capacity;
 pub(crate) use contacts::Contacts;
-pub use door::{Caller, Farewell, SealedCard};
+pub use door::{Caller, SealedCard};
 pub(crate) use founding::Blank;
 pub use given_up::Preview;
 pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};

@@ -60,11 +60,12 @@ impl Replica {
             Life::Failed(failed) if self.door.is_outdated => {
                 status.state = State::Lost;
                 status.detail = format!("its disk is out of date: {}", failed.error());
-                status.misplaced = Some(format!(
+                let usual = format!(
                     "Start {} on its right disk, or on an empty directory with the present --initial-cluster. Keep the \
                      old one: writes that it took meanwhile are only there.",
                     config.name
-                ));
+                );
+                status.misplaced = Some(self.door.advice.map_or(usual, String::from));
             }
             Life::Failed(failed) => {
                 let error = failed.error();

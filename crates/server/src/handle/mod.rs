@@ -85,8 +85,6 @@ pub(crate) struct Shared {
     pub stopping: tokio::sync::watch::Sender<bool>,
     pub is_removed: tokio::sync::watch::Sender<bool>,
     pub has_listened: tokio::sync::watch::Sender<bool>,
-    /// The voters' addresses that the last forced recovery gave up.
-    pub replaced: tokio::sync::watch::Sender<Vec<String>>,
     me: Member,
     room: Arc<Semaphore>,
     watch_room: Arc<Semaphore>,
@@ -213,7 +211,6 @@ impl Handle {
             stopping: Default::default(),
             is_removed: Default::default(),
             has_listened: Default::default(),
-            replaced: Default::default(),
             me,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
             watch_room: Arc::new(Semaphore::new(MAX_WATCH_REQUESTS)),

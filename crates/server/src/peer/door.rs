@@ -50,7 +50,8 @@ impl Links {
                 }
             }
             Claim::Cluster { address, has_our_settings, foreign, calls_a_voter } => {
-                if foreign.is_some() && calls_a_voter && self.may_be_founded_in_error() {
+                // This call would have prevented the founding, had it come sooner.
+                if foreign.is_some() && calls_a_voter && self.has_founded_alone.get() {
                     self.events.post(Event::OlderCluster(address.to_string()));
                 }
                 let is_credible = has_our_settings && self.handshaker.trusts_its_callers();
@@ -66,17 +67,6 @@ impl Links {
                 self.events.post(Event::Card { address, could_pose, card });
             }
         }
-    }
-
-    /// Whether this cluster may have begun only because `--init-if-blank` met missing disks, while the members that the flags
-    /// do not list were down. Any of their calls would have prevented that, and so halts it now.
-    fn may_be_founded_in_error(&self) -> bool {
-        let roster = &self.handshaker.roster;
-        // A person has had a hand in a cluster that was restored, or has grown.
-        let is_restored = self.restoring.get().is_none_or(|restoring| restoring.offer(false).is_some());
-        let has_grown = self.handshaker.voters.get().len() > roster.members.len();
-        let was_unasked = self.has_founded_unasked.get() || roster.init_if_blank && roster.members.len() == 1;
-        was_unasked && !is_restored && !has_grown
     }
 
     /// Whether a certificate is also valid for another member's host, as one that all of them share is.

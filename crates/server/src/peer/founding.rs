@@ -38,6 +38,7 @@ pub(super) async fn found_if_blank(links: Rc<Links>) {
     while links.handle.status().await.commit_index == 0 {
         match round(&links, cluster).await {
             Ok(()) => {
+                links.has_founded_alone.set(roster.members.len() == 1);
                 return tracing::warn!("every member was blank, so --init-if-blank founded an empty cluster");
             }
             Err(Setback::AlreadyFounded) => return,
@@ -101,7 +102,7 @@ async fn ask_all(
 async fn ask(links: &Links, url: &Url, founding: &Founding) -> io::Result<Answer> {
     let roster = &links.handshaker.roster;
     if *url == roster.address {
-        return Ok(Some(take_step(links, founding.clone()).await));
+        return Ok(Some(links.handle.found(founding.clone()).await));
     }
     net::within(TIMEOUT, async {
         let mut stream = links.call(url, Lane::Founding).await??;
@@ -111,18 +112,13 @@ async fn ask(links: &Links, url: &Url, founding: &Founding) -> io::Result<Answer
     .await
 }
 
-async fn take_step(links: &Links, founding: Founding) -> Result<Introduction, FoundingError> {
-    let is_last = matches!(founding, Founding::Found { .. });
-    links.handle.found(founding).await.inspect(|_| links.has_founded_unasked.update(|has| has || is_last))
-}
-
 /// The other end of [`ask`].
 pub(super) async fn answer(links: &Links, mut stream: Box<dyn Stream>) -> io::Result<()> {
     net::within(TIMEOUT, async {
         let (seeds, founding): (Vec<(String, String)>, _) = receive(&mut stream).await?;
         let roster = &links.handshaker.roster;
         let answer: Answer = match roster.init_if_blank && seeds == roster.seeds() {
-            true => Some(take_step(links, founding).await),
+            true => Some(links.handle.found(founding).await),
             false => None,
         };
         send(&mut stream, &answer).await

@@ -33,8 +33,6 @@ pub(super) enum Lane {
     Founding,
     /// What one member has to offer to another that was restored with it.
     Restoring,
-    /// A [`caulk_node::Farewell`]. An older program cannot decode such a call, and hangs up.
-    Farewell,
 }
 
 /// It is sent before any version is known, so no version may change it, nor the answer to it. Fields may be added at
@@ -151,7 +149,6 @@ pub(crate) struct Handshaker {
     process: u64,
     /// The node's, for peers that have not heard of it.
     pub(super) card: RefCell<Option<SealedCard>>,
-    pub(super) farewell: RefCell<Option<caulk_node::Farewell>>,
     /// The node's, as far as it knows.
     pub(super) voters: Cell<Members>,
     pub lessons: Lessons,
@@ -172,7 +169,6 @@ impl Handshaker {
             allowed_names,
             process: rand::random(),
             card: RefCell::default(),
-            farewell: RefCell::default(),
             voters: Cell::default(),
             lessons,
         }
@@ -211,11 +207,7 @@ impl Handshaker {
         }
         if let Err(Refusal::NotAMember { .. } | Refusal::Removed { .. }) = answer {
             let card = self.card.borrow().clone().filter(|card| card.readers.contains(&url.to_string()));
-            let bytes = match lane {
-                Lane::Farewell => self.farewell.borrow().clone().map(|farewell| farewell.bytes),
-                _ => card.map(|card| card.bytes),
-            };
-            _ = send(&mut stream, &bytes).await;
+            _ = send(&mut stream, &card.map(|card| card.bytes)).await;
         }
         Ok(answer.map(|welcome| (stream, welcome)))
     }
@@ -241,11 +233,7 @@ impl Handshaker {
             .inspect(|()| self.claim_of(&hello, calls_a_voter).into_iter().for_each(&hear))
             .inspect(|()| self.learn_addresses(&hello, &postscript))
             .and_then(|()| self.check_settings(&hello).map_err(Refusal::Settings))
-            .and_then(|()| match hello.lane {
-                // That asks for it.
-                Lane::Farewell => Err(Refusal::NotAMember { name_is_at: None, log_end: (0, 0) }),
-                _ => admit(&hello.name, &hello.address),
-            });
+            .and_then(|()| admit(&hello.name, &hello.address));
         match verdict {
             Ok(peer) => {
                 let welcome = Welcome { process: self.process, client_urls: self.roster.client_urls.clone() };
@@ -309,7 +297,7 @@ impl Handshaker {
 
     /// Neither the token nor the address that it wants need be this node's: new flags do not stop an old cluster.
     fn claim_of(&self, hello: &Hello, calls_a_voter: bool) -> Option<Claim> {
-        let address = exact_url(&hello.address).filter(|_| hello.lane != Lane::Farewell)?;
+        let address = exact_url(&hello.address)?;
         let has_our_settings = self.check_settings(hello).is_ok();
         let is_foreign =
             !has_our_settings && self.check_settings(&Hello { cluster: 0, ..hello.clone() }).is_ok();

@@ -9,7 +9,6 @@
 //! All of it runs on the node's own thread, so a message is read and handled within one wake-up.
 
 mod door;
-mod farewell;
 mod founding;
 pub(crate) mod frame;
 mod handshake;
@@ -86,10 +85,8 @@ pub(crate) struct Links {
     /// The same, as of its last status.
     log_end: Cell<(u32, u64)>,
     removal: Removal,
-    /// The voters' addresses, as of the last [`Links::set_farewell`] at which any were known.
-    last_voters: RefCell<Vec<String>>,
-    /// This process has taken part in a founding by `--init-if-blank`.
-    has_founded_unasked: Cell<bool>,
+    /// This process founded a cluster of one by `--init-if-blank`, perhaps for want of a mount, and nobody has added a voter.
+    has_founded_alone: Cell<bool>,
 }
 
 impl Links {
@@ -114,12 +111,10 @@ impl Links {
             configuration,
             log_end: Cell::default(),
             removal: Removal::default(),
-            last_voters: RefCell::default(),
-            has_founded_unasked: Cell::default(),
+            has_founded_alone: Cell::default(),
         });
         inbound::listen(&links, ports, limits);
         spawn_local(door::listen(links.clone()));
-        spawn_local(farewell::keep_calling(links.clone()));
         spawn_local(door::knock(links.clone()));
         spawn_local(founding::found_if_blank(links.clone()));
         links
@@ -180,9 +175,9 @@ impl Links {
 
     pub fn set_card(&self, card: Option<SealedCard>) {
         self.handshaker.card.replace(card);
-        self.handshaker
-            .voters
-            .set(self.configuration.borrow().as_ref().map(|it| it.voters()).unwrap_or_default());
+        let voters = self.configuration.borrow().as_ref().map(|it| it.voters()).unwrap_or_default();
+        self.handshaker.voters.set(voters);
+        self.has_founded_alone.update(|has| has && voters.len() <= 1);
     }
 
     /// The peer that a caller claims to be. The whole address is compared, since a `Member` is only a short hash of it.

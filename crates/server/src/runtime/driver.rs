@@ -194,7 +194,6 @@ impl Driver {
 
     fn publish_status(&mut self) {
         self.links.set_card(self.node.card());
-        self.links.set_farewell(self.node.farewell());
         let mut status = self.node.status();
         self.links.explain_silence(&mut status);
         let advice = if status.removed { Some(REMOVED) } else { status.misplaced.as_deref() };

@@ -1,8 +1,8 @@
 """Two voters are down. The other three lose power and drop a write, which both keepers hold. All five voters return at
 new addresses, and the keepers keep their old flags.
 
-Without the fix: `caulk recover` gives the write up, and does not say that neither keeper answered.
-What should: promise 1. It keeps the write.
+What happens: `caulk recover` gives the write up, and does not say that neither keeper answered.
+What should: promise 1. It keeps the write, or refuses.
 """
 
 import time
@@ -26,4 +26,4 @@ c.start(*moved)
 time.sleep(15)
 recovered = until(lambda: caulk("recover", "--accept-loss", endpoints(*moved))[0], 15)
 read = recovered and c.resumes(21) and c.get(21, "precious")
-judge(read != ["v"], f"a key that running keepers held reads as {read}")
+judge(read == [], f"a key that running keepers held reads as {read}")

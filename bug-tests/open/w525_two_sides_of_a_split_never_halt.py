@@ -1,7 +1,7 @@
 """n1 and n2 are frozen. n3's disk and two empty ones are recovered at new addresses. Against the runbook, n1 and n2
 then run again.
 
-Without the fix: both sides take writes under one cluster id, on a network that joins them.
+What happens: both sides take writes under one cluster id, on a network that joins them.
 What should: one side halts.
 """
 
@@ -23,6 +23,6 @@ time.sleep(8)
 need(until(lambda: caulk("recover", "--accept-loss", endpoints(*moved))[0]), "a recovery")
 c.write(23, "new side")
 c.send_signal(signal.SIGCONT, 1, 2)
-until(lambda: "lost" in (c.state(1), c.state(2)), 30)
-revisions = [c.put(1, "old side"), c.write(23, "new side")]
-judge(all(revisions), f"after the thaw, writes to the two sides get the revisions {revisions}")
+time.sleep(15)
+revisions = [c.put(1, "old side"), c.put(23, "new side")]
+judge(all(revisions), f"15 s after the thaw, writes to the two sides get the revisions {revisions}")
