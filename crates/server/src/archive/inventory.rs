@@ -59,7 +59,9 @@ impl Archive {
         for (at, run) in self.runs.iter().enumerate() {
             flaws.extend((1..run.files.len()).filter_map(|next| self.check_link(run, next - 1).err()));
             flaws.extend(self.runs.get(at + 1).and_then(|next| self.check_gap(run, next).err()));
-            if spans[at].is_empty() {
+            // The newest backup may be a moment ahead of the changes, and have replaced the one before.
+            let is_overtaken = || at + 1 == self.runs.len() && self.has_backup_of_last_run();
+            if spans[at].is_empty() && !is_overtaken() {
                 flaws.push(anyhow!("no full backup leads to the changes up to {}", run.last_file().end().0));
             }
         }

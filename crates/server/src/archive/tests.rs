@@ -157,6 +157,17 @@ fn every_revision_is_restored_across_files_and_even_past_a_damaged_backup() {
 }
 
 #[test]
+fn an_only_backup_that_is_ahead_of_the_changes_is_no_flaw() {
+    let mut followed = Followed::new();
+    let first = followed.back_up();
+    followed.run_for(1);
+    followed.put();
+    followed.back_up();
+    fs::remove_file(first).unwrap();
+    assert_eq!((followed.flaws(), followed.at(Moment::Latest)), (vec![], Ok(4)));
+}
+
+#[test]
 fn a_time_gets_no_later_write_and_is_refused_where_nobody_was_looking() {
     let mut followed = Followed::new();
     followed.run_for(3);
