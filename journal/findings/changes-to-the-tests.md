@@ -596,3 +596,4 @@ No second reader has checked these.
 | Three scripts in which four disks drop syncs run at version 2, with the same output | At version 3 that is reported (L520) | As strict for the rules that they guard. Not read by a second reader |
 | In `a_change_beyond_a_gap_is_not_forgotten`, n1 also says that it is damaged | Its last copy of the metadata is now a newer one (L524) | It still waits. But the metadata now tells it of n2, so the script guards less |
 | A ragged clean shutdown may need a person only before version 3, or if a keeper lost power | H411 is fixed | Stricter |
+| The new refusal "all disks but one dropped writes" may cover 138 usual seeds, and 16 ragged ones with keepers | It is the price of L520. It covered 96 and 5, while waits for a wiped disk fell to 48 | The first ceilings of a new refusal. It excuses no loss |
