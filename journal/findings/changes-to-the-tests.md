@@ -582,7 +582,7 @@ The verdicts are those of second readers, who wrote none of the changes.
 | W565's test waits until `peer-hints` is written | The file is written a second after a change | Slightly **looser:** a restart within that second still forgets the URLs |
 | A program in `bug-tests` that misses a step is reported as not staged, and not as a pass | It looked like evidence | As strict. It still fails nothing |
 | The test of made-up tokens counts the renewals that reach the node, and not the tokens that are noted | It demanded W750 | The node's bound is the same 1,024. Up to 65,536 may now wait in the port. Not read by a second reader |
-| The 40 rack seeds with keepers may have 10 refusals for lost memos and ends, and 8 for lost terms, where each was 3 | Those ceilings came from counts that were 0 by chance. Of 400 such seeds, 0.2 has 18 and 13, and the fixes have 17 and 13. These are the usual margins over 0.2's rates | They excuse refusals, and no loss |
+| The 40 rack seeds with keepers may have 10 refusals for lost memos and ends, and 8 for lost terms, where each was 3 | Those ceilings came from counts that were 0 by chance. Of 400 such seeds, 0.2 has 18 and 13, and the fixes have 17 and 13. These are the usual margins over 0.2's rates | Sound, though **looser.** They excuse refusals, and no loss |
 
 ## With H529 and H640 to H646
 
@@ -597,3 +597,5 @@ No second reader has checked these.
 | In `a_change_beyond_a_gap_is_not_forgotten`, n1 also says that it is damaged | Its last copy of the metadata is now a newer one (L524) | It still waits. But the metadata now tells it of n2, so the script guards less |
 | A ragged clean shutdown may need a person only before version 3, or if a keeper lost power | H411 is fixed | Stricter |
 | The new refusal "all disks but one dropped writes" may cover 138 usual seeds, and 16 ragged ones with keepers | It is the price of L520. It covered 96 and 5, while waits for a wiped disk fell to 48 | The first ceilings of a new refusal. It excuses no loss |
+| That refusal excuses only a report of dropped syncs | It excused any report, and a wait | Stricter. It still covers two liars beside honest laggards |
+| After a catastrophe that waits for a wiped disk, `chaos` makes a dry run first, and stops if every node then reports a loss | Seed 3922229977 ruined the start of both remaining checkpoints. Only `recover` read them, all five reported the loss, and the test accepted a plan that kept nothing | The verdict that an earlier report gets. No second reader has checked it |

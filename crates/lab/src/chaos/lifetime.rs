@@ -3,7 +3,7 @@
 use super::trial::{Failure, Round, Trial, pick};
 use super::{Args, Report, hostility, keepers, racks, rounds};
 use crate::clients::Clients;
-use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
+use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, caulk, poll};
 use crate::disk::Rng;
 use anyhow::{Context, anyhow, ensure};
 use caulk_node::{RecoverError, State};
@@ -12,6 +12,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 const CLIENT_REST: Duration = Duration::from_millis(50);
+/// For nodes that have read their disks again to compare what they found.
+const SECOND_SURVEY: Duration = Duration::from_secs(3);
 
 pub fn run(seed: u64, args: &Args, dir: &Path, end: Instant, report: &Mutex<Report>) -> Result<(), Failure> {
     let mut rng = Rng::with_seed(seed);
@@ -83,8 +85,7 @@ impl Trial<'_> {
         self.settle()?;
         self.wait_and_check(1000)?;
         rounds::catastrophe(self)?;
-        let is_lost = |node| self.cluster[node].status().is_ok_and(|status| status.state == State::Lost);
-        let verdict = || match self.cluster.all().into_iter().all(is_lost) {
+        let verdict = || match self.all_report_a_loss() {
             true => Some(true),
             false => (self.cluster.is_whole() || self.awaits_disks()).then_some(false),
         };
@@ -92,15 +93,30 @@ impl Trial<'_> {
         if lost.map_err(Failure::NeedlessRefusal)? {
             return self.check_refusal();
         }
-        // The wait for a replaced disk can come before anybody has read the damage that is a loss. `caulk recover` then reports that.
+        // The wait for a replaced disk can come before anybody has read the damage that is a loss. `caulk recover` then finds that,
+        // in its dry run or later. Nobody may accept such a plan as if it kept every write.
+        if self.awaits_disks() {
+            self.announce("caulk recover");
+            caulk(["recover", "--endpoints", &self.cluster.endpoints().join(",")])?;
+            if poll(SECOND_SURVEY, || self.all_report_a_loss().then_some(())).is_some() {
+                return self.check_refusal();
+            }
+        }
         let has_found_a_loss =
             |error: &anyhow::Error| format!("{error:#}").contains(&RecoverError::Worse.to_string());
         match self.require_writes("it had repaired itself") {
-            Err(Failure::NeedlessRefusal(error)) if has_found_a_loss(&error) => return self.check_refusal(),
+            Err(Failure::NeedlessRefusal(error)) if has_found_a_loss(&error) || self.all_report_a_loss() => {
+                return self.check_refusal();
+            }
             other => other?,
         }
         self.tally("catastrophe: repaired");
         Ok(self.check_record()?)
+    }
+
+    fn all_report_a_loss(&self) -> bool {
+        let is_lost = |node| self.cluster[node].status().is_ok_and(|status| status.state == State::Lost);
+        self.cluster.all().into_iter().all(is_lost)
     }
 
     fn check_refusal(&self) -> Result<(), Failure> {

@@ -1,0 +1,36 @@
+"""An outage in the middle of an upgrade from release 0.1."""
+
+import signal
+import subprocess
+import time
+
+from .cluster import endpoints
+from .machine import SCRATCH, until
+from .operating import release_0_1
+from .power import Moment, need
+from .racks import Racks
+
+
+def after_a_blackout() -> Racks:
+    """n1 and n2 run 0.1. Only n5's disk has the key `precious`, and is not mounted."""
+    old = release_0_1()
+    c = Racks("aabbc")
+    c.start(*c.all, program=(old, "serve"))
+    need(until(lambda: all(c.states().values())), "five nodes")
+    need(subprocess.call([old, "init", endpoints(*c.all)]) == 0, "a cluster of 0.1")
+    c.settle()
+    for n in (3, 4, 5):
+        c.kill(n, how=signal.SIGTERM)
+        c.start(n)
+        c.settle()
+    c.write(1, "before")
+    time.sleep(6)
+    moment = Moment(c, 1, 2, 3, 4)
+    c.write(5, "precious")
+    need(until(lambda: c.holds(5, b"precious"), 1), "a copy on n5")
+    c.cut_power(*c.all)
+    moment.drop_later_writes()
+    c.dir(5).rename(SCRATCH / "unmounted")
+    c.start(1, 2, program=(old, "serve"))
+    c.start(3, 4, 5)
+    return c
