@@ -16,7 +16,7 @@ def after_a_blackout() -> Racks:
     old = release_0_1()
     c = Racks("aabbc")
     c.start(*c.all, program=(old, "serve"))
-    need(until(lambda: all(c.states().values())), "five nodes")
+    assert until(lambda: all(c.states().values())), "five nodes"
     need(subprocess.call([old, "init", endpoints(*c.all)]) == 0, "a cluster of 0.1")
     c.settle()
     for n in (3, 4, 5):

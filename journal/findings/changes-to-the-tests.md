@@ -596,6 +596,6 @@ No second reader has checked these.
 | Three scripts in which four disks drop syncs run at version 2, with the same output | At version 3 that is reported (L520) | As strict for the rules that they guard. Not read by a second reader |
 | In `a_change_beyond_a_gap_is_not_forgotten`, n1 also says that it is damaged | Its last copy of the metadata is now a newer one (L524) | It still waits. But the metadata now tells it of n2, so the script guards less |
 | A ragged clean shutdown may need a person only before version 3, or if a keeper lost power | H411 is fixed | Stricter |
-| The new refusal "all disks but one dropped writes" may cover 138 usual seeds, and 16 ragged ones with keepers | It is the price of L520. It covered 96 and 5, while waits for a wiped disk fell to 48 | The first ceilings of a new refusal. It excuses no loss |
+| The new refusal "all disks but one dropped writes" may cover 138 usual seeds, and 16 ragged ones with keepers | It is the price of L520. It covered 96 and 5, while waits for a wiped disk fell to 48 | Sound. They are the first ceilings of a new refusal, which excuses no loss. The ceiling of those waits fell from 147 to 78 |
 | That refusal excuses only a report of dropped syncs | It excused any report, and a wait | Stricter. It still covers two liars beside honest laggards |
-| After a catastrophe that waits for a wiped disk, `chaos` makes a dry run first, and stops if every node then reports a loss | Seed 3922229977 ruined the start of both remaining checkpoints. Only `recover` read them, all five reported the loss, and the test accepted a plan that kept nothing | The verdict that an earlier report gets. No second reader has checked it |
+| After a catastrophe that waits for a wiped disk, `chaos` makes a dry run first, and stops if every node then reports a loss | Seed 3922229977 ruined the start of both remaining checkpoints. Only `recover` read them, all five reported the loss, and the test accepted a plan that kept nothing | Sound: it is the verdict that an earlier report gets. A second reader rejected a further clause, which passed a recovery that left every node lost, and that is gone |

@@ -105,7 +105,7 @@ impl Trial<'_> {
         let has_found_a_loss =
             |error: &anyhow::Error| format!("{error:#}").contains(&RecoverError::Worse.to_string());
         match self.require_writes("it had repaired itself") {
-            Err(Failure::NeedlessRefusal(error)) if has_found_a_loss(&error) || self.all_report_a_loss() => {
+            Err(Failure::NeedlessRefusal(error)) if has_found_a_loss(&error) => {
                 return self.check_refusal();
             }
             other => other?,
