@@ -11,9 +11,7 @@ look only in the cluster that moves, which cannot have it.
 **Fix.** Before `apply` adds a member or a keeper on a machine, or founds a cluster there, `holds::check_free` asks a cluster on
 that machine whether it is held. If so, the step waits.
 
-**What remains.** A machine with no founded cluster has nowhere to keep its hold.
-
-The rest is open, as [W798](w798-the-hold-of-an-empty-machine-is-kept-nowhere.md).
+For a machine with no founded cluster, see [W798](w798-the-hold-of-an-empty-machine-is-kept-nowhere.md).
 
 **Test.**
 [`w561_a_hold_does_not_cover_a_member_that_arrives.py`](../../bug-tests/fixed/w561_a_hold_does_not_cover_a_member_that_arrives.py).

@@ -10,10 +10,7 @@ with no client URL.
 
 **Fix.** A node keeps its peers' client URLs in `peer-hints`. 0.2 ignores the new field.
 
-**What remains.** A node that has never reached a member, as after its disk was emptied, lists it with no client URL. Only putting them in
-the log would close that.
-
-The rest is open, as [W799](w799-an-emptied-member-hides-a-dead-one.md).
+For a node that has never reached the member, see [W799](w799-an-emptied-member-hides-a-dead-one.md).
 
 **Test.** [`w565_etcdctl_overlooks_a_dead_member.py`](../../bug-tests/fixed/w565_etcdctl_overlooks_a_dead_member.py). It waits for the file,
 which is written a second after a change.

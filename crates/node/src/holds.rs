@@ -3,7 +3,10 @@
 
 use caulk_consensus::Configuration;
 use caulk_kv::{Command, LeaseId, Store};
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const VACANT_HOLDS: Range<i64> = 0x7fff_686f << 32..0x7fff_6870 << 32;
 
 /// The ids that the member at `address` has. Each run takes one of its own, so one that gives way leaves an earlier hold in place.
 pub fn hold_leases(address: &str) -> [i64; 3] {
@@ -11,15 +14,29 @@ pub fn hold_leases(address: &str) -> [i64; 3] {
     [0, 1, 2].map(|slot| (xxh3_64_with_seed(name.as_bytes(), slot) >> 1 | 1).cast_signed())
 }
 
+/// The same for a machine on which no cluster stays. A node does not know the fleet's machines, so these ids have a range of their own.
+pub fn vacant_hold_leases(host: &str) -> [i64; 3] {
+    hold_leases(host).map(|id| VACANT_HOLDS.start | id & i64::from(u32::MAX))
+}
+
 pub(crate) fn is_held(address: &str, store: &Store) -> bool {
     store.lease_count() > 0 && hold_leases(address).iter().any(|&id| store.has_lease(LeaseId(id)))
 }
 
-/// Whether `command` takes, renews or ends a hold. That silences alerts and permits stops, so it needs the root role. And it
-/// passes the quota, since raising that takes restarts.
-pub(crate) fn changes_a_hold(command: &Command, configuration: &Configuration) -> bool {
+#[derive(PartialEq, Eq)]
+pub(crate) enum Held {
+    /// Its hold passes the quota, since raising that takes restarts.
+    Member,
+    VacantMachine,
+}
+
+/// Whose hold `command` takes, renews or ends. That silences alerts and permits stops, so it needs the root role.
+pub(crate) fn changes_a_hold(command: &Command, configuration: &Configuration) -> Option<Held> {
     let (Command::Grant { lease, .. } | Command::Renew(lease, _) | Command::Revoke(lease)) = command else {
-        return false;
+        return None;
     };
-    configuration.addresses().any(|address| hold_leases(address).contains(&lease.0))
+    match configuration.addresses().any(|address| hold_leases(address).contains(&lease.0)) {
+        true => Some(Held::Member),
+        false => VACANT_HOLDS.contains(&lease.0).then_some(Held::VacantMachine),
+    }
 }

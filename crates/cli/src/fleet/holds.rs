@@ -6,10 +6,11 @@
 
 use super::census::{Identity, Seen, see};
 use super::settings::has_window;
+use super::vacant;
 use super::work::{Hindrance, Work};
 use crate::session::Session;
 use anyhow::Result;
-use caulk_fleet::{Founding, Lock, Member, Stage, is_quick};
+use caulk_fleet::{Cluster, Founding, Lock, Member, Stage, is_quick};
 use caulk_node::{MemberKind, hold_leases};
 use caulk_server::proto::etcdserverpb::{self as pb, lease_client::LeaseClient};
 use futures_util::future::try_join_all;
@@ -22,16 +23,33 @@ pub const FOR_A_DEPARTURE: Duration = Duration::from_secs(120);
 const PROOF_TIME: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Copy)]
-pub struct Hold<'a> {
-    pub member: &'a Member,
+/// What can be held.
+pub trait Holdable {
+    fn leases(&self, lock: &Lock) -> [i64; 3];
+}
+
+impl Holdable for Member {
+    fn leases(&self, lock: &Lock) -> [i64; 3] {
+        hold_leases(&lock.peer_url(self))
+    }
+}
+
+pub struct Hold<'a, T = Member> {
+    pub of: &'a T,
     pub left: Duration,
     lease: i64,
 }
 
-fn slots<'a>(seen: &Seen<'a>, member: &'a Member) -> impl Iterator<Item = Hold<'a>> + use<'a> {
-    let leases = hold_leases(&seen.lock.peer_url(member));
-    leases.into_iter().map(move |lease| Hold { member, left: Duration::ZERO, lease })
+impl<T> Copy for Hold<'_, T> {}
+
+impl<T> Clone for Hold<'_, T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+fn slots<'a, T: Holdable>(seen: &Seen, of: &'a T) -> impl Iterator<Item = Hold<'a, T>> + use<'a, T> {
+    of.leases(seen.lock).into_iter().map(move |lease| Hold { of, left: Duration::ZERO, lease })
 }
 
 /// Those that are in force.
@@ -39,17 +57,17 @@ pub async fn list<'a>(work: &Work<'_>, seen: &Seen<'a>) -> Result<Vec<Hold<'a>>>
     list_of(work, seen, seen.cluster.everyone()).await
 }
 
-async fn list_of<'a>(
+pub async fn list_of<'a, T: Holdable + 'a>(
     work: &Work<'_>,
-    seen: &Seen<'a>,
-    members: impl Iterator<Item = &'a Member>,
-) -> Result<Vec<Hold<'a>>> {
-    let read = async |session: Session, slot: Hold<'a>| {
+    seen: &Seen<'_>,
+    which: impl IntoIterator<Item = &'a T>,
+) -> Result<Vec<Hold<'a, T>>> {
+    let read = async |session: Session, slot: Hold<'a, T>| {
         let request = pb::LeaseTimeToLiveRequest { id: slot.lease, keys: false };
         let left = LeaseClient::new(session).lease_time_to_live(request).await?.into_inner().ttl;
         anyhow::Ok(left.try_into().ok().map(|left| Hold { left: Duration::from_secs(left), ..slot }))
     };
-    let all = members.flat_map(|member| slots(seen, member));
+    let all = which.into_iter().flat_map(|it| slots(seen, it));
     let found = work.call(seen, async |session| try_join_all(all.map(|it| read(session.clone(), it))).await);
     Ok(found.await?.into_iter().flatten().collect())
 }
@@ -57,30 +75,42 @@ async fn list_of<'a>(
 /// Fails if `machine` is held. Only the clusters that were on it at the time know of that, so no other may come to rely on it.
 pub async fn check_free(work: &Work<'_>, lock: &Lock, machine: &str) -> Result<(), Hindrance> {
     let mut verdict = Ok(());
-    for (name, cluster) in lock.clusters.iter().filter(|(_, it)| matches!(it.state, Founding::Founded(_))) {
-        let keepers = cluster.keepers.iter().filter(|it| it.keeper != Some(Stage::Planned));
-        let Some(member) = cluster.settled().chain(keepers).find(|it| it.machine == machine) else {
-            continue;
-        };
-        let stays = cluster.planned().chain(cluster.planned_keepers()).any(|it| it == member);
+    for Resident { name, member, stays } in residents(lock, machine) {
         let seen = see(&work.asker, lock, name).await;
         if seen.leader().is_none() {
             continue;
         }
-        match list_of(work, &seen, [member].into_iter()).await.map_err(Hindrance::from) {
+        match list_of(work, &seen, [member]).await.map_err(Hindrance::from) {
             Ok(holds) if holds.iter().any(|hold| stays || hold.left > 2 * FOR_A_DEPARTURE) => {
-                return Err(Hindrance::for_now(format!("{machine} is held")));
+                return Err(Hindrance::held(machine));
             }
             Ok(_) if stays => return Ok(()),
             Ok(_) => {}
-            Err(Hindrance { words, .. }) => {
-                verdict = Err(Hindrance::for_now(format!(
-                    "{name} does not say whether {machine} is held: {words}"
-                )));
-            }
+            Err(cause) => verdict = Err(cause.in_asking(name, machine)),
         }
     }
-    verdict
+    verdict?;
+    vacant::check_free(work, lock, machine).await
+}
+
+/// A founded cluster's member or keeper on some machine.
+pub struct Resident<'a> {
+    name: &'a String,
+    member: &'a Member,
+    pub stays: bool,
+}
+
+pub fn founded(lock: &Lock) -> impl Iterator<Item = (&String, &Cluster)> {
+    lock.clusters.iter().filter(|(_, it)| matches!(it.state, Founding::Founded(_)))
+}
+
+pub fn residents<'a>(lock: &'a Lock, machine: &'a str) -> impl Iterator<Item = Resident<'a>> {
+    founded(lock).filter_map(move |(name, cluster)| {
+        let keepers = cluster.keepers.iter().filter(|it| it.keeper != Some(Stage::Planned));
+        let member = cluster.settled().chain(keepers).find(|it| it.machine == machine)?;
+        let stays = cluster.planned().chain(cluster.planned_keepers()).any(|it| it == member);
+        Some(Resident { name, member, stays })
+    })
 }
 
 /// The verdict of `judge`, for which a voter must have stored all that the leader has now. Whatever else a member says of itself
@@ -105,19 +135,19 @@ pub async fn proven<T>(
     }
 }
 
-impl<'a> Hold<'a> {
-    /// One that is not yet in force. If `member` has no free id, it is to replace the hold that ends first.
-    pub fn new(seen: &Seen<'a>, holds: &[Hold], member: &'a Member, time: Duration) -> Hold<'a> {
-        let left = |slot: &Hold| holds.iter().find(|hold| hold.lease == slot.lease).map(|hold| hold.left);
-        Hold { left: time, ..slots(seen, member).min_by_key(left).expect("a member has slots") }
+impl<'a, T: Holdable> Hold<'a, T> {
+    /// One that is not yet in force. If there is no free id, it is to replace the hold that ends first.
+    pub fn new(seen: &Seen, holds: &[Hold<T>], of: &'a T, time: Duration) -> Self {
+        let left = |slot: &Hold<T>| holds.iter().find(|hold| hold.lease == slot.lease).map(|hold| hold.left);
+        Hold { left: time, ..slots(seen, of).min_by_key(left).expect("there are slots") }
     }
 
-    pub fn has_id_of(self, other: Hold) -> bool {
+    pub fn has_id_of(self, other: Hold<T>) -> bool {
         self.lease == other.lease
     }
 
     /// If this fails with no answer, the hold may be in force. It is left to run out, since it may be another run's.
-    pub async fn take(self, work: &Work<'_>, seen: &Seen<'_>, holds: &[Hold<'_>]) -> Result<Hold<'a>> {
+    pub async fn take(self, work: &Work<'_>, seen: &Seen<'_>, holds: &[Hold<'_, T>]) -> Result<Self> {
         if holds.iter().any(|hold| hold.lease == self.lease) {
             self.end(work, seen).await?;
         }
@@ -177,7 +207,7 @@ impl<'a> Remainder<'a> {
             seen.keeper_record(keeper).is_some_and(|it| !it.leaving) && !going.contains(keeper)
         };
         let staying = Vec::from_iter(seen.cluster.keepers.iter().filter(stays));
-        let doubt = |keeper: &&Member| match holds.iter().any(|hold| hold.member == *keeper) {
+        let doubt = |keeper: &&Member| match holds.iter().any(|hold| hold.of == *keeper) {
             true => Some(format!("the keeper on {} is held", keeper.machine)),
             false => {
                 (!seen.is_ready(keeper)).then(|| format!("the keeper on {} does not count", keeper.machine))
@@ -196,7 +226,7 @@ impl<'a> Remainder<'a> {
         };
         for member in voters.into_iter().filter(|member| !going.contains(member)) {
             let doubt = match seen.heard().find(|(it, _)| *it == member) {
-                _ if holds.iter().any(|hold| hold.member == member) => "is held",
+                _ if holds.iter().any(|hold| hold.of == member) => "is held",
                 None => "does not answer",
                 _ if seen.record_of(member).is_some_and(|it| it.kind != MemberKind::Voter) => {
                     "is joining or leaving"

@@ -18,7 +18,7 @@ pub async fn follow_ranks(work: &Work<'_>, lock: &Lock, name: &String) -> Result
             return Err(Hindrance::for_now("a member is catching up, so the leader stays where it is"));
         }
         match seen.better_leader() {
-            Some(member) if holds::list(work, &seen).await?.iter().all(|hold| hold.member != member) => {
+            Some(member) if holds::list(work, &seen).await?.iter().all(|hold| hold.of != member) => {
                 hand_over(work, &seen, member).await.map(|()| true)
             }
             _ => Ok(false),

@@ -5,6 +5,7 @@ use super::files::Misuse;
 use super::holds::{self, Hold, Remainder};
 use super::leading;
 use super::scope::{Exit, Scope, count};
+use super::vacant::Vacancies;
 use super::work::{Hindrance, Work, WorkArgs};
 use anyhow::{Result, anyhow, ensure};
 use caulk_fleet::{Founding, Lock, Member};
@@ -82,6 +83,7 @@ impl Machines {
             Some((part.members.len(), leading::follow_ranks(&work, &lock, part.name).await.unwrap_or(false)))
         };
         let released = Vec::from_iter(join_all(parts.iter().map(release)).await.into_iter().flatten());
+        Vacancies::new(&lock, self.names(&lock)?).release(&work).await;
         let members = released.iter().map(|(members, _)| members).sum();
         let led = released.iter().filter(|(_, has_moved)| *has_moved).count();
         let text = format!("Released {}, and moved {} back.", count(members, "member"), count(led, "leader"));
@@ -94,6 +96,7 @@ impl HoldArgs {
         let lock = scope.read_lock()?;
         let (mut parts, work) = (self.machines.parts(&lock, scope)?, self.machines.work.begin(&lock)?);
         let machines = self.machines.names(&lock)?;
+        let mut vacancies = Vacancies::new(&lock, &machines);
         // A later lock may move any cluster here, until the holds are in force. So this comes last.
         let check = async |name| {
             let seen = see(&work.asker, &lock, name).await;
@@ -102,13 +105,17 @@ impl HoldArgs {
         };
         let attempt = async || {
             work.forget_hindrances();
-            let mut granted =
-                self.hold_all(&work, &mut parts).await.ok_or_else(|| Hindrance::for_now("refused"));
+            let all = async {
+                vacancies.hold(&work, self.time).await?;
+                self.hold_all(&work, &mut parts).await
+            };
+            let mut granted = all.await.ok_or_else(|| Hindrance::for_now("refused"));
             if granted.is_ok() && join_all(lock.clusters.keys().map(check)).await.contains(&None) {
                 granted = Err(Hindrance::other_members());
             }
             if granted.is_err() {
                 join_all(parts.iter_mut().map(|part| part.give_way(&work))).await;
+                vacancies.give_way(&work).await;
             }
             granted
         };
@@ -252,8 +259,7 @@ impl<'a> Part<'a> {
         if let Some(doubt) = own.doubts.pop().or(own.keeper_doubts.pop()) {
             return Err(Hindrance::for_now(doubt));
         }
-        for hold in
-            holds::list(work, &seen).await?.into_iter().filter(|hold| self.members.contains(&hold.member))
+        for hold in holds::list(work, &seen).await?.into_iter().filter(|hold| self.members.contains(&hold.of))
         {
             hold.end(work, &seen).await?;
         }

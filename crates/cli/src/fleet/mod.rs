@@ -16,6 +16,7 @@ mod render;
 mod scope;
 pub mod settings;
 mod status;
+mod vacant;
 mod work;
 pub mod writer;
 

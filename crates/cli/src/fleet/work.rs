@@ -67,6 +67,15 @@ impl Hindrance {
         Hindrance::for_now("taking no writes; see `caulk fleet status`")
     }
 
+    pub fn held(machine: &str) -> Hindrance {
+        Hindrance::for_now(format!("{machine} is held"))
+    }
+
+    /// This arose when `cluster` was asked for the holds of `machine`.
+    pub fn in_asking(self, cluster: &str, machine: &str) -> Hindrance {
+        Hindrance::for_now(format!("{cluster} does not say whether {machine} is held: {}", self.words))
+    }
+
     pub fn other_members() -> Hindrance {
         Hindrance::for_a_person("the members are not those of this lock. Is it the newest?")
     }

@@ -5,7 +5,7 @@
 //! freed by another thread than the one that made them, and both are slow.
 
 use crate::api::{ClientAddress, Error, Request};
-use crate::holds::changes_a_hold;
+use crate::holds::{Held, changes_a_hold};
 use bytes::Bytes;
 use caulk_consensus::Configuration;
 use caulk_kv::{Credential, Meter, Store};
@@ -69,10 +69,12 @@ impl WriteRequest {
         self.request();
         let Form::Decoded(request) = &self.form else { return Ok(None) };
         if let Request::Kv { command, .. } = &**request
-            && configuration.is_some_and(|it| changes_a_hold(command, it))
+            && let Some(held) = configuration.and_then(|it| changes_a_hold(command, it))
         {
             store.grants(&self.credential).require_root().map_err(|why| Error::Kv(why.into()))?;
-            meter.lift_quota();
+            if held == Held::Member {
+                meter.lift_quota();
+            }
         }
         request.authorize(&self.credential, store, meter).map(|()| Some(&**request))
     }

@@ -327,7 +327,7 @@ impl Handle {
         format!("{name} at {address}")
     }
 
-    /// Empty until this node has reached the member.
+    /// Empty until this node has reached the member, or a peer that has.
     pub(crate) fn client_urls(&self, member: Member) -> Vec<String> {
         self.0.client_urls.lock().get(&member.into()).cloned().unwrap_or_default()
     }
@@ -337,11 +337,12 @@ impl Handle {
         self.0.client_urls_changed.notify_one();
     }
 
-    /// Those that an earlier process knew.
+    /// Those that an earlier process or a peer knew. A member's own word comes first.
     pub(crate) fn recall_client_urls(&self, mut earlier: BTreeMap<u32, Vec<String>>) {
         let mut known = self.0.client_urls.lock();
         earlier.append(&mut known);
         *known = earlier;
+        self.0.client_urls_changed.notify_one();
     }
 
     pub(crate) fn all_client_urls(&self) -> BTreeMap<u32, Vec<String>> {

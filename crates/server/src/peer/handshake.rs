@@ -14,6 +14,7 @@ use caulk_node::{Member, Members, Outage, SealedCard, Versions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -77,6 +78,11 @@ pub(super) struct Welcome {
     pub process: u64,
     pub client_urls: Vec<String>,
 }
+
+/// What follows a [`Welcome`] and the place of the token: the client URLs of voters that the caller may never have reached.
+/// Release 0.2 sends nothing.
+#[derive(Serialize, Deserialize)]
+struct OthersUrls(BTreeMap<u32, Vec<String>>);
 
 pub(super) struct Caller {
     pub lane: Lane,
@@ -200,10 +206,12 @@ impl Handshaker {
         send(&mut stream, &(self.hello(url.to_string(), lane), postscript, second)).await?;
         let reply = frame::read(&mut stream, MAX_BYTES).await?;
         let (answer, rest): (Result<Welcome, Refusal>, _) = decode(&reply)?;
-        if self.roster.lacks_token
-            && let Ok((Some(token), _)) = decode(rest)
-        {
+        let (token, rest): (Option<_>, _) = decode(rest).unwrap_or_default();
+        if let Some(token) = token.filter(|_| self.roster.lacks_token) {
             self.lessons.hear_token(token, url);
+        }
+        if let Ok((OthersUrls(urls), _)) = decode(rest) {
+            self.handle.recall_client_urls(urls);
         }
         if let Err(Refusal::NotAMember { .. } | Refusal::Removed { .. }) = answer {
             let card = self.card.borrow().clone().filter(|card| card.readers.contains(&url.to_string()));
@@ -237,7 +245,7 @@ impl Handshaker {
         match verdict {
             Ok(peer) => {
                 let welcome = Welcome { process: self.process, client_urls: self.roster.client_urls.clone() };
-                send(&mut stream, &Ok::<_, Refusal>(welcome)).await?;
+                send(&mut stream, &(Ok::<_, Refusal>(welcome), None::<String>, self.others_urls())).await?;
                 Ok(Some((stream, peer, Caller { lane: hello.lane, process: hello.process, takes_answers })))
             }
             Err(refusal) => {
@@ -269,6 +277,12 @@ impl Handshaker {
     pub(super) fn goes_by_flags(&self) -> bool {
         let lists_it = |card: &SealedCard| card.readers.contains(&self.roster.address.to_string());
         !self.roster.record.names_members() && !self.card.borrow().as_ref().is_some_and(lists_it)
+    }
+
+    /// One URL is enough to find a member dead, and the answer must fit in [`MAX_BYTES`].
+    fn others_urls(&self) -> OthersUrls {
+        let first = |voter| self.handle.client_urls(voter).into_iter().find(|url| url.len() < MAX_BYTES / 64);
+        OthersUrls(self.voters.get().iter().filter_map(|it| Some((it.into(), vec![first(it)?]))).collect())
     }
 
     fn with_our_token(&self, hello: &Hello) -> Hello {

@@ -87,8 +87,7 @@ async fn set_aside<'a>(
     let judge = async |stored| {
         let (holds, seen) = (holds::list(work, &look().await).await?, look().await);
         let Remainder { sound, mut doubts, .. } = Remainder::of(&seen, &holds, &[old, new], stored)?;
-        doubts
-            .extend(holds.iter().any(|hold| hold.member == new).then(|| format!("{} is held", new.machine)));
+        doubts.extend(holds.iter().any(|hold| hold.of == new).then(|| format!("{} is held", new.machine)));
         match sound.first().filter(|_| doubts.is_empty()) {
             Some(&successor) => Ok((holds, seen, successor)),
             None => Err(Hindrance::for_now(format!("no member can be spared: {}", doubts.join("; ")))),

@@ -1,6 +1,6 @@
 """A machine that has no cluster is held, and a drain then moves a voter onto it.
 
-What happens: the machine of a second voter can be held too, and stopping both stops the cluster.
+What happened: the machine of a second voter could be held too, and stopping both stopped the cluster.
 What should: the move, or one of the holds, is refused.
 """
 

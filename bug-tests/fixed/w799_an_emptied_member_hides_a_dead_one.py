@@ -1,6 +1,6 @@
 """n5 is dead. n1's disk is emptied, and it catches up.
 
-What happens: `etcdctl endpoint health --cluster` succeeds through n1, which lists n5 with no client URL.
+What happened: `etcdctl endpoint health --cluster` succeeded through n1, which listed n5 with no client URL.
 What should: it fails, as it does with etcd.
 """
 
