@@ -82,4 +82,3 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 - `verify` fails on a folder of 0.2 with an unfinished page before a gap. Only later releases record where a run ended, so that cannot be told from a file that was cut.
 - **Usual seed 9200029,** with keepers, ended in a needless report just after the fix of H411. Of three voters, one was wiped and one had moved twice, so their records were void. It looks like H535, and is not traced further.
 - **Blackout seed 9400023,** with keepers, failed just after the fix of L520. The voters make the report of H410, which that climate allows. But the oracle gives a torn entry that nobody was told of as its first reason, which the climate does not allow.
-- `backup extract --at` the last revision before `finalize` gives version 3, since that revision lasts past it. A test of the upgrade showed it.

@@ -17,5 +17,5 @@ loop over all machines.
 **Its limit.** A fleet with no founded cluster has nowhere to keep a hold, and nothing to protect. A hold that only a few of many clusters
 took, since the operator is root in no more, can be missed.
 
-**Test.**
+**Tests.** `an_empty_machine_is_not_used_until_its_hold_is_released`, and
 [`w798_the_hold_of_an_empty_machine_is_kept_nowhere.py`](../../bug-tests/fixed/w798_the_hold_of_an_empty_machine_is_kept_nowhere.py).

@@ -64,3 +64,16 @@ fn a_keeper_that_only_its_rack_keeps_from_counting_is_released() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn an_empty_machine_is_not_used_until_its_hold_is_released() -> Result<()> {
+    let trial = &Trial::found(&super::five_machines("cell"))?;
+    let larger = super::five_machines("cell").replace("m5", "m[5-6]");
+    trial.plan(&larger, "")?;
+    trial.caulk(0, &format!("fleet hold m6 {WAIT}"))?;
+    trial.comes_to_say(1, "fleet status", "minutes: m6")?;
+    trial.plan(&(larger + "retire: {m5: drain}\n"), "off m5")?;
+    trial.comes_to_say(1, "fleet apply --wait 0", "m6 is held")?;
+    trial.caulk(0, &format!("fleet release m6 {WAIT}"))?;
+    trial.caulk(0, &format!("fleet apply {WAIT}")).map(drop)
+}
