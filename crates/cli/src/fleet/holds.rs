@@ -6,7 +6,6 @@
 
 use super::census::{Identity, Seen, see};
 use super::settings::has_window;
-use super::vacant;
 use super::work::{Hindrance, Work};
 use crate::session::Session;
 use anyhow::Result;
@@ -72,31 +71,10 @@ pub async fn list_of<'a, T: Holdable + 'a>(
     Ok(found.await?.into_iter().flatten().collect())
 }
 
-/// Fails if `machine` is held. Only the clusters that were on it at the time know of that, so no other may come to rely on it.
-pub async fn check_free(work: &Work<'_>, lock: &Lock, machine: &str) -> Result<(), Hindrance> {
-    let mut verdict = Ok(());
-    for Resident { name, member, stays } in residents(lock, machine) {
-        let seen = see(&work.asker, lock, name).await;
-        if seen.leader().is_none() {
-            continue;
-        }
-        match list_of(work, &seen, [member]).await.map_err(Hindrance::from) {
-            Ok(holds) if holds.iter().any(|hold| stays || hold.left > 2 * FOR_A_DEPARTURE) => {
-                return Err(Hindrance::held(machine));
-            }
-            Ok(_) if stays => return Ok(()),
-            Ok(_) => {}
-            Err(cause) => verdict = Err(cause.in_asking(name, machine)),
-        }
-    }
-    verdict?;
-    vacant::check_free(work, lock, machine).await
-}
-
 /// A founded cluster's member or keeper on some machine.
 pub struct Resident<'a> {
-    name: &'a String,
-    member: &'a Member,
+    pub name: &'a String,
+    pub member: &'a Member,
     pub stays: bool,
 }
 

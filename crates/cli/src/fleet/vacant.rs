@@ -9,9 +9,6 @@ use caulk_node::vacant_hold_leases;
 use futures_util::future::join_all;
 use std::time::Duration;
 
-/// How many clusters are asked for such a hold. One may have been down when it was taken, or been founded since.
-const WITNESSES: usize = 5;
-
 impl Holdable for Machine {
     fn leases(&self, _: &Lock) -> [i64; 3] {
         vacant_hold_leases(self.address())
@@ -22,29 +19,6 @@ impl Holdable for Machine {
 pub fn among(lock: &Lock, names: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<&Machine> {
     let vacant = names.into_iter().filter(|name| !residents(lock, name.as_ref()).any(|it| it.stays));
     vacant.map(|name| &lock.machines[name.as_ref()]).filter(|it| it.retired.is_none()).collect()
-}
-
-pub async fn check_free(work: &Work<'_>, lock: &Lock, machine: &str) -> Result<(), Hindrance> {
-    let [vacant] = among(lock, [machine])[..] else { return Ok(()) };
-    let mut names = Vec::from_iter(founded(lock).map(|(name, _)| name));
-    // Clusters that were founded together have like names.
-    fastrand::shuffle(&mut names);
-    let (mut denials, mut doubt) = (0, None);
-    for name in names {
-        let seen = see(&work.asker, lock, name).await;
-        if seen.leader().is_none() {
-            continue;
-        }
-        match list_of(work, &seen, [vacant]).await {
-            Ok(holds) if holds.is_empty() => denials += 1,
-            Ok(_) => return Err(Hindrance::held(machine)),
-            Err(cause) => doubt = Some(Hindrance::from(cause).in_asking(name, machine)),
-        }
-        if denials == WITNESSES {
-            break;
-        }
-    }
-    doubt.filter(|_| denials == 0).map_or(Ok(()), Err)
 }
 
 /// Some vacant machines, and the holds that this run has taken of them.

@@ -1,7 +1,7 @@
 //! Founds clusters, and records their ids. A cluster that has one in the lock is never founded again.
 
+use super::destination::check_free;
 use crate::fleet::census::{Identity, Seen, client_url, see};
-use crate::fleet::holds;
 use crate::fleet::work::{Hindrance, STEP_TIMEOUT, Work};
 use crate::fleet::writer::change_lock;
 use anyhow::Result;
@@ -73,8 +73,7 @@ fn unrecorded<'a>(lock: &'a mut Lock, seen: &Seen) -> Option<&'a mut Cluster> {
 }
 
 async fn found(work: &Work<'_>, seen: &Seen<'_>) -> Result<u64, Hindrance> {
-    try_join_all(seen.cluster.members.iter().map(|it| holds::check_free(work, seen.lock, &it.machine)))
-        .await?;
+    try_join_all(seen.cluster.members.iter().map(|it| check_free(work, seen.lock, &it.machine))).await?;
     let _turn = work.turns.acquire().await;
     // Another operator may have been quicker, or an earlier try.
     if let Identity::Unrecorded(id) = see(&work.asker, seen.lock, seen.name).await.identity() {

@@ -1,5 +1,6 @@
 //! Removes the keepers that are leaving, and then adds those that are planned, since a cluster has room for only two.
 
+use super::destination::check_free;
 use crate::fleet::census::{Identity, Seen, see};
 use crate::fleet::holds::{self, Hold, Remainder};
 use crate::fleet::work::{Hindrance, STEP_TIMEOUT, Work};
@@ -42,7 +43,7 @@ async fn add(work: &Work<'_>, lock: &Lock, name: &String, keeper: &Member) -> Re
         return Err(Hindrance::for_now(format!("waiting for {} to run a keeper: {error}", keeper.machine)));
     }
     if seen.keeper_record(keeper).is_none() {
-        holds::check_free(work, lock, &keeper.machine).await?;
+        check_free(work, lock, &keeper.machine).await?;
     }
     let turn = work.turns.acquire().await;
     Run::begin(work.dial_args(&seen), STEP_TIMEOUT)

@@ -3,6 +3,7 @@
 //! Each step goes by what the members say now, and the lock only records what is done. So it can be killed at any point,
 //! and anyone with the lock can go on.
 
+mod destination;
 mod finalizing;
 mod founding;
 mod keepers;

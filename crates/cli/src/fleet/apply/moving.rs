@@ -1,5 +1,6 @@
 //! Moves a cluster's members, one at a time and in an order that the lock fixes, so that two operators make the same move.
 
+use super::destination::check_free;
 use crate::fleet::census::{Identity, Seen, see};
 use crate::fleet::holds::{self, FOR_A_DEPARTURE, Hold, Remainder};
 use crate::fleet::leading;
@@ -49,7 +50,7 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
     }
     let old = check(&seen, new)?;
     if seen.record_of(new).is_none() {
-        holds::check_free(work, lock, &new.machine).await?;
+        check_free(work, lock, &new.machine).await?;
     }
     let replacement = replace(work, &seen, old, new);
     // A cluster loses nothing with a member that it already does without.
