@@ -11,7 +11,12 @@ answer, and every list still has them. Or the newcomers were once removed, and o
 
 A node's memo [counts too](w73-recover-went-by-flags-that-showed-nothing.md). What a node on an empty disk has only heard from a peer, which has gone since, does not.
 
-**Why no fix can exist.** To refuse here is to refuse whenever most disks are lost, which is what the command is for.
+**What was narrowed.** If the disks cannot show that the voters are unchanged, an absent voter may know better. So `recover` refuses until that voter is named
+in `--gone`, or its machine has told a member that no process listens there. Such a voter carries no second history on, and the plan says that its writes are given up.
+That exception keeps `--accept-loss` enough where members were simply stopped: without it, six tests that follow the manual of 0.2 were refused. It trusts a firewall that rejects calls as it does a machine.
+The script `forced_recovery/a_voter_out_of_reach_may_know_of_others` has the first story.
+
+**Why the rest has no fix.** The operator may be wrong, or the voters that know may all be stopped. To refuse then too is to refuse whenever most disks are lost, which is what the command is for.
 
 **Test,** expected to fail:
 [`k08_recover_cannot_know_of_voters_that_nothing_names`](../../crates/sim/open-bugs/k08_recover_cannot_know_of_voters_that_nothing_names).

@@ -1,8 +1,8 @@
 # W539: `recover` at new addresses gives up what running keepers hold
 
-**Status: open.** A test of outages on real processes found it.
+**Status: fixed.** A test of outages on real processes found it.
 
-**How it shows.** Two voters are down. The other three lose power and drop a write, which both keepers hold. All five voters return at new addresses,
+**How it showed.** Two voters are down. The other three lose power and drop a write, which both keepers hold. All five voters return at new addresses,
 and the keepers keep their old flags. `caulk recover` gives the write up, and does not say that neither keeper answered.
 
 **Cause.** A keeper admits only addresses that it knows, and the plan's words (`cli/src/recover/words.rs`) are the same whether the keepers were heard
@@ -16,7 +16,12 @@ write. But a copy of a disk shows the same card as the disk. A test of the fix t
 live keepers. The real voters then stayed `removed` in four runs of four, and their own recovery dropped an acknowledged write in two of two. Release
 0.2 passes both. That is worse than this bug, since a mere trial harms the live cluster.
 
-**Lead.** Only a person can tell a move from a copy. So name the keepers that did not answer, and refuse until the operator gives them up or restarts
-them with the new addresses. Or let a keeper lend its entries to such a caller without following its era.
+**Fix.** Only a person can tell a move from a copy. So the keepers admit nobody new, and the plan [knows which of them answered](w560-fleet-recover-passes-over-a-keepers-disk.md).
+If every voter has moved, and a keeper that may hold a write is silent, `recover` refuses until that keeper is restarted with the new addresses, or is named in `--gone`.
+The words about a keeper that has been running are gone.
 
-**Test,** expected to fail: [`w539_recover_at_new_addresses_passes_over_keepers`](../../bug-tests/open/w539_recover_at_new_addresses_passes_over_keepers.py).
+To let a keeper lend its entries to such a caller was not built: whoever has an old image could then read the newest writes.
+
+**Cost.** A rehearsal on copies needs `--gone` for the keepers.
+
+**Test.** The script `keepers/recover_at_new_addresses_passes_over_no_keeper`.

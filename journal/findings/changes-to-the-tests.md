@@ -592,6 +592,7 @@ No second reader has checked these.
   the damage by the first status. Still no write is taken, and the loss is reported.
 - H529's timed program on real processes is replaced by a script, whose limit is half of that program's.
 | The simulator excuses a refusal after a blackout in which at most one disk has the newest commit and dropped nothing | L520's price | Looser for refusals only. Not read by a second reader |
+| `consent_names_one_plan` and `recover_waits_for_ten_election_timeouts_if_a_member_may_be_frozen` name their absent voter as gone | `recover` now asks for that (K8) | As strict. The second also checks the refusal |
 | The pinned shapes leave out a flattened field | A member's report to `recover`, which is JSON, gained the stamps | Postcard cannot encode such a field. Not read by a second reader |
 | Three scripts in which four disks drop syncs run at version 2, with the same output | At version 3 that is reported (L520) | As strict for the rules that they guard. Not read by a second reader |
 | In `a_change_beyond_a_gap_is_not_forgotten`, n1 also says that it is damaged | Its last copy of the metadata is now a newer one (L524) | It still waits. But the metadata now tells it of n2, so the script guards less |

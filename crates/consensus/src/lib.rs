@@ -88,7 +88,7 @@ pub use entry_id::{
     Term, TermIndex,
 };
 pub use event::{Event, Link, Task};
-pub use forced::{MemberReport, RecoveryPlan, next_era, plan_recovery};
+pub use forced::{KeeperHeard, MemberReport, RecoveryPlan, next_era, plan_recovery};
 pub use hard_state::HardState;
 pub use health::Condition;
 pub use keeper::{Keeper, KeeperDisk, KeeperState, KeeperWork, KeptBatch};

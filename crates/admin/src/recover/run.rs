@@ -6,7 +6,7 @@ use super::summary::{PlanHash, Summary, name_of};
 use crate::Driver;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{EntryId, Plan};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const UNFINISHED: &str = "recover did not finish, and the cluster may be halted; run it again";
@@ -36,6 +36,8 @@ pub struct Options {
     pub accept_few_copies: bool,
     /// Go by the disks alone.
     pub without_memory: bool,
+    /// The voters and keepers that a person knows to be destroyed, or off for good.
+    pub gone: BTreeSet<String>,
     /// A revision that clients may have seen.
     pub min_revision: u64,
     /// The peer addresses of new machines, each with the name of the voter that it stands for, if that is not its own.
@@ -96,6 +98,7 @@ pub async fn recover<D: Driver>(
         Inquiry::open(driver, endpoints, &options.stand_ins).await.map_err(Failure::without_a_plan)?;
     inquiry.silences.iter().try_for_each(|silence| tell(News::Silent(silence)))?;
     check_silent(&inquiry.plan, inquiry.silences.len(), endpoints.len())?;
+    options.check_out_of_reach(&inquiry.plan)?;
     inquiry.plan = options.shape(inquiry.plan);
     match inquiry.plan.recovery.branches.iter().find(|&&branch| Some(name_of(branch)) == options.keep) {
         Some(&branch) => inquiry.plan = inquiry.plan.keeping(branch),
@@ -128,6 +131,31 @@ fn check_silent(plan: &Plan, silent: usize, given: usize) -> Result<()> {
 }
 
 impl Options {
+    /// Only a person can tell a machine that is gone from one that these nodes cannot reach.
+    fn check_out_of_reach(&self, Plan { recovery, .. }: &Plan) -> Result<()> {
+        let unnamed = |names: &[String]| {
+            Vec::from_iter(names.iter().filter(|it| !self.gone.contains(*it)).cloned()).join(",")
+        };
+        let (voters, keepers) =
+            (unnamed(&recovery.voters_out_of_reach), unnamed(&recovery.keepers_out_of_reach));
+        ensure!(
+            voters.is_empty(),
+            Reason::TooFew.because(format!(
+                "{voters} may be running out of reach, and going on with newer voters than these disks know of. Nothing was \
+                 changed. Bring each back, and give its endpoint too. If each is destroyed, or off for good, add --gone {voters}"
+            ))
+        );
+        ensure!(
+            keepers.is_empty(),
+            Reason::TooFew.because(format!(
+                "{keepers} may have the only copy of some writes, and a keeper answers no voter at a new address. Nothing was \
+                 changed. Restart each on its own directory, with the new --initial-cluster. If each is gone for good, or this \
+                 is a rehearsal on copies, add --gone {keepers}"
+            ))
+        );
+        Ok(())
+    }
+
     fn shape(&self, plan: Plan) -> Plan {
         let plan = plan.above(self.min_revision);
         let plan = if self.without_memory { plan.without_memory() } else { plan };

@@ -1,8 +1,9 @@
 //! What a person is told of a plan, and the hash by which they accept just that.
 
-use caulk_node::{EntryId, Index, Plan};
+use caulk_node::{EntryId, Index, KeeperHeard, Plan};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -42,9 +43,12 @@ pub struct Summary {
     pub absent: Vec<String>,
     /// The learners that did not.
     pub absent_learners: Vec<String>,
-    /// The keepers with whom a majority may have committed more, unless one has run ever since and answers the voters.
+    /// The keepers with whom a majority may have committed more, and that cannot rule it out.
     #[serde(default)]
     pub keepers_relied_on: Vec<String>,
+    /// The keepers that may have the last copy of a write, on a disk that the voters have not wholly heard.
+    #[serde(default)]
+    pub unheard_keepers: BTreeMap<String, KeeperHeard>,
     /// The voters that answered from another address or directory than the one on record.
     pub moved: Vec<String>,
     /// The nodes that answered, and will not vote.
@@ -87,6 +91,7 @@ impl Summary {
             absent: sorted(&recovery.absent),
             absent_learners: sorted(&recovery.absent_learners),
             keepers_relied_on: sorted(&recovery.keepers_relied_on),
+            unheard_keepers: recovery.unheard_keepers.clone(),
             moved: sorted(&recovery.moved),
             strangers: sorted(&recovery.strangers),
             members: sorted(&Vec::from_iter(members)),

@@ -191,8 +191,9 @@ async fn propose(work: &Work<'_>, seen: &Seen<'_>, gone: &BTreeSet<String>) -> R
         return Err(Hindrance::for_a_person("its log has several branches. Choose one with `caulk recover`"));
     };
     check_absent("", proposal.summary.absent.iter().chain(&proposal.summary.absent_learners).collect())?;
-    // A member on an empty directory may only lack its mount, and its own disk may have every write.
-    check_absent("the disk of ", proposal.summary.moved.iter().collect())?;
+    // A member or a keeper on an empty directory may only lack its mount, and its own disk may have every write.
+    let Summary { moved, unheard_keepers, .. } = &proposal.summary;
+    check_absent("the disk of ", moved.iter().chain(unheard_keepers.keys()).collect())?;
     Ok(proposal.summary)
 }
 
@@ -247,9 +248,11 @@ async fn recover(work: &Work<'_>, seen: &Seen<'_>, consent: Consent) -> Result<O
     };
     let endpoints =
         Vec::from_iter(seen.answers.iter().filter(is_asked).map(|(member, _)| client_url(seen.lock, member)));
+    // `propose` asks for the machine of each that the plan does without.
+    let gone = seen.cluster.everyone().map(|it| it.name.clone()).collect();
     let (driver, options) = (
         Remote::new(work.asker.dialer.clone().pinned_to(Some(seen.id()))),
-        Options { consent, stand_ins, timeout: STEP_TIMEOUT, ..Options::default() },
+        Options { consent, stand_ins, gone, timeout: STEP_TIMEOUT, ..Options::default() },
     );
     let hindrance = |Failure { reason, error, has_begun }| match reason {
         Reason::PlanChanged if !has_begun => changed(),

@@ -41,6 +41,12 @@ pub struct Recover {
     // journal/which-branch-to-keep.md.
     #[arg(long, value_name = "BRANCH")]
     keep: Option<String>,
+    /// Voters or keepers that are destroyed, or off for good. The command asks for this if they may only be out of reach
+    // Lets such a recovery go on; there is no gain to measure. Off because a voter that still runs may be going on with
+    // members that nothing here knows of, and a keeper may have the last copy of a write. Give it once you have seen to
+    // those machines. See journal/bugs/k08-voters-that-nothing-names.md.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    gone: Vec<String>,
     /// Go on although authentication may then be off, because the entry that turned it on may be given up
     // Lets such a recovery go on; there is no gain to measure. Off because anybody may then be able to read and write
     // every key. Turn it on once strangers are kept out until `auth enable`, or if authentication was turned off on
@@ -152,6 +158,7 @@ impl Recover {
                 Consent::Withheld
             },
             keep: self.keep.clone(),
+            gone: self.gone.iter().cloned().collect(),
             accept_auth_off: self.accept_auth_off,
             accept_few_copies: self.accept_few_copies,
             without_memory: self.without_memory,

@@ -3,6 +3,7 @@
 use crate::log::escape;
 use crate::status::list;
 use caulk_admin::recover::{Branch, Entries, GivenUp, News, Proposal, Summary, name_of};
+use caulk_node::KeeperHeard;
 use caulk_server::units::format_size;
 
 const GAPS_SHOWN: usize = 20;
@@ -163,13 +164,21 @@ fn describe(plan: &Summary) -> String {
         say("Maybe lost", format!("Later writes that only {who} may hold. {text}"));
     }
     if !plan.keepers_relied_on.is_empty() {
-        let who = plan.keepers_relied_on.join(" or ");
-        let text =
-            "has been running all along. Start any keeper that is down before you go on: it may hold them.";
-        say(
-            "Maybe lost",
-            format!("Later writes that were acknowledged with the keepers' help, unless {who} {text}"),
-        );
+        let text = "Later writes that were acknowledged with the keepers' help, which";
+        let (who, advice) =
+            (list(&plan.keepers_relied_on), "Every keeper should be running, on its own disk.");
+        say("Maybe lost", format!("{text} {who} cannot rule out. {advice}"));
+    }
+    for (keeper, heard) in &plan.unheard_keepers {
+        let text = match heard {
+            KeeperHeard::Silent => {
+                "It does not answer the voters: start it, or check its log and its --initial-cluster."
+            }
+            KeeperHeard::Blank => "It runs on an empty directory: look for a missing mount.",
+            KeeperHeard::PartlyUnread => "It cannot read all its files: mend its disk.",
+            KeeperHeard::Whole => continue,
+        };
+        say("Maybe lost", format!("Writes that only the disk of {keeper} may hold. {text}"));
     }
     if plan.may_turn_auth_off {
         let text = "Authentication has been on, and may be off afterwards. Anybody could then read and write every key.";

@@ -3,7 +3,7 @@
 use super::Consensus;
 use crate::context::LONG_SILENCE;
 use crate::evidence::Evidence;
-use crate::forced::TERM_JUMP;
+use crate::forced::{Added, TERM_JUMP};
 use crate::hard_state::Halt;
 use crate::health::Recovery;
 use crate::message::{Body, Note};
@@ -44,8 +44,25 @@ impl Consensus {
             fenced_for: self.fence.era(),
             may_forget_fence: !self.cx.hard.records().is_void_for_good(self.cx.now),
             inventory,
-            added: crate::forced::Added { stamps: self.answer().stamps },
+            added: Added {
+                stamps: self.answer().stamps,
+                keepers: Some(self.tails.heard(&self.cx)),
+                stopped: Members::default(),
+            },
         }
+    }
+
+    /// Has the next reports say what the keepers hold, even if this node has no survey to make.
+    pub fn ask_keepers(&mut self, now: Time) {
+        self.cx.now = now;
+        self.tails.want(&self.cx);
+    }
+
+    /// When to do that next. A survey asks them anyway.
+    pub(super) fn asks_keepers_at(&self) -> Time {
+        let is_idle =
+            || self.leader().is_none() && !self.recovery.as_ref().is_some_and(Recovery::is_surveying);
+        self.tails.wanted_at(self.cx.now).filter(|_| is_idle()).unwrap_or(Time::MAX)
     }
 
     /// The first phase: this era commits nothing more, so that it cannot overtake the `next`. Returns false, and does

@@ -84,6 +84,9 @@ impl Consensus {
         self.watch_for_a_leader();
         self.advance_retention();
         self.advance_members();
+        if self.asks_keepers_at() <= now {
+            self.tails.ask(&mut self.cx);
+        }
         self.cx.lag.sleeps_until(self.deadline().max(now));
         self.check_invariants();
     }
@@ -94,7 +97,7 @@ impl Consensus {
             Some(role) => role.deadline(&self.follower, &self.cx),
             None => self.follower.deadline().min(self.cx.now + self.cx.retry_interval() / 2),
         };
-        own.min(self.cx.schedule.deadline())
+        own.min(self.cx.schedule.deadline()).min(self.asks_keepers_at())
     }
 
     /// Carry these out in order, sync, and call `handle_synced`. If any fails, boot afresh.

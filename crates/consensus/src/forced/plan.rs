@@ -6,16 +6,16 @@
 //!
 //! Where the log has branches that the disks cannot decide between, there is a plan for each, and a person chooses.
 
-use super::MemberReport;
 use super::branches::{Branch, TERM_JUMP, Tree};
 use super::roll_call::call_roll;
+use super::{KeeperHeard, MemberReport};
 use crate::answer::{Answer, lacking_everywhere};
 use crate::health::answers::{Answers, who};
 use crate::health::drops::caught_dropping;
 use crate::revision::first_of_era;
 use crate::{
     AckBound, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Introduction,
-    LeaderId, Member, Members, Stage, Term,
+    KeeperInfo, LeaderId, Member, MemberInfo, Members, Stage, Term,
 };
 use std::collections::BTreeMap;
 
@@ -41,6 +41,12 @@ pub struct RecoveryPlan {
     /// If a majority of the voters is unproven, each keeper that does not vouch for them all. It may have had a commit that they
     /// have dropped, and may still have it if it is down, or cannot read its disk.
     pub keepers_relied_on: Vec<String>,
+    /// The keepers that may have the last copy of a write, on a disk that the voters have not wholly heard.
+    pub unheard_keepers: BTreeMap<String, KeeperHeard>,
+    /// Those of them that may be silent only because every voter has a new address.
+    pub keepers_out_of_reach: Vec<String>,
+    /// Absent voters that may be running, and may know of newer voters than those who answered do.
+    pub voters_out_of_reach: Vec<String>,
     /// The voters that answered from another address or another directory than the one on record.
     pub moved: Vec<String>,
     /// The nodes that answered, and are no voters. If the voters alone would keep less, these become learners.
@@ -158,13 +164,28 @@ pub fn plan_recovery(
     // One that must be pieced together never counts as aged, but its chunks are older than the fences.
     let may_forget_fence = all().any(|report| report.may_forget_fence);
     let will_age = copies().any(|copy| copy.lacking().is_none()) || may_forget_fence;
-    let keepers = call.configuration.keepers().iter();
-    let keepers =
-        keepers.filter(|it| fails_to_vouch(it.member(), present, call.absent.len(), call.needed, end));
+    let keepers = || call.configuration.keepers().iter();
+    let is_relied_on =
+        |it: &&KeeperInfo| fails_to_vouch(it.member(), present, call.absent.len(), call.needed, end);
+    let unheard_keepers: BTreeMap<_, _> = keepers()
+        .filter(|it| is_relied_on(it) || discarded_to > Some(end.index))
+        .filter_map(|it| Some((it.name.clone(), heard_of(it.member(), all())?)))
+        .filter(|&(_, heard)| heard != KeeperHeard::Whole)
+        .collect();
+    let refusing = unheard_keepers.iter().filter(|it| call.have_all_moved && *it.1 == KeeperHeard::Silent);
+    let may_run_apart = |it: &&MemberInfo| {
+        call.may_be_outdated
+            && call.absent.contains(&it.name)
+            && !all().any(|report| report.added.stopped.contains(it.member()))
+    };
+    let apart = call.configuration.members().iter().filter(may_run_apart);
     let may_have_had_more =
         call.on_other_directories.union(caught_in_a_blackout(present, &chain, call.needed));
     RecoveryPlan {
-        keepers_relied_on: keepers.map(|info| info.name.clone()).collect(),
+        keepers_relied_on: keepers().filter(is_relied_on).map(|info| info.name.clone()).collect(),
+        keepers_out_of_reach: refusing.map(|(name, _)| name.clone()).collect(),
+        voters_out_of_reach: apart.map(|info| info.name.clone()).collect(),
+        unheard_keepers,
         discarded_to,
         supplanted: commits_supplanted_by(&chain, all()),
         branches: ends,
@@ -194,6 +215,16 @@ pub fn plan_recovery(
             is_by_administrator: true,
         },
     }
+}
+
+/// The most that any member has heard of `keeper`. `None` if one of release 0.2 may have heard it, since that does not say.
+fn heard_of<'a>(
+    keeper: Member,
+    reports: impl Iterator<Item = &'a MemberReport> + Clone,
+) -> Option<KeeperHeard> {
+    let mut lists = reports.map(|report| report.added.keepers.as_ref());
+    let heard = lists.clone().flatten().flatten().filter(|it| it.0 == keeper).map(|it| it.1).max();
+    heard.or(lists.all(|list| list.is_some()).then_some(KeeperHeard::Silent))
 }
 
 /// The disks that have provably dropped syncs, wherever a survey could report that (R5).

@@ -1,8 +1,11 @@
 //! What one member tells `caulk recover`.
 
+use super::KeeperHeard;
 use super::fence::Inventory;
 use crate::answer::Answer;
-use crate::{Chain, EntryId, EntryRange, ForcedRecovery, Index, LeaderId, Manifest, Term, TermIndex};
+use crate::{
+    Chain, EntryId, EntryRange, ForcedRecovery, Index, LeaderId, Manifest, Member, Members, Term, TermIndex,
+};
 use serde::{Deserialize, Serialize};
 
 /// What one member tells `caulk recover`.
@@ -32,9 +35,18 @@ pub struct MemberReport {
 pub(crate) struct Added {
     /// See [`Answer::stamps`].
     pub stamps: crate::AckStamps,
+    /// The keepers that answer this member.
+    pub keepers: Option<Vec<(Member, KeeperHeard)>>,
+    /// The members whose machines have told it that no process listens there.
+    pub stopped: Members,
 }
 
 impl MemberReport {
+    /// The machines of these `peers` say that no process listens there.
+    pub fn note_stopped(&mut self, peers: Members) {
+        self.added.stopped = peers;
+    }
+
     /// Whether it has entries or a checkpoint that a trim at this index makes useless.
     pub fn holds_any_before(&self, trim: Index) -> bool {
         self.answer.intact().any(|range| range.after.index < trim)

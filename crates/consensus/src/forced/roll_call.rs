@@ -19,6 +19,8 @@ pub struct RollCall {
     pub moved: Vec<String>,
     /// Those of them that are on another directory, which knows nothing of what the one on record acknowledged.
     pub on_other_directories: Members,
+    /// No node that knows the members is at an address on record, so a keeper may admit none of them.
+    pub have_all_moved: bool,
     /// Nodes that answered, and are no voters.
     pub strangers: Vec<String>,
     /// The same. One may have the name of a voter.
@@ -112,7 +114,12 @@ pub fn call_roll(
         .max_by_key(|(answered, needed)| needed.saturating_sub(*answered))
         .unwrap_or_default();
 
-    let mut call = RollCall { answered, needed, may_be_outdated, ..RollCall::default() };
+    let knows_members = |it: &MemberReport| it.answer.configurations.newest().is_some();
+    let have_all_moved = !present
+        .iter()
+        .any(|(own, report)| known.get(own.member()).is_some() && report.as_ref().is_some_and(knows_members));
+
+    let mut call = RollCall { answered, needed, may_be_outdated, have_all_moved, ..RollCall::default() };
     let mut voters = Vec::new();
     for info in known.members().iter().filter(|info| !known.learners().contains(info.member())) {
         match node_of(info) {

@@ -1,13 +1,39 @@
 //! What the keepers have lately told a node that they hold. `caulk recover` hears of it from the voters, who will fetch it.
 
 use crate::answer::Answer;
-use crate::context::Context;
+use crate::context::{Context, LONG_SILENCE};
 use crate::keeping::Tail;
 use crate::message::Request;
-use crate::{Member, PerMember, Time};
+use crate::{EntryId, Member, PerMember, Time};
+use serde::{Deserialize, Serialize};
 
 /// In election timeouts. A plan that counted on a keeper that has gone could not be carried out.
 const BELIEVED_FOR: u32 = 3;
+
+/// How much of a keeper's disk the voters have heard, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeeperHeard {
+    /// It does not answer them.
+    Silent,
+    /// No leader has reached it on its present directory. Its own may only lack a mount.
+    Blank,
+    /// It has files that it cannot read.
+    PartlyUnread,
+    /// All of it.
+    Whole,
+}
+
+impl KeeperHeard {
+    /// See [`Tail::commit`].
+    fn of(tail: &Tail) -> KeeperHeard {
+        match (tail.commit, tail.end) {
+            (EntryId::GENESIS, EntryId::GENESIS) => KeeperHeard::Blank,
+            (EntryId::GENESIS, _) => KeeperHeard::PartlyUnread,
+            _ => KeeperHeard::Whole,
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Tails {
@@ -15,10 +41,24 @@ pub struct Tails {
     heard: PerMember<Option<(Tail, Time)>>,
     first_asked_at: Option<Time>,
     ask_at: Time,
+    /// Until then `caulk recover` may ask again.
+    wanted_until: Time,
 }
 
 impl Tails {
-    /// For a halted node, which makes no survey of its own.
+    /// `caulk recover` has asked what this node holds.
+    pub fn want(&mut self, cx: &Context) {
+        if keepers(cx).next().is_some() {
+            self.wanted_until = cx.now + cx.patience() * (LONG_SILENCE + BELIEVED_FOR);
+        }
+    }
+
+    /// When to ask next on its behalf.
+    pub fn wanted_at(&self, now: Time) -> Option<Time> {
+        (now < self.wanted_until).then_some(self.ask_at)
+    }
+
+    /// For a node that makes no survey of its own.
     pub fn ask(&mut self, cx: &mut Context) {
         if self.ask_at <= cx.now {
             self.first_asked_at.get_or_insert(cx.now);
@@ -39,14 +79,25 @@ impl Tails {
         self.heard[keeper] = Some((tail.clone(), cx.now));
     }
 
+    /// The keepers that have lately answered.
+    pub fn heard(&self, cx: &Context) -> Vec<(Member, KeeperHeard)> {
+        self.fresh(cx).map(|(keeper, tail)| (keeper, KeeperHeard::of(tail))).collect()
+    }
+
+    fn fresh(&self, cx: &Context) -> impl Iterator<Item = (Member, &Tail)> + Clone {
+        let (now, span) = (cx.now, cx.patience() * BELIEVED_FOR);
+        self.heard.iter().filter_map(move |(keeper, heard)| {
+            heard.as_ref().filter(|(_, at)| now < *at + span).map(|(tail, _)| (keeper, tail))
+        })
+    }
+
     /// This node's `answer`, as if it held and remembered what the keepers do. Its rosters name only the runs that are still answered for.
     pub fn add_to(&self, mut answer: Answer, cx: &Context) -> Answer {
-        let fresh =
-            self.heard.values().flatten().filter(|(_, at)| cx.now < *at + cx.patience() * BELIEVED_FOR);
+        let fresh = self.fresh(cx);
         answer.records.retain_runs(|run| {
-            fresh.clone().any(|(tail, _)| tail.run == run.id || tail.stopped.contains(&run.id))
+            fresh.clone().any(|(_, tail)| tail.run == run.id || tail.stopped.contains(&run.id))
         });
-        for (tail, _) in fresh {
+        for (_, tail) in fresh {
             let untrimmed = tail.entries.ranges().iter().filter(|range| range.last.end > answer.trim.end);
             untrimmed.for_each(|&range| answer.unchained.insert(range));
             answer.configurations.merge(&tail.configurations);

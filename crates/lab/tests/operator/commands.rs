@@ -203,8 +203,9 @@ fn recover_waits_for_ten_election_timeouts_if_a_member_may_be_frozen() -> Result
     cluster.start(&[kept, wiped])?;
     cluster.wait_for(&[kept], "waiting", PROMISED_RECOVERY, |status| status.state == State::Waiting)?;
     cluster.wait_for(&[wiped], "joining", PROMISED_RECOVERY, |status| status.cluster_id != 0)?;
-    succeeds(&format!("recover {}", endpoints(&cluster)))?;
+    succeeds(&format!("recover --gone n3 {}", endpoints(&cluster)))?;
     let took = began.elapsed();
     ensure!(took >= Duration::from_secs(5), "it had a plan {took:?} after the nodes were started");
+    fails(&format!("recover {}", endpoints(&cluster)), "--gone n3")?;
     Ok(())
 }

@@ -222,7 +222,7 @@ fn recover_admits_that_writes_may_be_gone_when_the_keepers_lost_power_too() -> R
     let waits = |status: &caulk_node::Status| status.waiting_for == ["k1", "k2"];
     cluster.wait_for(&cluster.all(), "a wait for the keepers", PROMISED_RECOVERY, waits)?;
     let recover = format!("recover {}", endpoints(&cluster));
-    comes_to_say(&recover, |it| it.contains("Maybe lost") && it.contains("k1 or k2"))?;
+    comes_to_say(&recover, |it| it.contains("Maybe lost") && it.contains("k1 and k2 cannot rule out"))?;
     comes_to_say(&format!("{recover} --json"), |it| it.contains(r#""may_give_up_writes":true"#))
 }
 

@@ -68,6 +68,7 @@ impl KeeperNode {
             }
             () if !is_listed => (State::Waiting, NOT_ADDED),
             () if status.disk_full => (State::Serving, "it has no room for entries, and so does not count"),
+            () if status.leader.is_none() && status.last_index == 0 => (State::Serving, EMPTY),
             () if status.leader.is_none() => (State::Serving, "healthy, but it hears no leader"),
             () if !status.counts => (State::Serving, "the voters do not count on it yet"),
             () => (State::Serving, "in service"),
@@ -89,6 +90,8 @@ impl KeeperNode {
     }
 }
 
+const EMPTY: &str =
+    "its directory is empty, and it hears no leader; look for a missing mount before you recover";
 const NOT_ADDED: &str = "no voter in reach has it as a keeper; `caulk keeper add` makes it one";
 
 fn report_failure(error: String, status: &mut Status) {

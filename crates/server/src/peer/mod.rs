@@ -180,6 +180,13 @@ impl Links {
         self.has_founded_alone.update(|has| has && voters.len() <= 1);
     }
 
+    /// The peers whose processes are known not to run. Any other may only be out of reach.
+    pub fn stopped(&self) -> caulk_node::Members {
+        let is_stopped =
+            |it: &&Rc<Peer>| it.is_port_closed.get() && !it.is_heard() && !it.prompt.is_connected();
+        self.peers.borrow().values().filter(is_stopped).map(|peer| peer.member).collect()
+    }
+
     /// The peer that a caller claims to be. The whole address is compared, since a `Member` is only a short hash of it.
     fn admit(&self, name: &str, address: &str) -> Result<Rc<Peer>, Refusal> {
         let (member, configuration) = (Member::at(address), self.configuration.borrow());

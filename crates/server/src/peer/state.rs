@@ -28,6 +28,8 @@ pub(super) struct Peer {
     barred: Barred,
     /// Why it turned this node's last handshake away, if it did.
     pub refusal: RefCell<Option<Refusal>>,
+    /// Its machine refused the last dial, or a relay closed it without a word.
+    pub is_port_closed: Cell<bool>,
     pub metrics: Arc<PeerMetrics>,
     /// What the node was last told. It is told nothing until the link has first come up.
     reported: Cell<Option<Link>>,
@@ -60,6 +62,7 @@ impl Peer {
             changed,
             barred,
             refusal,
+            is_port_closed: Cell::default(),
             metrics,
             reported,
             unanswered_since,

@@ -245,7 +245,8 @@ impl Driver {
                 if let caulk_node::RecoverStep::Apply(recovery) = &mut step {
                     recovery.is_by_administrator = is_proven;
                 }
-                drop(reply_to.send(self.node.handle_recover(step)))
+                let reply = self.node.handle_recover(step).map(|it| it.with_stopped(self.links.stopped()));
+                drop(reply_to.send(reply))
             }
             Input::Done(done) => self.node.handle_done(done),
             Input::TransferLeadership => self.node.transfer_leadership(),

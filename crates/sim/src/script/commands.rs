@@ -59,7 +59,8 @@ impl Story {
 
     /// One run, which is killed before it changes anything.
     fn look(&mut self, present: NodeSet, consent: Consent) -> Result<Ending> {
-        let options = Options { consent, ..self.world.recover_options() };
+        let gone = self.gone.iter().map(|node| node.name()).collect();
+        let options = Options { consent, gone, ..self.world.recover_options() };
         Ok(self.world.recover_once(present, Fate::Fences(NodeSet::default()), &options)?)
     }
 
@@ -96,6 +97,16 @@ impl Story {
             Some(Ok(Outcome::Planned(plan))) => {
                 Ok(format!("recover misses {:?}", plan.summary.absent_learners))
             }
+            _ => Err("there is no plan".into()),
+        }
+    }
+
+    pub fn unheard_keepers(&mut self, present: NodeSet) -> Result {
+        match self.look(present, Consent::Withheld)? {
+            Some(Ok(Outcome::Planned(plan))) => {
+                Ok(format!("recover misses {:?}", plan.summary.unheard_keepers))
+            }
+            Some(Err(Reason::TooFew)) => Ok("recover asks who is gone".into()),
             _ => Err("there is no plan".into()),
         }
     }

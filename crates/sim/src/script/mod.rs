@@ -134,6 +134,8 @@ impl Story {
             "look-for-room" => return self.look_for_room(nodes),
             "call-roll" => return self.call_roll(nodes),
             "absent-learners" => return self.absent_learners(nodes),
+            "unheard-keepers" => return self.unheard_keepers(nodes),
+            "gone" => self.gone = nodes,
             "plan-recovery" => return self.plan_recovery(nodes),
             "accept-that-plan" => return self.accept_that_plan(nodes),
             "recover-partly" => {

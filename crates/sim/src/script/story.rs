@@ -33,6 +33,8 @@ pub struct Story {
     pub receipts: BTreeMap<String, caulk_node::Receipt>,
     /// The name of the last plan that `plan-recovery` was shown.
     pub plan: Option<caulk_admin::recover::PlanHash>,
+    /// Those whom `gone` has declared so.
+    pub gone: NodeSet,
     /// The highest term when `leader` was last asked.
     pub term: Option<u32>,
 }
@@ -78,6 +80,7 @@ impl Story {
             values: BTreeMap::new(),
             lease: None,
             plan: None,
+            gone: NodeSet::default(),
             term: None,
             promised: None,
             last_put: None,
