@@ -18,3 +18,8 @@ def _xxh3(data: bytes) -> int:
 
 def hold_lease(n: int) -> int:
     return _xxh3(f"hold {peer_url(n)}".encode()) >> 1 | 1
+
+
+def reserved_hold_lease(n: int) -> int:
+    """The same for a member that has not been added."""
+    return 0x7FFF686F << 32 | hold_lease(n) & 0xFFFFFFFF

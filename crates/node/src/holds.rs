@@ -6,21 +6,25 @@ use caulk_kv::{Command, LeaseId, Store};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const VACANT_HOLDS: Range<i64> = 0x7fff_686f << 32..0x7fff_6870 << 32;
+/// How many ids of either kind an address has.
+pub const HOLD_SLOTS: usize = 3;
+const RESERVED: Range<i64> = 0x7fff_686f << 32..0x7fff_6870 << 32;
 
 /// The ids that the member at `address` has. Each run takes one of its own, so one that gives way leaves an earlier hold in place.
-pub fn hold_leases(address: &str) -> [i64; 3] {
+pub fn hold_leases(address: &str) -> [i64; HOLD_SLOTS] {
     let name = format!("hold {address}");
     [0, 1, 2].map(|slot| (xxh3_64_with_seed(name.as_bytes(), slot) >> 1 | 1).cast_signed())
 }
 
-/// The same for a machine on which no cluster stays. A node does not know the fleet's machines, so these ids have a range of their own.
-pub fn vacant_hold_leases(host: &str) -> [i64; 3] {
-    hold_leases(host).map(|id| VACANT_HOLDS.start | id & i64::from(u32::MAX))
+/// The same for a machine on which no cluster stays, or a member that is yet to be added. A node does not know those, so these
+/// ids have a range of their own.
+pub fn vacant_hold_leases(host: &str) -> [i64; HOLD_SLOTS] {
+    hold_leases(host).map(|id| RESERVED.start | id & i64::from(u32::MAX))
 }
 
 pub(crate) fn is_held(address: &str, store: &Store) -> bool {
-    store.lease_count() > 0 && hold_leases(address).iter().any(|&id| store.has_lease(LeaseId(id)))
+    let mut ids = [hold_leases, vacant_hold_leases].into_iter().flat_map(|ids| ids(address));
+    store.lease_count() > 0 && ids.any(|id| store.has_lease(LeaseId(id)))
 }
 
 #[derive(PartialEq, Eq)]
@@ -37,6 +41,6 @@ pub(crate) fn changes_a_hold(command: &Command, configuration: &Configuration) -
     };
     match configuration.addresses().any(|address| hold_leases(address).contains(&lease.0)) {
         true => Some(Held::Member),
-        false => VACANT_HOLDS.contains(&lease.0).then_some(Held::VacantMachine),
+        false => RESERVED.contains(&lease.0).then_some(Held::VacantMachine),
     }
 }

@@ -33,7 +33,7 @@ pub use caulk_consensus::{
 pub use caulk_kv as kv;
 pub use caulk_storage::{self as storage, ClusterId};
 pub use config::{Clock, Config, Machine, VerifyOnStart};
-pub use holds::{hold_leases, vacant_hold_leases};
+pub use holds::{HOLD_SLOTS, hold_leases, vacant_hold_leases};
 pub use job::{Done, Job, Pace, Priority, Read};
 pub use log::{
     Beginning, Caller, Plan, Preview, RecoverError, RecoverReply, RecoverStep, RestoreError, SealedCard,

@@ -3,7 +3,7 @@
 //! The stamp and the checksum are the same in every version, so that a node can tell why it cannot read the rest.
 
 use bytes::Bytes;
-use caulk_consensus::{LeaderId, Message, TermIndex, Version, Versions};
+use caulk_consensus::{LeaderId, Message, TermIndex, Time, Version, Versions};
 use caulk_storage::ClusterId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -44,6 +44,12 @@ pub enum Packet {
     AskCapacity,
     /// The answer to that, in bytes.
     Capacity(u64),
+    /// From a leader, since version 3: my clock shows this, and what does yours?
+    AskClock(Time),
+    /// The answer to that.
+    Clock { asked_at: Time, reading: Time },
+    /// From a leader, since version 3: I have appended your removal, so take no more calls.
+    Dismissal,
     /// What the made-up version of the test of upgrades sends for a `ForwardBatch` of the first era.
     #[cfg(feature = "next-version")]
     FirstEraBatch(Bytes),

@@ -10,7 +10,7 @@ use super::work::{Hindrance, Work};
 use crate::session::Session;
 use anyhow::Result;
 use caulk_fleet::{Cluster, Founding, Lock, Member, Stage, is_quick};
-use caulk_node::{MemberKind, hold_leases};
+use caulk_node::{HOLD_SLOTS, MemberKind, hold_leases, vacant_hold_leases};
 use caulk_server::proto::etcdserverpb::{self as pb, lease_client::LeaseClient};
 use futures_util::future::try_join_all;
 use std::time::{Duration, Instant};
@@ -24,12 +24,17 @@ const PAUSE: Duration = Duration::from_millis(20);
 
 /// What can be held.
 pub trait Holdable {
-    fn leases(&self, lock: &Lock) -> [i64; 3];
+    /// Those to take come first.
+    fn leases(&self, seen: &Seen) -> Vec<i64>;
 }
 
 impl Holdable for Member {
-    fn leases(&self, lock: &Lock) -> [i64; 3] {
-        hold_leases(&lock.peer_url(self))
+    /// Until a member is added, any user could take or end its own.
+    fn leases(&self, seen: &Seen) -> Vec<i64> {
+        let address = seen.lock.peer_url(self);
+        let is_listed = seen.record_of(self).is_some() || seen.keeper_record(self).is_some();
+        let own = (is_listed || seen.leader().is_none()).then(|| hold_leases(&address));
+        own.into_iter().flatten().chain(vacant_hold_leases(&address)).collect()
     }
 }
 
@@ -48,7 +53,7 @@ impl<T> Clone for Hold<'_, T> {
 }
 
 fn slots<'a, T: Holdable>(seen: &Seen, of: &'a T) -> impl Iterator<Item = Hold<'a, T>> + use<'a, T> {
-    of.leases(seen.lock).into_iter().map(move |lease| Hold { of, left: Duration::ZERO, lease })
+    of.leases(seen).into_iter().map(move |lease| Hold { of, left: Duration::ZERO, lease })
 }
 
 /// Those that are in force.
@@ -117,7 +122,7 @@ impl<'a, T: Holdable> Hold<'a, T> {
     /// One that is not yet in force. If there is no free id, it is to replace the hold that ends first.
     pub fn new(seen: &Seen, holds: &[Hold<T>], of: &'a T, time: Duration) -> Self {
         let left = |slot: &Hold<T>| holds.iter().find(|hold| hold.lease == slot.lease).map(|hold| hold.left);
-        Hold { left: time, ..slots(seen, of).min_by_key(left).expect("there are slots") }
+        Hold { left: time, ..slots(seen, of).take(HOLD_SLOTS).min_by_key(left).expect("there are slots") }
     }
 
     pub fn has_id_of(self, other: Hold<T>) -> bool {

@@ -10,8 +10,8 @@ use futures_util::future::join_all;
 use std::time::Duration;
 
 impl Holdable for Machine {
-    fn leases(&self, _: &Lock) -> [i64; 3] {
-        vacant_hold_leases(self.address())
+    fn leases(&self, _: &Seen) -> Vec<i64> {
+        vacant_hold_leases(self.address()).into()
     }
 }
 

@@ -66,7 +66,7 @@ impl Replica {
     }
 
     /// A keeper holds no log.
-    fn everyone(&self) -> Members {
+    pub(super) fn everyone(&self) -> Members {
         let keepers = self.context.contacts.configuration().map(|it| it.keeper_set()).unwrap_or_default();
         self.context.contacts.peers().except(keepers).with(self.me())
     }

@@ -57,7 +57,9 @@ impl Replica {
     pub fn is_departing(&self) -> bool {
         let Some(known) = self.context.contacts.configuration() else { return false };
         let is_left_out = || known.voters().except(known.other_voters()).contains(self.me());
-        known.step() == Step::Announce && is_left_out() || known.was_removed(self.me())
+        known.step() == Step::Announce && is_left_out()
+            || known.was_removed(self.me())
+            || self.dismissed_at.is_some()
     }
 
     /// Everyone to keep a connection to.

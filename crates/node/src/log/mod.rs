@@ -8,7 +8,9 @@
 //! all that it knew, and opens the disk again as it would after a crash.
 
 mod capacities;
+mod clocks;
 mod contacts;
+mod dismissal;
 mod door;
 mod failed;
 mod founding;
@@ -55,6 +57,7 @@ use caulk_consensus::{
     Version,
 };
 use caulk_storage::{self as storage, ClusterId, Failure, Guard, Refusal, Storage};
+use clocks::Clocks;
 use door::Door;
 use failed::Failed;
 use founding::Reservation;
@@ -80,6 +83,9 @@ pub struct Replica {
     has_been_current: bool,
     door: Door,
     peers: Peers,
+    clocks: Clocks,
+    /// When a leader said that it is removing this node, unless one has gone on talking to it since.
+    dismissed_at: Option<Time>,
     peer_guards: PeerGuards,
     overheard: Option<Overheard>,
     /// Only if the directory was empty, and took its cluster from the memo.
@@ -211,6 +217,8 @@ impl Replica {
             has_been_current: false,
             door,
             peers: Peers::default(),
+            clocks: Clocks::default(),
+            dismissed_at: None,
             peer_guards: PeerGuards::default(),
             overheard: None,
             foreign_peers: None,
@@ -264,6 +272,17 @@ impl Replica {
             }
             Packet::AskCapacity if is_ours => self.measure_capacity_for(from),
             Packet::Capacity(bytes) if is_ours => self.context.capacities.on_answer(from, bytes),
+            Packet::AskClock(asked_at) if is_ours => {
+                self.context.send(from, Packet::Clock { asked_at, reading: self.now() })
+            }
+            Packet::Clock { asked_at, reading } if is_ours => self.clocks.on_answer(
+                from,
+                asked_at,
+                reading,
+                self.now(),
+                self.context.config.election_timeout,
+            ),
+            Packet::Dismissal if is_ours => self.on_dismissal(from),
             _ => {}
         }
         None
@@ -306,6 +325,7 @@ impl Replica {
         self.save_guard();
         self.take_metadata_back();
         self.look_again();
+        self.review_dismissal();
         if self.context.contacts.let_go(self.now()) {
             self.peers.retain_links(self.context.contacts.peers());
             self.peer_guards.retain(self.context.contacts.peers());
@@ -396,6 +416,7 @@ impl Context {
 
     /// Takes the peers and the configuration from consensus.
     fn follow_members(&mut self, consensus: &Consensus) {
+        self.dismiss_the_removed(consensus);
         self.contacts.set_configuration(consensus.configuration());
         if self.contacts.set_peers(consensus.peers(), self.now() + self.config.election_timeout) {
             self.output.push_back(Output::PeersChanged);

@@ -5,6 +5,8 @@
 //! time, and stands still while there is no leader. A leader that has lost its quorum, or was paused, cannot
 //! have taken renewals either, so the clock also stops soon after entries stop committing. Entries that must age
 //! commit W late, so it goes on for up to W more, as long as a majority confirm the leadership.
+//!
+//! It also stands still for as long as the leader's own clock is seen to have gained on a member's.
 
 use crate::config::Config;
 use caulk_consensus::Time;
@@ -17,6 +19,9 @@ const LONGEST_TICK: Duration = Duration::from_secs(30);
 pub(super) struct LeaseClock {
     pub reading: Duration,
     read_at: Time,
+    /// The gain of the leader's clock as last seen, and the part of it for which this has yet to stand still.
+    gain: Duration,
+    owed: Duration,
     /// The reading when this leadership began.
     began: Duration,
     /// It stops here, until more is committed.
@@ -39,11 +44,13 @@ pub(super) struct LeaseClock {
 
 impl LeaseClock {
     /// `inherited` is the store as of the leader's first entry.
-    pub fn resume(inherited: &Store, config: &Config, now: Time) -> LeaseClock {
+    pub fn resume(inherited: &Store, config: &Config, gain: Duration, now: Time) -> LeaseClock {
         let reading = inherited.lease_clock();
         LeaseClock {
             reading,
             read_at: now,
+            gain,
+            owed: Duration::ZERO,
             began: reading,
             limit: reading,
             slack: config.election_timeout / 2,
@@ -62,6 +69,10 @@ impl LeaseClock {
         self.read_at = now;
     }
 
+    pub fn allow_for(&mut self, gain: Duration) {
+        self.owed += gain - std::mem::replace(&mut self.gain, gain);
+    }
+
     pub fn advance(&mut self, committed: &Store, confirmed: u64, missed_a_member_at: Time, now: Time) {
         if let Some((_, tick)) = self.asked.take_if(|(asked, _)| *asked <= confirmed) {
             self.confirmed_tick = tick;
@@ -69,7 +80,9 @@ impl LeaseClock {
         let committed_tick = self.tick_after(committed);
         let tick = self.confirmed_tick.clamp(committed_tick, committed_tick + self.fsync_window);
         self.limit = self.reading.max(tick + self.slack);
-        self.reading = self.limit.min(self.reading + now.saturating_sub(self.read_at));
+        let passed = now.saturating_sub(self.read_at);
+        self.reading = self.limit.min(self.reading + passed.saturating_sub(self.owed));
+        self.owed = self.owed.saturating_sub(passed);
         if missed_a_member_at >= self.read_at {
             self.missed_at = self.reading;
         }
@@ -123,7 +136,7 @@ impl LeaseClock {
         let expiry = self.next_expiry(speculative).map(|(deadline, _)| deadline + self.grace);
         let due = tick.into_iter().chain(expiry).min();
         due.filter(|&due| due <= self.limit)
-            .map_or(Time::MAX, |due| self.read_at + due.saturating_sub(self.reading))
+            .map_or(Time::MAX, |due| self.read_at + self.owed + due.saturating_sub(self.reading))
     }
 
     fn next_expiry(&self, store: &Store) -> Option<(Duration, LeaseId)> {

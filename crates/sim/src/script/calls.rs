@@ -112,14 +112,15 @@ impl Story {
     }
 
     /// Removes `member`, while a client writes through it until a write fails.
-    pub fn depart(&mut self, member: NodeId) -> Result {
+    pub fn depart(&mut self, member: NodeId, within: Option<Duration>) -> Result {
+        let within = within.unwrap_or(self.world.setup.config.election_timeout / 2);
         let other = self.server(self.world.voters().filter(|node| node != member))?;
         self.world.ask_for(Change::Remove(self.world.member(member)), other);
         for _ in 0..1000 {
             let (sent, value) = (self.world.now, signed(self.world.clients.next_id(), b"v"));
             let id =
                 self.call(member, linearizable(Op::Put(Put { key: "k".into(), value, ..Put::default() })))?;
-            let is_soon = self.world.now - sent < self.world.setup.config.election_timeout / 2;
+            let is_soon = self.world.now - sent < within;
             match self.world.clients.answer(id) {
                 _ if !is_soon => return Ok(format!("a put waited for {:?}", self.world.now - sent)),
                 Some(Err(error)) => return Ok(format!("a put was refused at once: {error}")),

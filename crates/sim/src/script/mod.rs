@@ -143,7 +143,7 @@ impl Story {
                     self.recover_partly(nodes, args.nodes_in("reaching", everyone).ok_or("reaching whom?")?)?
             }
             "replace" => return self.replace(args),
-            "depart" => return self.depart(args.node(everyone)?),
+            "depart" => return self.depart(args.node(everyone)?, args.time("within")?),
             "add" | "promote" | "remove" => return self.change(args),
             "add-keeper" | "remove-keeper" => return self.change_keepers(args),
             "relabel" => self.relabel(args.node(everyone)?, args)?,

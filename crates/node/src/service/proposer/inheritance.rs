@@ -50,7 +50,9 @@ impl Proposer {
                     && state.at.leader_id == self.leader_id
                     && state.at.index >= self.proposed =>
             {
-                self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
+                self.clock.get_or_insert_with(|| {
+                    LeaseClock::resume(&state.store, cx.config, cx.replica.clock_gain(), cx.now)
+                });
                 self.speculative = Some(self.unlogged.add_to(state.store));
             }
             state => cx.out.discard(state),

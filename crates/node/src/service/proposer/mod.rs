@@ -413,7 +413,13 @@ impl Proposer {
         if self.lacks_store() && state.at.index >= self.proposed {
             self.speculative = Some(self.unlogged.add_to(state.store.clone()));
         }
-        let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
+        if self.speculative.as_ref().unwrap_or(&state.store).lease_count() > 0 {
+            cx.replica.compare_clocks();
+        }
+        let gain = cx.replica.clock_gain();
+        let clock =
+            self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, gain, cx.now));
+        clock.allow_for(gain);
         if let Some(speculative) = &self.speculative {
             clock.renewed_until = speculative.next_deadline().filter(|_| !self.unlogged.is_empty());
         }

@@ -61,7 +61,11 @@ async fn committed(backend: &Backend) -> Answer<Arc<Configuration>> {
 }
 
 async fn change(backend: &Backend, change: Change) -> Answer<Arc<Configuration>> {
-    let error = match backend.ask(Request::ChangeMembers(change)).await {
+    let result = match &change {
+        Change::AddKeeper { address, .. } => backend.add_newcomer(address, change.clone()).await,
+        _ => backend.ask(Request::ChangeMembers(change)).await,
+    };
+    let error = match result {
         Ok(reply) => return configuration_in(reply),
         Err(Error::Members(error)) => error,
         Err(error) => return Err(errors::status(error)),

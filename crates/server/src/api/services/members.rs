@@ -30,7 +30,8 @@ pub async fn add(backend: Arc<Backend>, request: pb::MemberAddRequest) -> Answer
     backend.require_administrator().await?;
     let address = peer_address(&backend, &request.peer_ur_ls).await?;
     let add = Change::Add { address: address.clone(), promote: !request.is_learner };
-    let members = describe(&backend, ask(&backend, Request::ChangeMembers(add)).await?);
+    let reply = backend.add_newcomer(&address, add).await.map_err(errors::status)?;
+    let members = describe(&backend, statuses(&*configuration_in(reply)?));
     let member = members.iter().find(|member| member.peer_ur_ls == [&*address]).cloned();
     Ok(pb::MemberAddResponse { header: backend.header(NO_REVISION), member, members })
 }

@@ -18,6 +18,7 @@ pub mod lease;
 pub mod log;
 pub mod maintenance;
 pub mod members;
+mod newcomer;
 pub mod outline;
 mod passwords;
 mod queue;

@@ -1,0 +1,57 @@
+//! Adds a member or a keeper without the holds that any user could take for it until then.
+
+use super::Backend;
+use caulk_node::kv::{self, AuthOutcome, AuthQuery, Command, LeaseId, Outcome, Response};
+use caulk_node::{Change, ChangeError, Error, Member, Reply, Request, hold_leases};
+use futures_util::future::try_join_all;
+
+impl Backend {
+    /// It goes on if the caller leaves, since the addition may.
+    pub(super) async fn add_newcomer(&self, address: &str, change: Change) -> Result<Reply, Error> {
+        let (backend, address) = (self.clone(), address.to_owned());
+        let added = tokio::spawn(async move {
+            let node = backend.as_node();
+            if !node.is_open_to_users(&address).await? {
+                return backend.ask(Request::ChangeMembers(change)).await;
+            }
+            // Also beforehand, in case this process does not live to see the addition.
+            node.end_holds(&address).await?;
+            let result = backend.ask(Request::ChangeMembers(change)).await;
+            if matches!(result, Err(Error::Members(ChangeError::Exists))) {
+                return result;
+            }
+            let ended = node.end_holds(&address).await;
+            // Any other error would deny the addition.
+            result.and_then(|reply| ended.map(|()| reply).or(Err(Error::TimedOut)))
+        });
+        added.await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    /// Whether somebody without the root role may have taken its holds.
+    async fn is_open_to_users(&self, address: &str) -> Result<bool, Error> {
+        let status = self.ask_of_store(Command::AuthQuery(AuthQuery::Status)).await?;
+        if let Reply::Kv(Response {
+            outcome: Outcome::Auth(AuthOutcome::Status { enabled: false, .. }),
+            ..
+        }) = status
+        {
+            return Ok(false);
+        }
+        let members = self.ask(Request::ListMembers).await?;
+        Ok(matches!(members, Reply::Members(known) if !known.lists(Member::at(address))))
+    }
+
+    async fn end_holds(&self, address: &str) -> Result<(), Error> {
+        let end = |id| async move {
+            match self.ask_of_store(Command::Revoke(LeaseId(id))).await {
+                Ok(_) | Err(Error::Kv(kv::Error::LeaseNotFound)) => Ok(()),
+                Err(error) => Err(error),
+            }
+        };
+        try_join_all(hold_leases(address).map(end)).await.map(drop)
+    }
+
+    async fn ask_of_store(&self, command: Command) -> Result<Reply, Error> {
+        self.ask(Request::Kv { command, serializable: false }).await
+    }
+}
