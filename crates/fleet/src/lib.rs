@@ -16,6 +16,7 @@ mod select;
 pub use file::FleetFile;
 pub use lock::{Backups, Cluster, Founding, Lock, Machine, Member, Needs, Retirement, Stage, Tls, Trial};
 pub use plan::{Consent, Move, Plan, Reason, Running, RunningMember, plan};
+pub use ports::FORGOTTEN;
 pub use select::{Selection, Selector};
 
 use std::collections::BTreeMap;

@@ -313,7 +313,7 @@ impl Lock {
 }
 
 impl Lock {
-    pub(crate) fn sockets_of(&self, member: &Member) -> [Socket<'_>; 2] {
+    pub fn sockets_of(&self, member: &Member) -> [Socket<'_>; 2] {
         [member.client_port, member.peer_port].map(|port| (self.machine_of(member).address(), port))
     }
 

@@ -7,7 +7,7 @@ use crate::names::{abbreviate, expand};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Owns the ports of forgotten clusters, since a new one of the same name is another cluster. No cluster can have this name.
-pub(crate) const FORGOTTEN: &str = "(forgotten)";
+pub const FORGOTTEN: &str = "(forgotten)";
 /// No machine can have this in its name.
 const ON: &str = " on ";
 

@@ -5,8 +5,8 @@
 
 use super::files::{unusable, write_whole};
 use anyhow::{Context, Result};
-use caulk_fleet::{Cluster, Lock};
-use std::collections::BTreeMap;
+use caulk_fleet::{Cluster, FORGOTTEN, Lock, Stage};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -34,7 +34,10 @@ impl Foundings {
     /// For a lock that has just been written.
     pub fn add(mut self, lock: &Lock) -> Result<()> {
         let before = self.owners.clone();
-        for (owner, (address, port)) in lock.served_sockets() {
+        let usurped = BTreeSet::from_iter(
+            lock.clusters.keys().flat_map(|name| self.usurped(lock, name)).map(|(it, _)| it),
+        );
+        for (owner, (address, port)) in lock.served_sockets().filter(|(_, it)| !usurped.contains(it)) {
             self.owners.entry(address.into()).or_default().insert(port, owner.into());
         }
         if self.owners == before {
@@ -49,6 +52,37 @@ impl Foundings {
         lock.with_former_ports(self.owners.iter().flat_map(|(address, ports)| {
             ports.iter().map(|(&port, owner)| (owner.as_str(), (address.as_str(), port)))
         }))
+    }
+
+    /// The ports that this cluster is yet to use, and at which clients know another, with that one's name.
+    fn usurped<'a>(&self, lock: &'a Lock, name: &str) -> Vec<((&'a str, u16), &String)> {
+        let cluster = &lock.clusters[name];
+        let coming = cluster
+            .everyone()
+            .filter(|it| !cluster.is_founded() || it.replaces.is_some() || it.keeper == Some(Stage::Planned));
+        let owner = |(address, port)| self.owners.get(address)?.get(&port).filter(|&it| it != name);
+        coming.flat_map(|it| lock.sockets_of(it)).filter_map(|it| Some((it, owner(it)?))).collect()
+    }
+
+    /// What to tell a person, if the lock gives this cluster a port of one whose founding or move it has missed.
+    pub fn clash(&self, lock: &Lock, name: &str) -> Option<String> {
+        let &((address, port), owner) = self.usurped(lock, name).first()?;
+        Some(format!(
+            "given port {port} of {address}, at which clients know {owner}. Take the lock that has {owner} there, and plan again"
+        ))
+    }
+
+    /// The clusters that have been founded on `machine`, and that this lock has never heard of.
+    pub fn strangers_on(&self, lock: &Lock, machine: &str) -> BTreeSet<&String> {
+        let address = lock.machines[machine].address();
+        let known =
+            BTreeSet::from_iter(lock.served_sockets().filter(|(_, it)| it.0 == address).map(|(_, it)| it.1));
+        let unknown =
+            self.owners.get(address).into_iter().flatten().filter(|(port, _)| !known.contains(port));
+        unknown
+            .map(|(_, owner)| owner)
+            .filter(|&it| it != FORGOTTEN && !lock.clusters.contains_key(it))
+            .collect()
     }
 
     /// What to tell a person, if the lock has missed the founding of this cluster.

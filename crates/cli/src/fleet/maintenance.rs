@@ -2,6 +2,7 @@
 
 use super::census::{Identity, Seen, see};
 use super::files::Misuse;
+use super::foundings::Foundings;
 use super::holds::{self, Hold, Remainder};
 use super::leading;
 use super::scope::{Exit, Scope, count};
@@ -17,6 +18,8 @@ use std::time::Duration;
 
 /// A hold that is forgotten blocks all other maintenance of its clusters.
 const LONGEST_HOLD: Duration = Duration::from_secs(7 * 86_400);
+
+const NOT_IN_THE_LOCK: &str = "founded there, but not in this lock. Take the newest lock";
 
 #[derive(clap::Args)]
 pub struct HoldArgs {
@@ -93,6 +96,7 @@ impl Machines {
 
 impl HoldArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
+        let foundings = Foundings::beside(&scope.lock)?;
         let lock = scope.read_lock()?;
         let (mut parts, work) = (self.machines.parts(&lock, scope)?, self.machines.work.begin(&lock)?);
         let machines = self.machines.names(&lock)?;
@@ -106,6 +110,9 @@ impl HoldArgs {
         let attempt = async || {
             work.forget_hindrances();
             let all = async {
+                for name in machines.iter().flat_map(|machine| foundings.strangers_on(&lock, machine)) {
+                    work.note::<()>(name, Err(Hindrance::for_a_person(NOT_IN_THE_LOCK)))?;
+                }
                 vacancies.hold(&work, self.time).await?;
                 self.hold_all(&work, &mut parts).await
             };

@@ -59,6 +59,11 @@ impl PlanArgs {
         let consent = Consent { stopped, forget, adopt: &running };
         let plan = caulk_fleet::plan(&file, &old, scope.selection(), consent, &ThisProgram::default());
         let mut plan = plan.with_context(|| unusable(&self.file))?;
+        for name in plan.lock.clusters.keys() {
+            if let Some(words) = foundings.clash(&plan.lock, name) {
+                bail!(Misuse(format!("nothing was changed: {name} is {words}")));
+            }
+        }
         let presumed = Vec::from_iter(plan.presumed_blank(&old).filter(|name| !forget.contains(name)));
         plan.notes.extend(self.check_blank(&foundings, &old, &presumed).await?);
         let missed =

@@ -13,12 +13,14 @@ use tonic::{Response, Status};
 /// Longer than a node's own timeout for a request, so that this ends only a call whose node has gone silent.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-pub struct Client {
+pub struct Client<F> {
     pub dialer: Dialer,
     pub login: Option<Login>,
+    /// Its failure leaves the old member in place.
+    pub before_removal: F,
 }
 
-impl MemberCalls<Url> for Client {
+impl<F: AsyncFn() -> Result<(), String>> MemberCalls<Url> for Client<F> {
     type Connection = ClusterClient<Session>;
 
     async fn connect(&self, at: &Url) -> Result<Self::Connection> {
@@ -45,6 +47,7 @@ impl MemberCalls<Url> for Client {
                 answer(cluster.member_promote(pb::MemberPromoteRequest { id })).await.map(drop)
             }
             Amendment::Remove(&Listed { id, .. }) => {
+                (self.before_removal)().await.map_err(|words| CallError::Refused(words, None))?;
                 answer(cluster.member_remove(pb::MemberRemoveRequest { id })).await.map(drop)
             }
         }

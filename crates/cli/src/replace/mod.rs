@@ -47,7 +47,7 @@ impl Replace {
             timeout,
         };
         // A terminal that has gone away is no reason to stop half way.
-        replace(dial, &options, |news| _ = writeln!(stdout(), "{}", words(news))).await?;
+        replace(dial, &options, async || Ok(()), |news| _ = writeln!(stdout(), "{}", words(news))).await?;
         Ok(writeln!(
             stdout(),
             "Replaced. The member at {peer_url} votes, and the old {old} is no member: stop it."
@@ -56,17 +56,28 @@ impl Replace {
 }
 
 /// For a fleet, whose lock says whose place a member at `new` is to take. It prints nothing.
-pub async fn as_planned(dial: DialArgs, old: String, new: &str, timeout: Duration) -> Result<()> {
+pub async fn as_planned(
+    dial: DialArgs,
+    old: String,
+    new: &str,
+    timeout: Duration,
+    before_removal: impl AsyncFn() -> Result<(), String>,
+) -> Result<()> {
     // The plan has seen to the machines, and may use one that another member is about to leave.
     let options =
         Options { old, new: new.into(), newcomer: Newcomer::Planned, allow_shared_machine: true, timeout };
-    replace(dial, &options, |_| ()).await
+    replace(dial, &options, before_removal, |_| ()).await
 }
 
-async fn replace(mut dial: DialArgs, options: &Options, tell: impl FnMut(&News)) -> Result<()> {
+async fn replace(
+    mut dial: DialArgs,
+    options: &Options,
+    before_removal: impl AsyncFn() -> Result<(), String>,
+    tell: impl FnMut(&News),
+) -> Result<()> {
     pin(&mut dial, options.timeout).await?;
     let dialer = dial.dialer()?;
-    let client = Client { dialer: dialer.clone(), login: dial.user };
+    let client = Client { dialer: dialer.clone(), login: dial.user, before_removal };
     caulk_admin::replace(&Remote::new(dialer), &client, &dial.endpoints, options, tell).await
 }
 

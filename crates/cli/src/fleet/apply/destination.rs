@@ -1,7 +1,7 @@
 //! Nothing new is put on a machine that is held.
 
 use crate::fleet::census::see;
-use crate::fleet::holds::{FOR_A_DEPARTURE, Resident, founded, list_of, residents};
+use crate::fleet::holds::{FOR_A_DEPARTURE, Hold, Holdable, Resident, founded, list_of, residents};
 use crate::fleet::vacant;
 use crate::fleet::work::{Hindrance, Work};
 use caulk_fleet::Lock;
@@ -13,11 +13,7 @@ const WITNESSES: usize = 5;
 pub async fn check_free(work: &Work<'_>, lock: &Lock, machine: &str) -> Result<(), Hindrance> {
     let mut verdict = Ok(());
     for Resident { name, member, stays } in residents(lock, machine) {
-        let seen = see(&work.asker, lock, name).await;
-        if seen.leader().is_none() {
-            continue;
-        }
-        match list_of(work, &seen, [member]).await.map_err(Hindrance::from) {
+        match ask(work, lock, name, member).await {
             Ok(holds) if holds.iter().any(|hold| stays || hold.left > 2 * FOR_A_DEPARTURE) => {
                 return Err(Hindrance::held(machine));
             }
@@ -37,18 +33,25 @@ async fn check_vacant(work: &Work<'_>, lock: &Lock, machine: &str) -> Result<(),
     fastrand::shuffle(&mut names);
     let (mut denials, mut doubt) = (0, None);
     for name in names {
-        let seen = see(&work.asker, lock, name).await;
-        if seen.leader().is_none() {
-            continue;
-        }
-        match list_of(work, &seen, [vacant]).await {
+        match ask(work, lock, name, vacant).await {
             Ok(holds) if holds.is_empty() => denials += 1,
             Ok(_) => return Err(Hindrance::held(machine)),
-            Err(cause) => doubt = Some(Hindrance::from(cause).in_asking(name, machine)),
+            Err(cause) => doubt = Some(cause.in_asking(name, machine)),
         }
         if denials == WITNESSES {
             break;
         }
     }
     doubt.filter(|_| denials == 0).map_or(Ok(()), Err)
+}
+
+async fn ask<'a, T: Holdable>(
+    work: &Work<'_>,
+    lock: &Lock,
+    cluster: &String,
+    about: &'a T,
+) -> Result<Vec<Hold<'a, T>>, Hindrance> {
+    let seen = see(&work.asker, lock, cluster).await;
+    seen.leader().ok_or_else(Hindrance::no_writes)?;
+    Ok(list_of(work, &seen, [about]).await?)
 }

@@ -127,7 +127,9 @@ fn check_lock(seen: &Seen, foundings: &Foundings) -> Result<(), Hindrance> {
         return Err(Hindrance::other_directories());
     }
     let missed = foundings.missed(seen.name, seen.cluster).filter(|_| seen.identity() == Identity::Unfounded);
-    missed.map_or(Ok(()), |words| Err(Hindrance::for_a_person(words)))
+    missed
+        .or_else(|| foundings.clash(seen.lock, seen.name))
+        .map_or(Ok(()), |words| Err(Hindrance::for_a_person(words)))
 }
 
 fn changes(outcomes: Vec<Option<bool>>) -> usize {

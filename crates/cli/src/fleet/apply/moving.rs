@@ -113,8 +113,10 @@ async fn set_aside<'a>(
 
 async fn replace(work: &Work<'_>, seen: &Seen<'_>, old: &Member, new: &Member) -> Result<(), Hindrance> {
     let Seen { lock, name, .. } = *seen;
-    let result =
-        replace::as_planned(work.dial_args(seen), lock.peer_url(old), &lock.peer_url(new), PATIENCE).await;
+    // A hold that is taken after this look finds the learner.
+    let is_still_free = async || check_free(work, lock, &new.machine).await.map_err(|it| it.words);
+    let (old_url, new_url) = (lock.peer_url(old), lock.peer_url(new));
+    let result = replace::as_planned(work.dial_args(seen), old_url, &new_url, PATIENCE, is_still_free).await;
     let ended = Instant::now();
     while !see(&work.asker, lock, name).await.has_moved(new) {
         if ended.elapsed() > SETTLING {

@@ -164,3 +164,26 @@ fn an_older_lock_gives_no_port_of_a_founded_cluster_away() -> Result<()> {
     ensure!(given.iter().all(|url| !taken.contains(url)), "{given:?} are among {taken:?}");
     Ok(())
 }
+
+/// W930 and W932.
+#[test]
+fn a_lock_that_lacks_a_founded_cluster_neither_uses_its_ports_nor_holds_its_machines() -> Result<()> {
+    let trial = &Trial::found(&one_cluster())?;
+    let with = |name| format!("{}  {name}: {{voters: 3, keepers: 0}}\n", one_cluster());
+    let base = fs::read(trial.path("fleet.lock"))?;
+    trial.order("power-off m[1-6]")?;
+    trial.plan(&with("search"), "place    1")?;
+    let theirs = fs::read(trial.path("fleet.lock"))?;
+    fs::write(trial.path("fleet.lock"), &base)?;
+    trial.plan(&with("orders"), "place    1")?;
+    trial.order("power-on m[1-6]")?;
+    trial.comes_to_say(0, APPLY, "Founded")?;
+    let (machine, _) = &trial.members()?["orders"][0];
+    fs::write(trial.path("fleet.lock"), base)?;
+    trial.says(3, &format!("fleet hold {machine}"), "orders: founded there, but not in this lock")?;
+    trial.order("power-off m[1-6]")?;
+    fs::write(trial.path("fleet.lock"), theirs)?;
+    fs::write(trial.path("fleet.yaml"), with("search"))?;
+    trial.says(2, "fleet plan --write", "at which clients know orders")?;
+    trial.says(3, "fleet apply --found", "at which clients know orders")
+}
