@@ -7,8 +7,8 @@ no quorum, but every live member halts until it is restarted.
 
 **Cause.** A member of a recovered cluster called the addresses that the recovery had given up, and a node there halted on such a call.
 
-**Fix.** Those calls are gone.
+**Fix.** Those calls were taken out. The second fix of W525 has them again, but the live cluster now weighs them against what it knows.
 
-**Cost.** W525 is open again.
+**Cost.** W525 was open meanwhile.
 
 **Test.** [`h820_a_leftover_of_a_trial_halts_the_live_cluster`](../../bug-tests/fixed/h820_a_leftover_of_a_trial_halts_the_live_cluster.py).

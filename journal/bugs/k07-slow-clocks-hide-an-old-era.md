@@ -10,7 +10,11 @@ A node goes by its own clock and by its leader's, and one that is right is enoug
 
 **Cause.** Only the clocks put the two in order ([L31](l31-an-old-era-without-a-leader-gives-way.md)).
 
-**Why no fix can exist.** No message passed between the two sides, so the disks are the same as if the writes had been made before the `recover`, whose
+**What was narrowed.** We had thought that no message passes between the sides, but one does when they meet. From version 3 the news of an era carries its sender's wall clock, and the
+receiver allows for how far its own is behind (`forced_recovery/slow_clocks_do_not_hide_that_an_old_era_went_on`). The price is that a sender whose clock is fast can
+halt a member that was merely absent, and has entries that were given up. That member then needs an empty directory.
+
+**Why the rest has no fix.** If the slow clocks are corrected before the sides meet, the disks and the clocks are the same as if the writes had been made before the `recover`, whose
 operator accepted their loss. To halt then too would stop every replaced or absent member that returns with more than was kept. Promises 1 and 5
 collide, after a person has declared those machines gone.
 

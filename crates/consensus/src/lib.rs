@@ -74,7 +74,7 @@ mod stamp;
 mod tests;
 mod version;
 
-pub use self::core::{Card, Consensus, Standing};
+pub use self::core::{Card, Consensus, Farewell, Standing};
 pub use aged_logs::AgedLogs;
 pub use answer::{Grounds, Loss, LossCause};
 pub use config::Config;

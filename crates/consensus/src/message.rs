@@ -290,6 +290,8 @@ pub enum Note {
     Check(Check),
     /// R5, since version 2: the sender has just found these intact on its disk, or knows them to be trimmed.
     Checked(RecoveryId, Spans),
+    /// R10, since version 3: as `ForcedRecovery`, with the sender's wall clock in microseconds since 1970.
+    DatedForcedRecovery(Box<ForcedRecovery>, u64),
 }
 
 /// Which entries a node wants read.
@@ -436,7 +438,21 @@ impl Message {
 
     /// Whether it is among the few that a node needs in order to ask a peer for help. None of them has a secret.
     pub(crate) fn only_asks(&self) -> bool {
-        self.asks_what_is_held() || matches!(self.body, Body::Stale(_) | Body::Note(Note::ForcedRecovery(_)))
+        self.asks_what_is_held() || self.is_about_eras() || matches!(self.body, Body::Stale(_))
+    }
+
+    /// Whether it tells of the sender's last forced recovery, or that it has had none.
+    pub(crate) fn is_about_eras(&self) -> bool {
+        matches!(self.body, Body::Note(Note::ForcedRecovery(_) | Note::DatedForcedRecovery(..)))
+    }
+
+    /// That forced recovery, and the sender's wall clock if it gives that.
+    pub(crate) fn forced_recovery(&self) -> Option<(&ForcedRecovery, Option<u64>)> {
+        match &self.body {
+            Body::Note(Note::ForcedRecovery(Some(forced))) => Some((forced, None)),
+            Body::Note(Note::DatedForcedRecovery(forced, clock)) => Some((forced, Some(*clock))),
+            _ => None,
+        }
     }
 
     /// Whether it asks which checkpoints the receiver has.

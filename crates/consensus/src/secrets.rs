@@ -51,6 +51,11 @@ impl Secrets {
         self.is_stale = false;
     }
 
+    /// No more than [`Secrets::vouch_for`] asks of another.
+    pub fn newest(&self) -> Secrets {
+        Secrets { kept: self.kept.last().copied().into_iter().collect(), ..*self }
+    }
+
     /// Whether whoever holds `theirs` knows something that no removed member does, or nobody has been removed.
     pub fn vouch_for(&self, theirs: &Secrets) -> bool {
         let is_theirs = |newest: &Secret| theirs.kept.iter().any(|(secret, _)| secret == newest);

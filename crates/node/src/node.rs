@@ -103,6 +103,21 @@ impl Node {
         }
     }
 
+    /// What to show at the addresses that a forced recovery has replaced, so that the old history does not go on there.
+    pub fn farewell(&self) -> Option<crate::SealedCard> {
+        match &self.0 {
+            Kind::Full(replica, _) => replica.farewell(),
+            Kind::Keeper(_) => None,
+        }
+    }
+
+    /// As [`Node::handle_card`], of what claims to be a [`Node::farewell`].
+    pub fn handle_farewell(&mut self, address: &str, could_pose: bool, farewell: &[u8]) {
+        if let Kind::Full(replica, _) = &mut self.0 {
+            replica.handle_farewell(address, could_pose, farewell);
+        }
+    }
+
     /// Takes any bytes, from a caller that was refused as no member, and has a certificate for its `address`.
     /// `could_pose` is whether the handshake would also have let it pass for one of the present members.
     pub fn handle_card(&mut self, address: &str, could_pose: bool, card: &[u8]) {

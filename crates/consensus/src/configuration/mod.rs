@@ -6,8 +6,10 @@
 
 mod encoding;
 mod keepers;
+mod succession;
 
 pub use keepers::{KeeperInfo, MAX_KEEPERS};
+pub(crate) use succession::{Donor, Succession};
 
 use crate::secrets::Secrets;
 use crate::{Member, Members, Secret, Version, Versions};
@@ -197,6 +199,8 @@ pub struct Configuration {
     removed: Vec<Member>,
     secrets: Secrets,
     keepers: Vec<KeeperInfo>,
+    /// Since version 3.
+    succession: Option<Succession>,
 }
 
 impl Configuration {
@@ -302,7 +306,7 @@ impl Configuration {
 
     /// For answers to clients. Those may pass through a member that has just been removed.
     pub fn without_secrets(&self) -> Configuration {
-        Configuration { secrets: Secrets::default(), ..self.clone() }
+        Configuration { secrets: Secrets::default(), succession: None, ..self.clone() }
     }
 
     /// Whether `own` is a member's named directory, and gives another name or rack than the one on record.
@@ -405,6 +409,7 @@ impl Configuration {
         if self.members.len() > MAX_MEMBERS
             || self.removed.len() > MAX_REMOVED
             || !self.secrets.is_well_formed(MAX_MEMBERS + MAX_KEEPERS)
+            || !self.succession.iter().all(Succession::is_well_formed)
         {
             return Err(ChangeError::TooManyMembers);
         }

@@ -163,8 +163,7 @@ impl Context {
 
     /// R10: a majority are carrying this history on, as of now. Returns how long ago that was last noted.
     fn note_in_use(&mut self) -> Duration {
-        let (before, now) =
-            (self.hard.in_use_at(), self.wall_clock_offset.wrapping_add(self.now.as_micros() as u64));
+        let (before, now) = (self.hard.in_use_at(), self.wall_clock());
         self.hard.set_in_use_at(now);
         Duration::from_micros(now.saturating_sub(before))
     }
@@ -229,6 +228,11 @@ impl Context {
     pub fn election_deadline(&mut self) -> Time {
         let spread = self.usual_patience() / 2;
         self.now + self.patience() + self.rng.up_to(spread)
+    }
+
+    /// In microseconds since 1970.
+    pub fn wall_clock(&self) -> u64 {
+        self.wall_clock_offset.wrapping_add(self.now.as_micros() as u64)
     }
 
     pub fn heard_lately(&self, peer: Member) -> bool {

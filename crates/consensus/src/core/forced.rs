@@ -6,10 +6,10 @@ use crate::evidence::Evidence;
 use crate::forced::{Added, TERM_JUMP};
 use crate::hard_state::Halt;
 use crate::health::Recovery;
-use crate::message::{Body, Note};
+use crate::message::Note;
 use crate::{
     AckBound, ChunkSet, Configurations, DatedEntry, EntryId, Event, ForcedRecovery, Index, LeaderId,
-    Manifest, Member, MemberReport, Members, Message, Stage, Term, Time, Write,
+    Manifest, Member, MemberReport, Members, Message, Stage, Term, Time, Version, Write,
 };
 use bytes::Bytes;
 use std::time::Duration;
@@ -123,7 +123,7 @@ impl Consensus {
     /// Whether `message` tells of a forced recovery that anybody may have made, in place of a history that has had
     /// authentication on `since` that entry. The nodes that applied it had not heard of that.
     pub fn is_from_a_strangers_era(&self, message: &Message, since: Index) -> bool {
-        let Body::Note(Note::ForcedRecovery(Some(forced))) = &message.body else { return false };
+        let Some((forced, _)) = message.forced_recovery() else { return false };
         // A node that has lost its metadata may hear again of the era in which authentication was turned on.
         let end = self.cx.log.end();
         !forced.is_by_administrator && since <= end.index && end.leader_id.term < forced.era.term
@@ -131,15 +131,21 @@ impl Consensus {
 
     /// Nodes of different eras tell each other of their forced recoveries, and nothing else.
     pub(super) fn is_of_this_era(&mut self, from: Member, message: &Message) -> bool {
-        match &message.body {
-            Body::Note(Note::ForcedRecovery(Some(forced))) if forced.era > self.era() => {
-                self.on_higher_era(forced, message.term)
+        match message.forced_recovery() {
+            Some((forced, clock)) if forced.era > self.era() => {
+                self.on_higher_era(forced, message.term, clock)
             }
-            Body::Note(Note::ForcedRecovery(_)) if message.era >= self.era() => {}
+            _ if message.is_about_eras() && message.era >= self.era() => {}
             _ if message.era == self.era() => return true,
-            body => {
-                self.cx.note(from, Note::ForcedRecovery(self.forced_recovery().cloned().map(Box::new)));
-                if matches!(body, Body::Note(Note::ForcedRecovery(_))) {
+            _ => {
+                let note = match self.forced_recovery().cloned().map(Box::new) {
+                    Some(own) if self.cx.formats >= Version::THIRD => {
+                        Note::DatedForcedRecovery(own, self.cx.wall_clock())
+                    }
+                    own => Note::ForcedRecovery(own),
+                };
+                self.cx.note(from, note);
+                if message.is_about_eras() {
                     self.repair.on_request_dropped(from);
                 }
             }
@@ -175,21 +181,16 @@ impl Consensus {
         }
     }
 
-    fn on_higher_era(&mut self, forced: &ForcedRecovery, term: Term) {
+    fn on_higher_era(&mut self, forced: &ForcedRecovery, term: Term, their_clock: Option<u64>) {
         let (commit, missed_change) = (self.cx.log.commit(), self.change_missed_by(forced));
         // Nobody has accepted the loss of what was written after a forced recovery that came later than this one.
         if self.report(None).forced_recovery_in_use().is_some_and(|own| forced.outranks_later(own)) {
             self.halt(Halt::Diverged(commit.index));
         // Nor of what a majority have gone on to commit, with machines that the forced recovery took for gone.
         // Nor can anybody have, if it counted the wrong voters.
-        } else if let Some(entry) = missed_change.or_else(|| self.written_since(forced)) {
+        } else if let Some(entry) = missed_change.or_else(|| self.written_since(forced, their_clock)) {
             let is_committed = entry == commit || missed_change.is_some();
-            let halt = Halt::Overtaken { entry: entry.index, is_committed, era: forced.era };
-            // Before they hear that they have no leader. Only once, since each node of the new era answers with this very news.
-            if !self.cx.is_halted() {
-                self.cx.note_to_all(Note::Halt(halt));
-            }
-            self.halt(halt);
+            self.halt_as_overtaken(Halt::Overtaken { entry: entry.index, is_committed, era: forced.era });
         } else if !matches!(self.cx.hard.halted(), Some(Halt::Overtaken { era, .. }) if era >= forced.era) {
             return self.enter_era(forced.clone());
         }
@@ -209,7 +210,7 @@ impl Consensus {
             .then_some(committed.at)
     }
 
-    /// Says what `forced` takes from a node that was not there. Nobody need have been shown that, and a slow clock can
+    /// Says what `forced` takes from a node that was not there. Nobody need have been shown that, and a clock that was slow can
     /// hide that it was written afterwards (K7).
     fn report_unseen(&mut self, forced: &ForcedRecovery) {
         let log = &self.cx.log;
@@ -224,16 +225,22 @@ impl Consensus {
         }
     }
 
+    /// By how much this node's wall clock is behind `theirs`. One that has gone back, as an unset one has, says nothing of the times that it gave.
+    fn lag_behind(&self, theirs: u64) -> u64 {
+        let (own, given) = (self.cx.wall_clock(), self.cx.hard.in_use_at().max(self.newest_at_boot.time));
+        if own < given { 0 } else { theirs.saturating_sub(own) }
+    }
+
     /// An entry that `forced` leaves out, if a majority have carried this history on since that was decided. Those who were
     /// merely absent have no leader, and have seen no election, entry or commit since. A commit may not have been saved as
     /// one, so any entry counts.
-    fn written_since(&self, forced: &ForcedRecovery) -> Option<EntryId> {
+    fn written_since(&self, forced: &ForcedRecovery, their_clock: Option<u64>) -> Option<EntryId> {
         let log = &self.cx.log;
+        let made_at = forced.era.nonce.saturating_sub(their_clock.map_or(0, |clock| self.lag_behind(clock)));
         // A power loss can take the time from the metadata, but not from the entry itself.
         let DatedEntry { id, time } = self.newest_at_boot;
-        let has_later_entry = time > forced.era.nonce && self.cx.hard.admits(id) && !forced.admits(id);
-        let is_in_use =
-            self.leader().is_some() || self.cx.hard.in_use_at() > forced.era.nonce || has_later_entry;
+        let has_later_entry = time > made_at && self.cx.hard.admits(id) && !forced.admits(id);
+        let is_in_use = self.leader().is_some() || self.cx.hard.in_use_at() > made_at || has_later_entry;
         let newest = log.intact().map(|range| range.last).chain([log.end()]).max_by_key(|it| it.term_index());
         [log.commit()].into_iter().chain(newest).find(|&entry| is_in_use && !forced.admits(entry))
     }

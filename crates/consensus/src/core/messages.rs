@@ -340,7 +340,11 @@ impl Consensus {
                     _ => {}
                 }
             }
-            Note::Commit(_) | Note::Resigned | Note::Trio(_) | Note::ForcedRecovery(_) => {}
+            Note::Commit(_)
+            | Note::Resigned
+            | Note::Trio(_)
+            | Note::ForcedRecovery(_)
+            | Note::DatedForcedRecovery(..) => {}
         }
     }
 

@@ -6,12 +6,14 @@
 
 mod cards;
 mod disk;
+mod farewell;
 mod forced;
 mod members;
 mod messages;
 mod recovery;
 
 pub use cards::{Card, Standing};
+pub use farewell::Farewell;
 
 use crate::checker::Checker;
 use crate::context::{Context, LongWrite};

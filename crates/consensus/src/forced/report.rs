@@ -76,6 +76,13 @@ impl MemberReport {
         self.forced_recovery.as_ref().filter(|forced_recovery| newest >= Some(forced_recovery.era.term))
     }
 
+    /// The term and the offset that its own log reaches, with or without holes.
+    pub(super) fn reach(&self) -> (u32, u64) {
+        let held = self.answer.intact().map(|range| range.last);
+        let ends = held.chain([self.answer.commit, self.chain.end()]);
+        ends.map(|entry| (entry.leader_id.term.0, entry.end)).max().unwrap_or_default()
+    }
+
     /// The last entry of everything that this member holds or can name.
     pub(super) fn last_entries(&self) -> impl Iterator<Item = TermIndex> {
         let held = self.answer.intact().map(|range| range.last);

@@ -4,6 +4,7 @@
 //! So each voter is taken to be the node that answered for it, wherever that is and whatever directory it has.
 
 use super::MemberReport;
+use crate::configuration::Donor;
 use crate::{AckBound, Configuration, Configurations, Introduction, MAX_VOTERS, Member, MemberInfo, Members};
 
 /// Who answered `caulk recover`, against the voters. The lists are of names.
@@ -144,9 +145,19 @@ pub fn call_roll(
         |own: &&Introduction| voters.iter().any(|info| info.address == own.address && info.name == own.name);
     call.strangers = nodes().filter(|own| !is_voter(own)).map(|own| own.name.clone()).collect();
     call.non_voters = nodes().filter(|own| !is_voter(own)).map(Introduction::member).collect();
+    let donor = |info: &MemberInfo| {
+        let (own, report) = present.iter().find(|(own, _)| Some(own) == node_of(info))?;
+        let (directory, report) = (info.directory?, report.as_ref()?);
+        let has_data = own.directory == directory || report.answer.written_at_least != Default::default();
+        has_data.then(|| Donor { member: info.member(), directory, reached: report.reach() })
+    };
+    let old_voters = known.members().iter().filter(|info| known.voters().contains(info.member()));
+    let donors = old_voters.filter_map(donor).collect();
     // That fails if a node has moved to the address of one that is absent.
     match Configuration::of_voters(voters) {
-        Ok(configuration) => RollCall { configuration: configuration.replacing(&known), ..call },
+        Ok(configuration) => {
+            RollCall { configuration: configuration.replacing(&known).succeeding(&known, donors), ..call }
+        }
         Err(_) => RollCall { answered: 0, ..call },
     }
 }

@@ -236,9 +236,9 @@ impl Keeper {
 
     /// R10: a keeper follows the voters into a higher era. It tells of none itself, since it cannot judge one.
     fn is_of_this_era(&mut self, from: Member, message: &Message) -> bool {
-        match &message.body {
-            Body::Note(Note::ForcedRecovery(Some(forced))) if forced.era > self.state.era() => {
-                self.state.enter_era(*forced.clone());
+        match message.forced_recovery() {
+            Some((forced, _)) if forced.era > self.state.era() => {
+                self.state.enter_era(forced.clone());
                 self.book.forget_hearsay();
                 self.update_book();
                 self.begin_run();

@@ -6,7 +6,7 @@
 
 use super::{Life, Replica};
 use crate::api::{Level, Output};
-use caulk_consensus::{Card, Member, Standing, Time};
+use caulk_consensus::{Card, Farewell, Member, Standing, Time};
 use caulk_storage::ClusterId;
 use sha2::{Digest, Sha256};
 use std::time::Duration;
@@ -28,7 +28,7 @@ pub struct Caller {
 pub struct SealedCard {
     /// The addresses to which it may be shown.
     pub readers: Vec<String>,
-    /// For the reader's `Node::handle_card`.
+    /// For the reader's `Node::handle_card`, or its `handle_farewell`.
     pub bytes: Vec<u8>,
 }
 
@@ -106,6 +106,32 @@ impl Replica {
         }
     }
 
+    pub fn farewell(&self) -> Option<SealedCard> {
+        let open = self.opened()?;
+        let farewell = open.consensus.farewell()?;
+        let bytes = seal(open.storage.cluster(), postcard::to_extend(&farewell, FAREWELL.to_vec()).ok()?);
+        Some(SealedCard { readers: farewell.readers().to_vec(), bytes })
+    }
+
+    pub fn handle_farewell(&mut self, caller: &str, could_pose: bool, sealed: &[u8]) {
+        let text =
+            self.opened().and_then(|open| unseal(open.storage.cluster(), sealed)?.strip_prefix(FAREWELL));
+        let Some(farewell) = text.and_then(|text| postcard::from_bytes::<Farewell>(text).ok()) else {
+            return;
+        };
+        if self.is_guarded() && !farewell.is_by_administrator {
+            return;
+        }
+        self.with_open(|open, context| {
+            if open.consensus.handle_farewell(&farewell, could_pose) {
+                let text =
+                    format!("`caulk recover` has replaced this member, and the cluster goes on at {caller}");
+                context.notice(Level::Error, text);
+            }
+            open.flush(context)
+        });
+    }
+
     pub fn handle_older_cluster(&mut self, caller: &str) {
         self.door.advice = Some(
             "If this node's disk was not mounted, restart it on that disk. If the new cluster is meant, stop the caller, \
@@ -136,6 +162,8 @@ impl Replica {
     }
 }
 
+/// Begins the text of a farewell, so that no card passes for one.
+const FAREWELL: &[u8] = b"farewell";
 const SEAL_BYTES: usize = 32;
 
 /// Only members know the cluster's id in full. It comes last, so that a seal cannot be extended to a longer text.

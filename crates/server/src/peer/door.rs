@@ -62,9 +62,9 @@ impl Links {
             Claim::Restoring { address } => {
                 self.last_call.replace(Some((Unlisted::Restored(address), Instant::now())));
             }
-            Claim::Card { address, shown, card } => {
+            Claim::Card { address, shown, card, is_farewell } => {
                 let could_pose = shown.is_none_or(|shown| self.is_a_members(&shown));
-                self.events.post(Event::Card { address, could_pose, card });
+                self.events.post(Event::Card { address, could_pose, card, is_farewell });
             }
         }
     }

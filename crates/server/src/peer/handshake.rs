@@ -34,6 +34,8 @@ pub(super) enum Lane {
     Founding,
     /// What one member has to offer to another that was restored with it.
     Restoring,
+    /// Since version 3: a [`caulk_node::Node::farewell`]. An older program cannot decode such a call, and hangs up.
+    Farewell,
 }
 
 /// It is sent before any version is known, so no version may change it, nor the answer to it. Fields may be added at
@@ -103,7 +105,7 @@ pub(super) enum Claim {
     /// It was restored, and takes the node that listens here for a member of the cluster that is to begin.
     Restoring { address: Url },
     /// Its answer to being told that it is no member. In plain text it has `shown` nothing.
-    Card { address: String, shown: Option<Credentials>, card: Vec<u8> },
+    Card { address: String, shown: Option<Credentials>, card: Vec<u8>, is_farewell: bool },
 }
 
 /// Why a caller is turned away. Both ends log it. Later variants say more about where the caller stands.
@@ -155,6 +157,7 @@ pub(crate) struct Handshaker {
     process: u64,
     /// The node's, for peers that have not heard of it.
     pub(super) card: RefCell<Option<SealedCard>>,
+    pub(super) farewell: tokio::sync::watch::Sender<Option<SealedCard>>,
     /// The node's, as far as it knows.
     pub(super) voters: Cell<Members>,
     pub lessons: Lessons,
@@ -175,6 +178,7 @@ impl Handshaker {
             allowed_names,
             process: rand::random(),
             card: RefCell::default(),
+            farewell: Default::default(),
             voters: Cell::default(),
             lessons,
         }
@@ -214,7 +218,12 @@ impl Handshaker {
             self.handle.recall_client_urls(urls);
         }
         if let Err(Refusal::NotAMember { .. } | Refusal::Removed { .. }) = answer {
-            let card = self.card.borrow().clone().filter(|card| card.readers.contains(&url.to_string()));
+            let card = if lane == Lane::Farewell {
+                self.farewell.borrow().clone()
+            } else {
+                self.card.borrow().clone()
+            };
+            let card = card.filter(|card| card.readers.contains(&url.to_string()));
             _ = send(&mut stream, &card.map(|card| card.bytes)).await;
         }
         Ok(answer.map(|welcome| (stream, welcome)))
@@ -241,7 +250,11 @@ impl Handshaker {
             .inspect(|()| self.claim_of(&hello, calls_a_voter).into_iter().for_each(&hear))
             .inspect(|()| self.learn_addresses(&hello, &postscript))
             .and_then(|()| self.check_settings(&hello).map_err(Refusal::Settings))
-            .and_then(|()| admit(&hello.name, &hello.address));
+            .and_then(|()| match hello.lane {
+                // That asks for it.
+                Lane::Farewell => Err(Refusal::NotAMember { name_is_at: None, log_end: (0, 0) }),
+                _ => admit(&hello.name, &hello.address),
+            });
         match verdict {
             Ok(peer) => {
                 let welcome = Welcome { process: self.process, client_urls: self.roster.client_urls.clone() };
@@ -252,7 +265,11 @@ impl Handshaker {
                 let address = format!("{:.255}", hello.address);
                 let line =
                     format_args!("refused a peer at {from}, which claims to be {address:?}: {refusal}");
-                self.handle.refusals().connection(refusal.kind(), line);
+                let is_farewell = hello.lane == Lane::Farewell;
+                // Those go on for good, also once another cluster has this address.
+                if !is_farewell {
+                    self.handle.refusals().connection(refusal.kind(), line);
+                }
                 let is_owed_the_token = postscript.lacks_token
                     && matches!(refusal, Refusal::Settings(_))
                     && self.handle.header_info().cluster_id != 0
@@ -267,6 +284,7 @@ impl Handshaker {
                         address: hello.address,
                         shown: self.tls.is_some().then_some(shown),
                         card,
+                        is_farewell,
                     });
                 }
                 Ok(None)
@@ -311,7 +329,7 @@ impl Handshaker {
 
     /// Neither the token nor the address that it wants need be this node's: new flags do not stop an old cluster.
     fn claim_of(&self, hello: &Hello, calls_a_voter: bool) -> Option<Claim> {
-        let address = exact_url(&hello.address)?;
+        let address = exact_url(&hello.address).filter(|_| hello.lane != Lane::Farewell)?;
         let has_our_settings = self.check_settings(hello).is_ok();
         let is_foreign =
             !has_our_settings && self.check_settings(&Hello { cluster: 0, ..hello.clone() }).is_ok();

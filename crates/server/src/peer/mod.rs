@@ -9,6 +9,7 @@
 //! All of it runs on the node's own thread, so a message is read and handled within one wake-up.
 
 mod door;
+mod farewell;
 mod founding;
 pub(crate) mod frame;
 mod handshake;
@@ -62,8 +63,9 @@ pub(crate) enum Event {
     ForeignPeer(Member, u64),
     /// For [`caulk_node::Node::handle_older_cluster`].
     OlderCluster(String),
-    /// For [`caulk_node::Node::handle_card`].
+    /// For [`caulk_node::Node::handle_card`], or else for `handle_farewell`.
     Card {
+        is_farewell: bool,
         address: String,
         could_pose: bool,
         card: Vec<u8>,
@@ -115,6 +117,7 @@ impl Links {
         });
         inbound::listen(&links, ports, limits);
         spawn_local(door::listen(links.clone()));
+        spawn_local(farewell::keep_calling(links.clone()));
         spawn_local(door::knock(links.clone()));
         spawn_local(founding::found_if_blank(links.clone()));
         links

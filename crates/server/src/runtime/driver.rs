@@ -158,7 +158,10 @@ impl Driver {
                 Event::Caller(caller) => self.node.handle_caller(caller),
                 Event::OlderCluster(caller) => self.node.handle_older_cluster(&caller),
                 Event::ForeignPeer(peer, cluster) => self.node.handle_foreign_peer(peer, cluster),
-                Event::Card { address, could_pose, card } => {
+                Event::Card { address, could_pose, card, is_farewell: true } => {
+                    self.node.handle_farewell(&address, could_pose, &card)
+                }
+                Event::Card { address, could_pose, card, is_farewell: false } => {
                     self.node.handle_card(&address, could_pose, &card)
                 }
             }
@@ -194,6 +197,7 @@ impl Driver {
 
     fn publish_status(&mut self) {
         self.links.set_card(self.node.card());
+        self.links.set_farewell(self.node.farewell());
         let mut status = self.node.status();
         self.links.explain_silence(&mut status);
         let advice = if status.removed { Some(REMOVED) } else { status.misplaced.as_deref() };
