@@ -21,6 +21,7 @@ from scenarios import (
 from surroundings import small_disks
 
 Mend = Callable[[], object]
+GATES_OPEN_AFTER = 3
 
 
 def keepers(c: Cluster) -> list[Node]:
@@ -116,6 +117,7 @@ def on_keepers(fault: Callable[[Cluster, list[Node]], Mend]) -> Callable[[Cluste
         counted(c)
         c.kill(down := random.sample(c.nodes, minority(c)))
         c.due(f"with {down} killed")
+        sleep(GATES_OPEN_AFTER + WINDOW)
         c.note(f"{fault.__name__} {(hit := random.sample(keepers(c), random.randint(1, 2)))}")
         mend = fault(c, hit)
         sleep(random.uniform(0, 2))
@@ -132,6 +134,7 @@ def majority_forgets(c: Cluster) -> None:
     counted(c)
     c.kill(down := random.sample(c.nodes, minority(c)))
     c.due(f"with {down} killed")
+    sleep(GATES_OPEN_AFTER + WINDOW)
     c.power_off(rest := c.others(down), forget=rest, seconds=random.uniform(0.1, 1.2), tear=True)
     c.start(c.nodes)
     c.due(f"after {rest} ran on keepers and lost power", "P5 P6")
@@ -163,16 +166,17 @@ def storm_keepers(c: Cluster, rounds: list[Callable[[Cluster], None]], **cluster
 
 @scenario()
 def keepers_stand_in(c: Cluster) -> None:
-    """Two voters fall silent, with the leader and without. No call to the others may fail, and none waits for ageing."""
+    """Two voters fall silent, with the leader and without. Once the gates are open, no write waits for ageing."""
     found(c, "abcde", "fg")
     for with_leader in (False, True):
         counted(c)
         two = [leader := c.leader(), *random.sample(c.others([leader]), 2)][not with_leader:][:2]
         with c.window("P12", rest := c.others(two), serve=True):
             c.cut(two, rest + keepers(c))
-            for what in (f"when two fall silent{', one of them the leader' * with_leader}, writes stop for", "and a later write takes"):
+            first = f"when two fall silent{', one of them the leader' * with_leader}, writes stop for"
+            for what, decided in ((first, 6 if with_leader else 4), ("and a later write takes", 0)):
                 write = c.do(c.client.write(("/a/probe/0",), node=rest[0].number))
-                c.timed("P36", what, write.end - write.start if write.wrote else 30, worded=1)
+                c.timed("P36", what, write.end - write.start if write.wrote else 30, worded=1, decided=decided)
                 sleep(2 * WINDOW)
         c.heal()
 
@@ -206,7 +210,7 @@ def loss_with_keepers(c: Cluster, images: bool) -> None:
             node.put_back(old[node])
     else:
         c.kill(nodes[:2])
-        sleep(2 * WINDOW)
+        sleep(GATES_OPEN_AFTER + 2 * WINDOW)
         c.stage(c.power_off(five := nodes[2:] + keepers(c), forget=five), "the machine was too busy to forget less than 2 s")
         c.start(keepers(c))
     with c.window("P2 P10", nodes, serve=False):

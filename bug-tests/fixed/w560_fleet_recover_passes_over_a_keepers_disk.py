@@ -18,6 +18,7 @@ leader = f.leader()
 behind = [it for it in f.machines() if it != leader][:2]
 ruined = [it for it in f.machines() if it not in behind]
 f.stop(*behind, how=signal.SIGKILL)
+time.sleep(8)  # the gate opens after 5 s
 began = time.monotonic()
 need(f.put(leader, "precious"), "a write")
 f.take_disks_away(keeper, *ruined)

@@ -600,3 +600,6 @@ No second reader has checked these.
 | The new refusal "all disks but one dropped writes" may cover 138 usual seeds, and 16 ragged ones with keepers | It is the price of L520. It covered 96 and 5, while waits for a wiped disk fell to 48 | Sound. They are the first ceilings of a new refusal, which excuses no loss. The ceiling of those waits fell from 147 to 78 |
 | That refusal excuses only a report of dropped syncs | It excused any report, and a wait | Stricter. It still covers two liars beside honest laggards |
 | After a catastrophe that waits for a wiped disk, `chaos` makes a dry run first, and stops if every node then reports a loss | Seed 3922229977 ruined the start of both remaining checkpoints. Only `recover` read them, all five reported the loss, and the test accepted a plan that kept nothing | Sound: it is the verdict that an earlier report gets. A second reader rejected a further clause, which passed a recovery that left every node lost, and that is gone |
+| Eight scripts that demand a quick write after a failure run at version 2, and are expected to fail at version 3. `writes_stay_quick` and L15 to L17 first have the gates opened, or wait for that. The audit reports the pause as not as worded, up to 4 s, or 6 s with the leader | The gate (H830) | **Looser.** New scripts bound the pause at 3.3 s, or 5.4 s with the leader, and demand quick writes after 5.5 s |
+| Scripts that commit on keepers first `announce-stop`, and so do three in four of the staged outages. Three scripts of rules that the gate hides run at version 2 | Their commits would have aged instead | The same demands. Two scripts that change the settings no longer need `recover` |
+| The climate `blackout` accepts no refusal for want of a keeper at version 3, and L20 takes the keepers too | H410 is fixed | Stricter |

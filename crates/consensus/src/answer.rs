@@ -64,9 +64,12 @@ pub struct Answer {
     /// If this stands for a keeper's answer, its run.
     #[serde(skip)]
     pub run: Option<RunId>,
-    /// And its [`Tail::stopped`].
+    /// And its [`Tail::past`].
     #[serde(skip)]
-    pub stopped_runs: Vec<RunId>,
+    pub past_runs: crate::PastRuns,
+    /// And its [`Tail::covers_all_runs`].
+    #[serde(skip)]
+    pub covers_all_runs: bool,
 }
 
 /// R16: like a learner's, a keeper's answer offers copies and may show a loss. Its end is `written_at_least`.
@@ -74,7 +77,8 @@ impl From<Tail> for Answer {
     fn from(tail: Tail) -> Answer {
         Answer {
             run: Some(tail.run),
-            stopped_runs: tail.stopped,
+            past_runs: tail.past,
+            covers_all_runs: tail.covers_all_runs,
             written_at_least: tail.end.term_index(),
             commit: tail.commit,
             unchained: tail.entries,

@@ -1,4 +1,4 @@
-//! What voters and keepers say to each other. All of it is new in version 2, and carries R4's nonces.
+//! What voters and keepers say to each other. It began with version 2, and carries R4's nonces.
 
 use crate::{Batch, Configurations, EntryId, Introduction, LeaderId, RunId, TermIndex, Unchained};
 use serde::{Deserialize, Serialize};
@@ -49,10 +49,13 @@ pub struct Kept {
 pub struct Tail {
     /// The run that answers.
     pub run: RunId,
-    /// See [`crate::KeeperState::stopped`]. They are sent beside the rest.
+    /// From version 3, they are sent beside the rest.
     #[serde(skip)]
-    pub stopped: Vec<RunId>,
-    /// The highest entry that it knows of. These runs have acknowledged none beyond.
+    pub past: PastRuns,
+    /// So is this: `end` covers every commit that any run of this keeper was counted for.
+    #[serde(skip)]
+    pub covers_all_runs: bool,
+    /// The highest entry that it knows of. This run has acknowledged none beyond.
     pub end: EntryId,
     /// The highest that it knows to be committed. It names none if its directory is blank, or is not wholly read. A survey has then not
     /// heard its disk.
@@ -61,4 +64,41 @@ pub struct Tail {
     pub entries: Unchained,
     /// Those that these entries state. None is marked as committed.
     pub configurations: Configurations,
+}
+
+/// How many runs of each kind a keeper speaks for.
+const RUNS_REMEMBERED: usize = 16;
+
+/// From version 3: runs of this era, the newest first.
+/// The `end` that is saved with them covers every commit that they were counted for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastRuns {
+    /// Those that stopped cleanly. The saved term covers their elections too.
+    pub stopped: Vec<RunId>,
+    /// Those whose gates are shut. If one had been open, it has the keeper's end of when it shut.
+    pub shut: Vec<(RunId, TermIndex)>,
+}
+
+impl PastRuns {
+    pub(crate) fn shut_at(&self, run: RunId) -> Option<TermIndex> {
+        self.shut.iter().find(|&&(id, _)| id == run).map(|&(_, at)| at)
+    }
+
+    pub(crate) fn note_stop(&mut self, run: RunId) {
+        self.erase_shut(run);
+        remember(&mut self.stopped, run);
+    }
+
+    pub(crate) fn note_shut(&mut self, run: RunId, at: TermIndex) {
+        remember(&mut self.shut, (run, at));
+    }
+
+    pub(crate) fn erase_shut(&mut self, run: RunId) {
+        self.shut.retain(|&(id, _)| id != run);
+    }
+}
+
+fn remember<T>(list: &mut Vec<T>, newest: T) {
+    list.insert(0, newest);
+    list.truncate(RUNS_REMEMBERED);
 }

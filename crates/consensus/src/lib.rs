@@ -92,7 +92,7 @@ pub use forced::{KeeperHeard, MemberReport, RecoveryPlan, next_era, plan_recover
 pub use hard_state::HardState;
 pub use health::Condition;
 pub use keeper::{Keeper, KeeperDisk, KeeperState, KeeperWork, KeptBatch};
-pub use keeping::Tail;
+pub use keeping::{PastRuns, Tail};
 pub use loaded::Loaded;
 pub use log::{
     Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Recent, Skipped,

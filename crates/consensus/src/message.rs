@@ -58,6 +58,8 @@ pub enum Request {
     KeepTerm,
     /// Since version 2: from a leader to a keeper.
     Keep(Box<Keep>),
+    /// Since version 3: the same. The keeper's gate is to stay open for so long, and the leader's log ends there.
+    KeepWithGate { keep: Box<Keep>, open_for: Duration, end: Offset },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -172,15 +174,17 @@ pub enum Reply {
     Tail(Box<Tail>),
     /// Since version 3: as `AnswerWithAgedLogs`, and its [`Answer::stamps`].
     AnswerWithStamps(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>),
-    /// Since version 3: a tail, and its [`Tail::stopped`].
-    TailWithStops(Box<Tail>, Vec<crate::RunId>),
+    /// Since version 3: a tail, and its [`Tail::past`] and [`Tail::covers_all_runs`].
+    TailWithRuns(Box<Tail>, crate::PastRuns, bool),
+    /// Since version 3: as `Kept`, but it counts for no commit, since the keeper's gate has not been open for W.
+    KeptBehindGate(Box<Kept>),
 }
 
 impl From<Tail> for Reply {
     fn from(mut tail: Tail) -> Reply {
-        match std::mem::take(&mut tail.stopped) {
-            stopped if stopped.is_empty() => Reply::Tail(Box::new(tail)),
-            stopped => Reply::TailWithStops(Box::new(tail), stopped),
+        match (std::mem::take(&mut tail.past), tail.covers_all_runs) {
+            (past, false) if past == Default::default() => Reply::Tail(Box::new(tail)),
+            (past, covers_all_runs) => Reply::TailWithRuns(Box::new(tail), past, covers_all_runs),
         }
     }
 }
@@ -292,6 +296,10 @@ pub enum Note {
     Checked(RecoveryId, Spans),
     /// R10, since version 3: as `ForcedRecovery`, with the sender's wall clock in microseconds since 1970.
     DatedForcedRecovery(Box<ForcedRecovery>, u64),
+    /// R16, since version 3: to the leader. The sender is about to stop, so the keepers' gates may have to be opened.
+    Stopping,
+    /// In reply: no write would be quicker if it waited.
+    MayStop,
 }
 
 /// Which entries a node wants read.
@@ -368,7 +376,9 @@ impl Message {
                 AppendPayload::Entries(batch) => Some(batch),
                 _ => None,
             },
-            Body::Request { request: Request::Keep(keep), .. } => keep.entries.as_ref(),
+            Body::Request { request: Request::Keep(keep) | Request::KeepWithGate { keep, .. }, .. } => {
+                keep.entries.as_ref()
+            }
             Body::Note(Note::Fetched(FetchResponse::Entries(batch) | FetchResponse::Sequel(batch))) => {
                 Some(batch)
             }
@@ -399,7 +409,9 @@ impl Message {
                 AppendPayload::Entries(batch) => Some(batch),
                 _ => None,
             },
-            Body::Request { request: Request::Keep(keep), .. } => keep.entries.as_mut(),
+            Body::Request { request: Request::Keep(keep) | Request::KeepWithGate { keep, .. }, .. } => {
+                keep.entries.as_mut()
+            }
             Body::Note(Note::Fetched(FetchResponse::Entries(batch) | FetchResponse::Sequel(batch))) => {
                 Some(batch)
             }
@@ -424,7 +436,7 @@ impl Message {
                     | Reply::AnswerWithAgedLogs(..)
                     | Reply::AnswerWithStamps(..)
                     | Reply::Tail(_)
-                    | Reply::TailWithStops(..),
+                    | Reply::TailWithRuns(..),
                 ..
             } | Body::Stale(_)
                 | Body::Note(Note::Fetched(_) | Note::Refused { .. })

@@ -38,6 +38,8 @@ pub struct Environment {
     pub keeper_racks: [u8; KEEPERS],
     /// Those that answer within the short time for which a survey of everyone waits for any keeper.
     pub prompt_keepers: u8,
+    /// Leaders have the keepers' gates open though they have enough voters, as before a clean stop.
+    pub opens_gates: bool,
     /// Holes are not filled once their node is proven.
     pub slow_repair: bool,
     /// Leaders count turns in place of time before they strike anyone off a roster.

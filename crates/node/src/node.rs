@@ -207,6 +207,13 @@ impl Node {
         }
     }
 
+    /// The first call of a clean stop. The last should wait while [`Status::awaits_gates`].
+    pub fn announce_stop(&mut self) {
+        if let Kind::Full(replica, _) = &mut self.0 {
+            replica.announce_stop();
+        }
+    }
+
     /// Before a clean stop: if this node leads, it asks another to. Watch `status` for the result.
     pub fn transfer_leadership(&mut self) {
         if let Kind::Full(replica, _) = &mut self.0 {

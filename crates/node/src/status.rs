@@ -114,6 +114,11 @@ pub struct Status {
     pub roster_floor: (u32, u64),
     /// So few voters keep up that writes would have to age, but for the keepers.
     pub on_keepers: bool,
+    /// It leads, and a voter is stopping or held for which the keepers' gates have yet to open.
+    pub opening_gates: bool,
+    /// It is stopping, and writes would be slow if it went before the keepers' gates are open.
+    #[serde(skip)]
+    pub awaits_gates: bool,
     /// Its own disk has no room for the log to grow, or for a checkpoint that it needs. Or too few of the cluster's have.
     pub disk_full: bool,
     /// The oldest entry that is retained.

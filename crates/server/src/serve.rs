@@ -32,6 +32,8 @@ const STOP_STEP: Duration = Duration::from_secs(1);
 const STOP_STEP_FOR_CLIENTS: Duration = Duration::from_millis(250);
 /// How long a clean stop waits for a state that its disk lacks, unless a loss is reported. The shipped units allow 90 s for it all.
 const STOP_STEP_TO_SAVE: Duration = Duration::from_secs(60);
+/// For the keepers' gates to open. The node itself gives up soon after `--fsync-window`.
+const STOP_STEP_FOR_GATES: Duration = Duration::from_secs(15);
 /// For waiting locks to leave their queues, which may take an election.
 const STOP_STEP_FOR_LOCKS: Duration = Duration::from_secs(5);
 /// Until when, from its signal, a clean stop waits for the port's calls. The units in deploy/ allow 10 s for it all.
@@ -327,6 +329,7 @@ async fn supervise(
 async fn drain(handle: &Handle, listener: &Listener) {
     let began = std::time::Instant::now();
     listener.close();
+    handle.0.inbox.post(Input::AnnounceStop);
     end_waiting_locks(handle).await;
     let status = handle.status().await;
     if status.role == Role::Leader && status.members.len() > 1 {
@@ -356,6 +359,7 @@ async fn drain(handle: &Handle, listener: &Listener) {
     .await;
     // The last bytes may not have arrived yet.
     let _ = let_clients_leave().await;
+    wait_until(handle, STOP_STEP_FOR_GATES, |status| !status.awaits_gates).await;
     wait_until_saved(handle).await;
 }
 

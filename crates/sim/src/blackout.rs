@@ -5,6 +5,7 @@
 
 use super::fault_kinds::Kill;
 use super::outcome::{Check, Excuse, Stop};
+use super::setup::NEW_PROGRAM;
 use super::trace::note;
 use super::world::World;
 use crate::disk::Remains;
@@ -18,8 +19,8 @@ impl World {
             self.work()?;
             self.cut_power_within_a_batch()?;
             match self.everyone_resumes() {
-                // The keepers lost power too, so none can deny that the last voters ran on them. No write may be given up for that.
-                Err(Stop::Excused(Excuse::NoKeeperVouches)) => {
+                // Before version 3 keepers have no gates, so none can deny that the last voters ran on them. No write may be given up for that.
+                Err(Stop::Excused(Excuse::NoKeeperVouches)) if self.setup.program != NEW_PROGRAM => {
                     self.tally.add("blackouts after which no keeper could vouch", 1);
                     return self.recover_from_false_loss();
                 }

@@ -34,6 +34,7 @@ pub enum Input {
     WatchClosed(StreamId),
     Done(Done),
     TransferLeadership,
+    AnnounceStop,
     /// It takes effect at the end of the step.
     Stop,
 }
@@ -84,6 +85,7 @@ impl Process {
                 Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),
                 Input::WatchClosed(stream) => node.handle_watch_closed(stream),
                 Input::Done(done) => node.handle_done(done),
+                Input::AnnounceStop => node.announce_stop(),
                 Input::TransferLeadership => node.transfer_leadership(),
                 Input::Stop => stops = true,
             }

@@ -7,11 +7,26 @@ use super::process::{Input, Milestone};
 use super::trace::note;
 use super::world::World;
 use crate::disk::Remains;
-use crate::nodes::NodeId;
+use crate::nodes::{NodeId, NodeSet};
 use std::time::Duration;
 
 impl World {
-    /// As SIGTERM does.
+    /// What SIGTERM does first. It lasts until the keepers' gates are open, if the others would be too few.
+    pub fn announce_stops(&mut self, members: NodeSet) -> Check {
+        let is_awake = |world: &World, member| world[member].process.as_ref().is_some_and(|it| !it.paused);
+        note!(self, Story, "{members:?} are about to stop");
+        for member in members.filter(|member| is_awake(self, member)).iter() {
+            self.submit(member, Input::AnnounceStop);
+        }
+        loop {
+            self.run_for(self.setup.config.heartbeat_interval)?;
+            if self.those(|it| it.awaits_gates).filter(|member| is_awake(self, member)).is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// What it does last.
     pub fn stop(&mut self, member: NodeId) -> Check {
         if let Some(process) = self[member].process.as_mut().filter(|process| !process.paused) {
             process.inbox.push(Input::Stop);

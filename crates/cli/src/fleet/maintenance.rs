@@ -162,8 +162,14 @@ impl HoldArgs {
     }
 
     async fn prove<'a>(&self, work: &Work<'_>, part: &Part<'a>) -> Result<Option<Allowed<'a>>, Hindrance> {
-        holds::proven(work, part.lock, part.name, async |stored| self.judge_at(work, part, stored).await)
-            .await
+        let judge = async |stored| match self.judge_at(work, part, stored).await? {
+            // To open one takes a sync, so this also proves the keepers' disks.
+            Some(Allowed { seen, .. }) if seen.leader().is_some_and(|(_, it)| it.opening_gates) => {
+                Err(Hindrance::for_now("the keepers' gates are not open yet"))
+            }
+            allowed => Ok(allowed),
+        };
+        holds::proven(work, part.lock, part.name, judge).await
     }
 
     /// Fails unless the cluster can do without its `part`. One that has not been founded has nothing to protect.

@@ -18,6 +18,11 @@ impl Context {
         Attendance { is_on_keepers: records.is_on_keepers(), ..attendance }
     }
 
+    /// R16: whether the keepers' gates are shut until they are needed. Strict recovery would not believe them, so it has them left open.
+    pub fn shuts_gates(&self) -> bool {
+        self.formats >= Version::THIRD && !self.rules.is_strict()
+    }
+
     /// R16: whether this node's rosters allow for keepers, and it has lately heard them all.
     pub fn hears_its_keepers(&self) -> bool {
         let runs = self.own_conditions(None).roster.keepers;

@@ -128,7 +128,7 @@ impl Consensus {
             }
             Request::Append(append) => self.on_append(from, term, *append),
             Request::Learn(learn) => self.on_learn(from, term, *learn),
-            Request::KeepTerm | Request::Keep(_) => None,
+            Request::KeepTerm | Request::Keep(_) | Request::KeepWithGate { .. } => None,
             Request::Vote(VoteRequest { pre_vote: true, .. }) if only_acknowledges => {
                 (cx.version() >= Version::SECOND).then_some(Reply::WouldAcknowledge)
             }
@@ -225,8 +225,8 @@ impl Consensus {
             (Reply::AnswerWithStamps(answer, aged_logs, last_saved, stamps), _) => {
                 self.on_answer(from, term, Answer { aged_logs, last_saved, stamps: *stamps, ..*answer })
             }
-            (Reply::TailWithStops(mut tail, stopped), _) => {
-                tail.stopped = stopped;
+            (Reply::TailWithRuns(mut tail, past, covers_all_runs), _) => {
+                (tail.past, tail.covers_all_runs) = (past, covers_all_runs);
                 self.on_reply(from, term, Reply::Tail(tail))
             }
             (Reply::Tail(tail), _) => {
@@ -320,6 +320,8 @@ impl Consensus {
                     leader.publisher.on_aged_metadata(from, directory, named);
                 }
             }
+            Note::Stopping => self.on_stopping(from),
+            Note::MayStop => self.on_leave_to_stop(),
             Note::Halt(halt) => self.halt(halt),
             Note::Fetch { request, pin, urgent } => {
                 self.repair.doubts.on_fetch(from, &request, &self.cx.log);

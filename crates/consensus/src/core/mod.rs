@@ -5,6 +5,7 @@
 //! those that concern the configuration.
 
 mod cards;
+mod departure;
 mod disk;
 mod farewell;
 mod forced;
@@ -61,6 +62,7 @@ pub struct Consensus {
     at_work_at: Time,
     /// R16: since when it has been proven, and has had no leader.
     leaderless_since: Option<Time>,
+    departure: Option<departure::Departure>,
 }
 
 /// The clock and the outputs.
@@ -79,6 +81,7 @@ impl Consensus {
         self.advance_repair();
         self.advance_recovery();
         self.watch_commits();
+        self.advance_departure();
         match self.health.role_mut() {
             Some(role) => role.advance(&mut self.follower, &mut self.cx),
             None => self.follower.expire(now),
@@ -196,7 +199,7 @@ impl Consensus {
         self.leaderless_since = self.leaderless_since.or(Some(cx.now)).filter(|_| is_leaderless);
         let is_overdue =
             self.leaderless_since.is_some_and(|since| since + cx.config.election_timeout <= cx.now);
-        if is_overdue && cx.rules.uses_keepers() && cx.voters().has_keepers() {
+        if is_overdue && cx.rules.uses_keepers() && cx.voters().has_keepers() && !cx.shuts_gates() {
             cx.hard.edit_records(|records| records.set_on_keepers(true));
         }
     }

@@ -111,6 +111,7 @@ impl Consensus {
             remind_at: now,
             at_work_at: now,
             leaderless_since: None,
+            departure: None,
             cx,
         };
         node.cx.out.tell(Event::Booted { proven: start.proven.is_some(), why: start.row.reason() });
@@ -287,7 +288,8 @@ impl Consensus {
             stamps: Some(self.search.stamps).filter(|_| has_stamps).unwrap_or_default(),
             term: hard.term(),
             run: None,
-            stopped_runs: Vec::new(),
+            past_runs: Default::default(),
+            covers_all_runs: false,
         }
     }
 

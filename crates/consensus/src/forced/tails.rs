@@ -95,7 +95,7 @@ impl Tails {
     pub fn add_to(&self, mut answer: Answer, cx: &Context) -> Answer {
         let fresh = self.fresh(cx);
         answer.records.retain_runs(|run| {
-            fresh.clone().any(|(_, tail)| tail.run == run.id || tail.stopped.contains(&run.id))
+            fresh.clone().any(|(_, tail)| tail.run == run.id || tail.past.stopped.contains(&run.id))
         });
         for (_, tail) in fresh {
             let untrimmed = tail.entries.ranges().iter().filter(|range| range.last.end > answer.trim.end);

@@ -1,14 +1,14 @@
 //! R16: what a survey must allow for where a majority may have acted with keepers.
 //!
 //! Such a majority needed every keeper that its rosters name. So any one of those *vouches* that it did nothing beyond a target, by
-//! answering in that very run, or after its clean stop, with its end within the target. If none does, the only copies of a commit
-//! may have been on that majority and its keepers.
+//! answering in that very run, or after its clean stop, with its end within the target. If none does, and their gates
+//! were not shut, the only copies of a commit may have been on that majority and its keepers.
 
 use super::answers::{Answers, all, on_named_directories, who};
 use crate::answer::Answer;
 use crate::quorum::Voters;
 use crate::rules::Rules;
-use crate::{Configuration, EntryId, Members, Run, Runs};
+use crate::{Configuration, EntryId, Members, Run, Runs, TermIndex};
 
 /// Whether one of these `runs` is answered for, and has acknowledged nothing beyond `end`.
 pub fn has_voucher(runs: Runs, end: EntryId, answers: &Answers) -> bool {
@@ -18,7 +18,7 @@ pub fn has_voucher(runs: Runs, end: EntryId, answers: &Answers) -> bool {
 }
 
 fn answer_after_a_stop(run: Run, answers: &Answers) -> Option<&Answer> {
-    answers[run.keeper].as_ref().filter(|answer| answer.stopped_runs.contains(&run.id))
+    answers[run.keeper].as_ref().filter(|answer| answer.past_runs.stopped.contains(&run.id))
 }
 
 fn answer_of(run: Run, answers: &Answers) -> Option<&Answer> {
@@ -60,8 +60,8 @@ pub struct KeptMajorities<'a> {
     end: EntryId,
     answers: &'a Answers,
     majorities: Vec<Members>,
-    /// Strict recovery lets no records stand in for a disk. Once all have answered it has no more to go by than any other.
-    awaits_all: bool,
+    /// Strict recovery lets no records stand in for a disk. Nor does it believe a gate.
+    is_strict: bool,
 }
 
 impl<'a> KeptMajorities<'a> {
@@ -72,8 +72,8 @@ impl<'a> KeptMajorities<'a> {
         end: EntryId,
         answers: &'a Answers,
     ) -> Self {
-        let (majorities, awaits_all) = (Vec::new(), rules.is_strict());
-        let none = KeptMajorities { configuration, end, answers, majorities, awaits_all };
+        let (majorities, is_strict) = (Vec::new(), rules.is_strict());
+        let none = KeptMajorities { configuration, end, answers, majorities, is_strict };
         if configuration.keepers().is_empty() || !rules.may_drop_what_was_kept() {
             return none;
         }
@@ -114,14 +114,44 @@ impl<'a> KeptMajorities<'a> {
 
     /// The whole rule. It makes no exception for a blackout, since the disks that drop a commit also drop every sign that keepers were in use.
     fn standing_of(&self, majority: Members) -> Standing {
-        let is_vouched_for = self.on_record(majority, |runs| has_voucher(runs, self.end, self.answers));
+        let has_voucher = |runs| has_voucher(runs, self.end, self.answers);
+        let is_vouched_for = self.on_record(majority, has_voucher);
+        let is_shut_out = |runs| has_voucher(runs) || self.were_shut(runs, majority);
         match () {
-            () if self.awaits_all && !self.silent().is_empty() => Standing::Awaited,
+            () if self.is_strict && !self.silent().is_empty() => Standing::Awaited,
             () if is_vouched_for || self.has_stopped(majority) => Standing::Cleared,
             () if !self.did_without(majority, self.silent()) => Standing::Awaited,
             () if self.is_denied_by_one_mark(majority) => Standing::Cleared,
+            () if self.on_record(majority, is_shut_out) || self.is_denied_for_all_runs() => Standing::Cleared,
             () => Standing::Reported,
         }
+    }
+
+    /// Whether the gates of these `runs` show that `majority` committed nothing with them beyond the end. They may have forgotten an
+    /// election, so this is of no use to row 2.
+    ///
+    /// One gate would do, but its disk may be an old image. So no other disk may show that the gates were opened, unless it has shut since.
+    fn were_shut(&self, runs: Runs, majority: Members) -> bool {
+        let end = self.end.term_index();
+        let shut_at = |run: Run| {
+            self.answers[run.keeper]
+                .as_ref()
+                .filter(|it| it.written_at_least <= end)?
+                .past_runs
+                .shut_at(run.id)
+        };
+        let on_keepers = self.those(|it| it.records.is_on_keepers());
+        let all_agree =
+            majority.except(on_keepers) == majority && runs.iter().all(|run| shut_at(run).is_some());
+        let is_recent =
+            |at: TermIndex| at.term == end.term && all(self.answers).all(|it| it.commit.term_index() <= at);
+        !self.is_strict && (all_agree || runs.iter().filter_map(shut_at).any(is_recent))
+    }
+
+    /// This needs no records. It needs every keeper, since the majority may have struck any off.
+    fn is_denied_for_all_runs(&self) -> bool {
+        who(self.answers, |it| it.covers_all_runs && it.written_at_least <= self.end.term_index())
+            .contains_all(self.configuration.keeper_set())
     }
 
     fn has_stopped(&self, majority: Members) -> bool {

@@ -390,7 +390,9 @@ impl Recovery {
             cx.out.tell(Event::Lost(loss));
             survey::entry_shown(loss, &survey.answers).into_iter().for_each(|entry| cx.save_report(entry));
             // R16: without this sign, a voter of release 0.2 could take the outage for a blackout, and go on.
-            if matches!(loss.cause, LossCause::Kept(voters) if voters.contains(cx.config.me)) {
+            if matches!(loss.cause, LossCause::Kept(voters) if voters.contains(cx.config.me))
+                && !cx.shuts_gates()
+            {
                 cx.hard.edit_records(|records| records.set_on_keepers(true));
             }
         } else {

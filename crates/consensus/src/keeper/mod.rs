@@ -3,7 +3,9 @@
 //! It never votes, and decides nothing. It keeps what leaders send it until they release it, and tells a survey what it has. Entries of
 //! different leaders lie side by side, so none is ever overwritten. The caller stores them, and syncs before it sends a reply.
 
+mod gate;
 mod state;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -15,8 +17,10 @@ use crate::message::{Body, Note, Reply, Request};
 use crate::nonces::{Nonces, ReceiverNonce};
 use crate::{
     Batch, Card, Config, Configurations, EntryId, EntryRange, FetchRequest, FetchResponse, LeaderId, Link,
-    Member, Message, Rng, RunId, Standing, Term, Time, Unchained,
+    Member, Message, Rng, RunId, Standing, Term, TermIndex, Time, Unchained,
 };
+use gate::Gate;
+use succession::Succession;
 
 /// A keeper's share of the protocol.
 pub struct Keeper {
@@ -24,6 +28,8 @@ pub struct Keeper {
     rng: Rng,
     run: RunId,
     state: KeeperState,
+    gate: Gate,
+    succession: Succession,
     nonces: Nonces,
     book: AddressBook,
     /// This run has every entry of that leader's log, from a commit up to here.
@@ -64,9 +70,22 @@ impl Keeper {
     /// Begins a run. `state` is whatever the disk still had.
     pub fn boot(config: Config, seed: u64, state: KeeperState) -> Keeper {
         let (run, nonces, book, stream, leader, is_partly_unread, outbox) = Default::default();
-        let (rng, disk) = (Rng::new(seed), KeeperDisk::Works);
-        let mut keeper =
-            Keeper { config, rng, run, state, nonces, book, stream, leader, disk, is_partly_unread, outbox };
+        let (rng, disk, (gate, succession)) = (Rng::new(seed), KeeperDisk::Works, Default::default());
+        let mut keeper = Keeper {
+            config,
+            rng,
+            run,
+            state,
+            gate,
+            succession,
+            nonces,
+            book,
+            stream,
+            leader,
+            disk,
+            is_partly_unread,
+            outbox,
+        };
         keeper.begin_run();
         keeper.update_book();
         keeper
@@ -74,13 +93,16 @@ impl Keeper {
 
     /// The disk has lost something, or may have. So what this run has yet to send is void, and the next vouches for nothing of it.
     pub fn begin_run(&mut self) {
-        self.run = RunId(self.rng.draw());
+        (self.run, self.succession) = (RunId(self.rng.draw()), Succession::Unheard);
+        if self.gate != Gate::Absent {
+            self.shut_gate(TermIndex::default());
+        }
         self.void_replies();
     }
 
     /// From version 3: ends this run in good order, so that later ones can vouch for it once the state is saved.
     pub fn stop(&mut self) {
-        self.state.note_stop(self.run);
+        self.state.past.note_stop(self.run);
         self.leader = None;
         self.begin_run();
     }
@@ -140,9 +162,13 @@ impl Keeper {
                         self.state.raise_term(message.term);
                         (Reply::Kept(Box::new(self.kept(None))), None)
                     }
-                    Request::Keep(keep) => {
-                        let (kept, batch) = self.on_keep(now, from, *keep);
-                        (Reply::Kept(Box::new(kept)), batch.map(|batch| KeeperWork::Put(message.term, batch)))
+                    Request::Keep(keep) => self.reply_to_keep(now, from, message.term, *keep),
+                    Request::KeepWithGate { keep, open_for, end } => {
+                        if keep.leader_id.term >= self.state.term {
+                            self.open_gate(now, open_for);
+                            self.succession.learn(keep.leader_id, keep.commit, end);
+                        }
+                        self.reply_to_keep(now, from, message.term, *keep)
                     }
                     _ => return None,
                 };
@@ -198,6 +224,18 @@ impl Keeper {
             self.send(from, Body::Stale(self.nonces.own()));
         }
         receiver == self.nonces.own()
+    }
+
+    fn reply_to_keep(
+        &mut self,
+        now: Time,
+        from: Member,
+        term: Term,
+        keep: Keep,
+    ) -> (Reply, Option<KeeperWork>) {
+        let (kept, batch) = self.on_keep(now, from, keep);
+        let reply = if self.gate.lets_count(now) { Reply::Kept } else { Reply::KeptBehindGate };
+        (reply(Box::new(kept)), batch.map(|batch| KeeperWork::Put(term, batch)))
     }
 
     /// Returns the reply, and the entries that are new.
@@ -288,8 +326,16 @@ impl Keeper {
             true => (std::cmp::max_by_key(end, commit, EntryId::term_index), EntryId::GENESIS),
             false => (end, commit),
         };
-        let stopped = self.state.stopped.clone();
-        Tail { run: self.run, stopped, end, commit, entries: Unchained::joining(ranges), configurations }
+        let (past, covers_all_runs) = (self.state.past.clone(), self.succession == Succession::Complete);
+        Tail {
+            run: self.run,
+            past,
+            covers_all_runs,
+            end,
+            commit,
+            entries: Unchained::joining(ranges),
+            configurations,
+        }
     }
 
     /// Everyone whom it should connect to and admit.

@@ -1,13 +1,10 @@
 //! What a keeper saves beside the entries, and which of those it still needs.
 
+use crate::keeping::PastRuns;
 use crate::{
-    Configurations, EntryId, EntryRange, ForcedRecovery, LeaderId, LoggedConfiguration, RunId, Term,
-    TermIndex,
+    Configurations, EntryId, EntryRange, ForcedRecovery, LeaderId, LoggedConfiguration, Term, TermIndex,
 };
 use serde::{Deserialize, Serialize};
-
-/// For how many runs that stopped cleanly a keeper still vouches.
-const STOPS_REMEMBERED: usize = 16;
 
 /// A batch on a keeper's disk, without its bytes.
 #[derive(Clone, Debug)]
@@ -18,7 +15,7 @@ pub struct KeptBatch {
     pub configurations: Vec<LoggedConfiguration>,
 }
 
-/// A keeper's metadata. Any earlier state, or the default, is as safe after a restart: it vouches only for runs that had ended when it was saved.
+/// A keeper's metadata. The default is as safe after a restart, and so is any state that a power loss can bring back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeeperState {
     /// The highest term of a candidate or a leader.
@@ -32,9 +29,9 @@ pub struct KeeperState {
     /// As a voter last told them. They only say whom to talk to.
     pub configurations: Configurations,
     forced_recovery: Option<ForcedRecovery>,
-    /// The last runs of this era that stopped cleanly. `term` and `end` cover all that they promised. From version 3, it is saved after the rest.
+    /// From version 3, it is saved after the rest.
     #[serde(skip)]
-    pub stopped: Vec<RunId>,
+    pub past: PastRuns,
 }
 
 impl KeeperState {
@@ -47,7 +44,7 @@ impl KeeperState {
     /// nothing, and stored entries show their own end.
     pub fn must_replace(&self, saved: &KeeperState) -> bool {
         let essence = |state: &KeeperState| (state.term, state.era(), state.configurations.ranks());
-        essence(self) != essence(saved)
+        essence(self) != essence(saved) || self.past != saved.past
     }
 
     /// The part of a stored batch that is neither released nor given up. A batch is released only as a whole.
@@ -63,11 +60,6 @@ impl KeeperState {
             self.raise_term(term);
             self.raise_end(term, part.last);
         }
-    }
-
-    pub(super) fn note_stop(&mut self, run: RunId) {
-        self.stopped.insert(0, run);
-        self.stopped.truncate(STOPS_REMEMBERED);
     }
 
     pub(super) fn raise_term(&mut self, term: Term) {
@@ -94,6 +86,6 @@ impl KeeperState {
         let first =
             LoggedConfiguration { at: forced.chain.end(), configuration: forced.configuration.clone() };
         self.configurations = Configurations::starting_with(first);
-        (self.forced_recovery, self.stopped) = (Some(forced), Vec::new());
+        (self.forced_recovery, self.past) = (Some(forced), PastRuns::default());
     }
 }

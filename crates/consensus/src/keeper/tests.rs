@@ -9,6 +9,7 @@ struct Rig {
     keeper: Keeper,
     held: Vec<KeptBatch>,
     era: LeaderId,
+    now: Time,
 }
 
 fn keep(commit: u64, after: u64, last: u64) -> Keep {
@@ -29,13 +30,13 @@ impl Rig {
     fn new() -> Rig {
         let state = KeeperState::default();
         let keeper = Keeper::boot(Config { seeds: vec!["n2".into()], ..config() }, 1, state);
-        Rig { keeper, held: Vec::new(), era: LeaderId::default() }
+        Rig { keeper, held: Vec::new(), era: LeaderId::default(), now: Time::ZERO }
     }
 
     fn send(&mut self, term: u32, body: Body) -> Option<Message> {
         let message = Message { era: self.era, term: Term(term), body };
         if let Some(KeeperWork::Put(_, batch)) =
-            self.keeper.handle_message(Time::ZERO, n(2), message, self.held.iter())
+            self.keeper.handle_message(self.now, n(2), message, self.held.iter())
         {
             self.held.push(KeptBatch { range: batch.range, configurations: batch.configurations });
         }
@@ -54,6 +55,13 @@ impl Rig {
             Body::Reply { reply: Reply::Kept(kept), .. } => *kept,
             other => panic!("{other:?}"),
         }
+    }
+
+    /// A heartbeat of a leader whose log has that `end`. Returns whether the reply counts.
+    fn knock(&mut self, commit: u64, end: u64, open_for: Time) -> bool {
+        let request =
+            Request::KeepWithGate { keep: Box::new(keep(commit, commit, commit)), open_for, end: e(end).end };
+        matches!(self.ask(1, request).unwrap().body, Body::Reply { reply: Reply::Kept(_), .. })
     }
 
     /// Its end, and its entries.
@@ -127,6 +135,38 @@ fn a_new_run_claims_nothing_that_the_last_one_acknowledged() {
     let after = rig.keep(keep(2, 4, 5));
     assert_ne!(after.run, before.run);
     assert_eq!((after.upto, after.gap), (Some(e(2)), Some(7)));
+}
+
+#[test]
+fn it_counts_only_once_no_copy_of_its_state_has_shown_a_shut_gate_for_a_window() {
+    let (mut rig, window) = (Rig::new(), config().fsync_window);
+    let shut_at = |rig: &Rig| rig.keeper.state.past.shut_at(rig.keeper.run);
+    rig.keeper.use_gate();
+    assert_eq!((rig.knock(2, 2, Time::ZERO), shut_at(&rig)), (false, Some(TermIndex::default())));
+    assert_eq!((rig.knock(2, 2, window * 4), shut_at(&rig)), (false, None));
+    rig.now = window * 2;
+    assert!(!rig.knock(2, 2, window) && rig.keeper.must_save_every_copy());
+    rig.keeper.handle_every_copy_saved(rig.now);
+    for (now, counts) in [(window * 3 - Time::from_millis(1), false), (window * 3, true), (window * 4, false)]
+    {
+        rig.now = now;
+        rig.keeper.review_gate(now);
+        assert_eq!(rig.knock(3, 3, Time::ZERO), counts, "at {now:?}");
+    }
+    assert_eq!(shut_at(&rig), Some(e(3).term_index()));
+    assert!(!rig.knock(3, 3, window));
+}
+
+#[test]
+fn a_run_speaks_for_all_once_an_entry_that_is_younger_than_it_is_committed() {
+    let mut rig = Rig::new();
+    let covers = |rig: &Rig| rig.keeper.tail(rig.held.iter()).covers_all_runs;
+    for (commit, end, expected) in [(2, 4, false), (4, 6, false), (5, 6, true)] {
+        rig.knock(commit, end, Time::ZERO);
+        assert_eq!(covers(&rig), expected);
+    }
+    rig.keeper.begin_run();
+    assert!(!covers(&rig));
 }
 
 #[test]

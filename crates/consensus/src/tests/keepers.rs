@@ -113,7 +113,8 @@ fn tail(run: RunId, end: u64) -> Option<Tail> {
     let entries = Unchained::try_from(Vec::from_iter(EntryRange::between(e(1), e(end)))).unwrap();
     Some(Tail {
         run,
-        stopped: Vec::new(),
+        past: Default::default(),
+        covers_all_runs: false,
         end: e(end),
         commit: e(1),
         entries,
@@ -268,6 +269,46 @@ fn a_blackout_is_reported_if_a_disk_shows_that_it_ran_on_keepers_and_none_surviv
         Survey::with(Records { is_on_keepers: true, ..of(Roster { away: members(&[4, 5]), ..both() }) });
     let verdict = |run| survey.verdict([2; 5].map(whole), [tail(run, 2), tail(SECOND, 2)]);
     assert_eq!([SECOND, FIRST].map(verdict), [perhaps_lost(&[1, 2, 3]), by_everyone(chain(2))]);
+}
+
+/// A keeper in its second run. Its disk says that the gate of the first shut at that entry, or with 0 that it was never open.
+fn shut(at: u64) -> Option<Tail> {
+    let past = crate::PastRuns { shut: vec![(FIRST, e(at).term_index())], ..Default::default() };
+    tail(SECOND, at.max(1)).map(|tail| Tail { past, ..tail })
+}
+
+#[test]
+fn shut_gates_clear_a_majority_only_once_everyone_has_answered() {
+    let survey = Survey::of("aaabc");
+    assert_eq!(survey.verdict([2; 5].map(whole), [shut(0), shut(0)]), by_everyone(chain(2)));
+    assert_eq!(survey.verdict(three_return(), [shut(0), shut(0)]), by_everyone(chain(2)));
+    assert_eq!(survey.verdict(three_return(), [shut(2), None]), waiting(&[7]));
+    assert_eq!(survey.verdict(one_returns(), [shut(2), shut(2)]), waiting(&[4, 5]));
+    let strict = Survey { config: Config { strict_recovery: true, ..config() }, ..survey };
+    assert_eq!(strict.verdict(three_return(), [shut(2), shut(2)]), perhaps_lost(&[1, 4, 5]));
+}
+
+#[test]
+fn where_a_disk_shows_that_the_gates_opened_one_must_have_shut_since() {
+    let voters = || three_return().map(|answer| Answer { commit: e(2), ..answer });
+    let on_keepers = Survey::with(Records { is_on_keepers: true, ..of(both()) });
+    for (survey, other) in [(Survey::of("aaabc"), tail(SECOND, 1)), (on_keepers, shut(0))] {
+        assert_eq!(
+            [0, 1, 2].map(|at| survey.verdict(voters(), [shut(at), other.clone()])),
+            [perhaps_lost(&[1, 4, 5]), perhaps_lost(&[1, 4, 5]), by_everyone(chain(2))]
+        );
+    }
+}
+
+#[test]
+fn void_records_are_cleared_only_if_every_keeper_speaks_for_all_its_runs() {
+    let survey = Survey::with(Records { is_void: true, ..of(both()) });
+    let covering = || tail(FIRST, 2).map(|tail| Tail { covers_all_runs: true, ..tail });
+    assert_eq!(
+        [covering(), tail(FIRST, 2), shut(2), None]
+            .map(|other| survey.verdict(three_return(), [covering(), other])),
+        [by_everyone(chain(2)), perhaps_lost(&[1, 4, 5]), perhaps_lost(&[1, 4, 5]), waiting(&[7])]
+    );
 }
 
 #[test]

@@ -11,6 +11,9 @@ fn three_that_ran_on_keepers_and_forgot_their_newest_writes_get_them_back() -> R
     let mut story = Story::begin_with_keepers()?;
     let [a, b, c, d, e] = story.cast()?;
     story.crash(&[d, e]);
+    let is_on_keepers = || story[a].status().ok().filter(|it| it.on_keepers);
+    poll(EVENTUALLY, is_on_keepers).context("the gates are never opened")?;
+    std::thread::sleep(WINDOW);
     let is_kept = |value: &Vec<u8>| {
         let holds_it =
             |&keeper: &usize| story[keeper].locate(Files::Any, value).is_ok_and(|at| !at.is_empty());

@@ -51,12 +51,19 @@ impl Node {
         let after = if env.tree.extends(end, self.known_commit) { self.known_commit } else { 0 };
         let safe = if env.on(Switch::EarlyRelease) { self.commit } else { self.aged_commit };
         let (last, release) = (if entries { end } else { after }, env.tree.index(safe) as u8);
+        let counted = self.present & !self.disk.rosters.in_force().away;
+        let are_too_few =
+            |voters| counted.count_ones() < wide_quorum(voters) || env.is_exposed(counted, voters);
+        let opens = || env.opens_gates || counted != 0 && are_too_few(self.config(env).voters);
+        let gate = env.switch.has_gates().then(|| (opens(), end));
         match self.role {
             Role::Follower => {}
             // A lone voter has no epochs, so a keeper could bring back a term that it has used again.
             _ if self.config(env).voters.count_ones() < 3 && !env.on(Switch::LoneVoterKeeps) => {}
-            Role::Candidate => self.send(N + k, Body::Keep { after: 0, last: 0, release: 0 }, env),
-            Role::Leader => self.send(N + k, Body::Keep { after, last, release }, env),
+            Role::Candidate => {
+                self.send(N + k, Body::Keep { after: 0, last: 0, release: 0, gate: None }, env)
+            }
+            Role::Leader => self.send(N + k, Body::Keep { after, last, release, gate }, env),
         }
     }
 

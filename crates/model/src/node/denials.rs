@@ -43,10 +43,25 @@ impl Node {
 
     /// Whether `q` has done nothing beyond `target` with keepers.
     pub(super) fn is_kept_denied(&self, q: NodeSet, target: EntryId, env: &Environment) -> bool {
+        self.is_kept_denied_by(env.on(Switch::GateInRow2), q, target, env)
+    }
+
+    /// Whether `q` has committed nothing beyond `target` with keepers. It may have elected with them.
+    fn is_kept_commit_denied(&self, q: NodeSet, target: EntryId, env: &Environment) -> bool {
+        let is_within = |tail: Tail| env.tree.term_index(tail.end) <= env.tree.term_index(target);
+        let covering =
+            keeper_set(|k| self.tails[k].is_some_and(|(_, it)| it.covers_all_runs && is_within(it)));
+        self.is_kept_denied_by(true, q, target, env)
+            || covering == env.keepers
+            || covering != 0 && env.on(Switch::OneKeeperCovers)
+    }
+
+    fn is_kept_denied_by(&self, heeds_gates: bool, q: NodeSet, target: EntryId, env: &Environment) -> bool {
         let vouches = |k: usize, named: Run| {
             self.tails[k].is_some_and(|(run, tail)| {
                 (run == named
                     || tail.stopped & run_bit(named) != 0
+                    || heeds_gates && tail.shut & run_bit(named) != 0
                     || named != 0 && env.on(Switch::AnyRunVouches))
                     && env.tree.term_index(tail.end) <= env.tree.term_index(target)
             })
@@ -176,7 +191,8 @@ impl Node {
         };
         let was_kept = |q: NodeSet| {
             let is_hidden = env.on(Switch::BlackoutHidesKeepers) && self.is_blackout(best, env);
-            let is_cleared = || self.is_denied_by_one_mark(q, best, env) || self.is_kept_denied(q, best, env);
+            let is_cleared =
+                || self.is_denied_by_one_mark(q, best, env) || self.is_kept_commit_denied(q, best, env);
             env.switch.reports_kept() && !is_hidden && !is_cleared()
         };
         self.tails.iter().flatten().any(is_beyond) && !env.on(Switch::KeeperEndIgnored)

@@ -6,9 +6,14 @@ use crate::node::{Node, Role};
 use crate::types::*;
 use crate::world::*;
 
+fn draw_gates(w: &mut World, chance: usize) {
+    w.env.opens_gates = w.env.switch.has_gates() && w.rng.percent(chance);
+}
+
 /// Keepers restart, and come into or out of reach.
 pub(super) fn shuffle_keepers(w: &mut World) -> Check {
     if w.env.keepers != 0 {
+        draw_gates(w, 50);
         for k in keepers(w.env.keepers) {
             if w.rng.percent(6) {
                 let loses_power = w.rng.percent(70);
@@ -146,6 +151,7 @@ pub(super) fn kept_blackout(w: &mut World) -> Check {
     let (voters, all, reports) = (w.config().voters, w.env.keepers, w.env.switch.reports_kept());
     let few = w.rng.subset(voters, majority(voters) as usize);
     (w.keepers_up, w.keepers_near) = (all, all);
+    draw_gates(w, 60);
     calm(w, voters, 2 * W + 2)?;
     match if reports { w.rng.below(5) } else { 4 } {
         0 => restart_after_a_stop_on_keepers(w, few, voters & !few)?,

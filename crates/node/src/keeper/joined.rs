@@ -70,7 +70,8 @@ impl Joined {
     }
 
     pub fn deadline(&self) -> Time {
-        self.save_at.min(self.tidy_at).min(self.unread.as_ref().map_or(Time::MAX, |it| it.retry_at))
+        let read_at = self.unread.as_ref().map_or(Time::MAX, |it| it.retry_at);
+        self.save_at.min(self.tidy_at).min(read_at).min(self.keeper.gate_deadline())
     }
 
     pub fn on_message(&mut self, context: &mut Context, from: Member, mut message: Message) {
@@ -98,6 +99,10 @@ impl Joined {
     }
 
     pub fn step(&mut self, context: &mut Context) {
+        if self.store.version() >= Version::THIRD {
+            self.keeper.use_gate();
+        }
+        self.keeper.review_gate(context.now());
         if let Err(failure) = self.flush(context) {
             self.fail(context, failure);
         }
@@ -123,16 +128,22 @@ impl Joined {
             self.store.sync()?;
             self.failures = 0;
         }
-        let (state, now) = (self.keeper.state(), context.now());
-        if self.save_at <= now || self.failure.is_none() && state.must_replace(&self.saved) {
-            self.store.save(state)?;
-            (self.saved, self.save_at) = (state.clone(), Time::MAX);
+        let (opens_gate, now) = (self.keeper.must_save_every_copy(), context.now());
+        let is_urgent = opens_gate || self.keeper.state().must_replace(&self.saved);
+        if self.save_at <= now || self.failure.is_none() && is_urgent {
+            if opens_gate {
+                self.store.save_every_copy(self.keeper.state())?;
+                self.keeper.handle_every_copy_saved(context.now());
+            } else {
+                self.store.save(self.keeper.state())?;
+            }
+            (self.saved, self.save_at) = (self.keeper.state().clone(), Time::MAX);
             self.has_free_space = self.store.has_free_space();
             if self.failure.take().is_some() {
                 context.notice(Level::Info, "the disk can be written again".into());
             }
         }
-        if self.save_at == Time::MAX && (!self.has_free_space || *state != self.saved) {
+        if self.save_at == Time::MAX && (!self.has_free_space || *self.keeper.state() != self.saved) {
             self.save_at = now + context.config.election_timeout * SAVE_TIMEOUTS;
         }
         Ok(())

@@ -269,6 +269,21 @@ impl Replica {
         }
     }
 
+    pub fn announce_stop(&mut self) {
+        let now = self.now();
+        self.consensus_mut().into_iter().for_each(|consensus| consensus.announce_stop(now));
+    }
+
+    /// Tells a leader that has keepers which members are held, by their addresses.
+    pub fn review_holds(&mut self, is_held: impl Fn(&str) -> bool) {
+        let Some(consensus) = self.consensus_mut() else { return };
+        let configuration = consensus.log().configuration();
+        if !configuration.keepers().is_empty() {
+            let held = configuration.members().iter().filter(|it| is_held(&it.address));
+            consensus.set_held(held.map(|it| it.member()).collect());
+        }
+    }
+
     /// A node whose state is loaded is preferred as leader.
     pub fn set_loaded(&mut self, loaded: Loaded) {
         self.context.loaded = loaded;

@@ -193,6 +193,8 @@ impl Open {
             keepers: contacts.names(it.keepers.keepers()),
         };
         status.on_keepers = records.is_on_keepers();
+        status.opening_gates = consensus.is_opening_gates();
+        status.awaits_gates = consensus.awaits_gates();
         status.rosters = records.rosters().iter().map(describe).collect();
         status.roster_floor = (records.floor().term.0, records.floor().index.0);
         status.away = records.away().iter().next().map(|member| contacts.name(member));

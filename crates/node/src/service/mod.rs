@@ -74,6 +74,8 @@ pub struct Service {
     watches: Watches,
     views: ViewCache,
     sightings: Sightings,
+    /// When a leader next looks for holds, unless the number of leases changes from this.
+    review_holds_at: (Time, u64),
     bulk_gate: Arc<BulkGate>,
     pub shares: Option<MemoryShares>,
     pub crowding: f64,
@@ -129,6 +131,7 @@ impl Service {
             watches: Watches::new(&config),
             views: ViewCache::default(),
             sightings: Sightings::default(),
+            review_holds_at: Default::default(),
             bulk_gate: Arc::default(),
             shares: None,
             crowding: 0.0,
@@ -246,6 +249,11 @@ impl Service {
         if let Some(state) = self.applier.state() {
             replica.follow_authentication(state.at.index, state.store.is_auth_enabled());
             trimming::inform(&state.store, &mut self.sightings, &self.config, replica);
+            let ((due_at, known), leases) = (self.review_holds_at, state.store.lease_count());
+            if self.is_leading() && (due_at <= replica.now() || leases != known) {
+                self.review_holds_at = (replica.now() + self.config.heartbeat_interval, leases);
+                replica.review_holds(|address| crate::holds::is_held(address, &state.store));
+            }
         }
         self.lend_watchers_if_busy(replica);
         self.commit_lag.observe(replica, &self.config);

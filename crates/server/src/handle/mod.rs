@@ -163,6 +163,7 @@ pub(crate) enum Input {
     Done(Done),
     /// Somebody waits for [`Handle::publish_status`].
     StatusWanted,
+    AnnounceStop,
     TransferLeadership,
     Stop,
 }

@@ -253,6 +253,7 @@ impl Driver {
                 drop(reply_to.send(reply))
             }
             Input::Done(done) => self.node.handle_done(done),
+            Input::AnnounceStop => self.node.announce_stop(),
             Input::TransferLeadership => self.node.transfer_leadership(),
             // The stream has ended.
             Input::Watch(..) | Input::WatchSent(..) => {}

@@ -8,7 +8,11 @@ use crate::outcome::{Check, require};
 use crate::process::Process;
 use crate::trace::note;
 use crate::world::World;
+use caulk_consensus::Version;
 use std::time::Duration;
+
+/// As the manual says.
+const GATES_OPEN_AFTER: Duration = Duration::from_secs(3);
 
 impl World {
     /// One of these comes before the other demands, and leaves the voters whole.
@@ -75,7 +79,7 @@ impl World {
         self.rng.subset(useful, 1).iter().try_for_each(|keeper| self.strike_keeper(keeper))
     }
 
-    /// All but a bare majority stop. No write may then wait to age.
+    /// All but a bare majority stop. No write may then wait to age, if they gave warning, or else once the gates have had time to open.
     pub fn writes_stay_quick(&mut self) -> Check {
         self.await_normal_operation()?;
         let (setup, config) = (&self.setup, &self.setup.config);
@@ -87,12 +91,21 @@ impl World {
         }
         let (limit, election) = (config.fsync_window * 3 / 4, config.election_timeout * 3);
         let few = self.rng.subset(self.setup.everyone(), self.setup.majority());
+        let (gives_warning, opening) = (self.rng.bool(), GATES_OPEN_AFTER + config.fsync_window);
+        if gives_warning {
+            self.announce_stops(self.setup.everyone().except(few))?;
+        }
+        let has_gates = !self.those(|it| it.cluster_version >= Some(Version::THIRD)).is_empty();
         let keeps_leader = self.leader().is_some_and(|leader| few.contains(leader));
         note!(self, Story, "== only {few:?} and the keepers, who must be quick");
         self.tally.add("checks that a bare majority is quick with keepers", 1);
         for member in self.setup.everyone().except(few).iter() {
             let kill = self.draw_kill();
             self.kill(member, kill)?;
+        }
+        if has_gates && !gives_warning {
+            // The slowest clock takes a ninth longer.
+            self.run_quietly_for(opening * 10 / 9 + if keeps_leader { election / 3 } else { election })?;
         }
         self.must_write_within(few, if keeps_leader { limit } else { limit + election })?;
         for _ in 0..4 {

@@ -15,6 +15,7 @@ mod plan;
 
 pub use plan::WithKeepers;
 
+use crate::dice::Dice;
 use crate::disk::Faults;
 use crate::liveness::RESUME_WITHIN;
 use crate::nodes::{NodeId, NodeSet};
@@ -61,6 +62,14 @@ impl World {
 
     pub fn start_keepers(&mut self, keepers: NodeSet) -> Check {
         keepers.except(self.running_keepers()).iter().try_for_each(|keeper| self.start(keeper))
+    }
+
+    /// Mostly, all but these `few` say that they are about to stop. The few then commit with the keepers as soon as they are alone.
+    pub fn perhaps_open_gates(&mut self, few: NodeSet) -> Check {
+        if self.setup.keepers.is_empty() || !self.rng.percent(75) {
+            return Ok(());
+        }
+        self.announce_stops(self.voters().except(few))
     }
 
     pub fn running_keepers(&self) -> NodeSet {

@@ -41,6 +41,7 @@ impl World {
             self.rng.subset(voters, size)
         };
         note!(self, Story, "== {few:?} are to run on the keepers");
+        self.perhaps_open_gates(few)?;
         let deposed = self.leader().filter(|&leader| !few.contains(leader));
         self.network.isolate(few, self.setup.everyone());
         match (self.rng.u32(..4), self.leader()) {
@@ -154,6 +155,7 @@ impl World {
         let few = self.rng.subset(everyone, self.setup.majority());
         note!(self, Story, "== {few:?} and the keepers drop a commit, and the others are rebooted");
         self.tally.add("reboots of those who had outlived a majority and its keepers", 1);
+        self.perhaps_open_gates(few)?;
         self.network.isolate(few, everyone);
         (0..2).try_for_each(|_| self.write_until(few, Milestone::Committed))?;
         few.union(self.setup.keepers).iter().try_for_each(|it| self.kill(it, forgetting(window)))?;

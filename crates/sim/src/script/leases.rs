@@ -10,7 +10,8 @@ use caulk_node::kv::{Command, LeaseId, Margin, Op, Outcome, Put};
 use caulk_node::{Reply, Request};
 
 impl Story {
-    /// `grant` a lease with a `ttl`, or `renew` it. With `unawaited`, the story goes on, until it asks for the `reply`.
+    /// `grant` a lease with a `ttl`, which may be `holding` a member, or `renew` it.
+    /// With `unawaited`, the story goes on, until it asks for the `reply`.
     pub fn promise(&mut self, args: &Args, nodes: NodeSet) -> Result {
         let began = self.world.now;
         self.ask_for_promise(args, nodes)?;
@@ -51,7 +52,10 @@ impl Story {
         let (lease, command) = match (args.time("ttl")?, self.lease) {
             (Some(ttl), _) => {
                 self.world.clients.longest_ttl = self.world.clients.longest_ttl.max(ttl);
-                let lease = LeaseId(self.world.clients.next_id().0 as i64 + 1);
+                let held =
+                    args.nodes_in("holding", self.world.setup.everyone()).and_then(|it| it.iter().next());
+                let hold = held.map(|member| caulk_node::hold_leases(&self.world[member].address)[0]);
+                let lease = LeaseId(hold.unwrap_or(self.world.clients.next_id().0 as i64 + 1));
                 (lease, Command::Grant { lease, ttl_seconds: ttl.as_secs() as i64 })
             }
             (None, last) => {

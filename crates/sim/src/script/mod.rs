@@ -147,6 +147,7 @@ impl Story {
             "add" | "promote" | "remove" => return self.change(args),
             "add-keeper" | "remove-keeper" => return self.change_keepers(args),
             "relabel" => self.relabel(args.node(everyone)?, args)?,
+            "announce-stop" => world.announce_stops(nodes)?,
             "settle-keepers" => self.settle_keepers()?,
             "keepers" => return self.keepers(),
             "on-keepers" => return Ok(format!("{:?} are on keepers", world.those(|it| it.on_keepers))),

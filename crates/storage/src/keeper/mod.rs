@@ -233,15 +233,15 @@ impl KeeperStore {
             let file = store.disk.open(&Name::State(sequence % STATE_COPIES).of(store.cluster))?;
             file.write(
                 0,
-                &envelope::seal_at(
-                    store.version,
-                    purpose,
-                    &(record, &state.stopped),
-                    store.disk.block_bytes(),
-                ),
+                &envelope::seal_at(store.version, purpose, &(record, &state.past), store.disk.block_bytes()),
             )?;
             sync_file(&*file).map(|()| store.sequence = sequence)
         })
+    }
+
+    /// So that damage to one copy brings back no earlier state.
+    pub fn save_every_copy(&mut self, state: &KeeperState) -> Result<(), Failure> {
+        (0..STATE_COPIES).try_for_each(|_| self.save(state))
     }
 
     /// Forgets the oldest batches, as far as `state` no longer needs them.
@@ -382,7 +382,7 @@ pub fn read_state(disk: &dyn Disk, cluster: ClusterId, copy: u64) -> Option<(Ver
         .find_map(|_| envelope::read(&*file, 0, disk.block_bytes()).ok())??;
     let purpose = Purpose::KeeperState(cluster);
     let file = envelope::open_with_rest::<StateFile>(purpose, &bytes).map(|(_, mut file, rest)| {
-        file.state.stopped = postcard::from_bytes(rest).unwrap_or_default();
+        file.state.past = postcard::from_bytes(rest).unwrap_or_default();
         file
     });
     Some((envelope::version(purpose, &bytes)?, file))

@@ -50,6 +50,7 @@ impl Leader {
             ..cx.attendance(roster, silent)
         };
         let before = std::mem::replace(&mut self.attendance, attendance);
+        self.review_gates(prompt, cx);
         if before != self.attendance {
             self.attendance_changes = self.attendance_changes.saturating_add(1);
             self.contact(fellows);

@@ -7,7 +7,7 @@ use super::Leader;
 use crate::context::Context;
 use crate::keeping::{Keep, Kept, LONGEST_QUIET, QUIET_TIMEOUTS};
 use crate::message::{Note, Request};
-use crate::{Batch, EntryId, Member, Members, Offset, PerMember, RunId, Task, TermIndex, Time};
+use crate::{Batch, EntryId, Member, Members, Offset, PerMember, RunId, Task, TermIndex, Time, Version};
 use std::time::Duration;
 
 /// By how much the voters' own quorum may follow a majority, before the keepers are sent entries.
@@ -29,9 +29,11 @@ struct Line {
     /// The run that last answered, and the rack that it gave.
     run: Option<(RunId, Option<String>)>,
     refuses_entries: bool,
-    /// Its acknowledgement in this round.
+    /// Whether its last reply may be counted.
+    is_open: Option<bool>,
+    /// Its acknowledgement in this round, through an open gate.
     kept: Option<EntryId>,
-    /// The same, of any round.
+    /// Its acknowledgement in any round.
     held: EntryId,
     sent: EntryId,
     attempt: u32,
@@ -47,6 +49,7 @@ struct News {
     commit: EntryId,
     release: TermIndex,
     counts: bool,
+    opens_gate: bool,
 }
 
 /// What the rest of the leader asks.
@@ -55,6 +58,11 @@ impl Feed {
     pub fn kept(&self, keeper: Member) -> Option<(RunId, EntryId)> {
         let line = &self.lines[keeper];
         Some((line.run.as_ref()?.0, line.kept?))
+    }
+
+    /// Whether the gate of `keeper` has been open for W. `None` until it has answered this leader.
+    pub fn is_open(&self, keeper: Member) -> Option<bool> {
+        self.lines[keeper].is_open
     }
 
     /// The run of `keeper` that a roster may name.
@@ -118,21 +126,25 @@ impl Line {
         at + match self.owes_since {
             Some(since) if at < since + timeout => cx.retry_interval(),
             Some(_) => timeout,
-            None if told.counts != news.counts => Duration::ZERO,
+            None if (told.counts, told.opens_gate) != (news.counts, news.opens_gate) => Duration::ZERO,
+            None if news.opens_gate && (cx.shuts_gates() || self.is_open == Some(false)) => {
+                cx.config.heartbeat_interval
+            }
             None if told != news || self.refuses_entries => (timeout / 2).min(LONGEST_QUIET),
             None => (timeout * QUIET_TIMEOUTS).min(LONGEST_QUIET),
         }
     }
 
-    fn on_kept(&mut self, kept: Kept, cx: &Context) {
+    fn on_kept(&mut self, kept: Kept, is_open: bool, cx: &Context) {
         if self.run.as_ref().is_none_or(|(run, _)| *run != kept.run) {
             let Some(own) = kept.labels else { return self.told = None };
             (self.run, self.held, self.kept) = (Some((kept.run, own.rack)), EntryId::GENESIS, None);
         }
         self.refuses_entries = !kept.takes_entries;
+        self.is_open = Some(is_open);
         let upto = kept.upto.filter(|&upto| cx.log.chain().allows(upto));
         let has_moved = upto.is_some_and(|upto| upto.end > self.held.end);
-        self.kept = self.kept.into_iter().chain(upto).max_by_key(|entry| entry.end);
+        self.kept = self.kept.into_iter().chain(upto.filter(|_| is_open)).max_by_key(|entry| entry.end);
         self.held = upto.filter(|_| has_moved).unwrap_or(self.held);
         if kept.gap == Some(self.attempt) {
             self.held = upto.unwrap_or_default();
@@ -147,14 +159,14 @@ impl Line {
 }
 
 impl Leader {
-    pub fn on_kept(&mut self, from: Member, kept: Kept, cx: &mut Context) {
+    pub fn on_kept(&mut self, from: Member, kept: Kept, is_open: bool, cx: &mut Context) {
         if cx.log.configuration().keeper(from).is_none() {
             return;
         }
         if kept.knows_members_at < cx.log.configurations().ranks() {
             cx.note(from, Note::Members(cx.log.configurations().clone()));
         }
-        self.feed.lines[from].on_kept(kept, cx);
+        self.feed.lines[from].on_kept(kept, is_open, cx);
         self.count_acks(cx);
     }
 
@@ -244,11 +256,16 @@ impl Leader {
     }
 
     fn news_for(&self, keeper: Member, cx: &Context) -> News {
-        News { commit: cx.log.commit(), release: self.feed.release, counts: self.counts_keeper(keeper, cx) }
+        News {
+            commit: cx.log.commit(),
+            release: self.feed.release,
+            counts: self.counts_keeper(keeper, cx),
+            opens_gate: !self.gates.open_for.is_zero(),
+        }
     }
 
     fn send_keep(&mut self, keeper: Member, entries: Option<Batch>, cx: &mut Context) {
-        let news @ News { commit, release, counts } = self.news_for(keeper, cx);
+        let news @ News { commit, release, counts, .. } = self.news_for(keeper, cx);
         let line = &mut self.feed.lines[keeper];
         let (after, attempt, known_run) =
             (line.next(cx), line.attempt, line.run.as_ref().map(|(run, _)| *run));
@@ -256,6 +273,11 @@ impl Leader {
         line.told = Some((news, cx.now));
         line.owes_since.get_or_insert(cx.now);
         let keep = Keep { leader_id: self.id, commit, after, entries, release, attempt, known_run, counts };
-        cx.request(keeper, Request::Keep(Box::new(keep)));
+        let (keep, open_for, end) = (Box::new(keep), self.gates.open_for, cx.log.end().end);
+        let has_gate = cx.formats >= Version::THIRD;
+        cx.request(
+            keeper,
+            if has_gate { Request::KeepWithGate { keep, open_for, end } } else { Request::Keep(keep) },
+        );
     }
 }

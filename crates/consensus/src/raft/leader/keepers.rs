@@ -6,9 +6,13 @@ use super::Leader;
 use crate::context::Context;
 use crate::records::Conditions;
 use crate::{Member, Members, Run, Runs, Time};
+use std::time::Duration;
 
 /// For how many election timeouts a keeper that has kept commits waiting must answer promptly, before they depend on it again.
 const LAGGARD_TIMEOUTS: u32 = 10;
+
+/// For how long the voters are too few before the gates are opened. A blackout that spreads over less finds them shut.
+const GATES_OPEN_AFTER: Duration = Duration::from_secs(3);
 
 /// A spell in which the voters are too few to commit at once by themselves.
 #[derive(Clone, Copy)]
@@ -45,6 +49,12 @@ impl Leader {
 
     /// Whether these voters can be expected to commit at once together with keepers. A keeper that is merely slow is no help either.
     pub(super) fn keepers_help(&self, voters: Members, cx: &Context) -> bool {
+        self.waited(cx) < cx.patience()
+            && self.could_use(voters, |it| self.feed.is_open(it) != Some(false), cx)
+    }
+
+    /// Whether these voters would have a quorum with the keepers that work, and pass `test`.
+    fn could_use(&self, voters: Members, test: impl Fn(Member) -> bool, cx: &Context) -> bool {
         // A new leader gives a keeper the benefit of the doubt.
         let works = |run: Run| match self.feed.usable(run.keeper, cx) {
             Some(id) => id == run.id,
@@ -52,8 +62,14 @@ impl Leader {
         };
         cx.voters().has_keepers()
             && self.may_commit_with_keepers(cx)
-            && self.waited(cx) < cx.patience()
-            && cx.voters().kept_quorum(voters, |voter| self.expected_of(voter, cx), works).is_some()
+            && cx
+                .voters()
+                .kept_quorum(
+                    voters,
+                    |voter| self.expected_of(voter, cx),
+                    |run| works(run) && test(run.keeper),
+                )
+                .is_some()
     }
 
     /// The runs to ask for. The `prompt` voters are doing their part, and `has_trio` if one is asked for.
@@ -83,7 +99,8 @@ impl Leader {
     }
 
     /// Whether the `prompt` voters commit what would have to age if there were no keepers. Once so, that stays until it is known
-    /// to be over. It is said as soon as new runs are `asked` for, so that it has aged by the time that they count.
+    /// to be over. It is said as soon as new runs are `asked` for, or their gates are to open, so that it has aged by the time
+    /// that they count.
     pub(super) fn runs_on_keepers(&self, prompt: Members, asked: Runs, cx: &Context) -> bool {
         let are_too_few = |voters| cx.rules.exposure(cx.voters(), voters).is_some();
         let own = cx.own_conditions(None);
@@ -93,7 +110,12 @@ impl Leader {
             are_too_few(answered) && (are_coming || own.is_changing_keepers || !own.roster.keepers.is_empty())
         } else {
             let will_help = are_coming && prompt.has_majority_of(cx.voters().all());
-            are_too_few(prompt) && (will_help || self.keepers_help(prompt, cx))
+            let is_due = self.shortage.is_some_and(|it| it.since + GATES_OPEN_AFTER <= cx.now);
+            are_too_few(prompt)
+                && (is_due || !cx.shuts_gates() || self.are_gates_open())
+                && (will_help
+                    || self.keepers_help(prompt, cx)
+                    || is_due && cx.shuts_gates() && self.could_use(prompt, |_| true, cx))
         }
     }
 

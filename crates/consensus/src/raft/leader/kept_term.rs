@@ -35,7 +35,7 @@ impl Leader {
         assert_eq!((cx.term(), cx.log.end().leader_id), (kept.id.term, kept.id));
         // Otherwise the network may have healed, and the rest be about to answer.
         let is_all = ends_an_outage && cx.voters().has_trios() && !cx.voters().share_a_rack(voters);
-        let is_all = is_all && !cx.hears_its_keepers();
+        let is_all = is_all && (cx.shuts_gates() || !cx.hears_its_keepers());
         let trio = Some(voters).filter(|&trio| trio.is_trio() && (is_all || cx.hard.records().names(trio)));
         let mut leader = Leader {
             id: kept.id,

@@ -3,13 +3,14 @@
 //! `replication` gets the log to each follower, and `quorums` works out what their acknowledgements add up to.
 //! `attendance` decides whom to count on, `membership` changes the configuration, and `transfer` passes the leadership on, as `placement` may ask.
 //! `kept_term` lets it outlast the loss of its majority. `feed` talks to the keepers, `keepers` chooses among them,
-//! and `keeper_changes` labels and removes them.
+//! `gates` has them open their gates, and `keeper_changes` labels and removes them.
 
 mod attendance;
 mod brake;
 mod chase;
 mod feed;
 mod flood;
+mod gates;
 mod keeper_changes;
 mod keepers;
 mod kept_term;
@@ -56,6 +57,7 @@ pub struct Leader {
     resumed_from: Offset,
     followers: PerMember<Progress>,
     pub feed: Feed,
+    gates: gates::Gates,
     unnamed: Option<Unnamed>,
     /// How far this node's own log is synced. A leader counts itself only up to here.
     synced: EntryId,
@@ -129,6 +131,7 @@ impl Leader {
             resumed_from: 0,
             followers,
             feed: Feed::default(),
+            gates: Default::default(),
             unnamed: None,
             synced: EntryId::GENESIS,
             must_age: None,

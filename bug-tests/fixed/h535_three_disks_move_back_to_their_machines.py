@@ -1,7 +1,7 @@
 """Three of five disks move to spare machines, one at a time. Later all three are stopped cleanly and moved back to
 their first machines, which have old memos. Both keepers run throughout.
 
-What happens: a loss is reported.
+What happened: a loss is reported.
 What should: promise 5. Writes resume without a person.
 """
 

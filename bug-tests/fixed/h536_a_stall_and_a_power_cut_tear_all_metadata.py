@@ -1,7 +1,7 @@
 """With keepers, the two voters outside a rack of three stall for 0.4 s. The rack then loses power, and tears what it
 wrote in its last second. n1 returns.
 
-What happens: n1 has no readable metadata, and waits for a second member of its rack.
+What happened: n1 has no readable metadata, and waits for a second member of its rack.
 What should: promise 5. Writes resume without a person.
 """
 

@@ -1,7 +1,7 @@
 """A rack of three loses power, and returns with whole logs but a flipped bit in each copy of its metadata. Two voters
 and both keepers never stop.
 
-What happens: a loss is reported, since no keeper is known to have run ever since.
+What happened: a loss is reported, since no keeper is known to have run ever since.
 What should: promise 5. Writes resume without a person.
 """
 

@@ -1,0 +1,81 @@
+//! R16, from version 3: a keeper's *gate*, by which a run that has lost power can still deny a commit.
+//!
+//! While the gate is shut the disk says so, and no acknowledgement counts. To open it, the keeper erases that from every copy of its
+//! state, and waits until no power loss can bring it back. Safety does not depend on when a leader asks for that.
+
+use super::Keeper;
+use crate::{TermIndex, Time};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Gate {
+    /// Before version 3 every acknowledgement counts.
+    #[default]
+    Absent,
+    Shut,
+    Open {
+        until: Time,
+        /// `None` while a copy of the state may still say that it is shut.
+        aged_at: Option<Time>,
+    },
+}
+
+impl Gate {
+    pub fn lets_count(self, now: Time) -> bool {
+        match self {
+            Gate::Absent => true,
+            Gate::Shut => false,
+            Gate::Open { aged_at, .. } => aged_at.is_some_and(|at| at <= now),
+        }
+    }
+}
+
+impl Keeper {
+    /// The directory is at version 3.
+    pub fn use_gate(&mut self) {
+        if self.gate == Gate::Absent {
+            self.shut_gate(TermIndex::default());
+        }
+    }
+
+    /// When the gate shuts, unless a leader asks for it again.
+    pub fn gate_deadline(&self) -> Time {
+        if let Gate::Open { until, .. } = self.gate { until } else { Time::MAX }
+    }
+
+    /// Call it at that deadline, after any messages that are at hand.
+    pub fn review_gate(&mut self, now: Time) {
+        if self.gate_deadline() <= now {
+            self.shut_gate(self.state.end.term_index());
+        }
+    }
+
+    /// Whether the gate waits for the state to be saved in every copy, whatever those are thought to hold.
+    pub fn must_save_every_copy(&self) -> bool {
+        matches!(self.gate, Gate::Open { aged_at: None, .. })
+    }
+
+    /// That has just been done.
+    pub fn handle_every_copy_saved(&mut self, now: Time) {
+        if let Gate::Open { aged_at, .. } = &mut self.gate {
+            aged_at.get_or_insert(now + self.config.fsync_window);
+        }
+    }
+
+    /// No leader cuts short what another has asked for, so the gate stays open across a hand-over.
+    pub(super) fn open_gate(&mut self, now: Time, time: Duration) {
+        match &mut self.gate {
+            Gate::Open { until, .. } => *until = now.saturating_add(time).max(*until),
+            Gate::Shut if !time.is_zero() => {
+                self.state.past.erase_shut(self.run);
+                self.gate = Gate::Open { until: now.saturating_add(time), aged_at: None };
+            }
+            Gate::Shut | Gate::Absent => {}
+        }
+    }
+
+    pub(super) fn shut_gate(&mut self, at: TermIndex) {
+        self.state.past.note_shut(self.run, at);
+        self.gate = Gate::Shut;
+    }
+}

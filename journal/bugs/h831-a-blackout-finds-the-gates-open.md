@@ -1,0 +1,12 @@
+# H831: a blackout that finds the gates open needs a person
+
+**Status: open.** It is what [the gate](../the-keepers-gate.md) leaves of [H410](h410-a-blackout-with-keepers-needs-a-person.md).
+
+**How it shows.** A majority and its keepers lose power while the keepers stand in, or a stop or a hold has had the gates opened. A possible loss is
+reported, although no disk dropped anything. So it is if the majority's records are void too, and name no run whose gate could be asked for. Strict
+recovery believes no gate, and version 2 has none.
+
+**Why it stays.** With the gates open, the disks are the same as after a commit that they all dropped. For void records, a keeper would have to prove that
+the runs which it lists are all that it has had, on any disk. That was not tried.
+
+**Test,** expected to fail: `open-bugs/h831_a_blackout_finds_the_gates_open`.
