@@ -1,7 +1,7 @@
 """Alice's claim of a lock reaches the leader and one follower. The other three give the lock to Bob, and Alice is told
 that she failed. Every disk but that follower's is then lost.
 
-What happens: after `caulk recover` Alice holds the lock, and its plan did not say so.
+What happens: after `caulk recover` Alice holds the lock. Its plan only lists that key as in doubt.
 What should: a write that was reported as failed never takes effect.
 """
 
@@ -39,6 +39,7 @@ c.forget_memos(*c.all)
 c.wipe(leader, *three)
 c.start(*c.all)
 need(until(lambda: all(c.states().values())), "five members that run")
+need(until(lambda: "  lock\n" in caulk("recover", endpoints(*c.all))[1]), "a plan that lists the lock")
 need(until(lambda: caulk("recover", "--accept-loss", endpoints(*c.all))[0]), "a recovery")
 holder = until(lambda: c.get(follower, "lock"), 10)
 judge(holder == ["alice"], f"Alice was told that she had failed, and the lock is held by {holder}")

@@ -31,13 +31,6 @@ decides 0.3 ms after the second of them, finds no proven voter, and leaps the te
 
 The cause is that an answer says whether a node is proven, and not whether it has kept its power. To mend that takes a new field, and a rule that could suppress a leap which is needed. So it was left.
 
-## `recover`, run again every few seconds, never ends
-
-A harsh seed on a draft of [L170](l170-a-survivors-reboot-hid-a-loss-on-keepers.md)'s fix showed it, with no window. Every voter was wiped, a learner had the only checkpoint, and a keeper was down. After the recovery the
-voters survey for that checkpoint, and give the keeper its 10 s. The simulated operator ran `recover` again every 3 s, which began that wait afresh.
-
-Staged by hand, the cluster resumed 10 s after the last run. The command waits 60 s by default. So neither it nor the simulator was changed.
-
 ## Two more leads, not traced
 
 - **`recover` may refuse again and again with "most members could not store the checkpoint".** In a usual seed on a draft, three of five were present, and each of two checkpoints had a zeroed chunk on the only member that held it. The copying never ended, and the words blame the disks' room. Nothing is given up, and the message names `--accept-few-copies`, which was not tried.

@@ -248,7 +248,7 @@ Neither failure lost a write or gave a wrong answer. No check was changed for th
 | Usual 4300000032, at 8a5b9422 | No write took under 1.5 s on two of three | Nothing was ageing, for the whole log was committed. The leader seems to have waited for a job. This seed delays 3% of those by up to 2 s, and the check allows for four of 0.2 s |
 | Harsh 4300026077, at fe53f1ca | A needless report of a loss on keepers | Three of five disks had moved to other machines, so none of that majority could show its rosters. The report follows R16, and needs `caulk recover`. The oracle does not count a move as voiding a voter's records |
 
-One more, on a draft, is [among the suspected](../bugs/suspected.md#recover-run-again-every-few-seconds-never-ends).
+One more, on a draft, is [among the suspected](../bugs/h875-a-repeated-recover-never-ends.md).
 
 ## At the code of release 0.2
 

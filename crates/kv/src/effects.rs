@@ -128,6 +128,11 @@ impl Effects {
         }
     }
 
+    /// Whether only a cluster that has had authentication on can have written it.
+    pub fn shows_authentication(&self) -> bool {
+        matches!(self.action, Action::Auth(auth::Change::Enable | auth::Change::PutToken(_)))
+    }
+
     /// Which call the entry came from.
     pub fn write_tag(&self) -> WriteTag {
         self.write_tag

@@ -190,10 +190,13 @@ impl Node {
         }
     }
 
-    /// Whether authentication has ever been on, as far as this node has seen or heard. It need not have loaded its state.
-    pub fn is_guarded(&self) -> bool {
-        match &self.0 {
-            Kind::Full(replica, _) => replica.is_guarded(),
+    /// Whether authentication has ever been on, as far as this node has seen or heard. Without a leader, it reads the end of its log for that.
+    pub fn is_guarded(&mut self) -> bool {
+        match &mut self.0 {
+            Kind::Full(replica, _) => {
+                replica.look_for_authentication();
+                replica.is_guarded()
+            }
             Kind::Keeper(_) => false,
         }
     }

@@ -269,6 +269,7 @@ impl World {
         Options {
             consent: Consent::AsShown,
             accept_auth_off: true,
+            accept_old_access: true,
             accept_few_copies,
             timeout,
             ..Options::default()

@@ -35,6 +35,8 @@ pub enum Reason {
     KeepsLess,
     /// Authentication may be off afterwards, and that has not been accepted.
     AuthOff,
+    /// Changes to users or roles would be undone, and that has not been accepted.
+    OldAccess,
     /// Most members lack room, and that has not been accepted.
     FewCopies,
     /// The members need a longer timeout, or room to write out a state that is only in memory.

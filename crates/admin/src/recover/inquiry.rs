@@ -152,6 +152,13 @@ impl<'a, D: Driver> Inquiry<'a, D> {
         self.read(&|from| RecoverStep::Keys(own.clone(), from), timeout).await
     }
 
+    /// Asks the members what the plan keeps, though none of them knows that it was committed. Changes nothing.
+    pub async fn preview_unconfirmed(&self, timeout: Duration) -> Result<GivenUp> {
+        let recovery = &self.plan.recovery;
+        let tail = recovery.forced_recovery.chain.starting_at(recovery.known_commit);
+        self.read(&|from| RecoverStep::Keys(tail.clone(), from), timeout).await
+    }
+
     async fn read(&self, page: &impl Fn(u64) -> RecoverStep, timeout: Duration) -> Result<GivenUp> {
         let previews =
             join_all(self.present.iter().map(|endpoint| self.preview_of(endpoint, page, timeout))).await;

@@ -32,6 +32,8 @@ pub struct Options {
     pub keep: Option<String>,
     /// Go on although authentication may then be off.
     pub accept_auth_off: bool,
+    /// Go on although that undoes changes to users or roles.
+    pub accept_old_access: bool,
     /// Go on although most members lack room, and give up the log before a lost entry.
     pub accept_few_copies: bool,
     /// Go by the disks alone.
@@ -52,6 +54,8 @@ pub struct Proposal {
     pub summary: Summary,
     /// What the given-up entries touch. A failure to read that is no reason to stay down.
     pub given_up: Result<GivenUp>,
+    /// The same of the kept entries that may have been overruled, if [any may](Summary::may_keep_failed_writes).
+    pub unconfirmed: Option<Result<GivenUp>>,
 }
 
 /// One of the histories that the disks leave open.
@@ -110,7 +114,7 @@ pub async fn recover<D: Driver>(
     let foreseen = propose(&inquiry, options.timeout).await;
     tell(News::Foreseen(&foreseen))?;
     inquiry.remember().await;
-    if !options.accepts(&inquiry.plan, &foreseen.summary)? {
+    if !options.accepts(&inquiry.plan, &foreseen)? {
         return Ok(Outcome::Planned(foreseen.into()));
     }
     // A terminal that has gone away is no reason to leave the cluster halted.
@@ -163,7 +167,7 @@ impl Options {
     }
 
     /// False for a dry run. Fails if something else has been accepted.
-    fn accepts(&self, plan: &Plan, summary: &Summary) -> Result<bool> {
+    fn accepts(&self, plan: &Plan, Proposal { summary, given_up, .. }: &Proposal) -> Result<bool> {
         match (self.consent, plan.falls_short_of()) {
             (Consent::Withheld, _) => return Ok(false),
             (Consent::Plan(hash), _) if hash != summary.hash() => bail!(Reason::PlanChanged.because(format!(
@@ -186,12 +190,28 @@ impl Options {
                  on again, and add --accept-auth-off."
             )
         );
+        // To accept an open cluster is to accept any access.
+        let undoes_access = plan.has_had_authentication()
+            && !summary.may_turn_auth_off
+            && given_up.as_ref().is_ok_and(|it| !it.access.is_empty());
+        ensure!(
+            self.accept_old_access || !undoes_access,
+            Reason::OldAccess.because(
+                "this undoes changes to users or roles, so a password or a permission that was revoked may work again. Nothing \
+                 was changed. Keep those users away until you have made the changes again, and add --accept-old-access."
+            )
+        );
         Ok(true)
     }
 }
 
 async fn propose(inquiry: &Inquiry<'_, impl Driver>, timeout: Duration) -> Proposal {
-    Proposal { summary: Summary::of(&inquiry.plan), given_up: inquiry.preview(&inquiry.plan, timeout).await }
+    let summary = Summary::of(&inquiry.plan);
+    let unconfirmed = match summary.may_keep_failed_writes() {
+        true => Some(inquiry.preview_unconfirmed(timeout).await),
+        false => None,
+    };
+    Proposal { summary, unconfirmed, given_up: inquiry.preview(&inquiry.plan, timeout).await }
 }
 
 async fn branches(inquiry: &Inquiry<'_, impl Driver>, timeout: Duration) -> Vec<Branch> {

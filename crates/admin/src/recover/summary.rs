@@ -117,6 +117,11 @@ impl Summary {
                 .any(|names| !names.is_empty())
     }
 
+    /// Whether a majority may have overruled the last entries that are kept, and can no longer show it.
+    pub fn may_keep_failed_writes(&self) -> bool {
+        self.kept > 0 && 2 * (self.open_ended.len() + self.absent.len()) > self.members.len()
+    }
+
     /// Of all but the revision, which follows the clock.
     pub fn hash(&self) -> PlanHash {
         let timeless = Summary { first_revision: 0, revision_is_not_the_time: false, ..self.clone() };

@@ -19,13 +19,14 @@ impl Report {
     pub fn note(&mut self, news: News) {
         match news {
             News::Silent(why) => self.silent.push(format!("{why:#}")),
-            News::Foreseen(Proposal { summary, given_up })
-            | News::Revised(Proposal { summary, given_up }) => {
+            News::Foreseen(Proposal { summary, given_up, unconfirmed })
+            | News::Revised(Proposal { summary, given_up, unconfirmed }) => {
                 self.plan = json!(summary);
                 self.plan["name"] = json!(summary.hash());
                 self.plan["gives_up_writes"] = json!(summary.gives_up_writes());
                 self.plan["may_give_up_writes"] = json!(summary.may_give_up_writes());
                 self.plan["touches"] = self.touches(given_up);
+                self.plan["unconfirmed"] = json!(unconfirmed.as_ref().map(|it| self.touches(it)));
             }
             News::Applying(_) => {}
         }

@@ -53,6 +53,12 @@ pub struct Recover {
     // purpose. See journal/bugs/s05-recover-turned-authentication-off.md.
     #[arg(long)]
     accept_auth_off: bool,
+    /// Go on although entries that changed users or roles are given up
+    // Lets such a recovery go on; there is no gain to measure. Off because a password or a permission that was revoked
+    // may then work again. Turn it on once those users are kept out until the changes have been made again. See
+    // journal/bugs/s870-recover-undoes-a-revocation.md.
+    #[arg(long)]
+    accept_old_access: bool,
     /// Go on although most members have no room for the checkpoint that is kept, or for the log before it
     ///
     /// They then give up all the log before a lost entry, and the log service's records in it
@@ -160,6 +166,7 @@ impl Recover {
             keep: self.keep.clone(),
             gone: self.gone.iter().cloned().collect(),
             accept_auth_off: self.accept_auth_off,
+            accept_old_access: self.accept_old_access,
             accept_few_copies: self.accept_few_copies,
             without_memory: self.without_memory,
             min_revision: self.min_revision,

@@ -19,14 +19,22 @@ pub fn news(news: News, keys_shown: usize) -> String {
     }
 }
 
-fn proposal(Proposal { summary, given_up }: &Proposal, keys_shown: usize) -> String {
+fn proposal(Proposal { summary, given_up, unconfirmed }: &Proposal, keys_shown: usize) -> String {
     let keys = match given_up {
         Ok(given_up) => describe_given_up(given_up, keys_shown),
         Err(error) => {
             line("Keys", format!("Not known, nor whether there is room to set them aside: {error:#}"))
         }
     };
-    format!("{}\n{keys}\n", describe(summary))
+    let unconfirmed = String::from_iter(unconfirmed.iter().map(|it| describe_unconfirmed(it, keys_shown)));
+    format!("{}\n{unconfirmed}{keys}\n", describe(summary))
+}
+
+fn describe_unconfirmed(read: &anyhow::Result<GivenUp>, keys_shown: usize) -> String {
+    let text = "Among the last writes, some that a later leader overruled. Their clients were told that they had failed.";
+    let what = "Check them afterwards. The kept entries that nobody knows to be committed put or deleted";
+    let keys = read.iter().filter(|it| !it.keys.is_empty()).map(|it| list_keys("", what, it, keys_shown));
+    line("Maybe back", text.into()) + &String::from_iter(keys)
 }
 
 pub fn branch(Branch { end, own }: &Branch, keys_shown: usize) -> String {
@@ -149,10 +157,6 @@ fn describe(plan: &Summary) -> String {
     if !plan.absent.is_empty() {
         let text = "Whoever of them returns sets those aside, and follows the rest.";
         say("Maybe lost", format!("Later writes that only {} may hold. {text}", list(&plan.absent)));
-    }
-    if kept > 0 && 2 * (plan.open_ended.len() + plan.absent.len()) > plan.members.len() {
-        let text = "Among the last writes, some that a later leader overruled. Their clients were told that they had failed.";
-        say("Maybe back", text.into());
     }
     if plan.members_may_be_outdated {
         let who = list(&plan.members);

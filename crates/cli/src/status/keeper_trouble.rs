@@ -9,6 +9,8 @@ pub enum KeeperTrouble {
         address: String,
     },
     Silent,
+    /// It is silent, or its disk fails, while no writes are taken.
+    Missed,
     /// It answers here, and not the leader.
     CutOff,
     /// A voter knows why its calls fail.
@@ -47,6 +49,8 @@ impl KeeperTrouble {
                 "does not answer. Bring it back, with its old data directory or an empty one, or run `caulk keeper remove {name}` \
                  and add another."
             ),
+            KeeperTrouble::Missed => "does not answer, or cannot use its disk, and may have the only copy of the last writes. Bring it back on \
+                 its own data directory. An empty one gives those up, and the cluster may then need `caulk recover`.".into(),
             KeeperTrouble::CutOff => {
                 "is not heard by the leader. If this lasts, read its log, and check the network between the peer ports.".into()
             }

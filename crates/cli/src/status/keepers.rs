@@ -26,6 +26,12 @@ pub fn warnings(guide: &Status, answers: &[Answer]) -> Vec<Warning> {
             None if keeper.rack.is_some() => standing(keeper, KeeperTrouble::Silent),
             None => standing(keeper, KeeperTrouble::NotStarted { address: keeper.address.clone() }),
         };
+        let trouble = trouble.map(|it| match it {
+            KeeperTrouble::Silent | KeeperTrouble::Disk if guide.leader.is_none() && !guide.takes_writes => {
+                KeeperTrouble::Missed
+            }
+            other => other,
+        });
         let trouble = link_trouble(keeper, guide).filter(|_| !keeper.leaving).or(trouble);
         let is_placed_ill = || placement_of(keeper, guide).is_some() || !could_help(keeper, guide);
         Some(warning(
@@ -110,4 +116,15 @@ pub fn placement_of(keeper: &KeeperStatus, guide: &Status) -> Option<KeeperTroub
 
 fn warning(keeper: &str, trouble: KeeperTrouble) -> Warning {
     Warning::Keeper { keeper: keeper.into(), trouble }
+}
+
+#[test]
+fn no_empty_directory_is_advised_for_a_keeper_while_writes_have_stopped() {
+    let endpoint = "http://127.0.0.1:2379";
+    let keeper = KeeperStatus { name: "k1".into(), client_urls: vec![endpoint.into()], ..Default::default() };
+    let answers = [Answer { endpoint: endpoint.parse().unwrap(), status: Err("no answer".into()) }];
+    for (takes_writes, trouble) in [(true, KeeperTrouble::Silent), (false, KeeperTrouble::Missed)] {
+        let guide = Status { keepers: vec![keeper.clone()], takes_writes, ..Status::default() };
+        assert!(warnings(&guide, &answers).contains(&warning("k1", trouble)));
+    }
 }

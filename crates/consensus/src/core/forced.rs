@@ -3,13 +3,13 @@
 use super::Consensus;
 use crate::context::LONG_SILENCE;
 use crate::evidence::Evidence;
-use crate::forced::{Added, TERM_JUMP};
+use crate::forced::{Added, TERM_JUMP, Tails};
 use crate::hard_state::Halt;
 use crate::health::Recovery;
 use crate::message::Note;
 use crate::{
-    AckBound, ChunkSet, Configurations, DatedEntry, EntryId, Event, ForcedRecovery, Index, LeaderId,
-    Manifest, Member, MemberReport, Members, Message, Stage, Term, Time, Version, Write,
+    AckBound, ChunkSet, Condition, Configurations, DatedEntry, EntryId, Event, ForcedRecovery, Index,
+    LeaderId, Manifest, Member, MemberReport, Members, Message, Stage, Term, Time, Version, Write,
 };
 use bytes::Bytes;
 use std::time::Duration;
@@ -58,7 +58,14 @@ impl Consensus {
         self.tails.want(&self.cx);
     }
 
-    /// When to do that next. A survey asks them anyway.
+    /// Whether it waits only for keepers, just after a forced recovery. Another would begin that wait afresh.
+    pub fn is_about_to_resume(&self) -> bool {
+        let keepers = self.cx.log.configurations().newest().map(|it| it.configuration.keeper_set());
+        self.cx.now < self.tails.era_is_new_until
+            && matches!(self.condition(), Condition::Waiting(awaited) if keepers.unwrap_or_default().contains_all(awaited))
+    }
+
+    /// When to ask the keepers next. A survey asks them anyway.
     pub(super) fn asks_keepers_at(&self) -> Time {
         let is_idle =
             || self.leader().is_none() && !self.recovery.as_ref().is_some_and(Recovery::is_surveying);
@@ -261,7 +268,8 @@ impl Consensus {
         self.health.enter_era(Evidence { written_at_least, ..old.with_bound(bound) });
         self.cx.hard.enter_era(forced.clone());
         self.recovery = Some(Recovery::begin(&mut self.cx));
-        (self.source, self.retention, self.tails) = Default::default();
+        (self.source, self.retention) = Default::default();
+        self.tails = Tails::of_new_era(&self.cx);
         self.cx.restart_schedule();
         self.cx.book.forget_hearsay();
         self.cx.peers.forget_reported_losses();

@@ -32,6 +32,8 @@ pub struct RecoveryPlan {
     /// The last entry that could be kept of each history that may be the true one, the likeliest first. If there are several,
     /// the plan may be applied only once a person has chosen.
     pub branches: Vec<EntryId>,
+    /// The last kept entry that some member knows to be committed.
+    pub known_commit: EntryId,
     /// The nodes that may have acknowledged more than anyone can name.
     pub open_ended: Vec<String>,
     /// The voters that did not answer, by name. Whatever only they hold is given up.
@@ -181,7 +183,9 @@ pub fn plan_recovery(
     let apart = call.configuration.members().iter().filter(may_run_apart);
     let may_have_had_more =
         call.on_other_directories.union(caught_in_a_blackout(present, &chain, call.needed));
+    let commits = all().map(|report| report.answer.commit).filter(|&commit| chain.contains(commit));
     RecoveryPlan {
+        known_commit: commits.fold(base, |a, b| std::cmp::max_by_key(a, b, |it| it.end)),
         keepers_relied_on: keepers().filter(is_relied_on).map(|info| info.name.clone()).collect(),
         keepers_out_of_reach: refusing.map(|(name, _)| name.clone()).collect(),
         voters_out_of_reach: apart.map(|info| info.name.clone()).collect(),

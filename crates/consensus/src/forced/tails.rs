@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// In election timeouts. A plan that counted on a keeper that has gone could not be carried out.
 const BELIEVED_FOR: u32 = 3;
+/// A survey waits ten seconds for a keeper that it can do without.
+const FIRST_SURVEY: Time = Time::from_secs(15);
 
 /// How much of a keeper's disk the voters have heard, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,9 +45,15 @@ pub struct Tails {
     ask_at: Time,
     /// Until then `caulk recover` may ask again.
     wanted_until: Time,
+    /// Until then, the first survey of a new era may still be giving silent keepers their time.
+    pub era_is_new_until: Time,
 }
 
 impl Tails {
+    pub fn of_new_era(cx: &Context) -> Tails {
+        Tails { era_is_new_until: cx.now + FIRST_SURVEY + cx.patience(), ..Tails::default() }
+    }
+
     /// `caulk recover` has asked what this node holds.
     pub fn want(&mut self, cx: &Context) {
         if keepers(cx).next().is_some() {

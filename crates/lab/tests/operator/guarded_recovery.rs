@@ -10,6 +10,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 
 const REFUSAL: &str = "authentication is on, or has been";
+const DOOMED: &str = r#"{"key": "YQ==", "value": "RE9PTUVE"}"#;
 
 /// Returns the leader's endpoint.
 fn add_root(cluster: &Cluster) -> Result<String> {
@@ -32,6 +33,19 @@ fn share_secret(cluster: &Cluster, nodes: &[usize]) -> Result<String> {
         fs::File::options().write(true).create_new(true).mode(0o600).open(file(node))?.write_all(&[7; 32])?;
     }
     Ok(format!("--admin-secret-file {}", file(nodes[0]).display()))
+}
+
+/// Ruins every copy of that put, and returns the command with which an administrator accepts its loss.
+fn lose_what_is_doomed(cluster: &mut Cluster) -> Result<String> {
+    let all = cluster.all();
+    cluster.power_loss(&all)?;
+    for &node in &all {
+        let spots = cluster[node].locate(Files::Segments, b"DOOMED")?;
+        spots.iter().try_for_each(|spot| cluster[node].harm(&Harm::Flip(0), spot))?;
+    }
+    cluster.start(&all)?;
+    cluster.wait_for(&all, "lost", PROMISED_RECOVERY, |status| status.state == State::Lost)?;
+    Ok(format!("recover --accept-loss {} {}", endpoints(cluster), share_secret(cluster, &all)?))
 }
 
 #[test]
@@ -113,25 +127,31 @@ fn the_memo_of_an_empty_directory_knows_of_authentication() -> Result<()> {
 fn recover_does_not_turn_authentication_off_unasked() -> Result<()> {
     let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
     let all = cluster.all();
-    post(
-        &cluster[cluster.wait_for_leader()?].endpoint(),
-        "/v3/kv/put",
-        r#"{"key": "YQ==", "value": "RE9PTUVE"}"#,
-    )?;
+    post(&cluster[cluster.wait_for_leader()?].endpoint(), "/v3/kv/put", DOOMED)?;
     turn_authentication_on(&cluster, &all)?;
-    cluster.power_loss(&all)?;
-    for &node in &all {
-        let spots = cluster[node].locate(Files::Segments, b"DOOMED")?;
-        spots.iter().try_for_each(|spot| cluster[node].harm(&Harm::Flip(0), spot))?;
-    }
-    cluster.start(&all)?;
-    cluster.wait_for(&all, "lost", PROMISED_RECOVERY, |status| status.state == State::Lost)?;
-
-    let recover = format!("recover --accept-loss {} {}", endpoints(&cluster), share_secret(&cluster, &all)?);
+    let recover = lose_what_is_doomed(&mut cluster)?;
     let printed = fails(&recover, "--accept-auth-off")?;
     ensure!(
         ["Maybe open", "auth enable", "user root", "role root"].iter().all(|it| printed.contains(it)),
         "{printed}"
     );
     succeeds(&format!("{recover} --accept-auth-off")).map(drop)
+}
+
+#[test]
+fn recover_does_not_undo_a_revocation_unasked() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let (all, url) = (cluster.all(), cluster[cluster.wait_for_leader()?].endpoint());
+    post(&url, "/v3/auth/user/add", r#"{"name": "eve", "password": "eve"}"#)?;
+    turn_authentication_on(&cluster, &all)?;
+    let answer = post(&url, "/v3/auth/authenticate", r#"{"name": "root", "password": "secret"}"#)?;
+    let answer: serde_json::Value = serde_json::from_str(&answer)?;
+    for (path, body) in [("kv/put", DOOMED), ("auth/user/delete", r#"{"name": "eve"}"#)] {
+        let token = answer["token"].as_str().unwrap_or_default();
+        ureq::post(format!("{url}/v3/{path}")).header("Authorization", token).send(body)?;
+    }
+    let recover = lose_what_is_doomed(&mut cluster)?;
+    let printed = fails(&recover, "--accept-old-access")?;
+    ensure!(printed.contains("user eve"), "{printed}");
+    succeeds(&format!("{recover} --accept-old-access")).map(drop)
 }

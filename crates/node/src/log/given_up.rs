@@ -27,6 +27,9 @@ pub struct Preview {
     pub keys: BTreeSet<Bytes>,
     /// What they changed of users, roles and authentication, such as `user root`.
     pub access: BTreeSet<String>,
+    /// See [`Effects::shows_authentication`]. It is for the member itself.
+    #[serde(skip)]
+    pub shows_authentication: bool,
     /// Where in the log the next page begins, if there is one.
     pub next: Option<Offset>,
 }
@@ -68,6 +71,14 @@ impl Open {
         self.page_of(context, &Vec::from_iter(held.filter_map(|range| chain.overlap(range))), from)
     }
 
+    /// The same, of the newest entries that it holds.
+    pub(super) fn last_page(&self, context: &Context) -> Preview {
+        let log = self.consensus.log();
+        let held = [log.holdings().ranges(), log.unchained().ranges()].concat();
+        let end = held.iter().map(|range| range.last.end).max().unwrap_or_default();
+        self.page_of(context, &held, end.saturating_sub(UNITS_PER_PAGE * context.config.io_unit_bytes))
+    }
+
     fn page_of(&self, context: &Context, ranges: &[EntryRange], from: Offset) -> Preview {
         let reader = self.reader();
         let first_from = |offset: Offset| {
@@ -77,11 +88,12 @@ impl Open {
         let start = first_from(from).unwrap_or(Offset::MAX);
         let page = start..start.saturating_add(UNITS_PER_PAGE * context.config.io_unit_bytes);
         let batches = ranges.iter().flat_map(|range| reader.intact_in(range, page.clone()));
-        let (mut keys, mut access) = (BTreeSet::new(), BTreeSet::new());
+        let (mut keys, mut access, mut shows_authentication) = (BTreeSet::new(), BTreeSet::new(), false);
         for entry in batches.flat_map(|batch| entries(&batch)) {
             if let Content::Data(payload) = &entry.content
                 && let Ok(effects) = Effects::decode(payload)
             {
+                shows_authentication |= effects.shows_authentication();
                 access.extend(effects.changed_access());
                 keys.extend(effects.changes().iter().map(|(record, _)| Bytes::copy_from_slice(record.key())));
             }
@@ -92,6 +104,7 @@ impl Open {
             room: self.storage.room_to_set_aside(),
             keys,
             access,
+            shows_authentication,
             next: first_from(page.end),
             ..Preview::default()
         }

@@ -2,7 +2,7 @@
 
 use super::{Era, MAX_REVISION, Outlook, RecoverError, RecoverReply, RecoverStep};
 use crate::log::work::Copies;
-use crate::log::{Life, Occasion, Replica};
+use crate::log::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{Condition, Consensus, EntryId, LeaderId, Member, Members};
 
 impl Replica {
@@ -71,6 +71,7 @@ impl Replica {
                 applied.filter(|&it| it).inspect(|_| self.forget_shown())
             }
         };
+        self.guard_by(preview.as_ref());
         if let Life::Failed(failed) = &self.life {
             return Err(RecoverError::Disk(failed.error().into()));
         }
@@ -99,6 +100,19 @@ impl Replica {
             unvoided: self.consensus().map(|it| it.unvoided(self.now())).unwrap_or_default(),
             report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
         })
+    }
+
+    /// A node without a leader may never load its state. Its log may be all that is left to say that the cluster has users.
+    pub fn look_for_authentication(&mut self) {
+        let is_in_doubt = !self.is_guarded() && self.leader().is_none();
+        let open = self.opened().filter(|open| is_in_doubt && open.consensus.fenced_for().is_none());
+        self.guard_by(open.map(|open| open.last_page(&self.context)).as_ref());
+    }
+
+    fn guard_by(&mut self, page: Option<&Preview>) {
+        if page.is_some_and(|it| it.shows_authentication) {
+            self.context.guard = self.context.guard.max(caulk_storage::Guard::Once);
+        }
     }
 
     /// Its `--initial-cluster`, unless that shows nothing, and the voters in its memo, if neither that nor its disk names just those.
@@ -158,6 +172,7 @@ fn outlook(consensus: &Consensus) -> Outlook {
     match consensus.condition() {
         _ if consensus.takes_writes() => Outlook::TakesWrites,
         _ if consensus.leader().is_some() => Outlook::Led,
+        _ if consensus.is_about_to_resume() => Outlook::Repairing,
         Condition::Serving => Outlook::Serving,
         Condition::Repairing | Condition::Recovering => Outlook::Repairing,
         Condition::Waiting(_) | Condition::Learning => Outlook::Waiting,

@@ -297,6 +297,11 @@ impl Plan {
         self.recovery.branches.len() > 1 && self.wishes.keep.is_none()
     }
 
+    /// Whether any member knows that authentication has been on.
+    pub fn has_had_authentication(&self) -> bool {
+        self.replies.iter().any(|reply| reply.guard != Guard::Never)
+    }
+
     /// Whether authentication has been on, and nothing shows that it is on in what is kept.
     pub fn may_turn_authentication_off(&self) -> bool {
         let RecoveryPlan { forced_recovery, supplanted, .. } = &self.recovery;

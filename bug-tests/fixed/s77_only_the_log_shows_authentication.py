@@ -1,0 +1,22 @@
+"""Every member loses its marker of authentication, its memo, its metadata, its checkpoints and its first segment.
+The entry that turned it on is left.
+
+Without the fix: anybody can run `caulk recover`.
+What should: it takes an administrator.
+"""
+
+from plumbing import Cluster, caulk, endpoints, judge, until
+
+c = Cluster(3, "--fsync-window=0 --retain-bytes=2MB --segment-bytes=1MiB --bcrypt-cost=4").found()
+c.write_megabytes(1, 4)
+checkpoints = lambda n: [file for file in c.dir(n).glob("checkpoint-*") if file.name[-1].isdigit()]
+assert until(lambda: all(checkpoints(n) for n in c.all))
+c.turn_authentication_on()
+c.cut_power(*c.all)
+for n in c.all:
+    for file in [*c.dir(n).glob("authentication*"), *c.dir(n).glob("meta-*"), *c.dir(n).glob("checkpoint-*"), min(c.dir(n).glob("log-*"))]:
+        file.unlink()
+c.start(*c.all)
+assert until(lambda: "lost" in c.states().values())
+said = caulk("recover", endpoints(*c.all))[1]
+judge("needs https" not in said, f"a stranger is told: {said[-200:]}")
