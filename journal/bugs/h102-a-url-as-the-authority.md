@@ -12,7 +12,6 @@
 `#` is there for `#initially=[...]`, which etcd's Go client 3.5.0 is said to send. That client was not run.
 
 **Cost.** The first few fields of each call are looked at twice. It is no general cure, which would take a patched library or a second decoder of HPACK. Any other malformed
-authority, such as an empty one, is still reset. So is one of these that is not sent as Go sends it, after the other pseudo-headers and for the table, or if two reads from
-the socket divide the first few dozen bytes of its frame.
+authority, such as an empty one, is still reset. So is one of these that is not sent as Go sends it, after the other pseudo-headers and for the table. A frame that two reads divide was missed too, until frames of headers came to be read whole.
 
 **Tests.** `calls_with_a_url_for_their_authority_are_answered` in `api/listener_tests.rs`, and `only_an_authority_that_would_be_refused_is_renamed`.

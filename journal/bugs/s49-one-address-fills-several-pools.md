@@ -1,13 +1,13 @@
 # S49: one address's shares of several pools add up to over 512 MB
 
-**Status: open.** Most of it is fixed. Who found it was not recorded.
+**Status: fixed.** Who found it was not recorded.
 
 **How it showed.** One address opened 16,000 watch streams and 1,900 connections, and read 180 MB at an old revision. The node grew by 620 MB, where the
-threat model allows 512. That now takes under 400 MB, also inside a transaction that writes, but there are other ways past the bound. Other clients' shares are not affected.
+threat model allows 512. That now takes under 400 MB, also inside a transaction that writes. Other clients' shares are not affected.
 
 **Cause.** Each pool was sized so that an attack on it alone fits, and nothing limited their sum.
 
-**What is fixed.** All that a source's account holds, which could be over 1.5 GB, is limited to 384 MiB together: requests, calls, streams, watches,
+**Fix.** All that a source's account holds, which could be over 1.5 GB, is limited to 384 MiB together: requests, calls, streams, watches,
 handshakes and unread answers. Beyond that it keeps a 64th of each pool. Streams with long keys, unread answers and unfinished requests
 took 700 MB together, and now take 430.
 
@@ -36,22 +36,16 @@ its data. Overwritten in order, and with no watcher, the same puts take 40 MB.
 loopback addresses of different members are one source to the leader, as far as these views go. Each call, and each message of a stream, needs one more allocation. 32,000 open
 calls take 165 MB in place of 160.
 
-**What is left** is in no account.
+**Events.** Those that wait for a source's streams were left out at first. Beside a full account they made a node grow by 540 MB. They are weighed once for each watcher, though they are shared, so to
+count that weight would have refused the writes of an honest address whose watchers lag. Now messages with the same events share one charge. And a source whose account is full gets one stream's window for all its streams, so
+the order of the attacks does not matter. The node grows by about 400 MB. Only a stream with over 2 KiB waiting pays for the counting.
 
-- Views of under 4 MiB, up to 128 MiB. They are counted, and not refused.
-- Events that wait for a source's streams, up to 128 MiB. Beside an account that is full of unread answers and connections, they made a node grow by 540 MB.
-  Those of [one huge revision](s48-a-watch-of-one-past-deletion.md) can take 450 MB by themselves, and
-  a watcher must be given a revision whole. No share that leaves room for that is enough for what the usual load [needs](h30-three-nodes-refuse-the-usual-load.md) while commits age.
-- What a hostile connection holds beyond 48 KiB, in unfinished frames and records and in unsent ones. HTTP/2 and TLS do not say, and to count every connection for that much would leave an honest proxy nothing.
-
-Letting the node's pools shrink whenever any account is full would cover the views and the events, but one client could then have another's reads refused. It was not built.
-Nor were events counted in their own source's account. They are weighed once for each watcher, though they are shared, so an honest address whose watchers lag could have its writes refused. And the
-rest of this list would remain.
+**What is not refused.** Views of under 4 MiB are counted, up to 128 MiB. What a hostile connection holds beyond 48 KiB is not counted, since HTTP/2 and TLS do not say.
 
 **Tests.** `a_sources_shares_of_all_the_pools_are_limited_together_and_a_release_in_one_makes_room_in_another` and
 `connections_old_revisions_and_a_list_must_fit_beside_all_else_that_their_source_holds` in `admission/pools.rs`, and
 `a_view_is_allowed_no_more_than_is_free_in_its_clients_share` and `a_job_is_charged_for_what_it_has_taken_and_stops_if_its_client_has_taken_the_rest`
 in `service/views.rs`, `a_header_that_grows_without_end_closes_its_connection` in `api/frames.rs`, and the script
 `a_forwarded_write_is_charged_for_its_view`. On a real process:
-[`s49_streams_connections_and_events_take_too_much_memory`](../../bug-tests/fixed/s49_streams_connections_and_events_take_too_much_memory.py). Expected to fail:
-[`s49_one_address_fills_several_pools`](../../bug-tests/open/s49_one_address_fills_several_pools.py).
+[`s49_streams_connections_and_events_take_too_much_memory`](../../bug-tests/fixed/s49_streams_connections_and_events_take_too_much_memory.py) and
+[`s49_one_address_fills_several_pools`](../../bug-tests/fixed/s49_one_address_fills_several_pools.py).

@@ -7,7 +7,12 @@ serializable reads.
 
 **Cause.** A serializable read is checked against the member's own state, which lacks the deletion.
 
-**Lead.** With authentication on, refuse serializable reads soon after the leader falls silent. That has not been tried. It would end such
-reads in every outage.
+**Why no fix can exist.** Take the same story without the deletion. n3 has the same disk, memory and messages in both, so it answers alike. In the second it must answer,
+since a serializable read needs no leader. The user sees only what it was allowed to read before, and nothing that was written after its deletion.
+
+| Weighed, and not built | Against |
+|---|---|
+| Refuse such reads some time after the leader falls silent | It ends them for every user in every longer outage, which breaks that promise, and only shortens the case |
+| Answer a revocation only once every member has it | No user could be shut out while a member is down |
 
 **Test,** expected to fail: [`s802_a_member_that_is_cut_off_serves_a_deleted_user`](../../bug-tests/open/s802_a_member_that_is_cut_off_serves_a_deleted_user.py).

@@ -39,6 +39,15 @@ const SHORTEST_CHUNK_DIVISOR: u64 = 4;
 impl Store {
     /// Chunks of about `chunk_bytes`, made as they are asked for, from a snapshot taken now. No value may be absent.
     pub fn chunks(&self, chunk_bytes: u64) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
+        self.chunks_passing(chunk_bytes, |_| ())
+    }
+
+    /// The same, and `passed` is told each key as the snapshot lets go of it.
+    pub fn chunks_passing<F: FnMut(&[u8]) + Send>(
+        &self,
+        chunk_bytes: u64,
+        mut passed: F,
+    ) -> impl Iterator<Item = Vec<u8>> + Send + use<F> {
         let mut summary = vec![SUMMARY];
         summary.signed(self.revision.0);
         summary.signed(self.compacted.0 + 1);
@@ -65,7 +74,8 @@ impl Store {
             out.number(lease.fresh.map_or(0, |margin| 1 + u64::from(margin.0)));
             xxh3_64(&lease.id.0.to_le_bytes())
         });
-        let keys = cut(self.keys.clone().into_items(), KEYS, chunk_bytes, |record, out| {
+        let records = self.keys.clone().into_items().inspect(move |record| passed(record.key()));
+        let keys = cut(records, KEYS, chunk_bytes, |record, out| {
             record.encode(out);
             xxh3_64(record.key())
         });

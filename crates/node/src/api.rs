@@ -45,6 +45,11 @@ pub trait MemoryShare: Send + Sync {
 
     /// Counts `bytes` against it, until the result is dropped.
     fn hold(self: Arc<Self>, bytes: u64) -> Box<dyn Send + Sync>;
+
+    /// The same for what a backup keeps alive.
+    fn hold_for_a_backup(self: Arc<Self>, bytes: u64) -> Box<dyn Send + Sync> {
+        self.hold(bytes)
+    }
 }
 
 /// What a client can ask. Any node takes any request, and gives it exactly one [`Output::Reply`]: a node that
@@ -203,6 +208,8 @@ pub struct Snapshot {
     pub entry: Receipt,
     /// The chunks.
     pub chunks: Chunks,
+    /// Set before they end early, which they do if they keep too much alive that has since been replaced.
+    pub is_given_up: Arc<std::sync::atomic::AtomicBool>,
 }
 
 impl std::fmt::Debug for Snapshot {

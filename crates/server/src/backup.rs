@@ -75,7 +75,7 @@ pub(crate) fn write_snapshot(
     cluster: u64,
     member: String,
 ) -> impl Iterator<Item = Vec<u8>> + Send {
-    let Snapshot { version, revision, entry, chunks } = snapshot;
+    let Snapshot { version, revision, entry, chunks, .. } = snapshot;
     let stamp = (version > Version::FIRST)
         .then(|| Stamp { cluster, member, at: SystemTime::now(), entry }.to_chunk());
     write(version, revision, Box::new(stamp.into_iter().chain(chunks)))

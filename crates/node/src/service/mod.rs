@@ -12,6 +12,7 @@
 //! - A node starts from its [`index`], and reads the values afterwards.
 
 mod applier;
+mod backups;
 mod calls;
 mod commit_lag;
 mod denials;
@@ -181,6 +182,10 @@ impl Service {
         self.watches.handle_sent(stream, weight);
     }
 
+    pub fn cramp_watches(&mut self, is_full: impl Fn(u64) -> bool) {
+        self.watches.cramp(is_full);
+    }
+
     pub fn handle_watch_closed(&mut self, stream: StreamId) {
         self.watches.forget(stream);
     }
@@ -248,6 +253,7 @@ impl Service {
         }
         if let Some(state) = self.applier.state() {
             replica.follow_authentication(state.at.index, state.store.is_auth_enabled());
+            state.backups.review(views::pool_bytes(&state.store), &mut self.out);
             trimming::inform(&state.store, &mut self.sightings, &self.config, replica);
             let ((due_at, known), leases) = (self.review_holds_at, state.store.lease_count());
             if self.is_leading() && (due_at <= replica.now() || leases != known) {

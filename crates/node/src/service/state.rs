@@ -1,5 +1,6 @@
 //! The store as of one committed entry, and what each kind of entry does to it.
 
+use super::backups::Backups;
 use super::landmarks::Landmarks;
 use caulk_consensus::{EntryId, Index, LeaderId, Offset, leaps_in_doubt};
 use caulk_kv::{Change, Deletions, Effects, Malformed, Record, Store, Trail};
@@ -27,6 +28,7 @@ pub(super) struct State {
     /// No record of the log service lies after this entry.
     pub last_record: Index,
     pub landmarks: Landmarks,
+    pub backups: Backups,
     /// The last committed entry of each recent leadership.
     leadership_ends: VecDeque<EntryId>,
 }
@@ -73,6 +75,7 @@ impl State {
             at,
             last_record: at.index,
             landmarks: Landmarks::new(io_unit),
+            backups: Backups::default(),
             leadership_ends: VecDeque::new(),
         }
     }
@@ -86,6 +89,13 @@ impl State {
         tasks: &mut LogTasks,
         mut observe: impl FnMut(Change),
     ) -> Result<(), EntryId> {
+        let backups = self.backups.under_way();
+        let mut observe = |change: Change| {
+            if let Some(old) = &change.previous {
+                backups.iter().for_each(|backup| backup.note_replaced(old));
+            }
+            observe(change);
+        };
         let mut decoded = entries.map(|entry| {
             let effects = match &entry.content {
                 Content::Data(payload) => known(entry.id).or_else(|| Effects::decode(payload).ok()),

@@ -276,7 +276,7 @@ pub(super) fn find(
     let Some(history) = History::of(cx).filter(|_| cx.now >= cx.views.retry_at) else {
         return Found::Unavailable;
     };
-    let pool = POOL_BYTES * (1 + store.memory_bytes() / (4 * POOL_BYTES));
+    let pool = pool_bytes(store);
     if let Some(held) = held {
         wanted.is_listing = may_list && cx.views.too_little_for(&wanted).is_some();
         wanted.allowance = match cx.views.allowance(&wanted, held, pool, share, cx.out) {
@@ -325,6 +325,10 @@ pub(super) fn find(
         Finished::HistoricalView(Rewound { wanted, result, charge })
     });
     Found::Later
+}
+
+pub(super) fn pool_bytes(store: &Store) -> u64 {
+    POOL_BYTES * (1 + store.memory_bytes() / (4 * POOL_BYTES))
 }
 
 fn pooled_bytes(view: &HistoricalView) -> u64 {

@@ -34,8 +34,8 @@ const RESERVE_REQUEST_BYTES: usize = 2 << 10;
 const SOURCE_BYTES: usize = 384 << 20;
 /// And so much more with claims that [deserve it](Account::may_overdraw).
 const OVERDRAFT_BYTES: usize = 32 << 20;
-/// One list, or one view of an old revision, may be of any size, and must not stop its source's writes. So each of these two
-/// kinds counts for no more than this.
+/// One list, view of an old revision, revision's events or backup may be of any size, and must not stop its source's writes. So
+/// each of these kinds counts for no more than this.
 const MOST_COUNTED_BYTES: usize = 192 << 20;
 /// Whatever else it holds, it may have this part of each pool. So its calls can go on, and make room.
 const LEAST_PART: usize = 64;
@@ -62,8 +62,12 @@ pub(crate) enum Resource {
     WaitingReads,
     /// Of streams' messages that have not been read.
     StreamedBytes,
-    /// Backups that are being sent. Each keeps alive whatever has been overwritten since it began.
+    /// Of the events that wait in the node for its streams. The node has a pool of its own for them.
+    EventBytes,
+    /// Backups that are being sent.
     Backups,
+    /// Of what has been overwritten since they began, and they have yet to send. The node limits that too.
+    BackupBytes,
     /// TLS handshakes that have begun and not ended. Each may buffer a message of 64 KiB.
     Handshakes,
     /// Open connections. [`Allowance`](super::Allowance) shares those out, and they are here only for their buffers.
@@ -106,14 +110,14 @@ impl Resource {
             Resource::StreamedBytes | Resource::KeptBytes => 128 << 20,
             Resource::Backups => 4,
             Resource::Handshakes | Resource::Connections | Resource::SpareConnections => 2048,
-            Resource::ViewBytes => MOST_COUNTED_BYTES,
+            Resource::ViewBytes | Resource::EventBytes | Resource::BackupBytes => MOST_COUNTED_BYTES,
             Resource::Passwords | Resource::UncheckedTokens => 2048,
             Resource::Tokens => 131_072,
         }
     }
 
     /// Those that take up memory worth counting, and about how much for each unit.
-    const BYTES_EACH: [(Resource, usize); 13] = [
+    const BYTES_EACH: [(Resource, usize); 16] = [
         (Resource::RequestBytes, 1),
         (Resource::ReserveBytes, 1),
         (Resource::Calls, 4 << 10),
@@ -127,12 +131,24 @@ impl Resource {
         (Resource::SpareConnections, 64 << 10),
         (Resource::KeptBytes, 1),
         (Resource::ViewBytes, 1),
+        (Resource::EventBytes, 1),
+        (Resource::BackupBytes, 1),
+        (Resource::Tokens, 1 << 10),
     ];
+
+    /// What a source may have whatever else it holds.
+    fn least(self) -> usize {
+        // One for each stream, which shows its token only once.
+        if self == Resource::Tokens { Resource::Streams.limit() / 2 } else { self.limit() / LEAST_PART }
+    }
 
     /// The most that counts towards [`SOURCE_BYTES`].
     fn most_counted(self) -> usize {
         match self {
-            Resource::LargeAnswerBytes | Resource::ViewBytes => MOST_COUNTED_BYTES,
+            Resource::LargeAnswerBytes
+            | Resource::ViewBytes
+            | Resource::EventBytes
+            | Resource::BackupBytes => MOST_COUNTED_BYTES,
             // An operator who allows one source more has chosen to pay for them.
             Resource::Connections => self.limit(),
             _ => usize::MAX,
@@ -154,6 +170,8 @@ impl Resource {
             | Resource::LargeAnswerBytes
             | Resource::WaitingReads
             | Resource::StreamedBytes
+            | Resource::EventBytes
+            | Resource::BackupBytes
             | Resource::Backups => OverloadCause::UnreadAnswers,
         }
     }
@@ -192,6 +210,8 @@ pub(crate) struct Account {
     pub hashing_turns: Semaphore,
     /// All that is done for the source is spawned through this.
     pub slicer: TimeSlicer,
+    /// Which events it was last charged for, and that charge.
+    pub(super) last_events: Mutex<((usize, u64), Weak<Claim>)>,
 }
 
 /// An amount of one resource, which is given back when this is dropped.
@@ -240,6 +260,7 @@ impl Pools {
                 in_node,
                 hashing_turns,
                 slicer,
+                last_events: Mutex::default(),
             });
             accounts.insert(source, Arc::downgrade(&account));
             account
@@ -268,7 +289,11 @@ impl Account {
         let is_in_share = own + pool.used.load(Relaxed) < limit || own + amount <= limit / sources / 4;
         let is_memory = || Resource::BYTES_EACH.iter().any(|&(each, _)| each == resource);
         let fits = || self.memory_bytes() < SOURCE_BYTES && self.fits_overdraft(resource, amount);
-        is_in_share && (own + amount <= limit / LEAST_PART || fits() || !is_memory())
+        is_in_share && (own + amount <= resource.least() || fits() || !is_memory())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.memory_bytes() >= SOURCE_BYTES
     }
 
     fn memory_bytes(&self) -> usize {
@@ -482,7 +507,7 @@ impl Claim {
                 pool.holders.fetch_add(1, Relaxed);
             }
         } else if amount < before {
-            let was_full = account.memory_bytes() >= SOURCE_BYTES;
+            let was_full = account.is_full();
             pool.used.fetch_sub(before - amount, Relaxed);
             if own.fetch_sub(before - amount, Relaxed) == before - amount {
                 pool.holders.fetch_sub(1, Relaxed);

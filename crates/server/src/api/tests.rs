@@ -505,8 +505,13 @@ async fn a_backup_counts_even_before_its_stream_has_come_for_it() {
         }
         let Some(Input::Request(.., reply_to, _)) = inputs.pop() else { panic!("it asks the node") };
         let ((version, revision), chunks) = (Default::default(), [state.clone()].into_iter().map(|_| vec![]));
-        let snapshot =
-            caulk_node::Snapshot { version, revision, entry: SOME_ENTRY, chunks: Box::new(chunks) };
+        let snapshot = caulk_node::Snapshot {
+            version,
+            revision,
+            entry: SOME_ENTRY,
+            chunks: Box::new(chunks),
+            is_given_up: Default::default(),
+        };
         reply_to.send(Ok(caulk_node::Reply::Snapshot(snapshot))).unwrap();
         streams.push(stream);
     }
@@ -606,6 +611,7 @@ async fn a_source_may_leave_only_two_backups_unread() {
                 revision,
                 entry: SOME_ENTRY,
                 chunks: Box::new([vec![1; 100], vec![2; 100]].into_iter()),
+                is_given_up: Default::default(),
             };
             reply_to.send(Ok(caulk_node::Reply::Snapshot(snapshot))).unwrap();
         };

@@ -355,10 +355,15 @@ impl Calls {
                 self.start_job(number, read, cx);
             }
             Request::Snapshot => {
-                let chunks = Box::new(state.store.chunks(cx.config.chunk_bytes));
+                let (chunks, is_given_up) =
+                    state.backups.begin(&state.store, cx.config.chunk_bytes, call.share.clone());
                 let (version, revision, entry) =
                     (cx.replica.version(), state.store.revision(), state.at.into());
-                self.reply(number, Reply::Snapshot(Snapshot { version, revision, entry, chunks }), cx);
+                self.reply(
+                    number,
+                    Reply::Snapshot(Snapshot { version, revision, entry, chunks, is_given_up }),
+                    cx,
+                );
             }
             Request::ReadRedo { after: Some(after) } if after != state.at.into() => {
                 let version = cx.replica.version();

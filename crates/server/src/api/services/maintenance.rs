@@ -7,6 +7,11 @@ use caulk_node::kv::{Command, Outcome, Revision};
 use caulk_node::{Reply, Request};
 use futures_util::{Stream, StreamExt, TryFutureExt, stream};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use tonic::Status;
+
+const GIVEN_UP: &str = "caulk: the backup was given up, since too much of what it had yet to send was overwritten meanwhile; \
+                        take it again over a quicker link, or while less is written";
 
 /// Segments are deleted whole, so there is never free space inside a file to give back.
 pub async fn defragment(backend: Arc<Backend>, _: pb::DefragmentRequest) -> Answer<pb::DefragmentResponse> {
@@ -35,14 +40,18 @@ pub fn snapshot(
         let Reply::Snapshot(snapshot) = backend.request(Request::Snapshot).await? else {
             return Err(mismatch());
         };
-        let header = backend.header(snapshot.revision);
+        let (header, is_given_up) = (backend.header(snapshot.revision), snapshot.is_given_up.clone());
         let (cluster, member) = (backend.handle.header_info().cluster_id, backend.handle.name_and_address());
         // The whole size is not known beforehand. The next piece's is a lower bound, and is zero only at the end.
         let mut pieces =
             backup::write_snapshot(snapshot, cluster, member).filter(|it| !it.is_empty()).peekable();
-        let pieces =
-            std::iter::from_fn(move || Some((pieces.next()?, pieces.peek().map_or(0, |it| it.len() as u64))));
-        Ok(stream::iter(pieces).then(move |(piece, remaining_bytes)| async move {
+        let pieces = std::iter::from_fn(move || {
+            let made = (pieces.next()?, pieces.peek().map_or(0, |it| it.len() as u64));
+            // Only afterwards, or the end of a file that lacks chunks could be sent.
+            Some(if is_given_up.load(SeqCst) { Err(Status::resource_exhausted(GIVEN_UP)) } else { Ok(made) })
+        });
+        Ok(stream::iter(pieces).then(move |made| async move {
+            let (piece, remaining_bytes) = made?;
             // Encoding and hashing never wait, and other clients share this thread.
             tokio::task::yield_now().await;
             let version = ETCD_MINOR_VERSION.to_owned();

@@ -143,6 +143,17 @@ mod tests {
         assert_eq!(renewals(&handle).await.len(), 1);
     }
 
+    /// S910.
+    #[tokio::test]
+    async fn tokens_count_in_their_sources_memory_but_each_stream_can_have_one() {
+        let (handle, tokens, [account, _]) =
+            (node(), Arc::new(TokensInUse::new(Duration::from_secs(300))), two_sources());
+        let _others = account.charge(Resource::RequestBytes, 380 << 20);
+        let shown =
+            (0..20_000).filter_map(|_| tokens.note_use(digest(generate().as_bytes()), &handle, &account));
+        assert!(shown.count() == 16_384 && account.is_full());
+    }
+
     /// W750.
     #[tokio::test]
     async fn tokens_that_are_shown_together_and_only_once_are_all_renewed() {

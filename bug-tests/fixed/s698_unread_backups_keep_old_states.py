@@ -1,7 +1,7 @@
 """A client begins two backups of 280 MB, and reads neither. After each it writes all its values again.
 
-What happens: each backup keeps the state that it began with, and that counts against no account.
-What should: the node grows by at most 512 MB.
+What should happen: the node grows by at most 512 MB.
+A backup that it gives up ends with an error, and not as if whole.
 """
 
 from plumbing import Cluster, judge, until
@@ -19,10 +19,14 @@ c = Cluster(1, "--request-timeout=60s --retain-bytes=50MB").found()
 writer = Connection(1)
 put_all()
 before, begun = c.memory_mb(1), set()
+third = c.send(1, "/v3/maintenance/snapshot", {}, timeout=60)
+third.readline()
 for number in range(2):
     deaf = Connection(1, window=1000, on_data=lambda _, number=number: begun.add(number))
     deaf.call("/etcdserverpb.Maintenance/Snapshot", b"")
     assert until(lambda number=number, deaf=deaf: number in begun or deaf.ended, 60)
     put_all()
+    if number == 0:
+        last = third.read().splitlines()[-1]
 grown = c.memory_mb(1) - before
-judge(grown > 512, f"it grew by {grown} MB")
+judge(grown > 512 or b"given up" not in last, f"it grew by {grown} MB, and a backup ended with {last[:90]!r}")
