@@ -6,18 +6,23 @@
 use crate::blank::Blank;
 use crate::disk::{open_with_retry, rename_to_unused};
 use crate::failure::Failure;
+use crate::renamed::Renamed;
 use crate::{ClusterId, Disk, File};
 use caulk_consensus::{DirectoryId, Offset};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Stands in for bytes that cannot be read. It is neither fill nor padding, so every check fails on it.
 pub const UNREADABLE: u8 = 0xEE;
 /// Files with this prefix are unfinished or no longer needed, and are removed at boot.
 pub const TEMPORARY: &str = "tmp-";
+/// With a random number, this goes before the name of a segment's former file, which has a lasting bad block.
+pub const WORN: &str = "worn-";
+/// This goes before the name of the file that is to replace that.
+pub const SUCCESSOR: &str = "next-";
 
 /// The segments that exist. It is cheap to clone, so that each reader can have its own.
 #[derive(Clone)]
@@ -29,6 +34,8 @@ pub struct Segments {
     names: Arc<BTreeMap<Offset, Name>>,
     bytes_read: Arc<AtomicU64>,
     has_failed_a_read: Arc<AtomicBool>,
+    /// The blocks that have failed a read since they were last written.
+    failed_blocks: Arc<Mutex<BTreeSet<Offset>>>,
 }
 
 /// What a segment's name says.
@@ -76,6 +83,11 @@ pub fn parse_name(name: &str) -> Option<Name> {
         .filter(|parsed| start < end && end < 1 << 62 && parsed.to_string() == name)
 }
 
+/// The segment that a worn file was of.
+pub fn parse_worn(name: &str) -> Option<Name> {
+    parse_name(name.strip_prefix(WORN)?.split_once('-')?.1)
+}
+
 impl Segments {
     pub fn new(
         disk: Arc<dyn Disk>,
@@ -83,8 +95,9 @@ impl Segments {
         directory: DirectoryId,
         files: &[(String, u64)],
     ) -> Segments {
-        let (names, bytes_read, has_failed_a_read) = Default::default();
-        let mut segments = Segments { disk, cluster, directory, names, bytes_read, has_failed_a_read };
+        let (names, bytes_read, has_failed_a_read, failed_blocks) = Default::default();
+        let mut segments =
+            Segments { disk, cluster, directory, names, bytes_read, has_failed_a_read, failed_blocks };
         segments.relist(files);
         segments
     }
@@ -122,7 +135,7 @@ impl Segments {
         Ok(())
     }
 
-    /// The log as it would be with each file that was passed over because another is in its place.
+    /// The log as it would be with each file that was passed over because another is in its place, or that is worn.
     pub fn alternatives(&self, files: &[(String, u64)]) -> Vec<Segments> {
         let is_passed_over = |name: &Name| {
             let is_used = self.names.get(&name.span.start).is_some_and(|used| used == name);
@@ -134,7 +147,22 @@ impl Segments {
             other.insert(name);
             other
         };
-        files.iter().filter_map(|(name, _)| parse_name(name)).filter(is_passed_over).map(with).collect()
+        let worn = files.iter().filter_map(|(file, _)| {
+            let name =
+                parse_worn(file).filter(|it| it.cluster == self.cluster && self.is_aligned(&it.span))?;
+            let view = Renamed::new(self.disk.clone());
+            view.rename(file, &name.to_string()).ok()?;
+            // Its bad blocks are known, and say nothing of the files that are in use.
+            let (has_failed_a_read, failed_blocks) = Default::default();
+            Some(Segments { disk: Arc::new(view), has_failed_a_read, failed_blocks, ..with(name) })
+        });
+        files
+            .iter()
+            .filter_map(|(name, _)| parse_name(name))
+            .filter(is_passed_over)
+            .map(with)
+            .chain(worn)
+            .collect()
     }
 
     fn has_place_for(&self, Name { span, cluster, .. }: &Name) -> bool {
@@ -156,6 +184,19 @@ impl Segments {
     /// Whether some bytes have appeared as [`UNREADABLE`] because of an error, and not because they are missing.
     pub fn has_failed_a_read(&self) -> bool {
         self.has_failed_a_read.load(Relaxed)
+    }
+
+    pub fn note_failed_block(&self, at: Offset) {
+        self.failed_blocks().insert(at);
+    }
+
+    /// Forgets which blocks of `span` have failed a read, and returns them.
+    pub fn take_failed_blocks(&self, span: Range<Offset>) -> Vec<Offset> {
+        self.failed_blocks().extract_if(span, |_| true).collect()
+    }
+
+    fn failed_blocks(&self) -> MutexGuard<'_, BTreeSet<Offset>> {
+        self.failed_blocks.lock().expect("nothing panics while it is held")
     }
 
     fn unless_failed<T>(&self, result: io::Result<T>) -> Option<T> {
@@ -227,6 +268,7 @@ impl Segments {
     }
 
     pub fn remove(&mut self, segment: &Range<Offset>) {
+        self.take_failed_blocks(segment.clone());
         Arc::make_mut(&mut self.names).remove(&segment.start);
     }
 
@@ -242,25 +284,28 @@ impl Segments {
                 continue;
             };
             let part = &mut into[base + (start - span.start) as usize..base + (end - span.start) as usize];
-            self.read_what_can_be_read(&*file, start - segment.start, part);
+            self.read_what_can_be_read(&*file, segment.start, start - segment.start, part);
             self.bytes_read.fetch_add(end - start, Relaxed);
         }
     }
 
     /// Halves a failing read until only the bad blocks are left out. A block is tried twice, since an error may pass,
-    /// and it may hold the last copy of an entry.
-    fn read_what_can_be_read(&self, file: &dyn File, offset: u64, into: &mut [u8]) {
+    /// and it may hold the last copy of an entry. The file begins at `base` in the log.
+    fn read_what_can_be_read(&self, file: &dyn File, base: Offset, offset: u64, into: &mut [u8]) {
         let block = self.block_bytes() as usize;
         match file.read(offset, into) {
             Ok(read) => into[read..].fill(UNREADABLE),
             Err(_) if into.len() <= block => {
-                let read = self.unless_failed(file.read(offset, into)).unwrap_or(0);
-                into[read..].fill(UNREADABLE);
+                let read = self.unless_failed(file.read(offset, into));
+                if read.is_none() {
+                    self.note_failed_block(base + offset);
+                }
+                into[read.unwrap_or(0)..].fill(UNREADABLE);
             }
             Err(_) => {
                 let (front, back) = into.split_at_mut(into.len() / block / 2 * block);
-                self.read_what_can_be_read(file, offset, front);
-                self.read_what_can_be_read(file, offset + front.len() as u64, back);
+                self.read_what_can_be_read(file, base, offset, front);
+                self.read_what_can_be_read(file, base, offset + front.len() as u64, back);
             }
         }
     }

@@ -21,7 +21,7 @@ use crate::saved::Saved;
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY, is_temporary};
 use crate::unread::{self, UnreadMetadata};
-use crate::writer::{REPAIR_JOURNAL, REPAIR_RESERVE, Writer};
+use crate::writer::{REPAIR_JOURNAL, REPAIR_RESERVE, Writer, finish_moves};
 use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, split, subvolume, version};
 use caulk_consensus::{
     AckBound, Chain, Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng,
@@ -187,6 +187,10 @@ impl Storage {
     ) -> Result<Boot, Failure> {
         let is_no_data = |name: &str| name.starts_with(identify::HINTS) || crate::index::is_index(name);
         let was_empty = files.iter().all(|(name, length)| *length == 0 || is_no_data(name));
+        if finish_moves(&mut segments, &files)? {
+            sync_names(&*segments.disk)?;
+            files = segments.disk.list()?;
+        }
         let was_split = split::finish(&mut segments, &files)?;
         if segments.adopt(&files)? || was_split {
             sync_names(&*segments.disk)?;
@@ -347,6 +351,7 @@ impl Storage {
     ) -> Result<Scan, Failure> {
         let is_patient = !self.settings.gives_up_unreadable;
         if !self.settings.only_reads {
+            self.log.take_over_worn_files(files)?;
             self.log.open_for_repairs(files, is_patient, self.settings.effort == Effort::Glance)?;
         }
         self.restore_lengths(files, metadata)?;

@@ -19,6 +19,8 @@ pub struct State {
     pub read_errors: usize,
     /// Reads fail in every file whose name begins so.
     pub unreadable: Option<&'static str>,
+    /// Reads fail at this place of this file, whatever is written there.
+    pub bad_block: Option<(String, u64)>,
     pub syncs_fail: bool,
     /// No write may give a file another block.
     pub is_full: bool,
@@ -86,6 +88,9 @@ impl Disk for TestDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.state().has_unsynced_renames = true;
+        if let Some((name, _)) = self.state().bad_block.as_mut().filter(|(name, _)| name == from) {
+            *name = to.into();
+        }
         let files = &mut self.state().files;
         let bytes = files.remove(from).ok_or(io::ErrorKind::NotFound)?;
         files.insert(to.into(), bytes);
@@ -124,7 +129,10 @@ impl Drop for TestFile {
 impl File for TestFile {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         let mut state = self.disk.state();
-        if state.unreadable.is_some_and(|prefix| self.name.starts_with(prefix)) {
+        let span = offset..offset + into.len() as u64;
+        if state.unreadable.is_some_and(|prefix| self.name.starts_with(prefix))
+            || state.bad_block.as_ref().is_some_and(|(name, at)| *name == self.name && span.contains(at))
+        {
             return Err(io::Error::other("unreadable"));
         }
         if state.read_errors > 0 {

@@ -19,6 +19,7 @@ mod tail;
 mod unreadable;
 mod version_1;
 mod versions;
+mod worn;
 
 use crate::segments::{Segments, parse_name};
 use crate::{Boot, ClusterId, Disk, Effort, Failure, Fallback, OpenError, Owner, Settings, Storage, entries};

@@ -10,8 +10,10 @@
 mod ends;
 mod journal;
 mod old_spares;
+mod worn;
 
 pub use journal::{REPAIR_JOURNAL, REPAIR_RESERVE};
+pub use worn::finish_moves;
 
 use crate::cursor::Cursor;
 use crate::disk::{READ_ATTEMPTS, rename_to_unused};
@@ -67,6 +69,8 @@ pub struct Writer {
     recyclable: VecDeque<(String, Offset, Option<HeaderMap>)>,
     /// Files of an earlier run that may be spares, and may not be empty yet.
     old_spares: Vec<String>,
+    /// The worn files, each with the end of its segment.
+    worn: Vec<(String, Offset)>,
     pub headers: HeaderMaps,
     pub ends: ends::Ends,
     /// There is no reserve, and one is made with the next segment.
@@ -91,6 +95,7 @@ impl Writer {
             ordered: None,
             recyclable,
             old_spares: Vec::new(),
+            worn: Vec::new(),
             headers,
             ends,
             wants_reserve: false,
@@ -332,6 +337,7 @@ impl Writer {
                 retired.extend(name);
             }
         }
+        retired.extend(self.worn.extract_if(.., |(_, end)| *end <= offset).map(|(name, _)| name));
         retired.extend(self.recycle_at_most(recyclable_bytes));
         // Otherwise a power loss could give a file its old name back after it has got the fill of a segment to come. A
         // start would not know it for a spare, and so would not empty it.
@@ -534,6 +540,9 @@ impl Writer {
         let file = self.segments.disk.open(&self.segments.name(&segment))?;
         let read = (0..READ_ATTEMPTS).find_map(|_| file.read(at - segment.start, block).ok());
         block[read.unwrap_or(0)..].fill(UNREADABLE);
+        if read.is_none() {
+            self.segments.note_failed_block(at);
+        }
         Ok(read.is_some())
     }
 
@@ -558,7 +567,7 @@ impl Writer {
                     self.provide(segment)?;
                     self.write_blocks(from, part)?;
                 }
-                written => written?,
+                written => written.and_then(|()| self.read_back(&segment, from, part))?,
             }
         }
         Ok(())
