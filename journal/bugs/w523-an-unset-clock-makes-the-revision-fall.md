@@ -15,6 +15,6 @@ moves the fault: with a right clock first and an unset one second, the revision 
 
 **What is left.** If the leader fails during that wait, its successor commits the gap without finishing it.
 
-The rest is open, as [W792](w792-a-successor-shows-a-gap-that-has-not-aged.md).
+The rest became [W792](w792-a-successor-shows-a-gap-that-has-not-aged.md).
 
 **Test.** [`w523_an_unset_clock_makes_the_revision_fall`](../../bug-tests/fixed/w523_an_unset_clock_makes_the_revision_fall.py).

@@ -212,6 +212,11 @@ impl Replica {
         self.consensus_mut().into_iter().for_each(Consensus::age_next_entry);
     }
 
+    /// No gap in the revisions is due to the state after this committed entry.
+    pub fn handle_no_gap_due(&mut self, at: EntryId) {
+        self.context.no_gap_due_in = at.leader_id.term;
+    }
+
     /// If `draft` is so large that this node will be silent for a while, tells the others so, and returns true. They must
     /// have been sent that before it is proposed.
     pub fn warn_of(&mut self, draft: &Draft) -> bool {

@@ -106,6 +106,8 @@ struct Context {
     output: VecDeque<Output>,
     counters: Counters,
     loaded: Loaded,
+    /// The term of the last state to which no gap in the revisions was due.
+    no_gap_due_in: Term,
     /// The public id of the cluster that the disk was last seen to be of, unless it is blank.
     cluster: Option<u64>,
     /// Its full id, which is never sent in a stamp.
@@ -198,6 +200,7 @@ impl Replica {
             output,
             counters,
             loaded,
+            no_gap_due_in: Term::default(),
             term,
             era,
             commit,

@@ -6,7 +6,9 @@ use super::scrub::{Scrubber, UnsavedDamage};
 use super::work::{Backfill, Checkpointer, Room};
 use super::{Context, Era, Open, Peers};
 use crate::packet::Packet;
-use caulk_consensus::{AckBound, Consensus, Member, Message, Write};
+use caulk_consensus::{
+    AckBound, Consensus, Member, Message, Write, gap_depends_on_the_clock, leaps_in_doubt,
+};
 use caulk_storage::{self as storage, Boot, Failure};
 
 impl Open {
@@ -98,12 +100,24 @@ impl Open {
             // A leader's first entry is in the draft already, and states the configuration too.
             if draft.is_empty() {
                 draft.push_configuration();
+            } else if self.may_inherit_a_gap_by_the_clock(context) {
+                self.consensus.age_next_entry();
             }
             self.propose(context, draft)?;
         }
         self.flush(context)?;
         self.start_background_work(context);
         Ok(())
+    }
+
+    /// Whether an earlier leader may have left a gap that had yet to age. A new leader's first entry would commit it.
+    fn may_inherit_a_gap_by_the_clock(&self, context: &Context) -> bool {
+        let (end, commit) = (self.consensus.log().end(), self.consensus.log().commit());
+        // The state may not be loaded. But a restored log begins at the index of its revision.
+        let revision = self.consensus.forced_recovery().map_or(0, |it| it.first_revision).max(end.index.0);
+        commit != end
+            && gap_depends_on_the_clock(revision)
+            && leaps_in_doubt(context.no_gap_due_in, end.leader_id.term, self.storage.version()) > 0
     }
 
     /// Makes all that consensus has decided durable, and only then lets its messages and tasks out.

@@ -254,6 +254,9 @@ impl Service {
         if let Some(state) = self.applier.state() {
             replica.follow_authentication(state.at.index, state.store.is_auth_enabled());
             state.backups.review(views::pool_bytes(&state.store), &mut self.out);
+            if state.store.leaps_in_doubt() == 0 && !replica.era().is_news_to(&state.store) {
+                replica.handle_no_gap_due(state.at);
+            }
             trimming::inform(&state.store, &mut self.sightings, &self.config, replica);
             let ((due_at, known), leases) = (self.review_holds_at, state.store.lease_count());
             if self.is_leading() && (due_at <= replica.now() || leases != known) {

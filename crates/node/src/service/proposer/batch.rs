@@ -107,6 +107,7 @@ impl Proposer {
             renewed,
             promises,
             weight,
+            gap_after,
             ..
         } = builder;
         ready.append(&mut self.queue.ready);
@@ -117,9 +118,7 @@ impl Proposer {
 
         let (mut batch, mut confirmation) = (None, None);
         let mut barrier = Index(cx.replica.end().index.0 + 1);
-        if let Some(&caulk_kv::Action::GapAfter(kept)) = effects.first().map(|(_, first)| first.action())
-            && caulk_consensus::gap_depends_on_the_clock(kept.0.cast_unsigned())
-        {
+        if gap_after.is_some_and(|kept| caulk_consensus::gap_depends_on_the_clock(kept.0.cast_unsigned())) {
             cx.replica.age_next_entry();
         }
         if draft.is_empty() {

@@ -61,6 +61,8 @@ pub(in crate::service) struct BatchBuilder {
     pub(super) weight: usize,
     /// The followers have been warned of it, if it is huge.
     pub(super) has_warned: bool,
+    /// The revision after which its first entry leaves a gap, if that does.
+    pub(super) gap_after: Option<Revision>,
     /// As it read when the writes were taken from the queue. A later reading could expire a lease whose renewal
     /// has arrived since.
     clock: LeaseClock,
@@ -101,6 +103,7 @@ impl BatchBuilder {
             promises: Vec::new(),
             weight: 0,
             has_warned: false,
+            gap_after: None,
             clock,
             full_bytes: (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize,
             quota_bytes: cx.config.quota_bytes,
@@ -249,12 +252,15 @@ impl BatchBuilder {
         if era.is_news_to(&self.speculative) {
             // Every disk may have dropped an earlier entry that began this era, and the writes after it.
             let leaps = leaps_in_doubt(era.leader_id.term, self.leader_id().term, self.draft.version());
-            let first = after_gap(era.revision_after(&self.speculative), leaps, cx);
+            let planned = era.revision_after(&self.speculative);
+            self.gap_after = (leaps > 0).then_some(planned);
+            let first = after_gap(planned, leaps, cx);
             let effects = self.speculative.begin_era(era.leader_id.term.0, first, self.exec_context());
             self.push(effects);
             return;
         }
         if let leaps @ 1.. = self.speculative.leaps_in_doubt() {
+            self.gap_after = Some(self.speculative.revision());
             let end = after_gap(self.speculative.revision(), leaps, cx);
             let effects = self.speculative.leave_gap(end, self.exec_context());
             self.push(effects);

@@ -1,7 +1,7 @@
 """A cluster that was just restored has a blackout, and boots with clocks ten years behind. Its leader dies while the
 jump of the revision ages. A client sees that jump, a second blackout drops it, and the clocks are then right.
 
-What happens: the next revision is about two billion lower.
+Without the fix: the next revision is about two billion lower.
 What should: the revision never falls.
 """
 
