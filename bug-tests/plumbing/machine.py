@@ -17,6 +17,9 @@ SHOWS_THE_BUG = 10
 
 CAULK = PROGRAMS / "caulk"
 SCRATCH = DISK / "memory"
+# What the machines remember of their clusters.
+KEEPSAKES = SCRATCH / "keepsakes"
+os.environ["CACHE_DIRECTORY"] = str(KEEPSAKES)
 
 
 def judge(has_bug, evidence):

@@ -17,6 +17,6 @@ Clocks that are wrong, but above the backup, look right. So does an old backup o
 
 **Cost.** A cluster that is ahead of the clocks needs the flag at every restore. The note in a restored directory has another field.
 
-The rest is open, as [W793](w793-a-restore-by-a-slow-clock-lowers-the-revision.md).
+The rest became [W793](w793-a-restore-by-a-slow-clock-lowers-the-revision.md).
 
 **Test.** `a_backup_that_is_ahead_of_the_clocks_needs_a_bump`, and `nothing_begins_by_clocks_that_are_unset_or_behind_the_backup`.

@@ -16,7 +16,7 @@ for a new cluster, remove it from the old one, or stop that, and restart the nod
 the token, and so can one stray call from a cluster that once had its IP address. The refusal names the caller, and a restart ends it. With TLS a caller that has no such certificate counts for nothing, so that a stranger cannot do this. Therefore an old cluster is
 not heard if the node has been given another authority, or a certificate that is not for the address which is called, or if only one of the two speaks TLS.
 
-The rest is open, as [W794](w794-init-founds-a-second-cluster-out-of-reach.md).
+The rest became [W794](w794-init-founds-a-second-cluster-out-of-reach.md).
 
 **Test.** `another_token_founds_nothing_until_the_old_cluster_has_removed_the_address` and
 `a_caller_without_a_peers_certificate_keeps_nobody_from_being_founded` in `crates/lab/tests/operator`, and

@@ -18,6 +18,6 @@ halt for good. A wider rule was [H821](h821-a-forgotten-machine-halts-its-succes
 **What is left.** The empty cluster serves until the first call, since until then nothing tells it from a first start. It does not halt at all after
 a restart, or if it has several founders. Callers that run 0.2 do not halt it.
 
-The rest is open, as [W791](w791-an-empty-cluster-serves-until-it-is-called.md).
+The rest became [W791](w791-an-empty-cluster-serves-until-it-is-called.md).
 
 **Test.** [`w527_a_founder_without_its_disk_founds_again`](../../bug-tests/fixed/w527_a_founder_without_its_disk_founds_again.py).

@@ -322,7 +322,7 @@ pub enum FoundingError {
     #[error(
         "a cluster already has a member at this node's address: {0} has called it. To rejoin that cluster, give this \
          node its present --initial-cluster and token. To found another, first remove this address from that one, or \
-         stop all its members and keepers and keepers, and then restart this node"
+         stop all its members and keepers, and then restart this node"
     )]
     Called(String),
     /// Its log and its metadata are gone, but not all of its data.
@@ -337,6 +337,9 @@ pub enum FoundingError {
         "this node is a keeper; found the cluster with the voters alone, and then run `caulk keeper add`"
     )]
     Keeper,
+    /// Its machine remembers a cluster on this directory. The text says what of it, and what to do.
+    #[error("nothing was changed, since this data directory has belonged to a cluster: {0}")]
+    Remembered(String),
 }
 
 /// What the node asks its driver to do.

@@ -188,6 +188,11 @@ fn checksum(record: &[u8], bars_first_release: bool) -> [u8; 32] {
         .into()
 }
 
+/// Since 1970.
+fn micros(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros().try_into().unwrap_or_default()
+}
+
 fn list(members: &[(String, String)]) -> String {
     Vec::from_iter(members.iter().map(|(name, url)| format!("{name}={url}"))).join(",")
 }
@@ -283,8 +288,7 @@ impl Restoring {
         let note = self.note.lock().clone()?;
         let flags = note.flags();
         let recipe = Recipe { digest: note.digest, flags, members: self.config.initial_cluster.clone() };
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let clock = since_1970.as_micros().try_into().unwrap_or_default();
+        let clock = micros(SystemTime::now());
         Some(Offer(match (note.agreement, note.share) {
             (Some(agreement), _) => Standing::Agreed(agreement),
             (None, Some(share)) if is_ready => Standing::Open(recipe, share, clock),
@@ -293,8 +297,14 @@ impl Restoring {
     }
 
     /// The revision that the members' clocks must be above, unless the operator has given a number instead.
+    ///
+    /// Every earlier restore of this backup, and every recovery since it, went on from a time after the backup's own.
     pub fn floor(&self, backup: &Backup) -> Option<Revision> {
-        self.note.lock().as_ref()?.bump.is_none().then(|| backup.store.revision())
+        let revision = backup.store.revision();
+        let by_its_time =
+            backup.stamp.as_ref().and_then(|it| clock_above(revision.0.cast_unsigned(), micros(it.at)));
+        let floor = by_its_time.map_or(revision, |floor| Revision(floor.cast_signed()));
+        self.note.lock().as_ref()?.bump.is_none().then_some(floor)
     }
 
     /// Blocks on the disk. It can be interrupted at any point, and repeated.
@@ -383,8 +393,9 @@ impl Agreement {
         if let Some(Revision(floor)) = floor.filter(|it| clock_above(it.0.cast_unsigned(), clock).is_none()) {
             let reason = format!(
                 "the revision is taken from the time, and the members' clocks, at {} s since 1970, are unset or give \
-                 none above the backup's {floor}. Set them. If they are right, empty every directory and restore \
-                 it with a --bump-revision that takes the backup's above any that a client can have seen",
+                 none above the backup's {floor}, which is its revision or stands for its time. Set them. If they are \
+                 right, empty every directory and restore it with a --bump-revision that takes the backup's above \
+                 any that a client can have seen",
                 clock / 1_000_000
             );
             return Err(Wait { reason, ..Wait::default() });

@@ -9,7 +9,9 @@ use crate::api::listener::{Listener, Routes};
 use crate::handle::{Handle, Input};
 use crate::hints::Hints;
 use crate::host::process::{self, StopSignals};
-use crate::host::{Budget, Jobs, MeteredDisk, Monotonic, Naps, NoMemo, RunDir, WatchedMemo, data_dir};
+use crate::host::{
+    Budget, Jobs, Keepsake, MeteredDisk, Monotonic, Naps, NoMemo, RunDir, WatchedMemo, data_dir,
+};
 use crate::net::{Names, Port};
 use crate::peer::Handshaker;
 use crate::restoring::{Note, Restoring};
@@ -90,6 +92,8 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let handle = Handle::new(&roster);
     handle.recall_client_urls(hints.client_urls.clone());
     let keeping_hints = hints.keep(directory.clone(), names.clone(), args.token_to_keep(), handle.clone());
+    let listed = roster.seeds().into_iter().map(|(_, address)| address).collect();
+    let remembering = handle.heed(Keepsake::of(&data_dir, listed)?);
     let metrics = handle.0.metrics.clone();
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
     let machine = Machine {
@@ -134,6 +138,9 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     }
     runtime.spawn(node_thread.handle.clone().end_waits_while_hung(node_thread.config.call_timeout()));
     runtime.spawn(keeping_hints);
+    if !args.keeper {
+        runtime.spawn(remembering);
+    }
     all_tls.into_iter().for_each(|tls| drop(runtime.spawn(tls.follow_revocations())));
     if let Some(settings) = auto_compaction {
         runtime.spawn(crate::auto_compaction::run(node_thread.handle.clone(), settings));

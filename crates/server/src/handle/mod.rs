@@ -6,6 +6,7 @@
 //! A busy node takes thousands of steps a second, and its whole status would be a twentieth of their cost. So each step
 //! publishes only a [`Headline`]. The status is renewed when somebody wants it, and now and then in case the node sticks.
 
+mod founding;
 pub(crate) mod mailbox;
 mod replies;
 mod unread;
@@ -77,6 +78,8 @@ pub(crate) struct Shared {
     /// They are not in the log. Each member tells its own in the handshake.
     client_urls: Mutex<BTreeMap<u32, Vec<String>>>,
     client_urls_changed: Notify,
+    pub peers_changed: Notify,
+    keepsake: std::sync::OnceLock<Arc<crate::host::Keepsake>>,
     published: Mutex<Published>,
     status_renewed: Notify,
     /// Rings while the node [is hung](Published::is_hung), and ends the streams that wait for it.
@@ -196,6 +199,8 @@ impl Handle {
             metrics,
             client_urls: Mutex::new([(me.into(), roster.client_urls.clone())].into()),
             client_urls_changed: Notify::new(),
+            peers_changed: Notify::new(),
+            keepsake: Default::default(),
             published: Mutex::new(Published {
                 status,
                 is_stale: false,
@@ -369,13 +374,6 @@ impl Handle {
 
     pub(crate) fn ageing(&self) -> &Arc<Ageing> {
         &self.0.ageing
-    }
-
-    pub(crate) async fn found(&self, founding: Founding) -> Result<Introduction, FoundingError> {
-        self.has_listened().await;
-        let (reply_to, answer) = oneshot::channel();
-        self.0.inbox.post(Input::Founding(founding, reply_to));
-        answer.await.unwrap_or(Err(FoundingError::NotReserved))
     }
 
     /// As of the node's last step. It is false while the node is opening, so only [`Handle::recover`] has the last word.

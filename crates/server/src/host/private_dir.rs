@@ -60,6 +60,11 @@ impl PrivateDir {
         Ok(fs::unlinkat(&self.0, name, AtFlags::empty())?)
     }
 
+    pub fn rename_durably(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::renameat(&self.0, from, &self.0, to)?;
+        Ok(fs::fsync(fs::openat(&self.0, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?)?)
+    }
+
     /// The directory may have been open to others in the past, so what lies in it is checked too.
     fn file(&self, name: &str, access: OFlags) -> io::Result<File> {
         let flags = access | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;

@@ -80,7 +80,9 @@ async fn ask_all(
         match answer {
             Ok(Some(Ok(introduction))) => introductions.push(introduction),
             Ok(Some(Err(FoundingError::AlreadyFounded))) => return Err(Setback::AlreadyFounded),
-            Ok(Some(Err(error @ (FoundingError::Called(_) | FoundingError::HasRemains)))) => {
+            Ok(Some(Err(
+                error @ (FoundingError::Called(_) | FoundingError::HasRemains | FoundingError::Remembered(_)),
+            ))) => {
                 tracing::warn!("--init-if-blank founds nothing: {name}: {error}");
                 return Err(Setback::AlreadyFounded);
             }

@@ -305,7 +305,10 @@ impl Driver {
                 return Some(Delivery::Watch(self.watchers.remove(&stream)?, Err(error), 0));
             }
             Output::Send { to, message, bulk } => self.links.send(to, message, bulk),
-            Output::PeersChanged => self.links.set_peers(&self.node.peers()),
+            Output::PeersChanged => {
+                self.links.set_peers(&self.node.peers());
+                self.handle.0.peers_changed.notify_one();
+            }
             Output::Exit(refusal) => self.refusal = Some(refusal),
             Output::Job(job) => {
                 let (handle, naps) = (self.handle.clone(), self.naps.clone());

@@ -1,4 +1,4 @@
-"""One backup is restored twice. The second time, the clock is a day behind.
+"""One backup is restored twice. The first time, the clock is a day ahead.
 
 What happens: the revision falls.
 What should: it rises, or the member waits.
@@ -12,7 +12,7 @@ with needing("a backup"):
     c = Cluster(1, "--segment-bytes=1MiB").found()
     backup = c.back_up()
 revisions = []
-for env in None, wrong_clock(-86400):
+for env in wrong_clock(86400), None:
     c.cut_power(1)
     c.wipe(1)
     need(c.restore(1, backup), "a restore")

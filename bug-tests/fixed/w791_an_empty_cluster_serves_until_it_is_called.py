@@ -1,7 +1,7 @@
 """n1 has --init-if-blank and lists only itself, as under kubeadm. A member joins. After a blackout n1 starts first,
 without its mount.
 
-What happens: it founds an empty cluster, which denies an acknowledged key until the other member calls.
+Without the fix: it founds an empty cluster, which denies an acknowledged key until the other member calls.
 What should: it refuses.
 """
 

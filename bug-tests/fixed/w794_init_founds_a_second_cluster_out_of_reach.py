@@ -1,7 +1,7 @@
 """A cluster grows from one voter to two. The founder is wiped, and `caulk init` is run on it again while the other
 member is silent.
 
-What happens: it founds an empty cluster, which denies an acknowledged key.
+Without the fix: it founds an empty cluster, which denies an acknowledged key.
 What should: it refuses.
 """
 

@@ -1,0 +1,139 @@
+//! What a machine remembers of a data directory, outside it and across reboots, so that nobody founds a second cluster there (R7).
+//!
+//! An empty directory and silence are all that a first founding has to go by. They are also what a member sees that has lost
+//! its disk. So a *keepsake* has the two facts that a founding could not find out: the members that it would not ask, and the
+//! mount that the data was on. With neither there is none, so people who empty every directory can begin anew as ever.
+
+use super::private_dir::PrivateDir;
+use caulk_node::Member;
+use serde::{Deserialize, Serialize};
+use std::io::{self, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_128;
+
+/// One data directory's.
+pub(crate) struct Keepsake {
+    folder: PathBuf,
+    name: String,
+    data_dir: PathBuf,
+    /// The addresses in `--initial-cluster`.
+    listed: Vec<String>,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct Facts {
+    /// Addresses.
+    unlisted: Vec<String>,
+    mount: Option<PathBuf>,
+}
+
+impl Keepsake {
+    /// In systemd's `CacheDirectory`, or else in this user's folder in `/var/tmp`.
+    pub fn of(data_dir: &Path, listed: Vec<String>) -> io::Result<Keepsake> {
+        let default = || format!("/var/tmp/caulk-{}", rustix::process::geteuid().as_raw()).into();
+        let (folder, data_dir) = (std::env::var_os("CACHE_DIRECTORY"), std::path::absolute(data_dir)?);
+        let data_dir = PathBuf::from_iter(data_dir.components());
+        let name = format!("member-{:032x}", xxh3_128(data_dir.as_os_str().as_bytes()));
+        Ok(Keepsake { folder: folder.map_or_else(default, PathBuf::from), name, data_dir, listed })
+    }
+
+    /// Why no cluster may be founded on the directory, and what to do instead. Blocks on a disk.
+    pub fn objection(&self) -> Option<String> {
+        let Facts { unlisted, mount } = self.read().ok()?;
+        let unlisted = self.unlisted(unlisted);
+        let reason = match mount.filter(|mount| !is_mounted(mount)) {
+            Some(mount) => format!("its data was on {}, which is not mounted. Mount it", mount.display()),
+            None if unlisted.is_empty() => return None,
+            None => format!(
+                "it had members that --initial-cluster lacks: {}. Start those, and this node rejoins them",
+                unlisted.join(", ")
+            ),
+        };
+        let file = self.folder.join(&self.name);
+        Some(format!(
+            "{reason}. If that cluster is gone for good, delete {} and restart this node",
+            file.display()
+        ))
+    }
+
+    /// The directory is in use, in a cluster with these `members`. Blocks on a disk.
+    pub fn record(&self, members: Vec<String>) -> io::Result<()> {
+        let mount = self.data_dir.ancestors().find(|path| is_mounted(path)).map(Path::to_owned);
+        let facts = Facts { unlisted: self.unlisted(members), mount };
+        if facts == Facts::default() {
+            return self.forget();
+        }
+        let (folder, next) = (PrivateDir::open(&self.folder)?, format!("{}.part", self.name));
+        let mut file = folder.write(&next)?;
+        file.set_len(0)?;
+        file.write_all(&serde_json::to_vec(&facts)?)?;
+        file.sync_data()?;
+        folder.rename_durably(&next, &self.name)
+    }
+
+    pub fn forget(&self) -> io::Result<()> {
+        if self.exists() { PrivateDir::open(&self.folder)?.remove(&self.name) } else { Ok(()) }
+    }
+
+    fn exists(&self) -> bool {
+        self.folder.join(&self.name).exists()
+    }
+
+    fn read(&self) -> io::Result<Facts> {
+        let mut bytes = Vec::new();
+        if self.exists() {
+            PrivateDir::open(&self.folder)?.read(&self.name)?.take(1 << 16).read_to_end(&mut bytes)?;
+        }
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    pub fn unlisted(&self, mut members: Vec<String>) -> Vec<String> {
+        members.retain(|address| self.listed.iter().all(|listed| Member::at(listed) != Member::at(address)));
+        members
+    }
+}
+
+/// Whether this is where another file system begins, or a link to one.
+fn is_mounted(path: &Path) -> bool {
+    let device = |path: &Path| path.metadata().ok().map(|found| found.dev());
+    device(path).zip(path.parent().and_then(device)).is_some_and(|(own, parents)| own != parents)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const N1: &str = "http://n1:2380";
+    const N2: &str = "http://n2:2380";
+
+    fn keepsake(root: &Path, listed: &[&str]) -> Keepsake {
+        let listed = listed.iter().map(|it| it.to_string()).collect();
+        Keepsake { folder: root.join("cache"), ..Keepsake::of(&root.join("disk/data"), listed).unwrap() }
+    }
+
+    #[test]
+    fn a_founding_must_ask_every_member_that_the_directory_last_had() {
+        let root = tempfile::tempdir().unwrap();
+        let founder = keepsake(root.path(), &[N1]);
+        assert_eq!(founder.objection(), None);
+        founder.record(vec![N1.into(), N2.into()]).unwrap();
+        assert!(founder.objection().unwrap().contains(N2));
+        assert_eq!(keepsake(root.path(), &[N1, N2]).objection(), None);
+        founder.record(vec![N1.into()]).unwrap();
+        assert_eq!(founder.objection(), None);
+    }
+
+    #[test]
+    fn a_missing_mount_bars_a_founding_and_an_emptied_directory_does_not() {
+        let root = tempfile::tempdir().unwrap();
+        let (founder, disk) = (keepsake(root.path(), &[N1]), root.path().join("disk"));
+        std::os::unix::fs::symlink("/proc", &disk).unwrap();
+        founder.record(vec![N1.into()]).unwrap();
+        assert_eq!(founder.objection(), None);
+        std::fs::remove_file(&disk).and_then(|()| std::fs::create_dir(&disk)).unwrap();
+        assert!(founder.objection().unwrap().contains("is not mounted"));
+    }
+}

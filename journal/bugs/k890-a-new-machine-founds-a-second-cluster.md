@@ -1,0 +1,15 @@
+# K890: a machine that remembers nothing founds a second cluster
+
+**Status: open.** It is what the fixes of [W791](w791-an-empty-cluster-serves-until-it-is-called.md) and
+[W794](w794-init-founds-a-second-cluster-out-of-reach.md) leave, as their author noted.
+
+**How it shows.** A cluster has outgrown its founder's `--initial-cluster`. The founder starts on an empty directory in a new container, while
+the others are silent. `--init-if-blank` or `caulk init` founds an empty cluster, which denies an acknowledged key. Without client
+certificates, a stranger can run that `init` ([S50](s50-a-stranger-takes-one-node.md)).
+
+**Cause.** The keepsake has gone with the machine's own files, or could not be written. There is none either if the flags list every member, and
+all their directories were emptied in place.
+
+**Why no fix can close it.** Every byte that the process can read, and the silence, are those of a first founding, which must succeed.
+
+**Test,** expected to fail: [`k890_a_new_machine_founds_a_second_cluster`](../../bug-tests/open/k890_a_new_machine_founds_a_second_cluster.py).
