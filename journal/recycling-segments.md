@@ -71,7 +71,8 @@ That rests on the leader syncing a batch before it sends it. [Without that](send
 ## What it costs in proof
 
 - A word of fill has 64 bits, and a header's checksum 32. A client cannot compute one, but can fill a value with guesses. The
-  largest value holds some 200,000, so if that very entry is then the last in the log and is corrupted, it passes for torn about once in 20,000 times.
+  largest value holds some 200,000, so if that very entry is then the last in the log and is corrupted, it would pass for torn about once in 20,000 times.
+  So writes look for that ([W893](bugs/w893-a-value-imitates-an-old-header.md)).
 - The block at the log's end may have a single old header. Damage to that makes the log seem a block longer, which errs on the safe side.
 - A cluster that shrinks to one voter still uses up the one or two recycled segments that it has.
 

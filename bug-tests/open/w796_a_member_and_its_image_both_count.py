@@ -1,10 +1,12 @@
-"""A second machine runs as n3, on an image of its disk. A partition leaves n1 with one of the two, and n2 with the other.
+"""A second machine runs as n3, on an image of its disk. It joins while the first is paused. Then that goes on, and
+a partition leaves n1 with it, and n2 with the second.
 
 What happens: both sides take writes, and each denies the other's.
 What should: at most one side serves.
 """
 
 import shutil
+import signal
 
 from plumbing import CAULK, SCRATCH, judge, launch, peer_url, until
 from plumbing.power import need, needing
@@ -39,7 +41,14 @@ need(launch("umount", SCRATCH / "disk3").wait() == 0, "a disk at rest")
 shutil.copy(image(3), image(TWIN))
 for n in 3, TWIN:
     mount_image(n)
-c.start(1, 3, program=routed({2: NOBODY}))
+c.start(3, program=routed({2: NOBODY}))
+need(until(lambda: c.state(3)), "the first machine")
+c.send_signal(signal.SIGSTOP, 3)
+c.start(1, 2, TWIN, program=routed({3: TWIN}))
+need(until(lambda: c.state(TWIN) == "serving"), "the second machine")
+c.kill(1, 2, TWIN)
+c.send_signal(signal.SIGCONT, 3)
+c.start(1, program=routed({2: NOBODY}))
 c.start(2, program=routed({1: NOBODY, 3: TWIN}))
 c.start(TWIN, program=routed({1: NOBODY}))
 revisions = [c.write(1, "one side"), until(lambda: c.put(2, "other side"), 15)]

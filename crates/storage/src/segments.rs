@@ -128,7 +128,13 @@ impl Segments {
 
     /// Renames a segment's file, which must not reach beyond `end`, so that the segment ends there.
     pub fn shorten(&mut self, segment: &Range<Offset>, end: Offset) -> Result<(), Failure> {
-        let name = Name { span: segment.start..end, ..self.names[&segment.start].clone() };
+        self.rename(segment, |name| name.span.end = end)
+    }
+
+    /// The file must not be open for writing.
+    pub fn rename(&mut self, segment: &Range<Offset>, change: impl FnOnce(&mut Name)) -> Result<(), Failure> {
+        let mut name = self.names[&segment.start].clone();
+        change(&mut name);
         rename_to_unused(&*self.disk, &self.name(segment), &name.to_string())?;
         self.remove(segment);
         self.insert(name);

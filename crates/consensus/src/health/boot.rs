@@ -17,7 +17,7 @@ use crate::{
 /// | `StillRecovering` | of this run, unproven | readable | unproven | the metadata's |
 /// | `NoMetadata` | any | unreadable | unproven | void |
 /// | `NotTheLastRun` | of another run, or the files are copies | readable | unproven | void |
-/// | `HonestDisk` | none | readable, W = 0 with no strict recovery, now and when last proven, and the log is whole | proven | the metadata's |
+/// | `HonestDisk` | none | readable, W = 0 with no strict recovery, now and when last proven, the log is whole, and the disk has not moved | proven | the metadata's |
 /// | `LostPower` | none | readable | unproven | the metadata's |
 ///
 /// A memo of another directory counts as none here. Whether *this* directory counts for its member is not decided here, but by
@@ -98,6 +98,8 @@ pub fn weigh(config: &Config, found: &Found) -> Start {
         _ if found.metadata.is_none() => (Row::NoMetadata, None),
         Recollection::AnotherRun(_) => (Row::NotTheLastRun, None),
         Recollection::Nothing if found.copied => (Row::NotTheLastRun, None),
+        // It may be an image, whose original has promised more since, and may still run.
+        Recollection::Nothing if found.moved => (Row::LostPower, None),
         Recollection::Nothing => match honest_memo(rules, found, &metadata, evidence.acked_at_most) {
             Some(memo) => (Row::HonestDisk, Some(memo)),
             None => (Row::LostPower, None),

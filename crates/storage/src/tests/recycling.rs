@@ -344,3 +344,19 @@ fn a_segment_that_is_put_back_beside_its_replacement_gives_back_the_entries_of_t
 
     assert_eq!(reopen(&node.disk).found.holdings, held);
 }
+
+/// W893. The lucky guess is copied from the file.
+#[test]
+fn a_corrupt_entry_that_imitates_an_old_header_does_not_pass_for_torn() {
+    let mut node = Node::recycling(&[10]);
+    let (start, old) = (node.end(), node.file_at(node.end()));
+    let mut value = vec![7; 6 * BLOCK as usize];
+    let guess = &old[(start % SEGMENT + 4 * BLOCK) as usize..][..HEADER_BYTES];
+    value[4 * BLOCK as usize - HEADER_BYTES..][..HEADER_BYTES].copy_from_slice(guess);
+    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+    draft.push(&value);
+    node.put(draft.finish(0));
+    assert_eq!(node.acked_at_most(), node.end());
+    node.flip(start + 2 * BLOCK);
+    assert_eq!(node.acked_at_most(), node.end());
+}

@@ -8,6 +8,7 @@
 //! last copy of an entry. Consensus first fetches those entries from peers, and then gives the block up.
 
 mod ends;
+mod imitation;
 mod journal;
 mod old_spares;
 mod worn;
@@ -129,6 +130,7 @@ impl Writer {
             self.make_room(end)?;
             self.end = end;
         }
+        self.allow_for_imitations(start, &bytes)?;
         let is_in_the_way = |(span, _): &(Range<Offset>, _)| span.start < end && start < span.end;
         if self.pending.iter().any(is_in_the_way) {
             self.flush()?;
@@ -216,12 +218,14 @@ impl Writer {
     pub fn restore_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
         self.flush()?;
         let spoiled = Cursor::not_blank(&self.segments, span.start.max(self.end)..span.end, STEP_BYTES);
-        for span in &spoiled {
-            let mut fill = vec![0; (span.end - span.start) as usize];
-            self.segments.cluster.fill(span.start, &mut fill);
-            self.write(span.start, &fill, Content::Blank)?;
-        }
+        spoiled.iter().try_for_each(|span| self.write_fill(span))?;
         Ok(!spoiled.is_empty())
+    }
+
+    fn write_fill(&mut self, span: &Range<Offset>) -> Result<(), Failure> {
+        let mut fill = vec![0; (span.end - span.start) as usize];
+        self.segments.cluster.fill(span.start, &mut fill);
+        self.write(span.start, &fill, Content::Blank)
     }
 
     /// Spans that follow each other in the log share the journal's syncs.
