@@ -10,6 +10,6 @@ in a recycled segment and was corrupted, its node denied having acknowledged it.
 **Fix.** Before entries go into a recycled segment, they are searched for old headers (`storage/writer/imitation.rs`). If there is one, the rest of the segment gets
 the fill, and its name ceases to say that it is recycled. No format changes.
 
-**Cost.** One more pass over what is written to such a segment. At worst it hashes 68 bytes for each word of a value. That was not measured.
+**Cost.** One more pass over what is written to such a segment. It hashes only words whose lengths could be a header's. That was not measured.
 
 **Test.** `a_corrupt_entry_that_imitates_an_old_header_does_not_pass_for_torn`, in `crates/storage/src/tests/recycling.rs`.

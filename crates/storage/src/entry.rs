@@ -93,6 +93,12 @@ impl Header {
         (check.to_le_bytes() == bytes[..CHECKED_FROM]).then_some(header)
     }
 
+    /// Whether the lengths are those of an entry. Only a seal, which has no payload, is padded far. This spares most hashing.
+    pub(crate) fn is_plausible(bytes: &[u8]) -> bool {
+        Header::parse(0, bytes)
+            .is_some_and(|it| it.payload_bytes == 0 || it.stride() - it.padding_from() < 1 << 20)
+    }
+
     fn parse(start: Offset, bytes: &[u8]) -> Option<Header> {
         let bytes: &[u8; HEADER_BYTES] = bytes.first_chunk()?;
         fn field<const N: usize>(bytes: &[u8; HEADER_BYTES], at: usize) -> [u8; N] {

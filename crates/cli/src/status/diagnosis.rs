@@ -382,6 +382,7 @@ impl Heard<'_> {
         let failing = self.names(has_failing_disk);
         let failing_voters = self.names(|node| has_failing_disk(node) && self.is_voter(node));
         let is_half = |count: usize| 2 * count >= self.members().iter().filter(votes).count();
+        let restoring = self.names(|node| node.restoring);
         let no_writes =
             |condition, why: String| Finding::new(condition, format!("It takes no writes: {why}."));
         let mut finding = if !needed.is_empty() {
@@ -410,6 +411,12 @@ impl Heard<'_> {
                 format!("it waits for the disks on record for {}", list(&unmounted)),
             )
             .advise(Advice::MountDisks { members: unmounted })
+        } else if restoring.iter().any(|name| awaited.contains(name)) {
+            let why = format!(
+                "the old cluster waits for {}, where a backup was restored. To keep the old cluster, put its directories back",
+                list(&restoring)
+            );
+            no_writes(Condition::Waiting, why).advise(Advice::FinishRestore)
         } else if !awaited.is_empty() && self.repairs().is_empty() && full.is_empty() {
             let why = format!("members wait for {}, which can be reached from here", list(&awaited));
             no_writes(Condition::Waiting, why).advise(Advice::CheckNetwork)
