@@ -14,7 +14,6 @@ and a file of its own.
 - With `--fsync-window 5s` and no labels, writes once stopped for 54 s at bbff0a6 while two members misbehaved. That run was not kept. In 600 seeds of
   `--climate unruly` with those settings, the longest wait was 24 s before [H10](h10-a-slow-node-outside-a-rack.md) was fixed, and 23 s after.
 - The gaps of up to 3 s [on a busy machine](../findings/results-of-0-1-failover.md#a-busy-machine) were never traced. They are far within promise 5.
-- A follower that replays for minutes deletes no log meanwhile.
 - In the story of [H65](h65-the-brake-filled-the-room.md), at 3 of 19 other timings, a write in the long queue did not go ahead at once. The cause is unknown. No write failed.
 - If the only member that has the state is itself far behind, it must fetch the log from peers that vote without it. On a budget of 500 kB/s, writes once stopped for over 70 s. On budgets of 700 kB/s or less, a
   member that was behind twice took over 30 s to vote. Each was seen by a tester of the fix of [H60](h60-a-vote-waits-for-a-large-checkpoint.md), and was not repeated.

@@ -1,0 +1,12 @@
+# H897: a blackout that strikes a refill needs a person
+
+**Status: open.** It is the cost of the fix of [L61](l61-a-late-mount-gave-up-the-only-copy.md), as its author noted.
+
+**How it shows.** A disk is replaced, and all members lose power before the new one is admitted. They wait for the old disk. So they do if a disk
+is lost during a restore ([H88](h88-a-disk-was-lost-during-a-restore.md)), or a rack outage wipes one just after another was emptied. The test stages only the first.
+
+**Cause.** The old disk may merely be unmounted, and have the only copy of a write that the others dropped.
+
+**Lead.** H88 has a rule for the restore, which has not been modelled. In the other cases only a person knows that the disk is gone.
+
+**Test,** expected to fail: [`h897_a_blackout_strikes_a_refill`](../../crates/sim/open-bugs/h897_a_blackout_strikes_a_refill).
