@@ -6,6 +6,9 @@
 so the log is not trimmed, and every write is refused. Nothing is lost.
 
 **Cause.** `needed_disk_bytes` and the manual count only keys and values. A checkpoint also has each key's revisions and its place in the log.
+And `is_checkpoint_due` lets the log grow to four times a state that it counts with 48 bytes more for each key.
+
+Ordinary keys end the same way if a full disk gets its room back in steps, each of which the log takes. That has no test yet.
 
 **Lead.** Keep the next checkpoint's room from the log, and refuse writes that add keys before that is gone. To count each key's header in the
 manual would only weaken the promise.

@@ -45,8 +45,7 @@ impl Blank {
         let Some(distance) = self.recycled_after else { return false };
         let last_start = (span.start + 1).next_multiple_of(self.block_bytes) - HEADER_BYTES as u64;
         words(span.start..span.end.min(last_start + 1), bytes)
-            .filter(|(_, rest)| Header::is_plausible(rest))
-            .any(|(at, rest)| self.is_header(at - distance, rest))
+            .any(|(at, rest)| Header::is_plausible(rest) && self.is_header(at - distance, rest))
     }
 
     fn is_header(self, at: Offset, bytes: &[u8]) -> bool {
