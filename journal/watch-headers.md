@@ -14,7 +14,8 @@ Only the last of these was built. The others were judged from the clients' sourc
 | The position for events, and the store's revision for confirmations | Closest to etcd, but `etcd3` resumes after a confirmation too |
 | The position in every message | Chosen. One function computes it, and the simulator checks every message by one rule |
 
-A watch from a future revision is told the store's revision, so no header names one that is not committed.
+A watch from a future revision is told the store's revision, so no header names one that is not committed. The member first
+[makes sure that it does not lag](bugs/w940-a-lagging-member-took-a-watch-back.md).
 
 All fragments of one message have its header. etcd's Go client keeps the first fragment's header for the whole, so a lower one
 there would lie before the events under it. A client gets fragments only if it asks, and must join them anyway.

@@ -54,8 +54,15 @@ struct Deferred {
     /// It waits for the state to reach the revision that this node had shown when it came. Otherwise a watch "from now on"
     /// could begin before something that its client has already seen.
     shown: Revision,
-    /// If it would be denied, it also waits for this read index.
+    /// If it would be denied, or is ahead of the state, it also waits for this read index.
     read_seq: u64,
+}
+
+impl Deferred {
+    /// Its client may have had later events from another node. Told of `revision`, it would next resume before them.
+    fn is_ahead_of(&self, revision: Revision) -> bool {
+        matches!(&self.request, WatchRequest::Create(watch) if watch.start.0 > revision.0 + 1)
+    }
 }
 
 pub(super) struct CaughtUp {
@@ -189,7 +196,7 @@ impl Watches {
             while let Some(due) = self.deferred.pop_front_if(|next| {
                 is_ready
                     && next.shown <= store.revision()
-                    && (!watchers.would_deny(&next.request)
+                    && (!(watchers.would_deny(&next.request) || next.is_ahead_of(store.revision()))
                         || self.denials.is_current(next.read_seq, state, calls, cx))
             }) {
                 if let WatchRequest::Create(watch) = &due.request {
