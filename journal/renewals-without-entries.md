@@ -30,5 +30,5 @@ And a leader that makes its speculative store afresh must add the renewals to it
 
 ## Decision
 
-The third. A renewal still gets an entry if it asks for a margin. At first it also did if the last commit had taken over a quarter of the
+The third. A renewal still gets an entry if it asks for [a wider margin](bugs/h941-late-renewals-took-several-commits.md) than the log has. At first it also did if the last commit had taken over a quarter of the
 lease's grace. That cost Patroni its primary, and since [H662](bugs/h662-renewals-waited-for-commits-that-age.md) it waits for no commit.

@@ -391,6 +391,15 @@ impl Message {
         matches!(self.body, Body::Reply { .. })
     }
 
+    /// An entry that the sender has committed, if this is a leader's message that names one.
+    pub fn commit(&self) -> Option<EntryId> {
+        match &self.body {
+            Body::Request { request: Request::Append(append), .. } => Some(append.commit),
+            Body::Request { request: Request::Learn(learn), .. } => Some(learn.aged.as_ref()?.chain.end()),
+            _ => None,
+        }
+    }
+
     /// The sender's leadership, if this is an append of `era`.
     pub fn leader_id(&self, era: LeaderId) -> Option<LeaderId> {
         match &self.body {

@@ -203,6 +203,16 @@ pub struct Margin(pub u32);
 impl Margin {
     /// What a client asks for.
     pub const NONE: Margin = Margin(0);
+
+    /// The longest that is within `time`.
+    pub fn of(time: std::time::Duration) -> Margin {
+        Margin(time.as_millis().try_into().unwrap_or(u32::MAX))
+    }
+
+    /// How long it is.
+    pub fn time(self) -> std::time::Duration {
+        std::time::Duration::from_millis(self.0.into())
+    }
 }
 
 /// Anything that a client can ask of the store, apart from a watch.

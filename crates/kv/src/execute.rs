@@ -82,14 +82,14 @@ impl Store {
     /// Renews a lease in this store alone, if the next change of leader will restart it in all others. It counts from
     /// `began`, however far this store's clock has got, so a renewal gives the same deadline whenever it is repeated.
     pub fn renew_without_entry(&mut self, lease: LeaseId, began: Duration) -> Option<Response> {
-        let ttl_seconds = self.leases.get(lease).filter(|_| self.election_restarts(lease))?.ttl_seconds;
+        let ttl_seconds = self.leases.get(lease).filter(|found| found.fresh.is_some())?.ttl_seconds;
         self.leases.renew(lease, Margin::NONE, began.as_millis() as u64);
         Some(Response { revision: self.revision, outcome: Outcome::Renewed { ttl_seconds } })
     }
 
-    /// Whether the next change of leader will restart the countdown of this lease.
-    pub fn election_restarts(&self, lease: LeaseId) -> bool {
-        self.leases.get(lease).is_some_and(|found| found.fresh.is_some())
+    /// Whether the next change of leader will restart the countdown of this lease, with at least this margin.
+    pub fn election_restarts(&self, lease: LeaseId, margin: Margin) -> bool {
+        self.leases.get(lease).is_some_and(|found| found.fresh >= Some(margin))
     }
 
     /// An entry that only moves the lease clock on.

@@ -146,18 +146,40 @@ pub struct Freshness {
     pub margin: kv::Margin,
     /// Every lease outlasts its time by this much.
     pub grace: std::time::Duration,
+    /// How long this node's syncs take. Each holds up whatever passes through a node.
+    pub sync_time: std::time::Duration,
 }
 
 impl Freshness {
     /// If the answer is too old to pass on: the margin with which to renew the lease first.
     ///
-    /// One late answer may be due to a pause, and then a margin only keeps a dead holder's lease. So the first is small.
+    /// One late answer may be due to a pause, and then a margin only keeps a dead holder's lease. So the first is small,
+    /// unless the disk is slow.
     /// Later ones have a bound too, since an answer can wait for any time for a client that does not read.
     pub fn margin_if_stale(self, now: caulk_consensus::Time) -> Option<kv::Margin> {
         let age = now.saturating_sub(self.since);
-        let wanted = age.min(self.grace * if self.margin == kv::Margin::NONE { 2 } else { 64 });
-        let is_stale = age > self.grace + std::time::Duration::from_millis(self.margin.0.into());
-        is_stale.then(|| kv::Margin(wanted.as_millis().try_into().unwrap_or(u32::MAX)))
+        (age > self.grace + self.margin.time()).then(|| match self.margin {
+            kv::Margin::NONE => self.first_margin(),
+            _ => self.with_syncs(age.min(64 * self.grace)),
+        })
+    }
+
+    pub(crate) fn first_margin(self) -> kv::Margin {
+        self.with_syncs(2 * self.grace)
+    }
+
+    /// If the answer is not too old: how much of its margin the next renewals should ask for from the start.
+    pub(crate) fn margin_to_keep(self, now: caulk_consensus::Time) -> kv::Margin {
+        let age = now.saturating_sub(self.since);
+        let is_prompt = age + self.sync_time <= self.grace;
+        if is_prompt { kv::Margin::NONE } else { self.margin.min(self.with_syncs(2 * age)) }
+    }
+
+    /// An answer passes through nodes five times, and may wait for a sync or two each time. Only whole graces count, or
+    /// each margin could be a little wider than the last, and so need an entry.
+    fn with_syncs(self, time: std::time::Duration) -> kv::Margin {
+        let graces = (8 * self.sync_time).div_duration_f64(self.grace).min(64.0) as u32;
+        kv::Margin::of(time + graces * self.grace)
     }
 }
 
@@ -405,10 +427,17 @@ pub enum Level {
 #[test]
 fn a_margin_follows_the_age_of_the_answer_within_bounds() {
     let millis = std::time::Duration::from_millis;
+    let usual =
+        Freshness { since: millis(0), margin: kv::Margin::NONE, grace: millis(250), sync_time: millis(5) };
     let after = |(margin, age)| {
-        let freshness = Freshness { since: millis(0), margin: kv::Margin(margin), grace: millis(250) };
+        let freshness = Freshness { margin: kv::Margin(margin), ..usual };
         freshness.margin_if_stale(millis(age)).map(|margin| margin.0)
     };
     let margins = [(0, 250), (0, 300), (0, 9000), (500, 750), (500, 1200), (500, 3_600_000)].map(after);
-    assert_eq!(margins, [None, Some(300), Some(500), None, Some(1200), Some(16_000)]);
+    assert_eq!(margins, [None, Some(500), Some(500), None, Some(1200), Some(16_000)]);
+    // H941.
+    let on_slow_disks = Freshness { sync_time: millis(510), ..usual };
+    assert_eq!(on_slow_disks.margin_if_stale(millis(1500)), Some(kv::Margin(4500)));
+    let kept = |age| Freshness { margin: kv::Margin(4000), ..usual }.margin_to_keep(millis(age)).0;
+    assert_eq!([10, 300, 3000].map(kept), [0, 600, 4000]);
 }

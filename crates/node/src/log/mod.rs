@@ -88,6 +88,8 @@ pub struct Replica {
     dismissed_at: Option<Time>,
     peer_guards: PeerGuards,
     overheard: Option<Overheard>,
+    /// The last leader to name a commit, and that commit. This log may not have it.
+    told_commit: Option<(caulk_consensus::LeaderId, EntryId)>,
     /// Only if the directory was empty, and took its cluster from the memo.
     foreign_peers: Option<ForeignPeers>,
     remembered: Remembered,
@@ -224,6 +226,7 @@ impl Replica {
             dismissed_at: None,
             peer_guards: PeerGuards::default(),
             overheard: None,
+            told_commit: None,
             foreign_peers: None,
             remembered: Remembered::default(),
             unreadable: Unreadable::default(),
@@ -260,6 +263,8 @@ impl Replica {
             Packet::Welcome(cluster) => self.on_welcome(from, cluster, stamp.version),
             Packet::Consensus(message) if is_ours => {
                 self.peers.on_message(self.now(), from, &message);
+                self.told_commit =
+                    message.leader_id(self.era().leader_id).zip(message.commit()).or(self.told_commit);
                 if self.opened().is_none() {
                     self.overhear(from, &message);
                     self.answer_from_read_only_disk(from, &message);

@@ -5,7 +5,7 @@
 //! strength of that: a request is addressed to one leadership, and a wrong guess only delays it.
 
 use super::Replica;
-use caulk_consensus::{LeaderId, Member, Message, Time};
+use caulk_consensus::{EntryId, LeaderId, Member, Message, Time};
 
 /// The sender of the last append that found the disk failed.
 #[derive(Clone, Copy)]
@@ -21,6 +21,11 @@ impl Replica {
         let overheard =
             self.overheard.filter(|heard| self.now() < heard.at + self.context.config.election_timeout);
         self.leader().or(overheard.map(|heard| heard.leader))
+    }
+
+    /// Whatever `leader` proposes from now on comes after this entry.
+    pub fn commit_told_by(&self, leader: LeaderId) -> Option<EntryId> {
+        self.told_commit.filter(|&(teller, _)| teller == leader).map(|(_, commit)| commit)
     }
 
     pub(super) fn overhear(&mut self, from: Member, message: &Message) {

@@ -432,10 +432,13 @@ impl<'a> Context<'a> {
         self.shares.zip(client).map(|(share_of, client)| share_of(client))
     }
 
-    /// The newest entry that this node knows to be committed. The log forgets that when it reads its disk afresh.
-    fn known_commit(&self) -> EntryId {
-        let commit = self.replica.last_commit();
-        self.applier.state().map(|state| state.at).filter(|at| at.index > commit.index).unwrap_or(commit)
+    /// The newest entry that this node knows to be committed. The log forgets that when it reads its disk afresh,
+    /// and may be far behind what `leader` has said.
+    fn known_commit(&self, leader: caulk_consensus::LeaderId) -> EntryId {
+        let others =
+            self.applier.state().map(|state| state.at).into_iter().chain(self.replica.commit_told_by(leader));
+        others
+            .fold(self.replica.last_commit(), |newest, it| if it.index > newest.index { it } else { newest })
     }
 
     /// The state, if clients may see it. After a forced recovery its revision is lower than some clients have

@@ -685,7 +685,7 @@ async fn a_time_to_live_that_has_gone_stale_since_the_node_judged_it_is_not_told
                     continue;
                 };
                 let (outcome, since) = answers.pop().unwrap();
-                let freshness = Freshness { since, margin: Margin::NONE, grace };
+                let freshness = Freshness { since, margin: Margin::NONE, grace, sync_time: Duration::ZERO };
                 to.send(Ok(Reply::Promised(Response { revision: Revision(1), outcome }, freshness))).unwrap();
                 commands.push(command);
             }

@@ -6,7 +6,7 @@
 //! held. If more than a lease's grace has passed since, the lease is renewed again before the client is answered.
 //!
 //! Where links are slow, every answer is that late. So the renewal asks for a *margin*, which the log adds to the lease,
-//! and its answer may be later by just so much.
+//! and its answer may be later by just so much. While margins prove to be needed, renewals ask for one from the start.
 //!
 //! A sync or a pause may still come between this and the client. So the reply has its [`Freshness`], for the port to judge again.
 
@@ -15,8 +15,19 @@ use super::super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::kind::{Attempt, Lease};
 use super::{Call, Caller, Calls, Kind, Stage};
 use crate::api::{Error, Freshness, Reply, Request};
+use caulk_consensus::Time;
 use caulk_kv::{Command, Margin, Outcome, Response};
 use std::time::Duration;
+
+/// For so many election timeouts, an answer tells how late the next will be.
+const MARGIN_KEPT_FOR: u32 = 10;
+
+/// The least margin with which renewals are sent.
+#[derive(Clone, Copy, Default)]
+pub(super) struct UsualMargin {
+    margin: Margin,
+    until: Time,
+}
 
 impl Lease {
     pub fn respond(self, caller: Caller, mut result: Result<WireReply, Error>, cx: &mut Context) {
@@ -44,7 +55,13 @@ impl Call {
     }
 
     /// Call it as each attempt is sent.
-    pub(super) fn time_attempt(&mut self, cx: &Context) {
+    pub(super) fn time_attempt(&mut self, usual: UsualMargin, cx: &Context) {
+        let bare = freshness(cx.now, Margin::NONE, cx);
+        if cx.now < usual.until && usual.margin > Margin::NONE {
+            self.widen_margin(usual.margin);
+        } else if bare.sync_time > bare.grace {
+            self.widen_margin(bare.first_margin());
+        }
         let Kind::Lease(lease) = &mut self.kind else { return };
         let margin = match *self.request {
             Request::Kv { command: Command::Renew(_, margin), .. } => margin,
@@ -53,11 +70,15 @@ impl Call {
         lease.attempts.push(Attempt { number: self.attempt, sent_at: cx.now, margin });
     }
 
-    fn widen_margin(&mut self, to: Margin) {
-        if let Request::Kv { command: Command::Renew(lease, margin), serializable } = *self.request {
-            let margin = margin.max(to);
-            self.request = Request::Kv { command: Command::Renew(lease, margin), serializable }.into();
+    /// Returns whether it was narrower.
+    fn widen_margin(&mut self, to: Margin) -> bool {
+        if let Request::Kv { command: Command::Renew(lease, margin), serializable } = *self.request
+            && margin < to
+        {
+            self.request = Request::Kv { command: Command::Renew(lease, to), serializable }.into();
+            return true;
         }
+        false
     }
 
     /// The answer to a grant is kept until its lease has been renewed.
@@ -72,6 +93,10 @@ impl Call {
     }
 }
 
+fn freshness(since: Time, margin: Margin, cx: &Context) -> Freshness {
+    Freshness { since, margin, grace: cx.config.lease_grace(), sync_time: cx.replica.sync_time() }
+}
+
 impl Calls {
     pub(super) fn handle_promise(
         &mut self,
@@ -83,10 +108,13 @@ impl Calls {
         let Some(call) = self.calls.get_mut(&id.number) else { return };
         let Kind::Lease(lease) = &mut call.kind else { return };
         let Some(&attempt) = lease.attempts.iter().find(|it| it.number == id.attempt) else { return };
-        let (since, grace) = (attempt.sent_at.saturating_add(led_for), cx.config.lease_grace());
-        let freshness = Freshness { since, margin: attempt.margin, grace };
+        let freshness = freshness(attempt.sent_at.saturating_add(led_for), attempt.margin, cx);
         let Some(margin) = freshness.margin_if_stale(cx.replica.now()) else {
             lease.freshness = Some(freshness);
+            self.usual_margin = UsualMargin {
+                margin: freshness.margin_to_keep(cx.replica.now()),
+                until: cx.now + cx.config.election_timeout * MARGIN_KEPT_FOR,
+            };
             return self.handle_response(id, ForwardResponse::Done(Ok(WireReply::Kv(response))), cx);
         };
         let is_awaited =
@@ -94,8 +122,8 @@ impl Calls {
         if is_awaited {
             call.renew_if_granted(&response);
         }
-        call.widen_margin(margin);
-        if is_awaited {
+        // An attempt that is under way with less would probably be too old as well.
+        if call.widen_margin(margin) && matches!(call.stage, Stage::Sent(..)) || is_awaited {
             self.try_again(id.number, cx);
         }
     }

@@ -54,6 +54,7 @@ pub(super) struct Calls {
     abandoned: BTreeSet<RequestId>,
     reads: Reads,
     searches: Searches,
+    usual_margin: lateness::UsualMargin,
     changes: Changes,
     /// The leader as last seen, and since when.
     leader: Option<(Member, LeaderId)>,
@@ -341,9 +342,9 @@ impl Calls {
         let Some((to, leader_id)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
         let call = self.calls.get_mut(&number).expect("it is being routed");
         call.attempt += 1;
-        call.time_attempt(cx);
+        call.time_attempt(self.usual_margin, cx);
         if let Some(write) = call.kind.write_mut() {
-            write.handle_sent(cx.known_commit(), self.searches.settles_asked);
+            write.handle_sent(cx.known_commit(leader_id), self.searches.settles_asked);
         }
         (call.stage, call.stage_since) = (Stage::Sent(to, leader_id), cx.now);
         cx.forwarder.ask(

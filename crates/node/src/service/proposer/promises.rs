@@ -15,6 +15,7 @@ use std::time::Duration;
 
 /// Bounds what is added to any one batch.
 const RENEWALS_PER_BATCH: usize = 1024;
+const CONFIRMATIONS_AT_ONCE: usize = 8;
 
 /// A client's grant or renewal.
 pub(super) struct Promise {
@@ -35,8 +36,9 @@ pub(super) struct Promises {
     /// Their replies left late, and their leases have yet to be renewed.
     late: VecDeque<Promise>,
     uncommitted: VecDeque<Promise>,
-    /// The confirmation that is awaited, and when the last was asked for.
-    asked: Option<u64>,
+    /// The confirmations that are awaited, and when each was asked for. One at a time, they would be up to two round trips old.
+    asked: VecDeque<(u64, Time)>,
+    /// When the last was asked for.
     asked_at: Time,
     /// When the last that has come was asked for.
     led_at: Time,
@@ -63,19 +65,21 @@ impl Promises {
     }
 
     pub fn handle_confirmed(&mut self, confirmed: u64) {
-        if self.asked.take_if(|asked| *asked <= confirmed).is_some() {
-            self.led_at = self.asked_at;
+        while let Some((_, asked_at)) = self.asked.pop_front_if(|(asked, _)| *asked <= confirmed) {
+            self.led_at = asked_at;
         }
     }
 
     /// Asks for a confirmation if one is due. Returns when the next may be.
     pub fn confirm(&mut self, cx: &mut Context) -> Time {
-        let Some(oldest) = self.uncommitted.front().filter(|_| self.asked.is_none()) else {
+        let Some(oldest) = self.uncommitted.front().filter(|_| self.asked.len() < CONFIRMATIONS_AT_ONCE)
+        else {
             return Time::MAX;
         };
         let interval = cx.config.lease_grace() / 4;
         if cx.now >= oldest.drafted.max(self.asked_at) + interval {
-            (self.asked, self.asked_at) = (cx.replica.request_confirmation(), cx.now);
+            self.asked.extend(cx.replica.request_confirmation().map(|asked| (asked, cx.now)));
+            self.asked_at = cx.now;
         }
         oldest.drafted.max(self.asked_at) + interval
     }

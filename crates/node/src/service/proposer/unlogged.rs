@@ -3,6 +3,7 @@
 //! The log says whether a lease has been granted or renewed since the last election. If so, the next leader will restart its
 //! countdown, which outlasts whatever this one has promised. So a further renewal needs no entry: it changes only the
 //! speculative store, by which this leader ends leases, and is answered once the leadership has been confirmed.
+//! The restart includes the widest margin that has been logged, so only a wider one needs an entry.
 //!
 //! It waits for no commit, which may take W. So its answer must be true whichever of the proposed entries survive: it is made
 //! only if the committed state and the speculative store both allow it, and it tells the committed revision.
@@ -23,10 +24,10 @@ const VISITS_PER_STEP: usize = 1 << 17;
 
 #[derive(Default)]
 pub(super) struct UnloggedRenewals {
-    /// For each lease, the reading of the lease clock at its last such renewal.
+    /// For each lease, the reading of the lease clock from which such renewals let it count. A margin puts that off.
     began: BTreeMap<LeaseId, Duration>,
     /// Renewals that may need no entry. They wait for the next step that has the speculative store.
-    arrived: Vec<(LeaseId, QueuedWrite)>,
+    arrived: Vec<((LeaseId, Margin), QueuedWrite)>,
     replies: VecDeque<Reply>,
     /// The last entry that grants each lease, at least until it is applied. An id can be used again.
     grants: BTreeMap<LeaseId, Index>,
@@ -47,10 +48,10 @@ impl Proposer {
         }
         let state = cx.visible_state().filter(|state| state.at.leader_id == self.leader_id);
         let mut visits = 0;
-        for (lease, mut work) in take(&mut self.unlogged.arrived) {
+        for (renewal, mut work) in take(&mut self.unlogged.arrived) {
             let mut meter = Meter::new(work.kind.limit());
             if let Some(state) = state.filter(|_| visits < VISITS_PER_STEP)
-                && let Some(response) = self.renew_without_entry(lease, &mut work, state, &mut meter, cx)
+                && let Some(response) = self.renew_without_entry(renewal, &mut work, state, &mut meter, cx)
             {
                 let response = ForwardResponse::Promised {
                     response: Response { revision: self.committed_revision(state, cx), ..response },
@@ -66,7 +67,7 @@ impl Proposer {
 
     fn renew_without_entry(
         &mut self,
-        lease: LeaseId,
+        (lease, margin): (LeaseId, Margin),
         work: &mut QueuedWrite,
         committed: &State,
         meter: &mut Meter,
@@ -74,14 +75,16 @@ impl Proposer {
     ) -> Option<Response> {
         let (speculative, clock) = self.speculative.as_mut().zip(self.clock.as_ref())?;
         let is_the_same = self.unlogged.grants.get(&lease).is_none_or(|&index| index <= committed.at.index);
-        if !(is_the_same && committed.store.election_restarts(lease)) {
+        if !(is_the_same && committed.store.election_restarts(lease, margin)) {
             return None;
         }
         for store in [&committed.store, speculative] {
             work.write.authorized(store, cx.replica.configuration().as_deref(), meter).ok()?;
         }
-        let response = speculative.renew_without_entry(lease, clock.reading)?;
-        self.unlogged.began.insert(lease, clock.reading);
+        let earlier = self.unlogged.began.get(&lease).copied().unwrap_or_default();
+        let began = earlier.max(clock.reading + margin.time());
+        let response = speculative.renew_without_entry(lease, began)?;
+        self.unlogged.began.insert(lease, began);
         self.promises.count += 1;
         Some(response)
     }
@@ -95,14 +98,13 @@ impl Proposer {
 }
 
 impl UnloggedRenewals {
-    /// Gives back any write but a renewal without a margin.
+    /// Gives back any write but a renewal.
     pub fn admit(&mut self, mut work: QueuedWrite) -> Option<QueuedWrite> {
         // Most writes may grow the store, and so stay encoded.
         if !work.write.may_grow
-            && let Some(&Request::Kv { command: Command::Renew(lease, Margin::NONE), .. }) =
-                work.write.request()
+            && let Some(&Request::Kv { command: Command::Renew(lease, margin), .. }) = work.write.request()
         {
-            self.arrived.push((lease, work));
+            self.arrived.push(((lease, margin), work));
             return None;
         }
         Some(work)
@@ -138,6 +140,7 @@ impl UnloggedRenewals {
         for (index, effects) in proposed {
             if let Action::Grant { lease, .. } = *effects.action() {
                 self.grants.insert(lease, *index);
+                self.began.remove(&lease);
             }
         }
     }
