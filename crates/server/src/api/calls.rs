@@ -44,7 +44,7 @@ pub fn all() -> Vec<Call> {
         Call::unary("etcdserverpb.Maintenance/Defragment", &["maintenance/defragment"], maintenance::defragment),
         Call::unary("etcdserverpb.Maintenance/Hash", &["maintenance/hash"], maintenance::hash),
         Call::unary("etcdserverpb.Maintenance/HashKV", &["maintenance/hashkv"], maintenance::hash_kv),
-        Call::stream("etcdserverpb.Maintenance/Snapshot", &["maintenance/snapshot"], maintenance::snapshot),
+        Call::stream("etcdserverpb.Maintenance/Snapshot", &["maintenance/snapshot"], maintenance::snapshot).keeping_a_state(),
         Call::unary("etcdserverpb.Maintenance/Downgrade", &["maintenance/downgrade"], upgrade::downgrade),
 
         Call::unary("etcdserverpb.Auth/AuthEnable", &["auth/enable"], auth::enable),

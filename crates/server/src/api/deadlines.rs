@@ -1,7 +1,7 @@
 //! A deadline for each stage of a client's connection, so that none holds its place for ever by doing nothing.
 //!
-//! The body of a request has its own, in `transport::reader`. A client whose machine has gone, or that leaves its socket
-//! full, is noticed by the kernel (`net::tune`).
+//! The body of a request has its own, in `transport::reader`. A client whose machine has gone is noticed by the kernel
+//! (`listener::tune`).
 
 use super::frames::Frames;
 use super::hpack::{HEADER_BYTES, HEADERS, Head, PREFACE, PREFACE_BYTES};
@@ -22,6 +22,8 @@ use tokio::time::sleep;
 
 /// A client that is behind with its answers must read this much in each period. Pings alone do not add up to it.
 const LEAST_READ_BYTES: u64 = 64 << 10;
+/// The most that is taken to wait between this process and a client's program, in sockets and in HTTP/2's windows.
+const MOST_BUFFERED_BYTES: u64 = 16 << 20;
 
 /// How much is read from a connection before its calls get a turn.
 const READ_AT_A_TIME: usize = 64 << 10;
@@ -90,12 +92,19 @@ impl Deadlines {
         if activity.requests.load(Relaxed) == 0 && activity.sent_bytes.load(Relaxed) == 0 {
             return "it has not begun to speak HTTP";
         }
+        let mut sent = activity.sent_bytes.load(Relaxed);
+        // What the slowest honest reader would have left of that. Windows open again in steps of megabytes, so a program that
+        // takes a stream's messages one by one shows no progress meanwhile.
+        let mut buffered = sent;
         loop {
-            let before = activity.sent_bytes.load(Relaxed);
             sleep(self.period).await;
-            if client.is_behind() && activity.sent_bytes.load(Relaxed) - before < LEAST_READ_BYTES {
+            let taken = activity.sent_bytes.load(Relaxed) - sent;
+            (sent, buffered) = (sent + taken, MOST_BUFFERED_BYTES.min(buffered + taken));
+            let may_have_read = if client.may_lag() { buffered } else { taken };
+            if client.is_behind() && may_have_read < LEAST_READ_BYTES {
                 return "it does not read its answers";
             }
+            buffered = buffered.saturating_sub(LEAST_READ_BYTES);
         }
     }
 
@@ -279,6 +288,24 @@ mod tests {
     use super::*;
     use crate::admission::{Pools, Refusals};
     use std::net::SocketAddr;
+
+    /// H942. Each has taken 20 periods' worth at once, and then nothing.
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_of_a_stream_has_time_for_what_it_has_taken_unless_its_source_lacks_room() {
+        use Resource::{AnswerBytes, StreamedBytes};
+        for (pool, unread, minutes) in
+            [(StreamedBytes, 1 << 20, 21), (StreamedBytes, 100 << 20, 2), (AnswerBytes, 1 << 20, 2)]
+        {
+            let [account, _] = crate::admission::two_sources();
+            let client = Client::new(SocketAddr::from(([10, 0, 0, 1], 1)), None, account);
+            let activity = Activity { sent_bytes: (20 * LEAST_READ_BYTES).into(), ..Activity::default() };
+            let (_unread, began) = (client.charge(pool, unread), tokio::time::Instant::now());
+            Deadlines::default().missed(&activity, &client).await;
+            assert_eq!(began.elapsed().as_secs() / 60, minutes);
+            client.forbid_lag();
+            assert!(!client.may_lag());
+        }
+    }
 
     #[tokio::test]
     async fn once_one_source_has_begun_many_calls_another_is_read_only_a_little_until_the_node_has_had_its_turn()

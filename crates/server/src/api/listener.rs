@@ -30,9 +30,9 @@ use tokio::sync::watch;
 
 /// How often a quiet client's machine is asked whether it is there.
 const PROBE_EVERY: Duration = Duration::from_secs(20);
-/// For how long it may leave sent bytes unacknowledged, or its socket full. In HTTP/1 a full socket is a client's only way to
-/// pause a stream, and it may do that for one of the [`Deadlines`]' periods.
-const TCP_TIMEOUT: Duration = Duration::from_secs(75);
+/// It is given up after 15 minutes, which is about as long as the kernel sends bytes again. A client that was only cut off
+/// does not hear of that, and one that waits for an event or a lock never sends anything by which it would find out.
+const PROBES: u32 = 45;
 /// Within this time of connecting, a client is not displaced by another at its own address.
 const CLIENT_GRACE: Duration = Duration::from_secs(1);
 /// For how long a removed member waits for a request in HTTP/2.
@@ -105,6 +105,14 @@ impl PortLimits {
             .max_send_buffer_size(SEND_BUFFER_BYTES);
         http
     }
+}
+
+pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
+    net::tune(stream, PROBE_EVERY)?;
+    let socket = socket2::SockRef::from(stream);
+    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_retries(PROBES))?;
+    // It would also end a live client whose socket is full, which is for the `Deadlines` to judge.
+    socket.set_tcp_user_timeout(None)
 }
 
 /// What all the requests of one connection share.
@@ -236,8 +244,7 @@ impl Listener {
         most_streams: u32,
         slot: &Slot,
     ) -> io::Result<()> {
-        net::tune(&stream, PROBE_EVERY)?;
-        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(TCP_TIMEOUT))?;
+        tune(&stream)?;
         let (stream, common_name): (Box<dyn Stream>, _) = match &tls {
             Some(tls) => {
                 let account = self.ports[routes as usize].pools.account(from.into());

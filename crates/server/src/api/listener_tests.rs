@@ -168,6 +168,18 @@ async fn a_connection_that_never_reads_is_closed() {
     assert!(unread.into_body().collect().await.is_err());
 }
 
+/// H943. A real cut would take the test minutes.
+#[tokio::test]
+async fn the_kernel_keeps_a_client_through_a_cut_of_15_minutes() {
+    let socket = net::connect(&listen("", LENIENT)).await.unwrap();
+    super::listener::tune(&socket).unwrap();
+    let socket = socket2::SockRef::from(&socket);
+    let probing = socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
+    let patience =
+        socket.tcp_user_timeout().unwrap().unwrap_or(socket.tcp_keepalive_time().unwrap() + probing);
+    assert_eq!((socket.keepalive().unwrap(), patience.as_secs() / 60), (true, 15));
+}
+
 #[tokio::test]
 async fn a_listed_page_is_told_that_it_may_call_and_read() {
     let url = listen("--cors https://ui.example", LENIENT);

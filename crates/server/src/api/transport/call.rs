@@ -71,6 +71,7 @@ pub struct Call {
     /// The pool that a stream's unread messages are charged to.
     pub(super) streams_from: Resource,
     pub(super) is_urgent: bool,
+    pub(super) keeps_a_state: bool,
     pub(super) outline: Outline,
     pub metrics: Arc<CallMetrics>,
 }
@@ -92,6 +93,7 @@ impl Call {
             waits_for_others,
             streams_from: Resource::StreamedBytes,
             is_urgent: false,
+            keeps_a_state: false,
             outline: Outline::Flat,
             metrics,
         }
@@ -204,6 +206,11 @@ impl Call {
     /// refused for their writes.
     pub fn urgent(self) -> Call {
         Call { streams_from: Resource::Calls, is_urgent: true, ..self }
+    }
+
+    /// For a stream that keeps an old state in memory for as long as it is unread.
+    pub fn keeping_a_state(self) -> Call {
+        Call { keeps_a_state: true, ..self }
     }
 
     /// As gRPC's metrics name it.

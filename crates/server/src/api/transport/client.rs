@@ -49,10 +49,13 @@ pub struct Client {
     unread_bytes: AtomicUsize,
     /// What those take in HTTP/2's tables besides.
     unread_table_bytes: AtomicUsize,
+    /// The part of `unread_bytes` that is messages of streams.
+    unread_streamed_bytes: AtomicUsize,
     /// Rings whenever an answer has been read.
     has_read: Notify,
     /// It has had no unread answer at some moment since [`Client::is_behind`] was last asked.
     caught_up: AtomicBool,
+    is_lag_forbidden: AtomicBool,
     /// Only one of its reads at a time stands in each of its source's lines, so that connections take turns.
     places: [Mutex<()>; Resource::WITH_LINES.len()],
 }
@@ -71,6 +74,7 @@ pub struct Charge {
     /// Never zero.
     bytes: usize,
     table_bytes: usize,
+    is_streamed: bool,
     _claim: Claim,
 }
 
@@ -93,8 +97,10 @@ impl Client {
             open_calls,
             unread_bytes,
             unread_table_bytes,
+            unread_streamed_bytes: 0.into(),
             has_read,
             caught_up: true.into(),
+            is_lag_forbidden: false.into(),
             places,
         })
     }
@@ -112,6 +118,19 @@ impl Client {
     pub fn is_behind(&self) -> bool {
         let has_unread = self.unread_bytes.load(Relaxed) > 0;
         !self.caught_up.swap(!has_unread, Relaxed) && has_unread
+    }
+
+    /// Whether it has little to read but messages of streams, and those keep no other stream of its source waiting.
+    pub fn may_lag(&self) -> bool {
+        let streamed = self.unread_streamed_bytes.load(Relaxed);
+        streamed > 0
+            && !self.is_lag_forbidden.load(Relaxed)
+            && self.unread_bytes.load(Relaxed) <= streamed + READING_BYTES
+            && self.account.has_room(Resource::StreamedBytes, 0)
+    }
+
+    pub fn forbid_lag(&self) {
+        self.is_lag_forbidden.store(true, Relaxed);
     }
 
     /// `resource` is `Calls` or `Streams`.
@@ -231,10 +250,13 @@ impl Client {
             if resource == Resource::Calls { bytes.div_ceil(SMALL_BYTES) } else { bytes },
         );
         self.unread_bytes.fetch_add(bytes, Relaxed);
-        let table_bytes =
-            if resource == Resource::StreamedBytes { FRAME_TABLE_BYTES } else { CALL_TABLE_BYTES };
+        let is_streamed = resource == Resource::StreamedBytes;
+        if is_streamed {
+            self.unread_streamed_bytes.fetch_add(bytes, Relaxed);
+        }
+        let table_bytes = if is_streamed { FRAME_TABLE_BYTES } else { CALL_TABLE_BYTES };
         self.unread_table_bytes.fetch_add(table_bytes, Relaxed);
-        Charge { client: self.clone(), bytes, table_bytes, _claim: claim }
+        Charge { client: self.clone(), bytes, table_bytes, is_streamed, _claim: claim }
     }
 }
 
@@ -284,6 +306,9 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.client.unread_table_bytes.fetch_sub(self.table_bytes, Relaxed);
+        if self.is_streamed {
+            self.client.unread_streamed_bytes.fetch_sub(self.bytes, Relaxed);
+        }
         if self.client.unread_bytes.fetch_sub(self.bytes, Relaxed) == self.bytes {
             self.client.caught_up.store(true, Relaxed);
         }

@@ -212,6 +212,9 @@ impl Transports {
         translate: impl Fn(Bytes, Piece) -> F + Send + 'static,
     ) -> Messages {
         let (record, client, pool) = (self.record(call), self.client.clone(), call.streams_from);
+        if call.keeps_a_state {
+            client.forbid_lag();
+        }
         let open = |()| Ok((client.open(Resource::Streams)?, backend.begin_lasting(call.is_urgent)?));
         let (responses, open) = match self.check_leader(needs_leader).and_then(open) {
             Ok(open) => {
