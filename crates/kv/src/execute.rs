@@ -82,7 +82,8 @@ impl Store {
     /// Renews a lease in this store alone, if the next change of leader will restart it in all others. It counts from
     /// `began`, however far this store's clock has got, so a renewal gives the same deadline whenever it is repeated.
     pub fn renew_without_entry(&mut self, lease: LeaseId, began: Duration) -> Option<Response> {
-        let ttl_seconds = self.leases.get(lease).filter(|found| found.fresh.is_some())?.ttl_seconds;
+        let ttl_seconds =
+            self.leases.get(lease).filter(|_| self.election_restarts(lease, Margin::NONE))?.ttl_seconds;
         self.leases.renew(lease, Margin::NONE, began.as_millis() as u64);
         Some(Response { revision: self.revision, outcome: Outcome::Renewed { ttl_seconds } })
     }
