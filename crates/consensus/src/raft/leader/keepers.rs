@@ -20,8 +20,8 @@ pub struct Shortage {
     since: Time,
     /// The keeper that is left out, and until when.
     laggard: Option<(Member, Time)>,
-    /// Those that have been taken back. One that is left out is sent no entries, so its prompt answers may have proved nothing.
-    retried: Members,
+    /// The runs that have been taken back. One that is left out is sent no entries, so its prompt answers may have proved nothing.
+    retried: Runs,
 }
 
 impl Leader {
@@ -125,7 +125,7 @@ impl Leader {
         let is_short = voters.wide_quorum_among(prompt, |voter| self.conditions_of(voter, cx)).is_none()
             || cx.rules.exposure(voters, prompt).is_some();
         self.shortage = is_short.then(|| {
-            self.shortage.unwrap_or(Shortage { since: cx.now, laggard: None, retried: Members::default() })
+            self.shortage.unwrap_or(Shortage { since: cx.now, laggard: None, retried: Runs::default() })
         });
         let (shortage, feed) = (self.shortage.as_mut()?, &mut self.feed);
         let stalls_at = |keeper| Some((feed.silent_since(keeper, cx)? + cx.suspicion_time(), keeper));
@@ -141,11 +141,14 @@ impl Leader {
         }
         let retried = shortage.retried;
         // Answers that all come late can still come steadily, so it must also have caught up.
-        let is_due = |&mut (keeper, until): &mut (Member, Time)| {
-            until <= cx.now && !retried.contains(keeper) && feed.silent_since(keeper, cx).is_none()
-        };
-        if let Some((keeper, _)) = shortage.laggard.take_if(is_due) {
-            shortage.retried = retried.with(keeper);
+        if let Some((keeper, until)) = shortage.laggard
+            && let Some(run) = feed.usable(keeper, cx).map(|id| Run { keeper, id })
+            && until <= cx.now
+            && !retried.contains(run)
+            && feed.silent_since(keeper, cx).is_none()
+        {
+            let others = retried.iter().filter(|it| it.keeper != keeper);
+            (shortage.laggard, shortage.retried) = (None, Runs::of(others.chain([run])));
         }
         let stays_out = |&(keeper, _): &(Member, Time)| voters.are_enough_keepers(answering.without(keeper));
         shortage.laggard = shortage.laggard.filter(stays_out);
