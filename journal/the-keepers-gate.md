@@ -29,3 +29,17 @@ would lose the keepers too, each opening would raise the floors, and keepers tha
 
 **A wrong guess.** The gates were first opened only where commits would have to age. The model then stuck under `--survive-power-loss-of rack`, where
 three voters need no ageing, but still need a trio or keepers. A stop now opens them in both cases.
+
+**Measured.** [The cost](findings/what-the-fixes-cost.md#the-keepers-gate) has the pauses.
+
+| Check | Result |
+|---|---|
+| Honest blackouts over 0, 0.4, 1, 3 and 10 s that need a person, of 100 seeds each | 0, 0, 0, 0 and 4 |
+| 2,000 fresh `ragged` seeds with keepers | In 216 the power failed while commits rested on keepers. No write was lost in silence that rested on them, or had a copy. One seed broke another rule, and is [untraced](bugs/suspected.md) |
+| The same seeds | 95 lost a write to K1, and in 220 no keeper could vouch. None of 613 clean shutdowns needed a person |
+| The model's `Gates`, about 60,000 schedules | Three failures that have [nothing to do with keepers](bugs/suspected.md) |
+
+**K1 shows again.** To report every blackout had also caught those in which a whole quorum of voters dropped a write. 17 of the 200 fixed `ragged`
+seeds with keepers then ended in such a loss, one more than their ceiling, which was not raised. Nine had a keeper whose disk dropped nothing. So a
+keeper that saves each commit as soon as it hears of it was tried. It left 65 losses in 1,323 seeds, against 70 in 1,492, since a keeper that is not
+needed hears only twice a second.

@@ -75,4 +75,4 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 - **Usual seed 9200029,** with keepers, ended in a needless report just after the fix of H411. Of three voters, one was wiped and one had moved twice, so their records were void. It looks like H535, and is not traced further.
 - **Blackout seed 9400023,** with keepers, failed just after the fix of L520. The voters make the report of H410, which that climate allows. But the oracle gives a torn entry that nobody was told of as its first reason, which the climate does not allow.
 - **Ragged seed 8300483,** with keepers, just after the fix of H410: n1 has dropped entries that it was counted for, takes a checkpoint in their place, and votes before it has fetched that. The oracle objects that it serves without them. No commit rested on keepers. It is untraced.
-- **The model's `Gates` fails its invariant at seeds 28099 and 28166.** No commit rests on keepers in either. In the first, the only trace of a dropped commit is the saved report of a node that is no voter, which no survey must hear. The second, of a lone voter, looks the same.
+- **The model's `Gates` fails its invariant at seeds 28099, 28166 and 52465,** and `StoppedRuns`, which has no gate, at 36448. In the first three no commit rests on keepers. The only trace of a dropped commit is the saved report of a node that is no voter, and the model's survey waits for no such node.

@@ -10,3 +10,16 @@ Each row is `caulk-lab rack-outage --clusters 4` on 32 cores that ran nothing el
 One run of 50120299 missed the limit on the lasting p99. The run of 7afc8f6d met it, with 15.2 ms, where 0.2 had 15.9.
 
 The outages that now need a person are in [stamps](../stamps.md). Each bug's file has its own fix's cost.
+
+## The keepers' gate
+
+[The gate](../the-keepers-gate.md) ends the quick failover with keepers. These are single runs on a busy machine, beside the results of 0.2.
+
+| With keepers | 0.2 | Simulator | Real processes |
+|---|---|---|---|
+| Two followers fall silent: the pause | 15 ms | Under 3.3 s | 3.0 and 3.5 s |
+| The leader and a follower do: the slowest write | 0.17 s | 5.3 s | 5.4 s |
+| A rack of three loses power, and one returns: the first write | 0.08 s | Under 2.4 s, or 5.2 s with an election | |
+| Three voters are restarted in turn: the slowest write | 70 ms | Under 40 ms | 77 ms |
+
+Each of those restarts takes W longer.
