@@ -382,6 +382,8 @@ class Cluster:
             keeps = {node: random.choice([0, 0, 0.5, 0.99]) if tear is True else tear or 0 for node in forget}
             for node in forget:
                 node.put_back(images[node], keeps[node])
+        for node in nodes:  # each outage chooses afresh which disks forget, so none may stay on record for that
+            (node.data / "drops-syncs").unlink(missing_ok=True)
         self.note(f"power off {nodes}" + (f"; the share of the last {dead - moment:.1f} s that stays: {keeps}" if forgot else ""))
         return forgot
 

@@ -63,5 +63,18 @@ what the metadata calls committed, and so may see no stamp. Such a node now take
 | keepers, honest, over 3 s | 40 | 0 | 0 | 40 |
 | keepers, honest, over 10 s | 40 | 0 | 0 | 40 |
 
-**What remains** is a loss in which the two best disks end within a few batches of each other, as in a quiet cluster. Damage that hides where a log ends
-makes that disk count as innocent. Remembering which disks were caught in earlier outages has not been tried.
+## Remembering the disks that were caught
+
+Stamps cannot see equal or very short drops, or a quiet cluster. But a disk that has dropped syncs once will again, and a rack outage under load shows which do.
+
+| Option | Verdict |
+|---|---|
+| Report every blackout | It closes K1, and breaks promise 5 on honest disks. An operator can choose it by putting every disk on record |
+| A list in the metadata, or in the log | Damage can take the first, and each needs a new command to clear it |
+| Count those caught now together with those caught before | It would see more. But after one rack outage, a blackout in which three others drop would need a person, and `status` could not say so beforehand. Not measured |
+| Count a disk that holds entries past its gap | One misplaced block would put an honest disk on record |
+| **An empty file on the caught disk. Report if those from earlier outages could commit at once** | Chosen. A blackout hears every voter anyway, and the record leaves with the disk |
+
+The first draft would have stopped three such voters after every clean reboot, since three leave no mark. A node that is on record now leaves one.
+
+**What remains** is a loss on disks of which fewer than four are on record, if the two best end within a few batches of each other. A new cluster's first outage is always such a case.

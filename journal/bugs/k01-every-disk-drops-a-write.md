@@ -8,7 +8,11 @@ Before `caulk finalize`, the leader's own copy of just one later write shows not
 
 **Cause.** The disks are byte for byte what they would be if the write had never been sent.
 
-**Why no fix can exist.** No recovery can tell the two histories apart. The only way out is to acknowledge nothing until no disk
+**What has narrowed it.** From version 3 the blackout is reported if [stamps](../stamps.md) catch all disks but one, or if four were
+[caught in earlier outages](l850-disks-that-were-caught-were-believed-again.md). What is left is a cluster with fewer on record that is quiet, or whose two best disks drop about the same.
+
+**Why no fix can close it.** Disks that all go back to one instant are those of an honest blackout at that instant. So either every blackout is reported, which
+an operator can have by making `drops-syncs` on every disk, or some loss is not. A record of "idle" that must age before the first write only moves the instant into a busy spell. The other way out is to acknowledge nothing until no disk
 can forget it, which adds `--fsync-window` to every write. `--survive-power-loss-of all` does that, and is too slow to be the
 default. A client's receipt from `caulk log append` does reveal the loss. The write's revision [is not used again](w81-revisions-are-used-again.md), but for [K13](k13-a-deposed-leader-has-the-same-revisions.md).
 

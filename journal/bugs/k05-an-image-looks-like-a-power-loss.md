@@ -20,6 +20,10 @@ the caller's card: if it is from 16 removals ago, or from between a removal and 
 **Cause.** The files keep their inodes and birth times. So the disk looks as if it had lost power, and is trusted to have
 forgotten no more than `--fsync-window`.
 
+**What has narrowed it.** From version 3 the memo says whether the node has a leader. If both witnesses' processes ended while they had one, the other three probably
+ran on, so two of those must deny that (script `recovery/row2_two_that_left_first_need_two_deniers`, planted bug `one-denier-is-always-enough`). The cost is a wait for a
+second of the three if both survivors crash just as a rack fails. Witnesses that were only cut off cannot tell that from a rack's outage, so the open script now stages those.
+
 **Why no fix can close it.** In the remaining case, nothing on the disk shows its age, and every node that knows better is away. `--strict-recovery`
 closes the last of the three cases, and gives up resuming on three nodes.
 

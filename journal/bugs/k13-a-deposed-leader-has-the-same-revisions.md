@@ -12,6 +12,13 @@ The old leader's writes are then committed, with revisions that clients saw for 
 - A gap in the revisions whenever the old leader has not voted. Clients that count on consecutive revisions would meet that often.
 - No acknowledgement until the election has aged, which adds W. `--survive-power-loss-of all` does that.
 
+**What has narrowed it.** It needs a silent K1. That is now reported under load even if the old leader keeps its power ([L851](l851-a-running-node-knew-no-new-stamp.md)), and at any pace
+once four disks are on record ([L850](l850-disks-that-were-caught-were-believed-again.md)). [The study](../stamps.md) has the counts.
+
+**Weighed, and not built:** after a leap, to call everything compacted from the first entry that a quorum lacks, and write those keys again. The recovery cannot tell this
+case from any other blackout. When three disks drop, a quorum lacks up to two seconds of acknowledged writes: 1,361 entries in one traced seed. Each would get an event and a
+`mod_revision` that no client caused, and their holders' guards would fail. That is a wrong answer in an outage that must be survived, for one in an outage that has already lost a write.
+
 **Test,** expected to fail: [`k13_a_deposed_leader_has_the_same_revisions`](../../crates/sim/open-bugs/k13_a_deposed_leader_has_the_same_revisions).
 After an excused lost write, the simulator's seeds now pass over what leaders of earlier terms had already written. All later entries are judged as before.
 

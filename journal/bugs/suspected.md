@@ -70,9 +70,7 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 
 ## Since the first fixes after release 0.2
 
-- **Usual seed 197749053309747,** without keepers, ended in a needless report of a possible loss at 045002d2. It is untraced, and may come from L405.
+- **Usual seed 197749053309747,** without keepers, ended in a needless report of a possible loss at 045002d2. It is untraced, and may come from L405. It passes at 63ba9146, with other dice, as does harsh seed 9000154, which failed once.
 - `verify` fails on a folder of 0.2 with an unfinished page before a gap. Only later releases record where a run ended, so that cannot be told from a file that was cut.
-- **Usual seed 9200029,** with keepers, ended in a needless report just after the fix of H411. Of three voters, one was wiped and one had moved twice, so their records were void. It looks like H535, and is not traced further.
-- **Blackout seed 9400023,** with keepers, failed just after the fix of L520. The voters make the report of H410, which that climate allows. But the oracle gives a torn entry that nobody was told of as its first reason, which the climate does not allow.
 - **Ragged seed 8300483,** with keepers, just after the fix of H410: n1 has dropped entries that it was counted for, takes a checkpoint in their place, and votes before it has fetched that. The oracle objects that it serves without them. No commit rested on keepers. It is untraced.
 - **The model's `Gates` fails its invariant at seeds 28099, 28166 and 52465,** and `StoppedRuns`, which has no gate, at 36448. In the first three no commit rests on keepers. The only trace of a dropped commit is the saved report of a node that is no voter, and the model's survey waits for no such node.

@@ -603,3 +603,20 @@ No second reader has checked these.
 | Eight scripts that demand a quick write after a failure run at version 2, and are expected to fail at version 3. `writes_stay_quick` and L15 to L17 first have the gates opened, or wait for that. The audit reports the pause as not as worded, up to 4 s, or 6 s with the leader | The gate (H830) | **Looser.** New scripts bound the pause at 3.3 s, or 5.4 s with the leader, and demand quick writes after 5.5 s |
 | Scripts that commit on keepers first `announce-stop`, and so do three in four of the staged outages. Three scripts of rules that the gate hides run at version 2 | Their commits would have aged instead | The same demands. Two scripts that change the settings no longer need `recover` |
 | The climate `blackout` accepts no refusal for want of a keeper at version 3, and L20 takes the keepers too | H410 is fixed | Stricter |
+
+## With L850 to L852, H733 and K5
+
+No second reader has checked these.
+
+| Change | Why | Verdict |
+|---|---|---|
+| `chaos` and the audit delete `drops-syncs` at each power cut. So do six in seven of the simulator's usual and harsh seeds, at each start | They choose afresh which disks drop syncs, and would soon have every blackout reported | Their demands are the same. They do not cover the record, which scripts, the other seeds and a bug test do |
+| The simulator excuses a report after a blackout of a quorum whose disks had all gone back before | L850's price | A new refusal. It excuses no loss |
+| No node may blame a disk that has never gone back | It found H854 | Stricter |
+| "All disks but one dropped writes" no longer covers an honest disk that lags by less than W. It covers one whose end is ruined, or two that are torn | The old excuse was too wide, and L852 has a price | Stricter for laggards, and **looser** for damage. It excuses no loss |
+| The ragged seeds have a ceiling for that refusal | 49 of 1,500 fresh seeds met it before these fixes, and 52 after. The default of 3 in 100 held by chance | **Looser,** for refusals only |
+| K5's open script cuts its two witnesses off, where they crashed | The old story is fixed, and is now a regression test | As strict |
+| In `a_member_that_skipped_an_entry_is_no_witness_for_it`, other members have begun to wait by the first status | More writes of the memo gave it other dice | Still no write is taken, and the loss is reported |
+
+Two seeds with keepers that had failed were traced at 63ba9146, and pass since keepers have gates. Usual seed 9200029 was H535: one voter was wiped, and another moved back to an
+old memo, while both keepers ran. Blackout seed 9400023 was H410's report, beside a torn entry that the oracle gave as its first reason.

@@ -1,6 +1,7 @@
 //! What a node tells a survey (R5), and what a survey can conclude.
 
 use crate::keeping::Tail;
+use crate::testimony::Testimony;
 use crate::{
     AckBound, AgedLogs, Chain, Checkpoint, ChunkSet, Configurations, DirectoryId, EntryId, EntryRange,
     Holdings, Index, Member, Members, Offset, Records, RunId, Term, TermIndex, Unchained,
@@ -58,6 +59,9 @@ pub struct Answer {
     /// What the newest entries on its disk say of who acknowledged what. It is sent beside the rest.
     #[serde(skip)]
     pub stamps: crate::AckStamps,
+    /// It is sent with the stamps.
+    #[serde(skip)]
+    pub testimony: Testimony,
     /// The node's term, which the message has.
     #[serde(skip)]
     pub term: Term,
@@ -173,6 +177,8 @@ pub enum LossCause {
     Kept(Members),
     /// Since version 3: after a blackout, these voters lack what they acknowledged, and only one disk shows where the log ended.
     Dropped(Members),
+    /// Since version 3: these voters have lost power, could have committed more, and have all dropped syncs in earlier outages.
+    KnownToDrop(Members),
 }
 
 /// The chunks of the checkpoint at `at` that none of the copies that are `held` has.

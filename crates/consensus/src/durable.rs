@@ -46,6 +46,10 @@ pub struct Metadata {
     /// follows `passed_on`, which is never lower, since release 0.2 reads only that.
     #[serde(skip)]
     pub reported: TermIndex,
+    /// An entry that the node had held for W when it was proven and saved its whole log as `synced_to`. So it outlived the power loss of
+    /// any disk that has dropped something older (R5). From version 3, this follows `reported`.
+    #[serde(skip)]
+    pub outlived: TermIndex,
 }
 
 impl Metadata {
@@ -67,6 +71,7 @@ impl Metadata {
             checkpoints: Vec::new(),
             passed_on: TermIndex::default(),
             reported: TermIndex::default(),
+            outlived: TermIndex::default(),
         }
     }
 
@@ -108,6 +113,9 @@ pub struct MemoFile {
     pub term: Term,
     /// The highest entry that the machine remembers, though this disk may never have had it.
     pub remembered: TermIndex,
+    /// The node has a leader, or had one when an earlier process ended and none since. From version 3, this follows the record.
+    #[serde(skip)]
+    pub is_led: bool,
 }
 
 /// A memo file that a boot found, and how it relates to the disk.
@@ -164,6 +172,10 @@ pub struct Found {
     pub past_a_sync: Option<EntryRange>,
     /// What the entries that were read say of who acknowledged what.
     pub stamps: crate::AckStamps,
+    /// The log ends in a write of which only a part has landed.
+    pub is_torn: bool,
+    /// See [`Write::MarkDropsSyncs`].
+    pub drops_syncs: bool,
     /// The highest entry anywhere that is corrupt rather than unfinished.
     pub corrupt: AckBound,
     /// Up to here no intact entry can have been overlooked.
@@ -224,4 +236,6 @@ pub enum Write {
     DeleteLog(Offset),
     /// Delete the checkpoint at this index.
     DeleteCheckpoint(Index),
+    /// Record that this disk drops syncs, until a person says otherwise.
+    MarkDropsSyncs,
 }

@@ -150,6 +150,8 @@ pub enum Event {
     Repaired,
     /// No peer in reach has what a repair needs, so this node is asking whether it is needed at all (R5).
     Surveying,
+    /// This node's disk lacks entries that it had acknowledged, for the first time.
+    CaughtDropping,
     /// A survey can give no target until these members answer, or finish what they are doing.
     Waiting(Members),
     /// A recovery waits for the directories that are on record for these voters.

@@ -70,6 +70,7 @@ mod rules;
 mod secrets;
 mod source;
 mod stamp;
+mod testimony;
 #[cfg(test)]
 mod tests;
 mod version;

@@ -9,6 +9,7 @@ use crate::hard_state::Halt;
 use crate::keeping::{Keep, Kept, Tail};
 use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
 use crate::records::{Attendance, Conditions};
+use crate::testimony::Testimony;
 use crate::{
     AgedLogs, Batch, Chain, Configurations, DirectoryId, EntryId, ForcedRecovery, Index, Introduction,
     LeaderId, Log, Members, Offset, Spans, Term, TermIndex,
@@ -172,8 +173,8 @@ pub enum Reply {
     Kept(Box<Kept>),
     /// Since version 2: from a keeper, to a survey.
     Tail(Box<Tail>),
-    /// Since version 3: as `AnswerWithAgedLogs`, and its [`Answer::stamps`].
-    AnswerWithStamps(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>),
+    /// Since version 3: as `AnswerWithAgedLogs`, and its [`Answer::stamps`] and [`Answer::testimony`].
+    AnswerWithStamps(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>, Testimony),
     /// Since version 3: a tail, and its [`Tail::past`] and [`Tail::covers_all_runs`].
     TailWithRuns(Box<Tail>, crate::PastRuns, bool),
     /// Since version 3: as `Kept`, but it counts for no commit, since the keeper's gate has not been open for W.
@@ -192,9 +193,11 @@ impl From<Tail> for Reply {
 impl From<Answer> for Reply {
     fn from(mut answer: Answer) -> Reply {
         let last_saved = answer.last_saved.take();
-        let stamps = Box::new(std::mem::take(&mut answer.stamps));
+        let (stamps, testimony) = (Box::new(std::mem::take(&mut answer.stamps)), answer.testimony);
         match std::mem::take(&mut answer.aged_logs) {
-            logs if !stamps.is_empty() => Reply::AnswerWithStamps(Box::new(answer), logs, last_saved, stamps),
+            logs if !stamps.is_empty() || testimony != Testimony::default() => {
+                Reply::AnswerWithStamps(Box::new(answer), logs, last_saved, stamps, testimony)
+            }
             logs if logs.is_empty() => Reply::Answer(Box::new(answer)),
             logs => Reply::AnswerWithAgedLogs(Box::new(answer), logs, last_saved),
         }

@@ -1,6 +1,6 @@
 //! R5: each of a leader's writes says who had acknowledged the log before it. So one disk can prove that another has dropped syncs.
 
-use crate::{AckBound, EntryId, EntryRange, MAX_VOTERS, Offset};
+use crate::{AckBound, EntryId, MAX_VOTERS, Offset};
 use serde::{Deserialize, Serialize};
 
 /// A date needs no more until the year 2112. The other twelve are the stamp: a bit for each voter, and a distance.
@@ -38,13 +38,13 @@ fn distance(code: u64) -> Offset {
 pub struct AckStamps(pub(crate) [Option<(AckBound, EntryId)>; MAX_VOTERS]);
 
 impl AckStamps {
-    /// `entry` is intact, and is the first of a write.
-    pub fn note(&mut self, entry: EntryRange, AckStamp(bits): AckStamp) {
-        let end = entry.after.end.saturating_sub(distance(bits >> MAX_VOTERS));
-        let acked = AckBound { term: entry.leader_id().term, end };
+    /// `entry` is intact, begins at `start`, and is the first of a write.
+    pub fn note(&mut self, start: Offset, entry: EntryId, AckStamp(bits): AckStamp) {
+        let end = start.saturating_sub(distance(bits >> MAX_VOTERS));
+        let acked = AckBound { term: entry.leader_id.term, end };
         for (place, known) in self.0.iter_mut().enumerate() {
             if bits >> place & 1 == 1 && known.is_none_or(|(most, _)| most < acked) {
-                *known = Some((acked, entry.last));
+                *known = Some((acked, entry));
             }
         }
     }

@@ -106,6 +106,11 @@ pub struct Status {
     pub restart_is_safe: Option<bool>,
     /// Why it cannot keep its memo, if so. A restart then counts as a power loss.
     pub memo_error: Option<String>,
+    /// Its disk has been caught dropping synced writes, and no person has deleted the record of that.
+    pub drops_syncs: bool,
+    /// It may be the only survivor of an outage, and its disk will show that within the fsync window. A clean stop waits for it.
+    #[serde(skip)]
+    pub is_outliving_its_log: bool,
     /// The trios that this node may have acted in, for all that its disk could show after a power loss.
     pub permits: Vec<Vec<String>>,
     /// The quorums in which it may be counted: those that all of these allow. The oldest is first. Version 1 has none.

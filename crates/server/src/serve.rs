@@ -36,6 +36,8 @@ const STOP_STEP_FOR_CLIENTS: Duration = Duration::from_millis(250);
 const STOP_STEP_TO_SAVE: Duration = Duration::from_secs(60);
 /// For the keepers' gates to open. The node itself gives up soon after `--fsync-window`.
 const STOP_STEP_FOR_GATES: Duration = Duration::from_secs(15);
+/// Until when, from its signal, the only survivor of an outage waits to record that it has outlived the others. That takes one fsync window.
+const STOP_TO_OUTLIVE: Duration = Duration::from_secs(6);
 /// For waiting locks to leave their queues, which may take an election.
 const STOP_STEP_FOR_LOCKS: Duration = Duration::from_secs(5);
 /// Until when, from its signal, a clean stop waits for the port's calls. The units in deploy/ allow 10 s for it all.
@@ -368,6 +370,10 @@ async fn drain(handle: &Handle, listener: &Listener) {
     let _ = let_clients_leave().await;
     wait_until(handle, STOP_STEP_FOR_GATES, |status| !status.awaits_gates).await;
     wait_until_saved(handle).await;
+    wait_until(handle, STOP_TO_OUTLIVE.saturating_sub(began.elapsed()), |status| {
+        !status.is_outliving_its_log
+    })
+    .await;
 }
 
 /// Each takes its key out of its queue. Otherwise the lock would go to a client that is never told.

@@ -48,8 +48,10 @@ pub enum Excuse {
     OldImages,
     /// Refused: a majority lost power and may have run on keepers, none of which has outlived that.
     NoKeeperVouches,
-    /// Refused: in a blackout several disks dropped entries, and at most one that dropped none has the newest commit.
+    /// Refused: in a blackout several disks dropped entries, and at most one other was there to the end, and shows it.
     OneHonestDisk,
+    /// Refused: a whole quorum lost power, and each of its disks had gone back in an earlier outage.
+    KnownToDrop,
 }
 
 impl Excuse {
@@ -85,6 +87,7 @@ impl Excuse {
             Excuse::OneHonestDisk => {
                 "refused because all disks but one dropped writes in a blackout, or were behind"
             }
+            Excuse::KnownToDrop => "refused after a blackout of disks that had all dropped writes before",
             Excuse::DiskMayComeBack => "waited after a blackout for a disk that is wiped or not mounted",
             Excuse::MembersUnknown => {
                 "refused because no disk says who the members are, and nothing was committed"

@@ -33,6 +33,8 @@ struct Class {
     /// The mean time between two writes.
     pace: u64,
     before: Before,
+    /// So many voters have dropped syncs in earlier outages, one at a time.
+    caught: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -43,6 +45,28 @@ enum Before {
     /// So many followers are cut off, between these two times earlier.
     CutOff(usize, u64, u64),
     LeaderCutOff(u64, u64),
+    /// The same, and it keeps its power.
+    LeaderSpared(u64, u64),
+    /// So is one follower.
+    FollowerSpared(u64, u64),
+}
+
+impl Class {
+    /// With three voters, two are a rack or a majority, and one is a minority.
+    fn of_three(self) -> Class {
+        let fewer = |count: usize| match count {
+            2..=4 => count - 1,
+            _ => count,
+        };
+        let before = match self.before {
+            Before::Dead(count) => Before::Dead(fewer(count)),
+            Before::CutOff(count, least, most) => Before::CutOff(fewer(count), least, most),
+            before => before,
+        };
+        let [dark, dropping, damaged, caught] =
+            [self.dark, self.dropping, self.damaged, self.caught].map(fewer);
+        Class { voters: 3, dark, dropping, damaged, caught, before, ..self }
+    }
 }
 
 fn classes() -> Vec<(&'static str, Class)> {
@@ -57,8 +81,10 @@ fn classes() -> Vec<(&'static str, Class)> {
         stagger: 0,
         pace: 1,
         before: Before::Nothing,
+        caught: 0,
     };
     let (honest, three) = (Class { dropping: 0, ..all }, Class { dropping: 3, ..all });
+    let known = Class { caught: 4, ..all };
     let kept = Class { has_keepers: true, pace: 4, ..all };
     let kept_honest = Class { dropping: 0, ..kept };
     vec![
@@ -74,6 +100,11 @@ fn classes() -> Vec<(&'static str, Class)> {
         ("A: all drop, 1 write/s", Class { pace: 1000, ..all }),
         ("A: all of three voters drop", Class { voters: 3, ..all }),
         ("A: K13", Class { before: Before::LeaderCutOff(300, 600), drops: (450, 1900), ..all }),
+        (
+            "A: K13, the leader is spared",
+            Class { before: Before::LeaderSpared(300, 600), drops: (450, 1900), ..all },
+        ),
+        ("A: a follower is cut off and spared", Class { before: Before::FollowerSpared(0, 600), ..all }),
         ("B: honest", honest),
         ("B: honest, over 1 s", Class { stagger: 1000, ..honest }),
         ("B: honest, three damaged", Class { damaged: 3, ..honest }),
@@ -99,6 +130,17 @@ fn classes() -> Vec<(&'static str, Class)> {
         ("C: keepers, honest, over 1 s", Class { stagger: 1000, ..kept_honest }),
         ("C: keepers, honest, over 3 s", Class { stagger: 3000, ..kept_honest }),
         ("C: keepers, honest, over 10 s", Class { stagger: 10_000, pace: 20, ..kept_honest }),
+        ("D: four caught, all drop 0-1.9 s", known),
+        ("D: four caught, all drop 0-20 ms", Class { drops: (1, 20), ..known }),
+        ("D: four caught, all drop just 1 s", Class { drops: (1000, 1000), ..known }),
+        ("D: four caught, all drop, 1 write/s", Class { pace: 1000, ..known }),
+        (
+            "D: four caught, K13",
+            Class { before: Before::LeaderCutOff(300, 600), drops: (450, 1900), pace: 100, ..known },
+        ),
+        ("D: four caught, none drops", Class { dropping: 0, ..known }),
+        ("D: all caught, rack drops and is damaged", Class { caught: 5, dark: 3, damaged: 3, ..three }),
+        ("D: three caught, three drop", Class { caught: 3, ..three }),
     ]
 }
 
@@ -140,7 +182,15 @@ fn a_blackout_in_which_three_disks_drop_syncs_needs_no_person() {
     always_ends("B: three drop, over 1 s", "resumed whole");
 }
 
+/// L850.
+#[test]
+fn disks_that_were_caught_before_stop_no_rack_outage_and_no_blackout_of_three_such() {
+    always_ends("D: all caught, rack drops and is damaged", "resumed whole");
+    always_ends("D: three caught, three drop", "resumed whole");
+}
+
 /// To measure more, set `CAULK_STUDY='FIRST_SEED SEEDS START OF A NAME'`, and read what this prints.
+/// `CAULK_STUDY_THREE=1` does the same for three voters.
 #[test]
 fn no_blackout_breaks_a_rule() {
     let asked = std::env::var("CAULK_STUDY").unwrap_or("0 1 B:".into());
@@ -148,6 +198,7 @@ fn no_blackout_breaks_a_rule() {
     let [first, count] = [(); 2].map(|()| words.next().unwrap().parse::<u64>().unwrap());
     let start = words.next().unwrap_or_default();
     for (name, class) in classes().into_iter().filter(|(name, _)| name.starts_with(start)) {
+        let class = if std::env::var_os("CAULK_STUDY_THREE").is_some() { class.of_three() } else { class };
         let endings = endings(class, first..first + count, 8);
         println!("{name:42} {endings:?}");
         assert!(endings.keys().all(|ending| !ending.contains("violation")));
@@ -192,10 +243,17 @@ impl World {
         self.await_normal_operation()?;
         let (everyone, machines) = (self.setup.everyone(), self.setup.machines());
         machines.iter().for_each(|node| self.steer(node, |faults| Faults { dropped_syncs: 1.0, ..faults }));
+        for node in self.rng.subset(everyone, class.caught).iter() {
+            self.write_for(millis(500), 20, everyone)?;
+            self.kill(node, Kill::PowerLoss { forget: millis(400), remains: Remains::Nothing })?;
+            self.start(node)?;
+            self.run_for(millis(8000))?;
+        }
         let time = self.between(2200, 2700);
         self.write_for(time, class.pace, everyone)?;
         let leader = NodeSet::from_iter(self.leader());
         let (mut dead, mut away) = (NodeSet::default(), NodeSet::default());
+        let mut spared = NodeSet::default();
         match class.before {
             Before::Nothing => {}
             Before::Dead(count) => {
@@ -211,13 +269,18 @@ impl World {
                 let time = self.between(least, most);
                 self.write_for(time, class.pace, everyone.except(away))?;
             }
-            Before::LeaderCutOff(least, most) => {
-                self.network.isolate(leader, machines);
+            Before::LeaderCutOff(least, most)
+            | Before::LeaderSpared(least, most)
+            | Before::FollowerSpared(least, most) => {
+                let is_follower = matches!(class.before, Before::FollowerSpared(..));
+                let alone = if is_follower { self.rng.subset(everyone.except(leader), 1) } else { leader };
+                spared = alone.filter(|_| !matches!(class.before, Before::LeaderCutOff(..)));
+                self.network.isolate(alone, machines);
                 let time = self.between(least, most);
                 self.write_for(time, class.pace, everyone)?;
             }
         }
-        let dark = self.rng.subset(machines, class.dark);
+        let dark = self.rng.subset(machines.except(spared), class.dark);
         let dropping = self.rng.subset(dark.except(dead), class.dropping);
         let damaged = self.rng.subset(dark.except(dead), class.damaged);
         let start = self.now;

@@ -92,7 +92,8 @@ impl Draft {
 
     /// Pads the batch to whole blocks, and hashes its entries. The next batch then shares no block with this one, and
     /// cannot harm it by tearing. An empty draft becomes one seal. `time` is from [`crate::WriteDate`].
-    pub fn finish(mut self, mut time: u64) -> Batch {
+    pub fn finish(mut self, time: u64) -> Batch {
+        let mut time = writes::date_of_the_first(time, self.version);
         if self.is_empty() {
             self.place(Kind::Seal, &[]);
         }

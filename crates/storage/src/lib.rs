@@ -69,6 +69,7 @@ pub use keeper_names::is_a_voters;
 pub use metadata::Owner;
 pub use reader::{ReadError, Reader, Suspect};
 pub use spare::Spare;
+pub use storage::drops_syncs::DROPS_SYNCS;
 pub use storage::{Boot, Effort, Fallback, OpenError, Settings, Storage};
 pub use version::Unsupported;
-pub use writes::WriteDate;
+pub use writes::{WriteDate, stamps};

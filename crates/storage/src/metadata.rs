@@ -127,7 +127,9 @@ pub fn read_file(disk: &dyn Disk, file: &dyn File, copy: usize) -> io::Result<Op
     let Some((version, mut stored, rest)) = opened else { return Ok(None) };
     let (following, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     (stored.metadata.hard_state.aged_logs, stored.metadata.passed_on) = following;
-    stored.metadata.reported = postcard::from_bytes(rest).unwrap_or_default();
+    let (reported, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+    (stored.metadata.reported, stored.metadata.outlived) =
+        (reported, postcard::from_bytes(rest).unwrap_or_default());
     let copied = !file.origin()?.may_be(stored.origin) || subvolume::is_elsewhere(disk, stored.directory)?;
     Ok(Some(Copy { number: copy, version, stored, copied, overlong: false, length: bytes.len() as u64 }))
 }
@@ -366,11 +368,14 @@ impl Writer {
         order
     }
 
-    /// How far the voters' logs have aged, the commit that was passed on, and the entry that was reported lost follow the record if that makes the file no longer.
+    /// How far the voters' logs have aged, the commit that was passed on, and the entries that were reported lost and outlived follow the record if that makes the file no longer.
     fn seal(&self, copy: usize, length: u64) -> Vec<u8> {
         let (purpose, metadata) = (Purpose::MetadataFile { copy }, &self.stored.metadata);
         let whole = (&self.stored, &metadata.hard_state.aged_logs, metadata.passed_on, metadata.reported);
-        if envelope::unpadded_length(&whole) <= length {
+        let since_third = (whole, metadata.outlived);
+        if self.version >= Version::THIRD && envelope::unpadded_length(&since_third) <= length {
+            envelope::seal_at(self.version, purpose, &since_third, length)
+        } else if envelope::unpadded_length(&whole) <= length {
             envelope::seal_at(self.version, purpose, &whole, length)
         } else {
             envelope::seal_at(self.version, purpose, &self.stored, length)

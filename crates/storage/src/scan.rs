@@ -161,7 +161,7 @@ pub fn scan(
         holdings,
         unchained: Unchained::default(),
         findings: Findings::default(),
-        tail: Tail { acked_at_most: AckBound::default(), cases: Vec::new() },
+        tail: Tail::default(),
         dropped_after: None,
         corrupt: AckBound::default(),
         written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
@@ -225,7 +225,7 @@ impl Scan {
             // The saved bound is infinite already. Reading on could not raise it, and might mean reading a whole
             // refilled log.
             Some(Metadata { acked_at_most: Some(AckBound::OPEN_ENDED), .. }) => {
-                return Tail { acked_at_most: AckBound::OPEN_ENDED, cases: Vec::new() };
+                return Tail { acked_at_most: AckBound::OPEN_ENDED, ..Tail::default() };
             }
             // The search has already verified the entries that follow `synced_to` without a gap, so the tail begins
             // after them.

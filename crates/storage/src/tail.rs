@@ -51,12 +51,14 @@ impl Case {
 }
 
 /// What was found beyond `synced_to`.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Tail {
     /// The end of all that may have been acknowledged there.
     pub acked_at_most: AckBound,
     /// The cases that were met, in order. Consecutive repeats are left out.
     pub cases: Vec<Case>,
+    /// See [`caulk_consensus::Found::is_torn`].
+    pub is_torn: bool,
 }
 
 /// Reads on from `start`, where an entry ended.
@@ -64,7 +66,7 @@ pub struct Tail {
 /// An entry whose header is gone is taken to be of `term` at most. But if it lies within the target that the node was
 /// `refilling` when it stopped, it is only a gap in that target, and of its term.
 pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: AckBound) -> Tail {
-    let mut tail = Tail { acked_at_most: AckBound::default(), cases: Vec::new() };
+    let mut tail = Tail::default();
     let mut named = AckBound::default();
     loop {
         let (case, extent) = match cursor.header(start) {
@@ -85,12 +87,20 @@ pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: AckBo
                 named = named.max(extent);
                 tail.acked_at_most = named;
             }
-            Verdict::Stop => return tail,
+            Verdict::Stop => {
+                return Tail { is_torn: case == Case::TornPayload || !is_untouched(cursor, start), ..tail };
+            }
             Verdict::OpenEnded => return Tail { acked_at_most: AckBound::OPEN_ENDED, ..tail },
         }
         assert!(extent.end > start, "the tail would be read for ever");
         start = extent.end;
     }
+}
+
+/// Whether a write ended at `start`, and nothing of a next one has landed there.
+fn is_untouched(cursor: &mut Cursor, start: Offset) -> bool {
+    let block = cursor.segments.block_bytes();
+    start.is_multiple_of(block) && cursor.is_blank(start..start + block)
 }
 
 /// Whether what begins at `start` is case C or D.

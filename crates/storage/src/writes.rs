@@ -5,7 +5,8 @@
 //! its lowest bit. From version 2 on, that bit is set in just the first of them.
 
 use crate::cursor::Intact;
-use caulk_consensus::{AckStamp, AckStamps, EntryRange, Version};
+use crate::entry::headers;
+use caulk_consensus::{AckStamp, AckStamps, Batch, EntryId, EntryRange, Offset, Version};
 
 const FIRST_OF_A_WRITE: u64 = 1;
 const MARKED_SINCE: Version = Version(2);
@@ -28,9 +29,20 @@ impl WriteDate {
     }
 }
 
+/// The date of a batch's first entry. One that was begun before version 3 takes no stamp, or version 1 would repeat that in every entry.
+pub fn date_of_the_first(date: u64, version: Version) -> u64 {
+    if version >= Version::THIRD { date } else { AckStamp::split(date).1 }
+}
+
 /// The date of all but the first entry of a batch.
 pub fn date_of_the_rest(date: u64, version: Version) -> u64 {
     if version >= MARKED_SINCE { date & !FIRST_OF_A_WRITE } else { date }
+}
+
+/// The stamps in a batch that has been verified, each with where its entry begins and that entry's id.
+pub fn stamps(batch: &Batch) -> impl Iterator<Item = (Offset, EntryId, AckStamp)> {
+    let first = headers(batch.range.after.end, &batch.bytes).filter(|it| it.time & FIRST_OF_A_WRITE != 0);
+    first.map(|header| (header.start, header.id, AckStamp::split(header.time).0))
 }
 
 /// What the intact entries that were read, in any order, show of that.
@@ -50,7 +62,7 @@ impl Writes {
         let (entry, time) = (intact.range(), intact.header.time);
         self.marked = higher(self.marked, Some(entry).filter(|_| time & FIRST_OF_A_WRITE != 0));
         if time & FIRST_OF_A_WRITE != 0 {
-            self.stamps.note(entry, AckStamp::split(time).0);
+            self.stamps.note(entry.after.end, entry.last, AckStamp::split(time).0);
         }
         let new = (entry, time & !FIRST_OF_A_WRITE);
         let mut both = [self.last.unwrap_or(new), new];

@@ -48,6 +48,9 @@ pub enum Warning {
         member: String,
         error: String,
     },
+    DropsSyncs {
+        members: Vec<String>,
+    },
     CommitsSetAside {
         member: String,
         entries: u64,
@@ -90,6 +93,7 @@ pub fn warnings(nodes: &[&Status], members: &[MemberStatus], removed: &[&Status]
         .chain(unsafe_restarts(nodes))
         .chain(nodes.iter().filter_map(no_memo))
         .chain(nodes.iter().filter_map(commits_set_aside))
+        .chain(dropping_disks(nodes))
         .chain(link_troubles(nodes))
         .chain(removed)
         .chain(unfinished_upgrade(nodes, members))
@@ -120,6 +124,11 @@ fn unsafe_restarts(nodes: &[&Status]) -> Option<Warning> {
     let at_risk = nodes.iter().filter(|node| node.restart_is_safe == Some(false));
     let members = Vec::from_iter(at_risk.map(|node| node.name.clone()));
     (!members.is_empty()).then_some(Warning::RestartIsUnsafe { members })
+}
+
+fn dropping_disks(nodes: &[&Status]) -> Option<Warning> {
+    let members = Vec::from_iter(nodes.iter().filter(|node| node.drops_syncs).map(|node| node.name.clone()));
+    (!members.is_empty()).then_some(Warning::DropsSyncs { members })
 }
 
 fn no_memo(node: &&Status) -> Option<Warning> {
@@ -204,6 +213,13 @@ impl fmt::Display for Warning {
                 f,
                 "Do not restart {} yet: the last copy of some writes may be in memory there. It is saved by itself, if \
                  the disk has room.",
+                list(members)
+            ),
+            Warning::DropsSyncs { members } => write!(
+                f,
+                "A power loss has taken synced writes from {}. If four such voters lose power together, or all of fewer, \
+                 that is reported as a possible loss. Make each disk's write cache safe, delete `drops-syncs` from its data \
+                 directory, and restart the member.",
                 list(members)
             ),
             Warning::NoMemo { member, error } => write!(

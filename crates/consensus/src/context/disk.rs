@@ -272,6 +272,7 @@ impl Context {
             checkpoints: self.log.checkpoints().iter().map(durable).collect(),
             passed_on: if_unnamed(self.passed_on.max(self.reported_lost())),
             reported: if_unnamed(self.reported_lost()),
+            outlived: self.outlived,
         })
     }
 
@@ -289,6 +290,7 @@ impl Context {
             acked_at_most,
             term: self.term(),
             remembered: self.remembered,
+            is_led: self.is_led,
         })));
     }
 }

@@ -93,6 +93,10 @@ pub(crate) struct Context {
     saved_passed_on: TermIndex,
     /// See [`crate::Metadata::reported`].
     pub reported_lost: TermIndex,
+    /// See [`crate::Metadata::outlived`].
+    pub outlived: TermIndex,
+    /// See [`crate::MemoFile::is_led`].
+    pub is_led: bool,
     /// What the node around consensus says of itself. What depends on the log is filled in when it is sent.
     pub fitness: Fitness,
     pub loaded: Loaded,
@@ -132,6 +136,8 @@ impl Context {
             passed_on: TermIndex::default(),
             saved_passed_on: TermIndex::default(),
             reported_lost: TermIndex::default(),
+            outlived: TermIndex::default(),
+            is_led: false,
             fitness,
             loaded: Loaded::No,
             can_grow: true,

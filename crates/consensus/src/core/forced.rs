@@ -46,6 +46,7 @@ impl Consensus {
             inventory,
             added: Added {
                 stamps: self.answer().stamps,
+                drops_syncs: self.testimony().drops_syncs,
                 keepers: Some(self.tails.heard(&self.cx)),
                 stopped: Members::default(),
             },

@@ -117,7 +117,12 @@ impl Consensus {
                 cx.peers.report_loss(from, loss, cx.now + cx.config.election_timeout * 3);
                 cx.save_what_was_passed_on();
                 self.repair.doubts.on_survey(from, &cx.log);
-                Some(self.answer().into())
+                let mut answer = self.answer();
+                // R15: the memo may carry the verdict of an older program.
+                if self.is_proven_by_memo && self.cx.formats < Version::THIRD {
+                    answer.discount_an_older_verdict(self.cx.term());
+                }
+                Some(answer.into())
             }
             _ if cx.is_halted() => None,
             // R12: another directory must not answer for the one on record. It says who it is instead.
@@ -222,9 +227,11 @@ impl Consensus {
             (Reply::AnswerWithAgedLogs(answer, aged_logs, last_saved), _) => {
                 self.on_answer(from, term, Answer { aged_logs, last_saved, ..*answer })
             }
-            (Reply::AnswerWithStamps(answer, aged_logs, last_saved, stamps), _) => {
-                self.on_answer(from, term, Answer { aged_logs, last_saved, stamps: *stamps, ..*answer })
-            }
+            (Reply::AnswerWithStamps(answer, aged_logs, last_saved, stamps, testimony), _) => self.on_answer(
+                from,
+                term,
+                Answer { aged_logs, last_saved, stamps: *stamps, testimony, ..*answer },
+            ),
             (Reply::TailWithRuns(mut tail, past, covers_all_runs), _) => {
                 (tail.past, tail.covers_all_runs) = (past, covers_all_runs);
                 self.on_reply(from, term, Reply::Tail(tail))

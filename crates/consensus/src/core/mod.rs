@@ -12,6 +12,7 @@ mod forced;
 mod members;
 mod messages;
 mod recovery;
+mod testimony;
 
 pub use cards::{Card, Standing};
 pub use farewell::Farewell;
@@ -25,6 +26,7 @@ use crate::raft::{Follower, Leader, Role};
 use crate::repair::{self, Repair};
 use crate::retention::Retention;
 use crate::source::Source;
+use crate::testimony::Testimony;
 use crate::{
     Batch, Condition, DatedEntry, EntryId, Event, Exposure, Index, LeaderId, Loaded, Log, Member, Members,
     Message, Records, RoleName, Task, Term, Time, Write,
@@ -49,6 +51,12 @@ pub struct Consensus {
     fence: Fence,
     tails: Tails,
     search: Search,
+    /// It started proven, and has not recovered since.
+    is_proven_by_memo: bool,
+    /// Of the entries that the boot read, and of all that have been written since.
+    stamps: crate::AckStamps,
+    /// What [`Self::testimony`] is made from.
+    testimony: Testimony,
     /// R10: the highest entry that the boot found. It may be later than any time that the metadata has.
     newest_at_boot: DatedEntry,
     /// No recovery ends before this, whatever begins it anew: the disk has moved to another machine (R6), or could yet
@@ -87,6 +95,7 @@ impl Consensus {
             None => self.follower.expire(now),
         }
         self.watch_for_a_leader();
+        self.advance_testimony();
         self.advance_retention();
         self.advance_members();
         if self.asks_keepers_at() <= now {

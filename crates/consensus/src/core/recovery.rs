@@ -10,6 +10,7 @@ use crate::message::{History, Note};
 use crate::raft::Follower;
 use crate::records::RecordsWriter;
 use crate::repair::{Outcome, Repair};
+use crate::testimony::Testimony;
 use crate::{
     AckBound, AgedLogs, Chain, Config, Configurations, EntryId, EntryRange, Event, Found, Grounds, Log, Loss,
     Member, Members, Offset, Rng, Stage, Task, TermIndex, Time, Write,
@@ -26,8 +27,6 @@ pub(super) struct Search {
     ruined_next: Option<EntryRange>,
     /// See [`Found::past_a_sync`].
     past_a_sync: Option<EntryRange>,
-    /// See [`Found::stamps`].
-    stamps: crate::AckStamps,
     /// The boot put off reading the newest commits, and so has not seen their stamps.
     lacks_stamps: bool,
     /// The metadata said that a cut was about to begin.
@@ -75,6 +74,8 @@ impl Consensus {
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
         (cx.remembered, cx.passed_on) = (start.remembered.max(start.passed_on), start.passed_on);
         cx.reported_lost = start.reported;
+        cx.outlived = found.metadata.as_ref().map(|metadata| metadata.outlived).unwrap_or_default();
+        cx.is_led = start.proven.is_some() && found.memo.as_ref().is_some_and(|memo| memo.file.is_led);
         // Nothing tells how long ago that was, or whether the disk has lost power since.
         if was_retracting && start.proven.is_none() {
             cx.retract(start.evidence.written_at_least);
@@ -98,11 +99,18 @@ impl Consensus {
                 proposed_trim,
                 ruined_next,
                 past_a_sync: found.past_a_sync,
-                stamps: found.stamps,
                 lacks_stamps,
                 was_retracting,
                 is_thorough: false,
                 wants_second_look: false,
+            },
+            is_proven_by_memo: start.proven.is_some(),
+            stamps: found.stamps,
+            testimony: Testimony {
+                drops_syncs: found.drops_syncs,
+                is_torn: found.is_torn,
+                left_first: cx.is_led,
+                ..Testimony::default()
             },
             newest_at_boot: found.newest,
             // Until the new run id has aged on the disk, the old machine's memo could pass for current.
@@ -184,7 +192,7 @@ impl Consensus {
     /// withdraws that.
     pub fn stop(&mut self, now: Time) {
         self.cx.now = now;
-        if self.cx.rules.leaves_marks(self.cx.voters()) && self.is_proven() {
+        if (self.cx.rules.leaves_marks(self.cx.voters()) || self.drops_syncs()) && self.is_proven() {
             self.resign("it is stopping");
             self.cx.leave_mark();
         }
@@ -285,7 +293,8 @@ impl Consensus {
             configurations: log.configurations().clone(),
             aged_logs: hard.aged_logs().clone(),
             last_saved: evidence.last_saved(),
-            stamps: Some(self.search.stamps).filter(|_| has_stamps).unwrap_or_default(),
+            stamps: Some(self.stamps).filter(|_| has_stamps).unwrap_or_default(),
+            testimony: Some(self.testimony()).filter(|_| has_stamps).unwrap_or_default(),
             term: hard.term(),
             run: None,
             past_runs: Default::default(),
@@ -447,6 +456,9 @@ impl Consensus {
         self.cx.peers.forget_reported_losses();
         self.cx.out.tell(Event::Decided { target: target.chain.end(), grounds: target.grounds });
         if self.skip_to(target.chain, target.trim, &target.configurations) {
+            if target.has_caught_me {
+                self.on_caught_dropping();
+            }
             target.commits.into_iter().for_each(|commit| self.cx.learn_commit(commit));
             let witnesses = if let Grounds::Witnesses(witnesses) = target.grounds {
                 witnesses
@@ -480,6 +492,7 @@ impl Consensus {
     fn finish_recovery(&mut self) {
         assert!(self.cx.log.is_anchored());
         (self.recovery, self.cx.proven_at) = (None, self.cx.now);
+        self.is_proven_by_memo = false;
         self.health.prove(&self.cx.log);
         self.cx.hard.assume(self.cx.config.assumptions());
         self.cx.edit_permits(RecordsWriter::owe_everything);

@@ -231,7 +231,7 @@ fn heard_of<'a>(
     heard.or(lists.all(|list| list.is_some()).then_some(KeeperHeard::Silent))
 }
 
-/// The disks that have provably dropped syncs, wherever a survey could report that (R5).
+/// The disks that have provably dropped syncs, now or before, wherever a survey could report that (R5).
 fn caught_in_a_blackout(
     present: &[(Introduction, Option<MemberReport>)],
     kept: &Chain,
@@ -243,7 +243,11 @@ fn caught_in_a_blackout(
             report.as_ref().map(|report| Answer { stamps: report.added.stamps, ..report.answer.clone() });
     }
     let (caught, unproven) = (caught_dropping(kept, &answers), who(&answers, |it| !it.is_proven()));
-    caught.filter(|_| caught.len() >= 2 && unproven.len() >= majority)
+    let known = present.iter().filter(|(_, report)| report.as_ref().is_some_and(|it| it.added.drops_syncs));
+    let known = Members::from_iter(known.map(|(own, _)| own.member()));
+    caught
+        .filter(|_| caught.len() >= 2 && unproven.len() >= majority)
+        .union(known.filter(|_| known.len() >= majority))
 }
 
 /// See [`RecoveryPlan::keepers_relied_on`]. Fenced records may be from an old image, so a keeper must vouch for every unproven node.

@@ -39,6 +39,8 @@ pub(crate) struct Added {
     pub keepers: Option<Vec<(Member, KeeperHeard)>>,
     /// The members whose machines have told it that no process listens there.
     pub stopped: Members,
+    /// See [`crate::testimony::Testimony::drops_syncs`].
+    pub drops_syncs: bool,
 }
 
 impl MemberReport {

@@ -87,8 +87,15 @@ impl<'a> Denials<'a> {
     fn deny(&self, quorum: Members) -> bool {
         // R6: every quorum had two members whose marks could not come back. R13: a trio committed only what had aged on each.
         let by_disk = if quorum.is_trio() { self.by_mark.union(self.by_log) } else { self.by_mark };
-        let alone = !self.denying_by_records(quorum).is_empty() || quorum.except(by_disk).len() <= 1;
+        let alone = self.denying_by_records(quorum).len() >= self.records_needed(quorum)
+            || quorum.except(by_disk).len() <= 1;
         alone && (!quorum.is_trio() || quorum.except(self.by_mark).len() <= 1 || self.deny_keepers(quorum))
+    }
+
+    /// If both the others left first, a trio has probably run alone, and a disk whose records deny that may be an old image.
+    fn records_needed(&self, quorum: Members) -> usize {
+        let left_first = self.those(|it| it.testimony.left_first).except(quorum);
+        if quorum.is_trio() && left_first.len() >= 2 { 2 } else { 1 }
     }
 
     /// R16: whether `trio` has done nothing beyond the target with keepers. Its logs cannot show that, since nothing had to age.

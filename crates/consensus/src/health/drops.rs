@@ -1,51 +1,128 @@
-//! R5, row 4: after a blackout, the best chain is believed only if two disks may have kept all that they acknowledged.
+//! R5, row 4: after a blackout, the best chain is believed only if the disks that show its end can be.
 //!
 //! Nothing can show that the best disk has dropped anything. But if all the others provably have, then more disks drop syncs than
-//! `--survive-power-loss-of` allows for, and to believe the last one would be a guess.
+//! `--survive-power-loss-of` allows for, and to believe the last one would be a guess. So it would be to believe a whole quorum of
+//! disks that have done so before.
 
-use super::answers::{Answers, all, configurations, who};
+use super::answers::{Answers, all, configurations, on_named_directories, who};
 use super::keepers::has_outlived;
 use crate::answer::Answer;
-use crate::{AckBound, Chain, Configuration, EntryId, Members, PerMember};
+use crate::quorum::Voters;
+use crate::rules::Rules;
+use crate::{AckBound, Chain, Configuration, EntryId, LossCause, Member, Members, PerMember, TermIndex};
 
-/// Those who have dropped syncs, if they leave the end of `best` to the word of one disk.
-pub fn leave_one_disk(configuration: &Configuration, best: &Chain, answers: &Answers) -> Option<Members> {
-    let voters = configuration.voters();
-    let dropped = caught_dropping(best, answers).filter(|member| voters.contains(member));
-    let saved_commit = all(answers).map(|it| AckBound::of(it.commit)).max().unwrap_or_default();
-    let commit = acknowledged(best, answers).values().copied().fold(saved_commit, AckBound::max);
-    // A voter that had been gone for W, or that kept its power and lacks a commit, was not there to see the end.
-    let aged = all(answers).flat_map(|it| &it.aged_logs.0).map(|log| log.aged).max().unwrap_or_default();
-    let left_out = who(answers, |it| it.acked_at_most < if it.is_proven() { commit } else { aged });
-    let keeps_commit =
-        |it: &Answer| it.run.is_some() && it.intact().any(|range| AckBound::of(range.last) >= commit);
-    let is_vouched = all(answers).any(|it| keeps_commit(it) && has_outlived(it, answers));
-    let others = voters.except(dropped.union(left_out)).union(who(answers, keeps_commit));
-    (dropped.len() >= 2 && others.len() <= 1 && !is_vouched).then_some(dropped)
+/// What the answers after a blackout say of disks that drop syncs.
+#[derive(Clone, Copy)]
+pub struct Drops<'a> {
+    pub rules: Rules,
+    /// The one at the end of `best`.
+    pub configuration: &'a Configuration,
+    pub best: &'a Chain,
+    pub answers: &'a Answers,
+}
+
+impl Drops<'_> {
+    /// Why a commit beyond the best chain may have been dropped without a trace, if there is any sign of that.
+    pub fn doubt(&self) -> Option<LossCause> {
+        (self.leave_one_disk().map(LossCause::Dropped))
+            .or_else(|| self.known_to_drop().map(LossCause::KnownToDrop))
+    }
+
+    /// Those who have dropped syncs, if they leave the end of the best chain to the word of one disk, or of torn ones.
+    fn leave_one_disk(&self) -> Option<Members> {
+        let (Drops { best, answers, .. }, voters) = (*self, self.configuration.voters());
+        let acked = acknowledged(best, answers);
+        let dropped = caught_dropping(best, answers).filter(|member| voters.contains(member));
+        let saved_commit = all(answers).map(|it| AckBound::of(it.commit)).max().unwrap_or_default();
+        let commit = acked.values().map(|it| it.upto).fold(saved_commit, AckBound::max);
+        // A voter that had been gone for W, or that kept its power and lacks a commit, was not there to see the end.
+        let aged = all(answers).flat_map(|it| &it.aged_logs.0).map(|log| log.aged).max().unwrap_or_default();
+        let left_out = who(answers, |it| it.acked_at_most < if it.is_proven() { commit } else { aged });
+        // Nor does one show the end if damage may have taken more from it.
+        let left_out = left_out.union(self.those(|it| it.acked_at_most > AckBound::of(best.end())));
+        let keeps_commit =
+            |it: &Answer| it.run.is_some() && it.intact().any(|range| AckBound::of(range.last) >= commit);
+        let is_vouched = all(answers).any(|it| keeps_commit(it) && has_outlived(it, answers));
+        let others = voters.except(dropped.union(left_out)).union(who(answers, keeps_commit));
+        // A disk that drops just part of its last write leaves a tear, and no stamp tells of that write.
+        let is_shown = others.len() >= 2 && !self.those(|it| it.testimony.is_torn).contains_all(others);
+
+        // A disk drops nothing older than W. So whoever had the stamp that catches it for that long has outlived its power loss.
+        let has_outlived_them = |it: &Answer| {
+            let (outlived, mut stamps) =
+                (it.testimony.outlived, dropped.iter().map(|voter| acked[voter].said_by));
+            stamps.all(|stamp| stamp.term == outlived.term && stamp <= outlived)
+        };
+        let survivors = self.those(|it| it.is_proven() || has_outlived_them(it));
+        // Beside a voter that has kept its power and every known commit, a fourth that is merely behind must not stop a rack's return.
+        let has_witness = others.except(self.those(Answer::is_proven)) != others;
+        let suspects = if has_witness { dropped } else { voters.except(survivors) };
+        let may_lack_a_commit = self.may_have_committed_at_once(suspects)
+            || self.rules.is_strict() && others.except(survivors) == others;
+        (dropped.len() >= 2 && !is_shown && !is_vouched && may_lack_a_commit).then_some(dropped)
+    }
+
+    /// Those who were caught in earlier outages, if they could have committed more by themselves. Equal drops leave no other sign.
+    fn known_to_drop(&self) -> Option<Members> {
+        let known = self.those(|it| it.testimony.drops_syncs && !it.has_stopped_within(self.best.end()));
+        let known = known.filter(|member| self.configuration.voters().contains(member));
+        self.may_have_committed_at_once(known).then_some(known)
+    }
+
+    /// Whether some of these voters may have been a quorum, beyond the best chain, whose commits did not have to age.
+    fn may_have_committed_at_once(&self, among: Members) -> bool {
+        let (voters, end) = (Voters::of(self.configuration), self.best.end().term_index());
+        let is_denied = |quorum: Members| {
+            let denying = self.those(|it| it.records.deny(quorum, end));
+            self.rules.heeds_denials(&voters) && quorum.except(denying) != quorum
+        };
+        self.rules.exposure(&voters, among).is_none() && voters.may_have_formed_a_quorum(among, is_denied)
+    }
+
+    fn those(&self, test: impl Fn(&Answer) -> bool) -> Members {
+        let named = on_named_directories(self.configuration, self.answers);
+        who(self.answers, test).filter(|member| named.contains(member))
+    }
+}
+
+/// Whether `member` is caught, and holds nothing as late as what it lacks. One misplaced block would leave more behind it.
+pub fn has_dropped_its_end(member: Member, target: &Chain, answers: &Answers) -> bool {
+    let acked = acknowledged(target, answers)[member].upto;
+    let mut held = answers[member].iter().flat_map(Answer::intact);
+    caught_dropping(target, answers).contains(member) && held.all(|range| AckBound::of(range.last) < acked)
 }
 
 /// Those whose logs end before a commit that the stamps in `best` say they acknowledged.
 pub fn caught_dropping(best: &Chain, answers: &Answers) -> Members {
     let acked = acknowledged(best, answers);
-    let lacks_it = |member| answers[member].as_ref().is_some_and(|it| it.acked_at_most < acked[member]);
+    let lacks_it = |member| answers[member].as_ref().is_some_and(|it| it.acked_at_most < acked[member].upto);
     who(answers, |_| true).filter(lacks_it)
 }
 
+/// How far a member had acknowledged the log, and the entry whose stamp says so.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Acknowledged {
+    upto: AckBound,
+    said_by: TermIndex,
+}
+
 /// What the stamps in `best` say that each member acknowledged, on the directory from which it answers.
-fn acknowledged(best: &Chain, answers: &Answers) -> PerMember<AckBound> {
-    let (configurations, mut acked) = (configurations(answers), PerMember::<AckBound>::default());
+fn acknowledged(best: &Chain, answers: &Answers) -> PerMember<Acknowledged> {
+    let (configurations, mut acked) = (configurations(answers), PerMember::<Acknowledged>::default());
     let voter_at = |place, entry: EntryId| {
         let logged = configurations.at_end_of(&best.contains(entry).then(|| best.up_to(entry))?)?;
         let voter = logged.configuration.voters().iter().nth(place)?;
-        // The stamp of an entry that changes the voters goes by the old ones.
-        let is_sure = logged.at.end < entry.end;
+        // The stamp of an entry that changes the voters goes by the old ones. An election or a trim only states them again, and a change
+        // that was undone leaves its removal on record.
+        let mut stated = all(answers).filter_map(|it| it.configurations.committed()).chain([logged]);
+        let is_sure = stated.any(|it| it.at.end < entry.end && it.configuration == logged.configuration);
         (is_sure && logged.configuration.names(voter, answers[voter].as_ref()?.directory)).then_some(voter)
     };
     for (place, stamp) in all(answers).flat_map(|it| it.stamps.0.into_iter().enumerate()) {
-        if let Some((bound, entry)) = stamp
+        if let Some((upto, entry)) = stamp
             && let Some(voter) = voter_at(place, entry)
         {
-            acked[voter] = acked[voter].max(bound);
+            acked[voter] = acked[voter].max(Acknowledged { upto, said_by: entry.term_index() });
         }
     }
     acked

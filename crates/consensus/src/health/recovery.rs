@@ -5,6 +5,7 @@
 
 use super::Condition;
 use super::answers::{self, Answers};
+use super::drops;
 use super::early::EarlyProof;
 use super::keepers;
 use super::round_time::RoundTime;
@@ -128,6 +129,8 @@ pub struct Target {
     pub ends_epoch: bool,
     /// Commits beyond the chain may have vanished without a trace. The term leaps, which tells every later leader so.
     pub leaps: bool,
+    /// This node's disk has dropped syncs.
+    pub has_caught_me: bool,
     pub trim: EntryId,
     /// What each member knew to be committed.
     pub commits: Vec<EntryId>,
@@ -428,6 +431,7 @@ impl Recovery {
             && !self.has_leapt
             && configurations.at_end_of(&chain).is_some_and(is_blackout);
         self.has_leapt |= leaps;
+        let has_caught_me = drops::has_dropped_its_end(cx.config.me, &chain, &answers);
         let commits = answers.values().flatten().map(|answer| answer.commit).collect();
         let answered =
             answers.iter().filter(|(_, answer)| answer.is_some()).map(|(member, _)| member).collect();
@@ -438,6 +442,7 @@ impl Recovery {
             highest_term,
             ends_epoch,
             leaps,
+            has_caught_me,
             trim,
             commits,
             checkpoint,

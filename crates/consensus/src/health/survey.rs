@@ -18,7 +18,7 @@ use super::answers::{
 };
 use super::blackout::{past_a_synced_gap, unmounted};
 use super::denials::Denials;
-use super::drops;
+use super::drops::Drops;
 use super::keepers::KeptMajorities;
 use crate::answer::Answer;
 use crate::quorum::Voters;
@@ -174,8 +174,9 @@ impl Table<'_> {
 
     /// So many disks have provably dropped syncs that nothing corroborates the end of the best chain.
     fn row_4_dropped(&self, is_blackout: bool) -> Result<(), Loss> {
-        let dropped = drops::leave_one_disk(self.configuration, &self.best, self.answers);
-        dropped.map_or(Ok(()), |voters| self.lost_if(is_blackout, LossCause::Dropped(voters)))
+        let Table { rules, configuration, answers, .. } = *self;
+        let cause = Drops { rules, configuration, best: &self.best, answers }.doubt();
+        cause.map_or(Ok(()), |cause| self.lost_if(is_blackout, cause))
     }
 
     fn row_4a_unmounted(&self, is_blackout: bool) -> Option<Members> {

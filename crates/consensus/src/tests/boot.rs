@@ -31,6 +31,8 @@ fn disk_of(size: usize) -> Found {
         dropped_after: None,
         past_a_sync: None,
         stamps: Default::default(),
+        is_torn: false,
+        drops_syncs: false,
         corrupt: AckBound::default(),
         searched_to: u64::MAX,
         trim: e(0),

@@ -19,6 +19,7 @@ fn holding(intact: &[u64]) -> Answer {
     Answer {
         aged_logs: Default::default(),
         stamps: Default::default(),
+        testimony: Default::default(),
         last_saved: None,
         term: Default::default(),
         run: None,

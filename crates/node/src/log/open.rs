@@ -132,6 +132,10 @@ impl Open {
             }
             while let Some(write) = self.consensus.poll_write() {
                 was_cut |= matches!(write, Write::Cut(_));
+                if let Write::Put(batch) = &write {
+                    caulk_storage::stamps(batch)
+                        .for_each(|(at, entry, stamp)| self.consensus.handle_stamp(at, entry, stamp));
+                }
                 self.storage.write(write, &mut *context.machine.memory)?;
             }
             self.storage.sync()?;

@@ -212,6 +212,8 @@ impl Open {
         status.verified = self.scrubber.has_seen_everything() && !unread && !has_skipped;
         status.counters.bytes_set_aside = self.storage.bytes_set_aside();
         status.damage = self.damage();
+        status.drops_syncs = self.consensus.drops_syncs();
+        status.is_outliving_its_log = self.consensus.is_outliving_its_log();
         status.memo_error = self.storage.memo_error().map(String::from);
 
         (status.state, status.detail) = match consensus.condition() {

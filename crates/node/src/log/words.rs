@@ -4,6 +4,7 @@ use super::contacts::Contacts;
 use crate::api::Level;
 use crate::status::{self, Loss};
 use caulk_consensus::{self as consensus, Configuration, Event, Grounds, LossCause, Members, Step};
+use caulk_storage::DROPS_SYNCS;
 
 pub const LEARNING: &str =
     "follows as a learner: it is no voter, or the cluster has yet to admit its directory";
@@ -51,6 +52,12 @@ pub fn words(contacts: &Contacts, event: Event) -> Option<(Level, String)> {
             format!(
                 "this disk has gone back by more than --fsync-window, as {} can tell: it is an old image, or the window is too short. It vouches for nothing until it has recovered",
                 contacts.list(Members::default().with(known_to))
+            ),
+        ),
+        Event::CaughtDropping => (
+            Warning,
+            format!(
+                "this disk has dropped writes that it had synced. The file `{DROPS_SYNCS}` records that; delete it once the disk's write cache is safe"
             ),
         ),
         // No leader wrote the place where a restored log begins.
@@ -188,6 +195,10 @@ pub fn report_loss(contacts: &Contacts, loss: &consensus::Loss) -> Loss {
         LossCause::MayBeAcked(who) => no_copy(format!("{} may have acknowledged more", contacts.list(who))),
         LossCause::Dropped(who) => no_copy(format!(
             "the disks of {} have dropped synced writes, so the one that is left may have too",
+            contacts.list(who)
+        )),
+        LossCause::KnownToDrop(who) => no_copy(format!(
+            "the disks of {} have dropped synced writes in earlier outages, so they may have again",
             contacts.list(who)
         )),
         LossCause::Checkpoints => {

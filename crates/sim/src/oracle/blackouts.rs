@@ -38,16 +38,9 @@ impl Oracle {
         self.is_blacked_out(voters) && !self.copies(entry).is_empty()
     }
 
-    fn is_blacked_out(&self, voters: NodeSet) -> bool {
+    pub(super) fn is_blacked_out(&self, voters: NodeSet) -> bool {
         let named = self.surely_named();
         self.is_blackout(voters, self.proven().filter(|it| !self.nodes[it].recovering && named.contains(it)))
-    }
-
-    /// Whether the disks are as they would be if the best of them had dropped a commit too.
-    pub(super) fn leaves_one_honest_disk(&self, voters: NodeSet) -> bool {
-        let lying = voters.filter(|voter| self.nodes[voter].has_lied);
-        let holders = self.holders_of_newest_commit().filter(|holder| voters.contains(holder));
-        lying.len() >= 2 && holders.except(lying).len() <= 1 && self.is_blacked_out(voters)
     }
 
     /// The same, on a disk that may have dropped part of a cut. That leaves the same bytes as a write that was dropped.

@@ -121,6 +121,7 @@ impl Oracle {
             self.nodes[member].unreadable.extend(lost.iter().cloned());
         }
         let known = &mut self.nodes[member];
+        known.has_ever_gone_back |= is_silent || is_copy;
         let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.id.term_index());
         known.taken_back = taken_back.fold(known.taken_back, TermIndex::max);
         for entry in lost {
@@ -347,9 +348,9 @@ impl Oracle {
     pub(super) fn reasons_to_refuse(&self) -> impl Iterator<Item = Stop> {
         self.possible_voter_sets().into_iter().flat_map(|voters| {
             let reason = self.why_refuse_among(voters);
-            let may_be_reported = matches!(reason, None | Some(Stop::Excused(Excuse::NoKeeperVouches)))
-                && self.leaves_one_honest_disk(voters);
-            reason.into_iter().chain(may_be_reported.then_some(Stop::Excused(Excuse::OneHonestDisk)))
+            let is_open = matches!(reason, None | Some(Stop::Excused(Excuse::NoKeeperVouches)));
+            let drops = is_open.then(|| self.why_drops_refuse(voters)).into_iter().flatten();
+            reason.into_iter().chain(drops.map(Stop::Excused))
         })
     }
 

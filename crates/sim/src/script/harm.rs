@@ -3,6 +3,7 @@
 use super::args::{Args, Result};
 use super::story::Story;
 use crate::disk::damage::{Files, Harm, Spot, find};
+use crate::disk::drill::last_append;
 use crate::disk::{Faults, MemoryDisk, Remains};
 use crate::fault_kinds::{DiskDamage, Kill};
 use crate::nodes::NodeId;
@@ -71,6 +72,11 @@ impl Story {
             "freeze" | "thaw" => {
                 world[member].process.iter_mut().for_each(|process| process.paused = args.0.name == "freeze")
             }
+            "tear-synced" => {
+                let keep = args.number("keep")?.ok_or("keep how many bytes?")?;
+                let (spot, old) = last_append(&*world[member].host.disk)?.ok_or("nothing was appended")?;
+                world.tear_at(member, &Spot { offset: spot.offset + keep, ..spot }, &old[keep as usize..]);
+            }
             "tear" => self.tear(member, args)?,
             "back-up" => {
                 world.back_up(member);
@@ -79,6 +85,7 @@ impl Story {
                     .iter_mut()
                     .for_each(|backup| backup.spares_unchanged = args.has("rsync"));
             }
+            "mend-cache" => world.mend_cache(member),
             "old-flags" => world[member].has_old_flags = true,
             "new-address" => world[member].address.push('0'),
             "move-disk" => world.move_disk(member),

@@ -109,6 +109,9 @@ impl Story {
             "terms" => return self.terms(args, nodes),
             "ready" => return Ok(format!("ready: {:?}", world.those(|status| status.counts))),
             "full" => return Ok(format!("full: {:?}", world.those(|status| status.disk_full))),
+            "known-to-drop" => {
+                return Ok(format!("known to drop syncs: {:?}", world.those(|it| it.drops_syncs)));
+            }
             "safe-to-restart" => {
                 let safe = world.those(|status| status.restart_is_safe == Some(true));
                 return Ok(format!("safe to restart: {safe:?}"));

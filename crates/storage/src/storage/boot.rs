@@ -255,6 +255,8 @@ impl Storage {
             dropped_after: scan.dropped_after,
             past_a_sync: scan.findings.writes.past_a_sync(version::marked(&files)),
             stamps: scan.findings.writes.stamps,
+            is_torn: scan.tail.is_torn,
+            drops_syncs: super::drops_syncs::is_marked(&files),
             corrupt: scan.corrupt,
             searched_to: scan.searched_to,
             trim: scan.findings.trim,

@@ -3,6 +3,7 @@
 
 mod boot;
 mod discard;
+pub mod drops_syncs;
 mod examine;
 mod salvage;
 mod shown;
@@ -345,6 +346,7 @@ impl Storage {
                 self.metadata.save_lazily(&*disk, *metadata, refresh)?;
                 self.delete_log()?;
             }
+            Write::MarkDropsSyncs => drops_syncs::mark(&*disk)?,
             Write::DeleteLog(end) => self.deletable_to = end,
             Write::DeleteCheckpoint(at) => self.delete_checkpoint(&checkpoint::name_at(at))?,
         }

@@ -1,7 +1,7 @@
 //! A directory of a version that the program does not support is left alone. Damage that resembles one is repaired.
 
 use super::disk::TestDisk;
-use super::{BLOCK, CLUSTER, Node, open, reopen, settings};
+use super::{BLOCK, CLUSTER, LEADER, Node, configuration, open, reopen, settings};
 use crate::envelope::{self, Purpose};
 use crate::metadata::{self, COPIES};
 use crate::writer::REPAIR_JOURNAL;
@@ -79,4 +79,16 @@ fn a_new_version_and_the_next_refresh_leave_a_copy_of_the_metadata_alone() {
     node.storage.raise_version(NEXT).unwrap();
     node.write(Write::SaveOneCopy { metadata: Box::new(node.metadata.clone()), refresh: true }).unwrap();
     assert!((0..COPIES).any(|copy| !node.disk.state().synced.contains(&metadata::name(copy))));
+}
+
+/// H854. Each entry would count the stamp's distance from its own start, and so blame disks for entries that they never had.
+#[test]
+fn a_batch_that_was_begun_before_version_3_has_no_stamp() {
+    let (first, stamped) = (Version::FIRST, u64::MAX);
+    let mut draft =
+        crate::Draft::new(CLUSTER, 512, 4096, Default::default(), LEADER, configuration().into(), first);
+    draft.push(b"a");
+    let batch = draft.finish(stamped);
+    let dates = Vec::from_iter(crate::entry::headers(0, &batch.bytes).map(|header| header.time));
+    assert_eq!(dates, [caulk_consensus::AckStamp::split(stamped).1; 2]);
 }

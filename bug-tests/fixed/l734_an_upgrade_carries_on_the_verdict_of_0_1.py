@@ -1,5 +1,5 @@
 """After a blackout, three upgraded members wait for a disk that has the only copy of a write. The two that still run
-0.1 are then upgraded, and the cluster goes on without the write.
+0.1 are then upgraded, and the cluster went on without the write.
 
 What should happen: it keeps waiting.
 """

@@ -1,5 +1,5 @@
 """The rack of two of three voters loses power, and its disks drop their last second. The third has every write, and is
-rebooted in good order meanwhile. A possible loss is reported.
+rebooted in good order meanwhile. A possible loss was reported.
 
 What should happen: writes resume, since a disk that was stopped cleanly has dropped nothing.
 """

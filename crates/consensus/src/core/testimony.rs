@@ -1,0 +1,68 @@
+//! R5: gathering this node's [`Testimony`], and the stamps that pass through its log.
+
+use super::Consensus;
+use crate::testimony::Testimony;
+use crate::{AckBound, AckStamp, EntryId, Event, Offset, Version, Write};
+
+impl Consensus {
+    /// `entry`, which is the first of a leader's write, is being put into the log at `start`.
+    pub fn handle_stamp(&mut self, start: Offset, entry: EntryId, stamp: AckStamp) {
+        self.stamps.note(start, entry, stamp);
+    }
+
+    /// Whether this node's disk is on record as one that drops syncs.
+    pub fn drops_syncs(&self) -> bool {
+        self.testimony.drops_syncs
+    }
+
+    /// Whether this node may be the only survivor of an outage, and its disk cannot show that yet. It can within W.
+    pub fn is_outliving_its_log(&self) -> bool {
+        let (cx, voters) = (&self.cx, self.cx.voters());
+        let is_stranded = || {
+            let open = cx.fellow_voters().filter(|peer| !cx.peers.has_closed(peer));
+            self.leader().is_none() || !cx.has_majority_with(open)
+        };
+        let is_needed = || {
+            let rest = cx.fellow_voters().except(self.records().away());
+            rest.has_majority_of(voters.all()) && cx.rules.exposure(voters, rest).is_some()
+        };
+        cx.formats >= Version::THIRD
+            && self.is_proven()
+            && is_stranded()
+            && cx.outlived != cx.log.end().term_index()
+            && cx.rules.may_drop_a_commit(voters, voters.all())
+            && is_needed()
+    }
+
+    pub(super) fn testimony(&self) -> Testimony {
+        let is_open = self.health.evidence().is_some_and(|it| it.refilling == AckBound::default());
+        Testimony {
+            drops_syncs: self.testimony.drops_syncs && is_open,
+            is_torn: self.testimony.is_torn && is_open,
+            outlived: self.cx.outlived,
+            left_first: self.testimony.left_first,
+        }
+    }
+
+    pub(super) fn advance_testimony(&mut self) {
+        let has_leader = self.leader().is_some();
+        self.testimony.left_first &= !has_leader;
+        let is_led = has_leader || self.testimony.left_first;
+        if std::mem::replace(&mut self.cx.is_led, is_led) != is_led && self.is_proven() {
+            self.cx.out.update_memo();
+        }
+        let end = self.cx.log.end();
+        if self.is_outliving_its_log() && self.cx.aged_up_to(end) == end {
+            self.cx.outlived = end.term_index();
+            self.cx.save_one_copy(false, None);
+        }
+    }
+
+    /// The survey that gave a target has shown that this disk lacks what the node acknowledged.
+    pub(super) fn on_caught_dropping(&mut self) {
+        if !std::mem::replace(&mut self.testimony.drops_syncs, true) {
+            self.cx.out.write(Write::MarkDropsSyncs);
+            self.cx.out.tell(Event::CaughtDropping);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! R5: what a node tells a survey of its own disk, and of how it met an outage. A survey hears it from version 3 on.
+
+use crate::TermIndex;
+use serde::{Deserialize, Serialize};
+
+/// The default says nothing either way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// Its disk was caught dropping syncs in an earlier outage, and no target has settled this one.
+    pub drops_syncs: bool,
+    /// See [`crate::Found::is_torn`].
+    pub is_torn: bool,
+    /// See [`crate::Metadata::outlived`].
+    pub outlived: TermIndex,
+    /// Its process ended while it had a leader, and it has had none since. So the others probably went on without it.
+    pub left_first: bool,
+}

@@ -1,0 +1,12 @@
+# K853: a blackout can drop a report together with its evidence
+
+**Status: open.** It is what the fix of [L405](l405-a-report-ended-with-its-evidence.md) leaves.
+
+**How it shows.** A loss is reported. Within W every node that reports it loses power and drops that save. The evidence is destroyed too, or stays away. Writes are then taken.
+
+**Why no fix can close it.** The disks are byte for byte those of a cluster whose evidence was gone before anybody surveyed it.
+
+One could keep a report to oneself until its save has aged. The test would then pass, and save nothing: the same write would be lost, with no alert and no line
+in any log, and every other report would come W later. So that was not built.
+
+**Test,** expected to fail: [`k853_a_blackout_drops_a_report_with_its_evidence`](../../crates/sim/open-bugs/k853_a_blackout_drops_a_report_with_its_evidence).
