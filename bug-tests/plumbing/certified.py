@@ -20,7 +20,7 @@ class Certified(Cluster):
     def peer_url(self, n, port=2380):
         return f"https://127.0.1.{n}:{port}"
 
-    def start(self, *nodes, members=None, port=2380):
+    def start(self, *nodes, members=None, port=2380, **options):
         for n in nodes:
             openssl(f"{NEW_KEY} -keyout n{n}.key -out n{n}.pem -subj /CN=n{n} -CA ca.pem -CAkey ca.key "
                     f"-addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.1.{n}")
@@ -30,7 +30,7 @@ class Certified(Cluster):
                 f"--peer-cert-file={SCRATCH}/n{n}.pem",
                 f"--peer-key-file={SCRATCH}/n{n}.key",
                 f"--peer-trusted-ca-file={SCRATCH}/ca.pem",
-            ])
+            ], **options)
 
     def add(self, through, n, learner=False):
         """Returns the new member's id, or None."""

@@ -47,4 +47,4 @@ pub use host::process;
 pub use net::Stream;
 pub use restore::{RestoreArgs, Restored, check_restored, restore};
 pub use serve::{open_data_dir, serve};
-pub use settings::{CommandLine, Environment, ServeArgs, Url, misspelt_variables, units};
+pub use settings::{CommandLine, Environment, ServeArgs, Url, draw_secret, misspelt_variables, units};

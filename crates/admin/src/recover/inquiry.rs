@@ -6,7 +6,7 @@ use crate::{Driver, Forbidden};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use caulk_node::storage::{Failure, Refusal, Unsupported};
-use caulk_node::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, Status};
+use caulk_node::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, Secret, Status};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, BTreeSet};
@@ -232,8 +232,8 @@ impl<'a, D: Driver> Inquiry<'a, D> {
         self.tell_all(&step, timeout).await.is_ok_and(|replies| self.plan.lacks_room(&replies))
     }
 
-    pub async fn apply(&self, timeout: Duration) -> Result<()> {
-        self.tell_all(&self.plan.apply(), timeout).await.map(drop)
+    pub async fn apply(&self, secret: Option<Secret>, timeout: Duration) -> Result<()> {
+        self.tell_all(&self.plan.apply(secret), timeout).await.map(drop)
     }
 
     /// Returns the leader's status.

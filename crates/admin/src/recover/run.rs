@@ -5,7 +5,7 @@ use super::inquiry::{GivenUp, Inquiry};
 use super::summary::{PlanHash, Summary, name_of};
 use crate::Driver;
 use anyhow::{Context, Result, bail, ensure};
-use caulk_node::{EntryId, Plan};
+use caulk_node::{EntryId, Plan, Secret};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub struct Options {
     pub min_revision: u64,
     /// The peer addresses of new machines, each with the name of the voter that it stands for, if that is not its own.
     pub stand_ins: BTreeMap<String, String>,
+    /// The new era's first. It must be drawn afresh for each run.
+    pub secret: Option<Secret>,
     /// For each step.
     pub timeout: Duration,
 }
@@ -260,7 +262,7 @@ async fn carry_out(
         );
     }
     tell(News::Applying(&inquiry.plan));
-    inquiry.apply(timeout).await.context(UNFINISHED)?;
+    inquiry.apply(options.secret, timeout).await.context(UNFINISHED)?;
     let leader = inquiry.wait_for_writes(timeout).await.context(
         "the members know what to keep, but take no writes yet; `caulk status` says whether they are still \
          fetching, or have found more damage and need another recover",

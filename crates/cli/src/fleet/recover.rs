@@ -252,7 +252,14 @@ async fn recover(work: &Work<'_>, seen: &Seen<'_>, consent: Consent) -> Result<O
     let gone = seen.cluster.everyone().map(|it| it.name.clone()).collect();
     let (driver, options) = (
         Remote::new(work.asker.dialer.clone().pinned_to(Some(seen.id()))),
-        Options { consent, stand_ins, gone, timeout: STEP_TIMEOUT, ..Options::default() },
+        Options {
+            consent,
+            stand_ins,
+            gone,
+            secret: Some(caulk_server::draw_secret()),
+            timeout: STEP_TIMEOUT,
+            ..Options::default()
+        },
     );
     let hindrance = |Failure { reason, error, has_begun }| match reason {
         Reason::PlanChanged if !has_begun => changed(),

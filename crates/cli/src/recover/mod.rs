@@ -171,6 +171,7 @@ impl Recover {
             without_memory: self.without_memory,
             min_revision: self.min_revision,
             stand_ins: Default::default(),
+            secret: Some(caulk_server::draw_secret()),
             timeout: self.timeout,
         };
         let outcome = caulk_admin::recover(&Remote::new(dialer), &self.dial.endpoints, &options, tell).await;

@@ -304,6 +304,13 @@ impl Configuration {
         next
     }
 
+    /// It has none, and believes no card.
+    pub(crate) fn awaiting_a_secret(&self) -> Configuration {
+        let mut next = Configuration { secrets: Secrets::default(), ..self.clone() };
+        next.secrets.is_stale = true;
+        next
+    }
+
     /// For answers to clients. Those may pass through a member that has just been removed.
     pub fn without_secrets(&self) -> Configuration {
         Configuration { secrets: Secrets::default(), succession: None, ..self.clone() }

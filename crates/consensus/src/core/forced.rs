@@ -146,7 +146,7 @@ impl Consensus {
             _ if message.is_about_eras() && message.era >= self.era() => {}
             _ if message.era == self.era() => return true,
             _ => {
-                let note = match self.forced_recovery().cloned().map(Box::new) {
+                let note = match self.forced_recovery().map(|own| Box::new(own.as_told_to(from))) {
                     Some(own) if self.cx.formats >= Version::THIRD => {
                         Note::DatedForcedRecovery(own, self.cx.wall_clock())
                     }

@@ -1,7 +1,7 @@
 //! R10: what a forced recovery keeps of a log. `crate::forced` works that out.
 
 use super::{Chain, Holdings};
-use crate::{Configuration, EntryId, EntryRange, LeaderId};
+use crate::{Configuration, EntryId, EntryRange, LeaderId, Member, Members, Secret, Version};
 use serde::{Deserialize, Serialize};
 
 /// What `caulk recover` decided. It begins a new *era*, and every member of that era keeps it in its metadata.
@@ -27,6 +27,25 @@ pub struct ForcedRecovery {
 }
 
 impl ForcedRecovery {
+    /// R11: the same, with the era's first secret, so that a member which hears no more can believe a card. It is left out
+    /// if one of its `readers` is no member, or if an older program could pass it on to such a node.
+    pub fn with_secret(mut self, secret: Secret, readers: Members) -> ForcedRecovery {
+        let known = &self.configuration;
+        if known.version() >= Version::THIRD && readers.iter().all(|reader| known.lists(reader)) {
+            self.configuration = known.with_secret(secret, Members::default()).into();
+        }
+        self
+    }
+
+    /// A node that is no member must hear of the era too, but not of its secret.
+    pub(crate) fn as_told_to(&self, peer: Member) -> ForcedRecovery {
+        let mut told = self.clone();
+        if !self.configuration.lists(peer) {
+            told.configuration = self.configuration.awaiting_a_secret().into();
+        }
+        told
+    }
+
     /// Whether `entry` is in the new history: it was kept, or was written in the new era.
     pub fn admits(&self, entry: EntryId) -> bool {
         entry.leader_id.term >= self.era.term || self.chain.contains(entry)

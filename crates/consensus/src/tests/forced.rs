@@ -1,11 +1,11 @@
 //! R10: what a forced recovery keeps, in cases that are hard to reach with a script.
 
 use super::survey::whole;
-use super::{chain, e, logged, node};
+use super::{chain, e, logged, members, node};
 use crate::answer::Answer;
 use crate::{
-    AckBound, Chain, Configuration, Configurations, EntryId, EntryRange, Holdings, Introduction, LeaderId,
-    MemberReport, RecoveryPlan, Term, plan_recovery,
+    AckBound, Chain, Configuration, Configurations, EntryId, EntryRange, ForcedRecovery, Holdings,
+    Introduction, LeaderId, MemberReport, RecoveryPlan, Secret, Term, Version, Versions, plan_recovery,
 };
 
 pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
@@ -282,4 +282,24 @@ fn a_removed_machine_stands_for_no_listed_namesake() {
     let present = [(node(1), knowing.clone()), (node(2), knowing), (node(3), None), (node(4), None)];
     let plan = plan_recovery(&present, &[&flag], LeaderId::default(), None);
     assert_eq!((plan.answered, plan.needed), (1, 2));
+}
+
+#[test]
+fn an_eras_first_secret_reaches_only_its_members() {
+    let planned = plan([report(whole(4), chain(4)), None, None], LeaderId::default()).forced_recovery;
+    let at = |version| {
+        let own = |number| Introduction {
+            versions: Versions { newest: version, ..Versions::SUPPORTED },
+            ..node(number)
+        };
+        let voters = Configuration::founding(&[1, 2, 3].map(own)).unwrap();
+        ForcedRecovery { configuration: voters.clone().replacing(&voters).into(), ..planned.clone() }
+    };
+    let told = |version, readers| at(version).with_secret(Secret([7; 16]), members(readers));
+    let forced = told(Version::THIRD, &[1, 2]);
+    let (own, plain) = (forced.configuration.secrets(), at(Version::THIRD));
+    assert!(own.vouch_for(own) && !own.vouch_for(plain.configuration.secrets()));
+    assert_eq!([3, 4].map(|peer| forced.as_told_to(node(peer).member())), [forced.clone(), plain.clone()]);
+    assert_eq!(told(Version::THIRD, &[1, 2, 4]), plain);
+    assert_eq!(told(Version::SECOND, &[1, 2]), at(Version::SECOND));
 }

@@ -503,7 +503,7 @@ fn interrupted(fenced: usize, told: usize) -> Result<()> {
         }
         // Paused, or they would hear of the plan from the others.
         all[told..].iter().for_each(|&node| story[node].pause());
-        take_step(&story, &all[..told], &plan.apply())?;
+        take_step(&story, &all[..told], &plan.apply(None))?;
     }
     story.power_loss(&all)?;
     story.start(&all)?;

@@ -79,6 +79,11 @@ impl Roster {
     }
 }
 
+/// One that no member can guess.
+pub fn draw_secret() -> caulk_node::Secret {
+    caulk_node::Secret(rand::random())
+}
+
 impl ServeArgs {
     pub fn data_dir(&self) -> PathBuf {
         self.data_dir.clone().unwrap_or_else(|| format!("{}.caulk", self.name).into())
@@ -127,7 +132,7 @@ impl ServeArgs {
             survives: storage.survive_power_loss_of,
             strict_recovery: storage.strict_recovery,
             allows_lone_voter_changes: storage.allow_lone_voter_changes,
-            draw_secret: roster.address.tls.then_some(|| caulk_node::Secret(rand::random())),
+            draw_secret: roster.address.tls.then_some(draw_secret),
             heartbeat_interval: tuning.heartbeat_interval,
             election_timeout: tuning.election_timeout,
             request_timeout: tuning.request_timeout,

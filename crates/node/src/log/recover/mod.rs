@@ -11,7 +11,7 @@ use super::shown::Shown;
 use super::work::{ChunkRun, Copies, CopyStep, next_copy};
 use caulk_consensus::{
     self as consensus, Chain, Consensus, EntryId, ForcedRecovery, Index, Introduction, LeaderId, MAX_PEERS,
-    Manifest, MemberReport, Members, Offset, RecoveryPlan, Version,
+    Manifest, MemberReport, Members, Offset, RecoveryPlan, Secret, Version,
 };
 use caulk_kv::{Revision, Store};
 use caulk_storage::{ClusterId, Guard, Unsupported};
@@ -460,10 +460,18 @@ impl Plan {
         with_room.count() < voters.majority().min(previews.len())
     }
 
-    /// The last step.
-    pub fn apply(&self) -> RecoverStep {
+    /// The last step. Without a `secret`, the first leader draws one.
+    pub fn apply(&self, secret: Option<Secret>) -> RecoverStep {
         assert!(self.next_step().is_none());
-        RecoverStep::Apply(self.recovery.forced_recovery.clone())
+        let (forced, readers) =
+            (self.recovery.forced_recovery.clone(), self.replies.iter().map(|reply| &reply.own));
+        // Without TLS anyone can pass for a member, so no secrets are kept.
+        RecoverStep::Apply(
+            match secret.filter(|_| readers.clone().all(|it| it.address.starts_with("https://"))) {
+                Some(secret) => forced.with_secret(secret, readers.map(Introduction::member).collect()),
+                None => forced,
+            },
+        )
     }
 
     /// The revision goes on from here, or from higher.

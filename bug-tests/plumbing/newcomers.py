@@ -1,0 +1,34 @@
+"""A member that returns when all the members that it knew are gone."""
+
+from .certified import Certified
+from .cluster import endpoints
+from .machine import CAULK, judge, launch, until
+
+
+def judge_a_member_that_left_at_a_recovery(c: Certified) -> None:
+    """n3 goes down just after a forced recovery, before any commit. n4 and n5 join, n1 and n2 fail, and n3 returns."""
+    c.cut_power(1, 2)
+    c.wipe(1, 2)
+    c.start(1, 2)
+    assert until(lambda: c.state(3) == "lost")
+    launch(CAULK, "recover", "--accept-loss", endpoints(*c.all))
+    assert until(lambda: c.status(3).get("leader"))
+    c.kill(3)
+    c.kill(1, 2)
+    c.flags = ["--fsync-window=0"]
+    c.start(1, 2)
+
+    def join(n: int) -> None:
+        assert until(lambda: c.add(1, n))
+        c.start(n, members=range(1, n + 1))
+        assert until(lambda: c.status(n).get("counts") and not c.status(n).get("change"))
+
+    join(4)
+    join(5)
+    assert until(lambda: c.put(5, "key"))
+    c.kill(1, 2)
+    c.start(3)
+    is_written = until(lambda: c.put(4, "again", timeout=1), 30)
+    refusal = c.status(3).get("misplaced")
+    assert is_written or refusal
+    judge(not is_written, f"{c.states()}. {refusal}")
