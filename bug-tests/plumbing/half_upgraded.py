@@ -11,15 +11,15 @@ from .power import Moment, need
 from .racks import Racks
 
 
-def after_a_blackout() -> Racks:
-    """n1 and n2 run 0.1. Only n5's disk has the key `precious`, and is not mounted."""
+def after_a_blackout(upgraded: tuple[int, ...] = (3, 4, 5)) -> Racks:
+    """The others run 0.1. Only n5's disk has the key `precious`, and is not mounted."""
     old = release_0_1()
     c = Racks("aabbc")
     c.start(*c.all, program=(old, "serve"))
     assert until(lambda: all(c.states().values())), "five nodes"
     need(subprocess.call([old, "init", endpoints(*c.all)]) == 0, "a cluster of 0.1")
     c.settle()
-    for n in (3, 4, 5):
+    for n in upgraded:
         c.kill(n, how=signal.SIGTERM)
         c.start(n)
         c.settle()
@@ -31,6 +31,6 @@ def after_a_blackout() -> Racks:
     c.cut_power(*c.all)
     moment.drop_later_writes()
     c.dir(5).rename(SCRATCH / "unmounted")
-    c.start(1, 2, program=(old, "serve"))
-    c.start(3, 4, 5)
+    c.start(*(n for n in c.all if n not in upgraded), program=(old, "serve"))
+    c.start(*upgraded)
     return c

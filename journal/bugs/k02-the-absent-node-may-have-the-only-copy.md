@@ -19,6 +19,8 @@ since disks are imaged while their nodes are stopped. So that wait is a choice. 
 
 **Tests,** expected to fail:
 
+- [`k02_a_new_container_waits_for_a_dead_voter`](../../crates/sim/open-bugs/k02_a_new_container_waits_for_a_dead_voter), whose [options were tried in the model](../a-new-container.md)
+- [`k02_a_racks_switch_fails_three_times`](../../crates/sim/open-bugs/k02_a_racks_switch_fails_three_times), which the fix of [H61](h61-an-earlier-stall-hurried-a-rack.md) leaves
 - [`k02_four_whole_nodes_wait_for_the_fifth`](../../crates/sim/open-bugs/k02_four_whole_nodes_wait_for_the_fifth)
 - [`k02_one_returns_of_three_that_ran_alone`](../../crates/sim/open-bugs/k02_one_returns_of_three_that_ran_alone)
 - [`k02_three_wait_after_a_clean_shutdown`](../../crates/sim/open-bugs/k02_three_wait_after_a_clean_shutdown)

@@ -21,5 +21,6 @@ case.
 
 **Tests,** expected to fail:
 
+- [`k03_a_rack_loses_its_terms_beside_two_survivors`](../../crates/sim/open-bugs/k03_a_rack_loses_its_terms_beside_two_survivors). A leap of the term might do in place of this refusal. That was not tried
 - [`k03_three_wiped_disks_report_a_loss_that_is_none`](../../crates/sim/open-bugs/k03_three_wiped_disks_report_a_loss_that_is_none)
 - [`k03_only_an_old_copy_of_the_metadata_is_left`](../../crates/sim/open-bugs/k03_only_an_old_copy_of_the_metadata_is_left)

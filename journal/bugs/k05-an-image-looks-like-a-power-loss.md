@@ -29,5 +29,7 @@ closes the last of the three cases, and gives up resuming on three nodes.
 
 **Tests,** expected to fail:
 
+- [`k05_a_disk_drops_its_syncs_for_longer_than_the_window`](../../crates/sim/open-bugs/k05_a_disk_drops_its_syncs_for_longer_than_the_window)
+- [`k05_peers_recognise_no_image_at_version_1`](../../crates/sim/open-bugs/k05_peers_recognise_no_image_at_version_1)
 - [`k05_an_old_image_of_a_founder_serves_until_it_is_called.py`](../../bug-tests/open/k05_an_old_image_of_a_founder_serves_until_it_is_called.py)
 - [`k05_a_disk_is_put_back_block_by_block`](../../crates/sim/open-bugs/k05_a_disk_is_put_back_block_by_block)

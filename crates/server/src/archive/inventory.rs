@@ -137,9 +137,12 @@ impl Archive {
         }
         read?;
         self.check_numbers(file.number + 1..next.id)?;
+        ensure!(saved_to.is_none(), "{path} is cut short after {end}");
         // If no head says where it ended, a page that was never finished cannot be told from one that was cut.
-        let seems_whole = saved_to.is_none() && file.path.metadata()?.len() == file.scan().bytes;
-        ensure!(seems_whole, "{path} is cut short after {end}");
+        ensure!(
+            file.path.metadata()?.len() == file.scan().bytes,
+            "{path} is cut short after {end}, or caulk 0.2 was killed as it wrote more. The changes up to there are intact"
+        );
         Ok(())
     }
 }

@@ -415,6 +415,21 @@ fn writes_that_were_given_up_stay_restorable_and_the_loss_of_any_file_of_them_is
 }
 
 #[test]
+fn an_unfinished_page_before_a_gap_of_0_2_is_not_said_to_be_a_certain_loss() {
+    let mut followed = Followed::new();
+    followed.run_for(2);
+    let file = fs::File::options().write(true).open(followed.changes(1)).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+    followed.writer = None;
+    followed.run_for(1);
+    let head = Head { cluster: followed.cluster, after: followed.place, run: 2, gap: Some(Gap::Trimmed) };
+    Writer::create(&followed.changes(2), 2, Version::SECOND, &head, &[]).unwrap();
+    followed.back_up();
+    let flaws = followed.flaws().concat();
+    assert!(flaws.contains("or caulk 0.2 was killed"), "{flaws}");
+}
+
+#[test]
 fn a_time_must_say_that_it_is_in_utc() {
     assert_eq!("2027-01-15T08:00:01Z".parse(), Ok(Moment::Time(second(1))));
     assert_eq!("812".parse(), Ok(Moment::Revision(Revision(812))));

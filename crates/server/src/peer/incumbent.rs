@@ -24,7 +24,10 @@ const LONGEST_GAP: Duration = Duration::from_secs(5);
 /// Why a process is not heard, and what a person can do about it.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub(super) enum Bar {
-    #[error("two processes run as that member, and only one may count. Stop the wrong one")]
+    #[error(
+        "two processes run as that member, unless the other's machine has just failed. Only one may count, so if this \
+         lasts, stop the wrong one"
+    )]
     Beside,
     #[error(
         "another took its place, and has fallen silent. Leave the other off, and this one is heard again after {PROBATION:?}"
@@ -222,6 +225,13 @@ mod tests {
         assert_eq!([Lane::Prompt, Lane::Bulk].map(|lane| peer.way_back(lane)), [Some(NEW), None]);
         peer.reach(NEW.process);
         assert!(peer.is(NEW.process) && peer.way_back(Lane::Prompt).is_none());
+    }
+
+    /// A machine that loses power closes no connection.
+    #[test]
+    fn a_connection_that_is_still_open_is_not_told_as_proof_of_two_processes() {
+        let words = with_the_old_one_at_the_address_and_a_new_caller().bar_to_callers().to_string();
+        assert!(words.contains("unless the other's machine has just failed"), "{words}");
     }
 
     #[test]

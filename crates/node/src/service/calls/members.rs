@@ -175,7 +175,11 @@ impl Calls {
         if is_under_way || is_inherited && may_be_undone(&newest, &change) {
             return;
         }
-        let arrived = call.arrived;
+        // A new leader has yet to hear from everyone. A voter that was promoted meanwhile must first prove itself.
+        let patient_until = match call.kind.change().and_then(|progress| progress.held_up_at) {
+            Some(at) => at + cx.config.election_timeout,
+            None => call.arrived + cx.config.election_timeout / 2,
+        };
         match cx.replica.change_members(change) {
             Ok(()) => {
                 self.progress_of(number).expect("it is being routed as a change").is_begun = true;
@@ -184,9 +188,11 @@ impl Calls {
                     self.answer_if_made(other, cx);
                 }
             }
+            Err(ChangeError::Busy) if newest.is_changing() => {
+                self.progress_of(number).expect("it is being routed as a change").held_up_at = Some(cx.now);
+            }
             Err(ChangeError::NotLeader | ChangeError::Busy) => {}
-            // A new leader has yet to hear from everyone, and a new voter has yet to be heard from.
-            Err(ChangeError::NoQuorum { .. }) if cx.now < arrived + cx.config.election_timeout / 2 => {}
+            Err(ChangeError::NoQuorum { .. }) if cx.now < patient_until => {}
             Err(error) => self.finish(number, Err(Error::Members(error)), cx),
         }
     }

@@ -1,6 +1,6 @@
 //! How far one call's change of members may have got.
 
-use caulk_consensus::LeaderId;
+use caulk_consensus::{LeaderId, Time};
 
 #[derive(Default)]
 pub(in crate::service::calls) struct ChangeProgress {
@@ -10,6 +10,8 @@ pub(in crate::service::calls) struct ChangeProgress {
     pub is_begun: bool,
     /// On the leader: it may have been made while this call was not here to see that.
     pub is_inherited: bool,
+    /// On the leader: when it last had to wait for another change.
+    pub held_up_at: Option<Time>,
 }
 
 impl ChangeProgress {

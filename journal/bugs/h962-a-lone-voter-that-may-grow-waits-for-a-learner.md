@@ -1,0 +1,11 @@
+# H962: a lone voter that may grow waits for a dead learner
+
+**Status: open.** The fix of [H34](h34-a-lone-voter-waited-for-a-learner.md) leaves it, as its author noted.
+
+**How it shows.** Under `--allow-lone-voter-changes`, a lone voter that lost power waits for a learner that once ran, until that returns or a person runs `caulk recover`.
+
+**Cause.** Its disk could be an image from before the learner's promotion, and the learner could have later writes.
+
+**Why no fix is known.** Both histories leave the same disk, and only the learner knows which it is. To go on is [L6](l06-an-old-copy-forks-the-history.md).
+
+**Test,** expected to fail: [`h962_a_lone_voter_that_may_grow_waits_for_a_learner`](../../crates/sim/open-bugs/h962_a_lone_voter_that_may_grow_waits_for_a_learner).
