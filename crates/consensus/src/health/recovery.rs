@@ -304,7 +304,13 @@ impl Recovery {
         let is_settled = survey.began_at.is_some_and(|at| at + cx.config.heartbeat_interval * 3 <= cx.now);
         let may_hear_more = !is_settled && known.iter().any(|member| survey.answers[member].is_none());
         let verdict = survey::decide(&cx.config, cx.recovery_rules(), known, &survey.answers);
-        let verdict = survey::uphold_report(verdict, cx.config.me, cx.reported_lost(), &survey.answers);
+        let verdict = survey::uphold_report(
+            verdict,
+            cx.recovery_rules(),
+            cx.config.me,
+            cx.reported_lost(),
+            &survey.answers,
+        );
         self.is_doubtful |= matches!(verdict, Verdict::Doubtful(_));
         match survey.await_learners(verdict, cx) {
             Verdict::NotAdmitted => {

@@ -59,7 +59,7 @@ pub fn decide(config: &Config, rules: Rules, known: Members, answers: &Answers) 
     let trim = highest_trim(answers);
     let best = best_chain(trim, answers);
     let Some(configuration) = configurations.at_end_of(&best).map(|logged| &*logged.configuration) else {
-        return refuse(loss_after(&best, answers, LossCause::MayBeAcked(known)), known, answers);
+        return refuse(loss_after(rules, &best, answers, LossCause::MayBeAcked(known)), known, answers);
     };
     let later_voters = voters_beyond(&best, &configurations);
     let voters = configuration.voters().union(configuration.other_voters());
@@ -220,7 +220,7 @@ impl Table<'_> {
     }
 
     fn lost_if(&self, is_lost: bool, cause: LossCause) -> Result<(), Loss> {
-        if is_lost { Err(loss_after(&self.best, self.answers, cause)) } else { Ok(()) }
+        if is_lost { Err(loss_after(self.rules, &self.best, self.answers, cause)) } else { Ok(()) }
     }
 }
 
@@ -296,10 +296,16 @@ pub fn entry_shown(loss: Loss, answers: &Answers) -> Option<TermIndex> {
 }
 
 /// `me` has `reported` the loss of that entry. The table hears of that from its answer, but the witnesses' logs heed no such evidence.
-pub fn uphold_report(verdict: Verdict, me: Member, reported: TermIndex, answers: &Answers) -> Verdict {
+pub fn uphold_report(
+    verdict: Verdict,
+    rules: Rules,
+    me: Member,
+    reported: TermIndex,
+    answers: &Answers,
+) -> Verdict {
     match verdict {
         Verdict::Target { chain, .. } if chain.end().term_index() < reported => {
-            Verdict::Lost(loss_after(&chain, answers, LossCause::Written(Members::default().with(me))))
+            Verdict::Lost(loss_after(rules, &chain, answers, LossCause::Written(Members::default().with(me))))
         }
         verdict => verdict,
     }
@@ -338,7 +344,7 @@ fn written_beyond(best: &Chain, answers: &Answers) -> Members {
     who(answers, |answer| answer.written_at_least > end || answer.commit.term_index() > end)
 }
 
-fn loss_after(best: &Chain, answers: &Answers, cause: LossCause) -> Loss {
+fn loss_after(rules: Rules, best: &Chain, answers: &Answers, cause: LossCause) -> Loss {
     let end = best.end().index;
     let resumes = all(answers)
         .flat_map(Answer::intact)
@@ -348,7 +354,10 @@ fn loss_after(best: &Chain, answers: &Answers, cause: LossCause) -> Loss {
     let finished =
         all(answers).map(|answer| answer.written_at_least.index).max().filter(|&written| written > end);
     let voters = configurations(answers).at_end_of(best).map(|logged| Voters::of(&logged.configuration));
-    let is_on_a_quorum = voters.is_some_and(|voters| voters.are_a_wide_quorum(written_beyond(best, answers)));
+    let writers = written_beyond(best, answers);
+    // Those who commit only what has aged may have written it, and never have told a client.
+    let had_to_age = |voters| rules.waits_to_age() && rules.exposure(voters, writers).is_some();
+    let is_on_a_quorum = voters.as_ref().is_some_and(|it| it.are_a_wide_quorum(writers) && !had_to_age(it));
     let certain = is_on_a_quorum || all(answers).any(|answer| answer.commit.index > end);
     // The right disks may have all of it.
     let certain = certain && !matches!(cause, LossCause::OtherDirectories(_));
