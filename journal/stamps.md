@@ -77,4 +77,56 @@ Stamps cannot see equal or very short drops, or a quiet cluster. But a disk that
 
 The first draft would have stopped three such voters after every clean reboot, since three leave no mark. A node that is on record now leaves one.
 
+**Measured again,** with the keepers' gates, [L851](bugs/l851-a-running-node-knew-no-new-stamp.md) and [L852](bugs/l852-damaged-ends-corroborated-each-other.md), before a part of L851 was
+undone. When all drop 0 to 1.9 s, 40 of 2,000 fresh seeds lose a write in silence, 1,952 report a loss, and 8 report needlessly.
+
+Each cell below is of 40 fresh seeds: silent losses / reported losses / needless reports. For three voters, each count of two, three or four in a row's name is one less.
+So two of three that drop syncs in a blackout usually need a person.
+
+| Blackout | Five voters | Three voters |
+|---|---|---|
+| all drop 0-1.9 s | 1 / 39 / 0 | 0 / 40 / 0 |
+| all drop 1-1.9 s | 2 / 38 / 0 | 0 / 40 / 0 |
+| all drop 0-200 ms | 7 / 32 / 1 | 3 / 37 / 0 |
+| all drop 0-20 ms | 20 / 4 / 3 | 18 / 15 / 5 |
+| all drop just 1 s | 40 / 0 / 0 | 40 / 0 / 0 |
+| all drop scattered blocks | 0 / 8 / 23 | 0 / 21 / 14 |
+| all drop, over 1 s | 0 / 24 / 13 | 0 / 24 / 14 |
+| all drop, one was dead | 2 / 37 / 1 | 0 / 0 / 0 |
+| all drop, 10 writes/s | 15 / 17 / 6 | 10 / 27 / 1 |
+| all drop, 1 write/s | 8 / 0 / 1 | 18 / 2 / 2 |
+| K13 | 3 / 37 / 0 | 0 / 37 / 3 |
+| K13, the leader is spared | 2 / 38 / 0 | 0 / 0 / 0 |
+| a follower is cut off and spared | 2 / 38 / 0 | 0 / 0 / 0 |
+| honest | 0 / 0 / 0 | 0 / 0 / 0 |
+| honest, over 1 s | 0 / 0 / 0 | 0 / 0 / 0 |
+| honest, three damaged | 0 / 0 / 0 | 0 / 0 / 1 |
+| honest, three damaged, over 1 s | 0 / 0 / 3 | 0 / 0 / 6 |
+| honest, three damaged, one was dead | 0 / 0 / 0 | 0 / 1 / 3 |
+| rack drops and is damaged | 0 / 0 / 0 | 0 / 0 / 0 |
+| three drop | 0 / 0 / 0 | 0 / 0 / 40 |
+| three drop, 10 writes/s | 0 / 0 / 0 | 0 / 0 / 33 |
+| three drop, over 1 s | 0 / 0 / 0 | 0 / 0 / 31 |
+| three drop, three damaged | 0 / 4 / 5 | 3 / 15 / 19 |
+| three drop, one was dead | 0 / 0 / 38 | 0 / 0 / 0 |
+| three drop, two were dead | 0 / 0 / 0 | 0 / 0 / 0 |
+| four drop | 0 / 0 / 40 | 0 / 40 / 0 |
+| keepers, all drop | 0 / 40 / 0 | 1 / 39 / 0 |
+| keepers, L170 | 1 / 39 / 0 | 2 / 38 / 0 |
+| keepers, L170, 1 write/s | 24 / 1 / 0 | 20 / 1 / 3 |
+| keepers, cut 0-5 s before, all drop | 0 / 5 / 13 | 0 / 4 / 19 |
+| keepers, honest | 0 / 0 / 0 | 0 / 0 / 0 |
+| keepers, honest, over 0.4 s | 0 / 0 / 0 | 0 / 0 / 0 |
+| keepers, honest, over 1 s | 0 / 0 / 0 | 0 / 0 / 0 |
+| keepers, honest, over 3 s | 0 / 0 / 0 | 0 / 0 / 0 |
+| keepers, honest, over 10 s | 0 / 0 / 3 | 0 / 0 / 2 |
+| four caught, all drop 0-1.9 s | 0 / 40 / 0 | 0 / 40 / 0 |
+| four caught, all drop 0-20 ms | 0 / 27 / 13 | 0 / 32 / 8 |
+| four caught, all drop just 1 s | 0 / 40 / 0 | 0 / 40 / 0 |
+| four caught, all drop, 1 write/s | 0 / 8 / 32 | 0 / 16 / 24 |
+| four caught, K13 | 0 / 40 / 0 | 0 / 32 / 8 |
+| four caught, none drops | 0 / 0 / 40 | 0 / 0 / 40 |
+| all caught, rack drops and is damaged | 0 / 0 / 0 | 0 / 0 / 0 |
+| three caught, three drop | 0 / 0 / 0 | 0 / 0 / 40 |
+
 **What remains** is a loss on disks of which fewer than four are on record, if the two best end within a few batches of each other. A new cluster's first outage is always such a case.

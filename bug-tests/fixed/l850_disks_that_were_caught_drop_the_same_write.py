@@ -10,6 +10,7 @@ import time
 
 from plumbing import endpoints, judge, until
 from plumbing.machine import PROGRAMS
+from plumbing.operating import move_leader
 from plumbing.power import WINDOW, Moment
 from plumbing.racks import Racks
 
@@ -21,6 +22,7 @@ def ask(command):
 
 c = Racks("aabbc").found()
 for rack in (1, 2), (3, 4):
+    move_leader(c, 5)
     c.write_for(5, 5)
     moment = Moment(c, *rack)
     for _ in range(4):

@@ -613,8 +613,8 @@ No second reader has checked these.
 | `chaos` and the audit delete `drops-syncs` at each power cut. So do six in seven of the simulator's usual and harsh seeds, at each start | They choose afresh which disks drop syncs, and would soon have every blackout reported | Their demands are the same. They do not cover the record, which scripts, the other seeds and a bug test do |
 | The simulator excuses a report after a blackout of a quorum whose disks had all gone back before | L850's price | A new refusal. It excuses no loss |
 | No node may blame a disk that has never gone back | It found H854 | Stricter |
-| "All disks but one dropped writes" no longer covers an honest disk that lags by less than W. It covers one whose end is ruined, or two that are torn | The old excuse was too wide, and L852 has a price | Stricter for laggards, and **looser** for damage. It excuses no loss |
-| The ragged seeds have a ceiling for that refusal | 49 of 1,500 fresh seeds met it before these fixes, and 52 after. The default of 3 in 100 held by chance | **Looser,** for refusals only |
+| "All disks but one dropped writes" no longer covers an honest disk that lags by less than W. It covers one whose end is ruined, or two that are torn | The old excuse was too wide, and L852 has a price | Stricter for laggards, and **looser** for damage. It excuses no loss. Its usual ceiling stays at 138, since it covers 106 of the fixed seeds |
+| The ragged seeds, and the usual ones with keepers, have a ceiling of 12 for that refusal | 49 of 1,500 fresh ragged seeds met it before these fixes, and 52 after. So do 9 of 300 usual ones with keepers. The default of 3 in 100 held by chance | **Looser,** for refusals only |
 | K5's open script cuts its two witnesses off, where they crashed | The old story is fixed, and is now a regression test | As strict |
 | In `a_member_that_skipped_an_entry_is_no_witness_for_it`, other members have begun to wait by the first status | More writes of the memo gave it other dice | Still no write is taken, and the loss is reported |
 

@@ -112,10 +112,8 @@ fn acknowledged(best: &Chain, answers: &Answers) -> PerMember<Acknowledged> {
     let voter_at = |place, entry: EntryId| {
         let logged = configurations.at_end_of(&best.contains(entry).then(|| best.up_to(entry))?)?;
         let voter = logged.configuration.voters().iter().nth(place)?;
-        // The stamp of an entry that changes the voters goes by the old ones. An election or a trim only states them again, and a change
-        // that was undone leaves its removal on record.
-        let mut stated = all(answers).filter_map(|it| it.configurations.committed()).chain([logged]);
-        let is_sure = stated.any(|it| it.at.end < entry.end && it.configuration == logged.configuration);
+        // The stamp of an entry that changes the voters goes by the old ones.
+        let is_sure = logged.at.end < entry.end;
         (is_sure && logged.configuration.names(voter, answers[voter].as_ref()?.directory)).then_some(voter)
     };
     for (place, stamp) in all(answers).flat_map(|it| it.stamps.0.into_iter().enumerate()) {
