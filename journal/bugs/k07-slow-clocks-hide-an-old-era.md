@@ -12,7 +12,8 @@ A node goes by its own clock and by its leader's, and one that is right is enoug
 
 **What was narrowed.** We had thought that no message passes between the sides, but one does when they meet. From version 3 the news of an era carries its sender's wall clock, and the
 receiver allows for how far its own is behind (`forced_recovery/slow_clocks_do_not_hide_that_an_old_era_went_on`). The price is that a sender whose clock is fast can
-halt a member that was merely absent, and has entries that were given up. That member then needs an empty directory.
+halt a member that was merely absent, and has entries that were given up. So can that member's own clock, if it stood still
+([H981](h981-an-absent-member-whose-clock-stood-still-halts.md)). The member then needs an empty directory.
 
 **Why the rest has no fix.** If the slow clocks are corrected before the sides meet, the disks and the clocks are the same as if the writes had been made before the `recover`, whose
 operator accepted their loss. To halt then too would stop every replaced or absent member that returns with more than was kept. Promises 1 and 5

@@ -7,11 +7,13 @@
 **Cause.** A backup is sent from a snapshot, which keeps whatever is overwritten meanwhile. Backups are counted, but their bytes are not.
 
 **Fix.** Each backup has a tally of the versions that were replaced after it began, and whose keys it has yet to send. That counts in its address's share. A backup is given up, with an error,
-once that address's backups keep more than its reads of old revisions may, or than it has room for. The oldest comes first. The node now grows by 379 MB.
+once that address's backups keep more than its reads of old revisions may, or than it has room for. Each answers for no more than has been put since it was last
+read: the first fix lacked that, and ended honest backups ([H980](h980-a-backup-that-is-read-is-given-up.md)). The oldest comes first. The node now grows by 379 MB.
 
 Claiming the state's size beforehand would refuse any backup of a large state. `State::replaced_bytes` counts a key each time that it is rewritten, and so would end honest backups of a busy cluster.
 
-**Cost.** A backup fails if 192 MiB of different keys, or about a quarter of a large state, are overwritten before it reaches them. That takes a link that is hardly quicker than the writes.
+**Cost.** A backup that keeps 192 MiB, or about a quarter of a large state, fails if its reader pauses while as much is put. For an address that has filled its share, 8 MiB is enough.
+Backups that are read slowly are not limited ([S983](s983-slowly-read-backups-keep-old-states.md)).
 Leases and users that it keeps alive are not counted.
 
 **Tests.** [`s698_unread_backups_keep_old_states`](../../bug-tests/fixed/s698_unread_backups_keep_old_states.py), and `a_backup_counts_once_for_each_key_that_is_replaced_before_it_is_sent`.

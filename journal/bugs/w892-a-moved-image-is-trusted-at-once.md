@@ -10,6 +10,6 @@ did n1 with the first machine.
 **Fix.** Such a node is unproven, as with any other window. So it counts only once it has heard from every quorum that its original can be in.
 
 **Cost.** With `--fsync-window 0`, a member whose machine id, data path or run directory has changed surveys its peers first. Of three voters, both
-others must then answer. A container with no machine id goes by its host name.
+others must then answer ([H982](h982-moved-honest-disks-wait-for-absent-members.md)). A container with no machine id goes by its host name.
 
 **Test.** [`w892_a_moved_image_is_trusted_at_once`](../../bug-tests/fixed/w892_a_moved_image_is_trusted_at_once.py).

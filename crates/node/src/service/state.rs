@@ -91,9 +91,7 @@ impl State {
     ) -> Result<(), EntryId> {
         let backups = self.backups.under_way();
         let mut observe = |change: Change| {
-            if let Some(old) = &change.previous {
-                backups.iter().for_each(|backup| backup.note_replaced(old));
-            }
+            backups.iter().for_each(|backup| backup.note(&change));
             observe(change);
         };
         let mut decoded = entries.map(|entry| {

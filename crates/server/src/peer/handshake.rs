@@ -372,6 +372,8 @@ impl Handshaker {
     fn check_settings(&self, theirs: &Hello) -> Result<(), String> {
         let ours = self.hello(String::new(), theirs.lane);
         let me = &ours.name;
+        // A new era shares no quorum with the one that it has replaced, and may have changed these settings since.
+        let shares_quorums = theirs.lane != Lane::Farewell;
         Err(if !theirs.versions.overlaps(ours.versions) {
             format!(
                 "the caller supports {}, and {me} {}: upgrade the older in steps, and finalize each",
@@ -381,12 +383,12 @@ impl Handshaker {
             format!("the caller is of another cluster, {:x}; {me} is of {:x}", theirs.cluster, ours.cluster)
         } else if theirs.token != ours.token {
             format!("the caller is of another cluster: its --initial-cluster-token is not {me}'s")
-        } else if theirs.fsync_window != ours.fsync_window {
+        } else if shares_quorums && theirs.fsync_window != ours.fsync_window {
             format!(
                 "the caller's --fsync-window is {:?}, and {me}'s is {:?}",
                 theirs.fsync_window, ours.fsync_window
             )
-        } else if theirs.survives != ours.survives {
+        } else if shares_quorums && theirs.survives != ours.survives {
             format!(
                 "the caller's --survive-power-loss-of is {}, and {me}'s is {}",
                 theirs.survives, ours.survives

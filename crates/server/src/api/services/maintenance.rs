@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use tonic::Status;
 
-const GIVEN_UP: &str = "caulk: the backup was given up, since too much of what it had yet to send was overwritten meanwhile; \
-                        take it again over a quicker link, or while less is written";
+const GIVEN_UP: &str = "caulk: the backup was given up, since it was not read while much of what it had yet to send was replaced; \
+                        take it again, and read it without a pause";
 
 /// Segments are deleted whole, so there is never free space inside a file to give back.
 pub async fn defragment(backend: Arc<Backend>, _: pb::DefragmentRequest) -> Answer<pb::DefragmentResponse> {
