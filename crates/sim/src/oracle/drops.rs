@@ -24,7 +24,8 @@ impl Oracle {
             self.timeline.led_until = self.timeline.led_until.max(seen.time);
         }
         let known = &mut self.nodes[member];
-        known.is_known_to_drop |= status.drops_syncs;
+        known.has_run_since_going_back = known.has_ever_gone_back;
+        known.is_known_to_drop |= known.has_ever_gone_back && status.proven;
         require!(known.has_ever_gone_back || !status.drops_syncs, "{member:?} blames an honest disk");
         Ok(())
     }

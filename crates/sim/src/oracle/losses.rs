@@ -253,6 +253,7 @@ impl Oracle {
     }
 
     pub fn handle_memo_lost(&mut self, member: NodeId) {
+        self.nodes[member].is_known_to_drop |= self.nodes[member].has_run_since_going_back;
         (self.nodes[member].memo_lost, self.nodes[member].unproven) = (true, true);
         self.reconsider(member);
     }
