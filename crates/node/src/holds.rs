@@ -22,9 +22,12 @@ pub fn vacant_hold_leases(host: &str) -> [i64; HOLD_SLOTS] {
     hold_leases(host).map(|id| RESERVED.start | id & i64::from(u32::MAX))
 }
 
-pub(crate) fn is_held(address: &str, store: &Store) -> bool {
-    let mut ids = [hold_leases, vacant_hold_leases].into_iter().flat_map(|ids| ids(address));
-    store.lease_count() > 0 && ids.any(|id| store.has_lease(LeaseId(id)))
+pub(crate) fn count(address: &str, store: &Store) -> usize {
+    if store.lease_count() == 0 {
+        return 0;
+    }
+    let ids = [hold_leases, vacant_hold_leases].into_iter().flat_map(|ids| ids(address));
+    ids.filter(|&id| store.has_lease(LeaseId(id))).count()
 }
 
 #[derive(PartialEq, Eq)]

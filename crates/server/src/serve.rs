@@ -340,16 +340,7 @@ async fn drain(handle: &Handle, listener: &Listener) {
     listener.close();
     handle.0.inbox.post(Input::AnnounceStop);
     end_waiting_locks(handle).await;
-    let status = handle.status().await;
-    if status.role == Role::Leader && status.members.len() > 1 {
-        tracing::info!("stopping: transferring the leadership first");
-        handle.0.inbox.post(Input::TransferLeadership);
-        wait_until(handle, STOP_STEP, |status| status.role != Role::Leader && status.leader.is_some()).await;
-        match handle.status().await.leader.filter(|leader| *leader != status.name) {
-            Some(successor) => tracing::info!("{successor} leads now; stopping"),
-            None => tracing::warn!("no other member took over; stopping all the same"),
-        }
-    }
+    hand_over(handle).await;
     let let_clients_leave = || tokio::time::timeout(STOP_STEP_FOR_CLIENTS, listener.deserted());
     // A client goes on sending calls until it has heard that it should not.
     let _ = let_clients_leave().await;
@@ -368,12 +359,29 @@ async fn drain(handle: &Handle, listener: &Listener) {
     .await;
     // The last bytes may not have arrived yet.
     let _ = let_clients_leave().await;
-    wait_until(handle, STOP_STEP_FOR_GATES, |status| !status.awaits_gates).await;
+    if handle.status().await.awaits_gates {
+        wait_until(handle, STOP_STEP_FOR_GATES, |status| !status.awaits_gates).await;
+        // It may have been elected meanwhile.
+        hand_over(handle).await;
+    }
     wait_until_saved(handle).await;
     wait_until(handle, STOP_TO_OUTLIVE.saturating_sub(began.elapsed()), |status| {
         !status.is_outliving_its_log
     })
     .await;
+}
+
+async fn hand_over(handle: &Handle) {
+    let status = handle.status().await;
+    if status.role == Role::Leader && status.members.len() > 1 {
+        tracing::info!("stopping: transferring the leadership first");
+        handle.0.inbox.post(Input::TransferLeadership);
+        wait_until(handle, STOP_STEP, |status| status.role != Role::Leader && status.leader.is_some()).await;
+        match handle.status().await.leader.filter(|leader| *leader != status.name) {
+            Some(successor) => tracing::info!("{successor} leads now; stopping"),
+            None => tracing::warn!("no other member took over; stopping all the same"),
+        }
+    }
 }
 
 /// Each takes its key out of its queue. Otherwise the lock would go to a client that is never told.

@@ -2,7 +2,7 @@
 
 use super::Consensus;
 use crate::message::Note;
-use crate::{Member, Members, Time};
+use crate::{Member, Time};
 use std::time::Duration;
 
 /// For how long a stop that does not come keeps the gates open, once they could have aged.
@@ -29,7 +29,10 @@ impl Consensus {
 
     /// Whether writes may be slow if this node stops now, and not if it stays a little longer.
     pub fn awaits_gates(&self) -> bool {
-        self.leader().is_some() && self.departure.as_ref().is_some_and(|it| self.cx.now < it.waits_until)
+        let may_be_electing =
+            self.leaderless_since.is_some_and(|since| self.cx.now < since + self.cx.patience());
+        (self.leader().is_some() || may_be_electing)
+            && self.departure.as_ref().is_some_and(|it| self.cx.now < it.waits_until)
     }
 
     /// Whether this node leads, and a voter that is stopping or held should wait for the gates.
@@ -37,9 +40,9 @@ impl Consensus {
         self.health.leader().is_some_and(|leader| leader.is_opening_gates(&self.cx))
     }
 
-    /// On a leader: an operator has these voters `held`.
-    pub fn set_held(&mut self, held: Members) {
-        self.health.leader_mut().into_iter().for_each(|leader| leader.set_held(held, &self.cx));
+    /// On a leader: how many holds each member has.
+    pub fn set_holds(&mut self, holds: &[(Member, usize)]) {
+        self.health.leader_mut().into_iter().for_each(|leader| leader.set_holds(holds, &self.cx));
     }
 
     /// It is said again and again, so that the next leader hears it too. Heartbeats wake this node often enough for that.

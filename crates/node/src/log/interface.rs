@@ -279,13 +279,14 @@ impl Replica {
         self.consensus_mut().into_iter().for_each(|consensus| consensus.announce_stop(now));
     }
 
-    /// Tells a leader that has keepers which members are held, by their addresses.
-    pub fn review_holds(&mut self, is_held: impl Fn(&str) -> bool) {
+    /// Tells a leader that has keepers how many holds the member at each address has.
+    pub fn review_holds(&mut self, count: impl Fn(&str) -> usize) {
         let Some(consensus) = self.consensus_mut() else { return };
         let configuration = consensus.log().configuration();
         if !configuration.keepers().is_empty() {
-            let held = configuration.members().iter().filter(|it| is_held(&it.address));
-            consensus.set_held(held.map(|it| it.member()).collect());
+            let holds =
+                Vec::from_iter(configuration.members().iter().map(|it| (it.member(), count(&it.address))));
+            consensus.set_holds(&holds);
         }
     }
 

@@ -261,7 +261,7 @@ impl Service {
             let ((due_at, known), leases) = (self.review_holds_at, state.store.lease_count());
             if self.is_leading() && (due_at <= replica.now() || leases != known) {
                 self.review_holds_at = (replica.now() + self.config.heartbeat_interval, leases);
-                replica.review_holds(|address| crate::holds::is_held(address, &state.store));
+                replica.review_holds(|address| crate::holds::count(address, &state.store));
             }
         }
         self.lend_watchers_if_busy(replica);
@@ -382,7 +382,7 @@ impl Service {
                 .map(|it| &it.address)
                 .chain(status.keepers.iter().map(|it| &it.address));
             status.held =
-                listed.filter(|address| crate::holds::is_held(address, &state.store)).cloned().collect();
+                listed.filter(|address| crate::holds::count(address, &state.store) > 0).cloned().collect();
             status.state_bytes = state.store.memory_bytes();
             status.history_s =
                 trimming::history_age(&state.store, &self.sightings, replica).map(|age| age.as_secs());

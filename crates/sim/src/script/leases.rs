@@ -54,7 +54,8 @@ impl Story {
                 self.world.clients.longest_ttl = self.world.clients.longest_ttl.max(ttl);
                 let held =
                     args.nodes_in("holding", self.world.setup.everyone()).and_then(|it| it.iter().next());
-                let hold = held.map(|member| caulk_node::hold_leases(&self.world[member].address)[0]);
+                let slot = args.number("slot")?.unwrap_or(0) as usize;
+                let hold = held.map(|member| caulk_node::hold_leases(&self.world[member].address)[slot]);
                 let lease = LeaseId(hold.unwrap_or(self.world.clients.next_id().0 as i64 + 1));
                 (lease, Command::Grant { lease, ttl_seconds: ttl.as_secs() as i64 })
             }

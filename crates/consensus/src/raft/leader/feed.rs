@@ -94,6 +94,11 @@ impl Feed {
         (*rack != cx.log.configuration().keeper(keeper)?.rack).then_some(rack)
     }
 
+    /// They may have shut since the last replies.
+    pub fn doubt_open_gates(&mut self) {
+        self.lines.values_mut().for_each(|line| _ = line.is_open.take_if(|is_open| *is_open));
+    }
+
     pub fn forget_acks(&mut self) {
         self.lines.values_mut().for_each(|line| (line.kept, line.told) = (None, None));
     }
@@ -127,7 +132,7 @@ impl Line {
             Some(since) if at < since + timeout => cx.retry_interval(),
             Some(_) => timeout,
             None if (told.counts, told.opens_gate) != (news.counts, news.opens_gate) => Duration::ZERO,
-            None if news.opens_gate && (cx.shuts_gates() || self.is_open == Some(false)) => {
+            None if news.opens_gate && cx.shuts_gates() || self.is_open == Some(!news.opens_gate) => {
                 cx.config.heartbeat_interval
             }
             None if told != news || self.refuses_entries => (timeout / 2).min(LONGEST_QUIET),

@@ -19,8 +19,8 @@ pub struct Gates {
     are_needed: bool,
     /// When each voter last said that it is about to stop.
     stopping: PerMember<Option<Time>>,
-    /// Since when each has been held.
-    held: PerMember<Option<Time>>,
+    /// How many holds each has, and when the last was added.
+    held: PerMember<(usize, Option<Time>)>,
     /// What the keepers are asked for, from each message on.
     pub open_for: Duration,
 }
@@ -33,18 +33,27 @@ impl Leader {
         }
         self.gates.stopping[voter] = Some(cx.now);
         self.stay_busy(cx);
-        !self.is_opening_gates(cx)
+        // Others may be stopping too, and have yet to tell a new leader so.
+        self.since + cx.config.heartbeat_interval * 3 <= cx.now && !self.is_opening_gates(cx)
     }
 
     /// Whether a stop or a hold calls for the gates, and they have yet to open.
     pub fn is_opening_gates(&self, cx: &Context) -> bool {
-        self.will_need_keepers(cx) && !self.are_gates_open()
+        self.will_need_keepers(cx) && (self.gates.open_for.is_zero() || !self.are_gates_open())
     }
 
-    /// These voters are `held`, and so may be stopped at any moment.
-    pub fn set_held(&mut self, held: Members, cx: &Context) {
-        self.gates.held.retain(held);
-        held.iter().for_each(|voter| _ = self.gates.held[voter].get_or_insert(cx.now));
+    /// Each of these voters has so many holds. One that has any may be stopped at any moment.
+    pub fn set_holds(&mut self, holds: &[(Member, usize)], cx: &Context) {
+        let held = holds.iter().filter(|&&(_, count)| count > 0);
+        self.gates.held.retain(held.clone().map(|&(voter, _)| voter).collect());
+        for &(voter, count) in held {
+            let (known, since) = self.gates.held[voter];
+            self.gates.held[voter] = (count, if count > known { Some(cx.now) } else { since });
+        }
+    }
+
+    pub(super) fn is_stopping(&self, voter: Member, cx: &Context) -> bool {
+        self.gates.stopping[voter].is_some_and(|at| cx.now < at + cx.patience())
     }
 
     /// Whether every keeper that is asked for has said that it may be counted.
@@ -58,12 +67,16 @@ impl Leader {
         self.gates.stopping.retain(self.alive(cx).with(cx.config.me));
         self.gates.are_needed = self.attendance.is_on_keepers
             || self.shortage.is_some() && (self.gates.are_needed || self.are_gates_open());
+        let was_lapsing = self.gates.open_for.is_zero();
         self.gates.open_for = match () {
             () if !cx.shuts_gates() => LONGEST_QUIET * 6,
             () if self.will_need_keepers(cx) => cx.patience() * HAND_OVER_PATIENCE,
             () if self.gates.are_needed && prompt.has_majority_of(cx.voters().all()) => cx.patience(),
             () => Duration::ZERO,
         };
+        if was_lapsing && !self.gates.open_for.is_zero() {
+            self.feed.doubt_open_gates();
+        }
     }
 
     /// Whether the voters that stay would commit at once with the keepers, and not without.
@@ -71,11 +84,10 @@ impl Leader {
         if !self.has_working_keepers(cx) {
             return false;
         }
-        let is_within = |since: Option<Time>, time| since.is_some_and(|since| cx.now < since + time);
         let present = self.keeping_up(cx);
         let staying = present.filter(|voter| {
-            !is_within(self.gates.stopping[voter], cx.patience())
-                && !is_within(self.gates.held[voter], OPEN_FOR_A_HOLD)
+            !self.is_stopping(voter, cx)
+                && self.gates.held[voter].1.is_none_or(|since| since + OPEN_FOR_A_HOLD <= cx.now)
         });
         staying != present
             && staying.has_majority_of(cx.voters().all())

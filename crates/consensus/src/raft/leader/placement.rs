@@ -63,7 +63,8 @@ impl Leader {
         }
         // One that is slow would only have to make way again (R14).
         let is_fit = |ack: &Ack| ack.fitness >= own && ack.usual_delay < cx.config.slow_delay();
-        let outsiders = cx.fellow_voters().except(cx.voters().majority_rack());
+        let outsiders =
+            cx.fellow_voters().except(cx.voters().majority_rack()).filter(|it| !self.is_stopping(it, cx));
         let acks = outsiders.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
         let (to, _) = acks.filter(|(_, ack)| is_fit(ack)).min_by_key(|(_, ack)| ack.usual_delay)?;
         cx.keeps_place_until = cx.now + cx.config.election_timeout * TIMEOUTS_BETWEEN_TRIES;

@@ -82,6 +82,7 @@ impl Leader {
         let (rack, failing) = (cx.voters().majority_rack(), cx.failing_voters());
         let merit = |&peer: &Member| {
             (
+                !self.is_stopping(peer, cx),
                 self.followers[peer].fitness(),
                 !failing.contains(peer),
                 self.is_in_trio(peer),
