@@ -340,13 +340,21 @@ impl Recovery {
                 Decision::LookAgain
             }
             Verdict::Waiting(members) | Verdict::Doubtful(members) => {
+                // Keepers do not answer a voter whose removal they know of, and the others may be waiting for its search.
+                let awaits_only_keepers = may_look_again
+                    && is_settled
+                    && answers::best_configuration(&survey.answers).keeper_set().contains_all(members);
                 if is_settled && !known.contains_all(members) {
                     cx.keep_for_survey(answers::configurations(&survey.answers));
                 }
                 if is_settled && self.begins_to_wait(Condition::Waiting(members)) {
                     cx.out.tell(Event::Waiting(members));
                 }
-                Decision::Wait
+                if awaits_only_keepers {
+                    self.stand_by(Vec::new(), may_look_again, cx)
+                } else {
+                    Decision::Wait
+                }
             }
             Verdict::Unmounted(members) => {
                 let manifests = answers::manifests_to_fetch(cx.config.me, &survey.answers);
