@@ -1,6 +1,7 @@
 # H830: keepers stand in only 5 s after a failure
 
-**Status: open.** It is the accepted price of [the gate](../the-keepers-gate.md), and breaks P36 and P50 from version 3 on.
+**Status: open.** It is the price of [the gate](../the-keepers-gate.md), and breaks P36 and P50 from version 3 on. A pause of about 3 s was
+accepted beforehand. The 5.3 s after an election were not.
 
 **How it shows.** Two of five voters fail without warning. Writes pause for 3.2 s, or 5.3 s if one was the leader, and not for 0.2 s. With one of three
 down, each write takes W for the first 5 s. After a rack's outage, the first write with one member back takes 2.2 to 5.2 s. A clean stop or a hold costs
@@ -13,4 +14,4 @@ show one, which is [H410](h410-a-blackout-with-keepers-needs-a-person.md). Openi
 
 **Lead.** A leader that keepers have elected waits an election timeout before it asks for a trio, and takes no write until its first entry has aged.
 
-**Tests,** expected to fail: `open-bugs/h830_*`. Their twins in `scripts/keepers` pass at version 2. `caulk-lab failover --cures keepers` keeps its old limits.
+**Tests,** expected to fail: `open-bugs/h830_*`. Their twins in `scripts/keepers` pass at version 2. `caulk-lab failover --cures keepers` and the drill's `--keepers` keep their old limits.

@@ -127,6 +127,8 @@ pub fn kept_majority_forgets(trial: &mut Trial, order: &[usize]) -> Result<(), F
     trial.rng.shuffle(&mut keepers);
     trial.crash(minority)?;
     trial.require_writes("a minority crashed")?;
+    // The gates open after 3 s, and count W later.
+    std::thread::sleep(std::time::Duration::from_millis(3300) + trial.window);
     let longest = pick(&mut trial.rng, &[300, 6000]);
     trial.wait_and_check(longest)?;
     if trial.rng.u8(..3) == 0 {

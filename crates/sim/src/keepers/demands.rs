@@ -103,11 +103,12 @@ impl World {
             let kill = self.draw_kill();
             self.kill(member, kill)?;
         }
-        if has_gates && !gives_warning {
+        let awaits_gates = has_gates && !gives_warning;
+        if awaits_gates {
             // The slowest clock takes a ninth longer.
             self.run_quietly_for(opening * 10 / 9 + if keeps_leader { election / 3 } else { election })?;
         }
-        self.must_write_within(few, if keeps_leader { limit } else { limit + election })?;
+        self.must_write_within(few, if keeps_leader || awaits_gates { limit } else { limit + election })?;
         for _ in 0..4 {
             self.must_write_within(few, limit)?;
             let pause = self.rng.up_to(Duration::from_secs(3));
