@@ -317,7 +317,7 @@ impl Context {
 
     /// R13: whether `trio` may be asked for yet. A rack's switch often dies seconds before its power. If the rack's
     /// three named themselves meanwhile, the other two could not vouch for them afterwards.
-    pub fn may_ask_for(&self, trio: Members) -> bool {
+    pub fn may_ask_for(&self, trio: Members, awaits_gates: bool) -> bool {
         let (voters, since) = (self.voters(), self.wait.since(self.now));
         let others = voters.all().except(trio);
         // If commits stall although an outsider can be heard, the switch is not to blame.
@@ -326,7 +326,7 @@ impl Context {
         !voters.share_a_rack(trio)
             || self.hard.records().names(trio)
             || others.iter().all(|peer| self.peers.has_closed(peer))
-            || outsiders.union(voters.well_placed_keepers()).iter().any(is_heard)
+            || outsiders.union(voters.well_placed_keepers().filter(|_| !awaits_gates)).iter().any(is_heard)
             || self.rack_stalls.recur(self.now)
             || since + RACK_PATIENCE <= self.now
     }

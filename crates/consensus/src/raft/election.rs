@@ -357,7 +357,7 @@ impl Campaign {
         // This node's own lateness has stretched all those times. But it is awake now, and so are the two that answer.
         let latest = cx.wait.since(cx.now) + cx.config.election_timeout * MOST_TIMEOUTS_BEFORE_A_TRIO;
         let ask_at = ask_at.min(latest.max(self.began_at + cx.config.election_timeout));
-        if !cx.may_ask_for(willing) {
+        if !cx.may_ask_for(willing, false) {
             cx.rack_stalls.observe(cx.is_commit_overdue(), cx.now);
         } else if ask_at <= cx.now {
             let is_first = self.trio.replace(willing).is_none();

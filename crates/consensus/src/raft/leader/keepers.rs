@@ -53,6 +53,11 @@ impl Leader {
             && self.could_use(voters, |it| self.feed.is_open(it) != Some(false), cx)
     }
 
+    /// Whether the keepers will help these voters once their gates have opened. A rack that is cut off waits for that, and names no trio.
+    pub(super) fn lack_only_gates(&self, voters: Members, cx: &Context) -> bool {
+        cx.shuts_gates() && !self.are_gates_open() && self.could_use(voters, |_| true, cx)
+    }
+
     /// Whether these voters would have a quorum with the keepers that work, and pass `test`.
     fn could_use(&self, voters: Members, test: impl Fn(Member) -> bool, cx: &Context) -> bool {
         // A new leader gives a keeper the benefit of the doubt.
