@@ -1,14 +1,15 @@
 # H985: watchers stall beside a client at their address that reads nothing
 
-**Status: open.** The fix of [S49](s49-one-address-fills-several-pools.md) caused it, and a test of that fix found it. 0.2 does not have it.
+**Status: fixed.** The fix of [S49](s49-one-address-fills-several-pools.md) caused it, and a test of that fix found it. 0.2 does not have it.
 
 **How it shows.** One connection stays alive, but leaves 400 watches and a list of 250 MB unread. Watchers on other connections from that address get no more events and no error,
 for 110 s and more. A backup from there waits too. Nothing is lost.
 
-**Cause.** Waiting events now count in the address's share, and with the list they fill it. All its streams then have one window together (`Room::cramp`), which the unread ones hold.
+**Cause.** Waiting events counted in the address's share, and with the list they filled it. All its streams then have one window together (`Room::cramp`), which the unread ones hold.
 They also hold the 2 MiB of stream messages that a full account is left.
 
-**Lead.** No fix was tried. Both limits must let through a connection that has nothing unread, as the limit on answers does, and S49's tests must still pass.
-Or close the connection that holds the most.
+**Fix.** That part of the fix is undone, so S49 is open again. Leaving a full account two more windows was tried first. The watchers then
+went on only until the backup began.
 
-**Test,** expected to fail: [`h985_watchers_stall_beside_a_client_that_reads_nothing`](../../bug-tests/open/h985_watchers_stall_beside_a_client_that_reads_nothing.py).
+**Test.**
+[`h985_watchers_stall_beside_a_client_that_reads_nothing.py`](../../bug-tests/fixed/h985_watchers_stall_beside_a_client_that_reads_nothing.py).

@@ -1,6 +1,6 @@
 # S49: one address's shares of several pools add up to over 512 MB
 
-**Status: fixed.** Who found it was not recorded.
+**Status: open.** Who found it was not recorded.
 
 **How it showed.** One address opened 16,000 watch streams and 1,900 connections, and read 180 MB at an old revision. The node grew by 620 MB, where the
 threat model allows 512. That now takes under 400 MB, also inside a transaction that writes. Other clients' shares are not affected.
@@ -36,9 +36,9 @@ its data. Overwritten in order, and with no watcher, the same puts take 40 MB.
 loopback addresses of different members are one source to the leader, as far as these views go. Each call, and each message of a stream, needs one more allocation. 32,000 open
 calls take 165 MB in place of 160.
 
-**Events.** Those that wait for a source's streams were left out at first. Beside a full account they made a node grow by 540 MB. They are weighed once for each watcher, though they are shared, so to
-count that weight would have refused the writes of an honest address whose watchers lag. Now messages with the same events share one charge. And a source whose account is full gets one stream's window for all its streams, so
-the order of the attacks does not matter. The node grows by about 400 MB. Only a stream with over 2 KiB waiting pays for the counting.
+**What is left.** The events that wait for a source's streams are not counted. Beside a full account they make a node grow by 540 MB.
+Counting them, with one window for all the streams of a full account, brought that to 400 MB. But it stalled honest watchers and backups
+([H985](h985-watchers-stall-beside-a-client-that-reads-nothing.md)), which is worse, and was undone.
 
 **What is not refused.** Views of under 4 MiB are counted, up to 128 MiB. What a hostile connection holds beyond 48 KiB is not counted, since HTTP/2 and TLS do not say.
 
@@ -47,5 +47,5 @@ the order of the attacks does not matter. The node grows by about 400 MB. Only a
 `a_view_is_allowed_no_more_than_is_free_in_its_clients_share` and `a_job_is_charged_for_what_it_has_taken_and_stops_if_its_client_has_taken_the_rest`
 in `service/views.rs`, `a_header_that_grows_without_end_closes_its_connection` in `api/frames.rs`, and the script
 `a_forwarded_write_is_charged_for_its_view`. On a real process:
-[`s49_streams_connections_and_events_take_too_much_memory`](../../bug-tests/fixed/s49_streams_connections_and_events_take_too_much_memory.py) and
-[`s49_one_address_fills_several_pools`](../../bug-tests/fixed/s49_one_address_fills_several_pools.py).
+[`s49_streams_connections_and_events_take_too_much_memory`](../../bug-tests/fixed/s49_streams_connections_and_events_take_too_much_memory.py). Expected to fail:
+[`s49_one_address_fills_several_pools`](../../bug-tests/open/s49_one_address_fills_several_pools.py).

@@ -164,13 +164,6 @@ impl Node {
         }
     }
 
-    /// Asks of each `Watch::client` with many events unsent whether its memory `is_full`. If so, it gets no more until that changes.
-    pub fn cramp_watches(&mut self, is_full: impl Fn(u64) -> bool) {
-        if let Kind::Full(_, service) = &mut self.0 {
-            service.cramp_watches(is_full);
-        }
-    }
-
     /// The client has gone. Its watches are forgotten.
     pub fn handle_watch_closed(&mut self, stream: StreamId) {
         if let Kind::Full(_, service) = &mut self.0 {

@@ -227,11 +227,6 @@ impl Watchers {
         }
     }
 
-    /// Leaves each client whose memory `is_full` only one window for all its streams. Call `advance` afterwards.
-    pub fn cramp(&mut self, is_full: impl Fn(u64) -> bool) {
-        self.room.cramp(is_full);
-    }
-
     /// A message has left the process, which makes room in its stream's window. Call `advance` afterwards.
     pub fn handle_sent(&mut self, stream: u64, weight: u64) {
         if let Some(stream) = self.streams.get_mut(&stream) {

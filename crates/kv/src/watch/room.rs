@@ -22,8 +22,6 @@ pub(super) struct Room {
 #[derive(Default)]
 struct Client {
     unsent: u64,
-    /// It has no memory to spare.
-    is_cramped: bool,
     /// By their tickets, the streams that are blocked with nothing unsent. Only the others' messages can make room for them.
     line: BTreeMap<u64, u64>,
 }
@@ -35,22 +33,13 @@ impl Room {
 
     /// Whether it is to be given no further revision.
     pub fn is_full(&self, stream: &Stream) -> bool {
-        stream.unsent >= self.clients.get(&stream.client).map_or(self.window, |client| self.window_of(client))
+        stream.unsent >= self.window_at(self.clients.get(&stream.client).map_or(0, |client| client.unsent))
     }
 
     /// However full the pool, a client may have one window.
-    fn window_of(&self, &Client { unsent: own, is_cramped, .. }: &Client) -> u64 {
-        let left =
-            if is_cramped { 0 } else { (WINDOWS_IN_POOL * self.window).saturating_sub(own + self.unsent) };
+    fn window_at(&self, own: u64) -> u64 {
+        let left = (WINDOWS_IN_POOL * self.window).saturating_sub(own + self.unsent);
         if own < self.window { self.window } else { self.window.min(left / STREAM_DIVISOR) }
-    }
-
-    pub fn cramp(&mut self, is_full: impl Fn(u64) -> bool) {
-        if self.unsent >= self.window {
-            for (&number, client) in &mut self.clients {
-                client.is_cramped = client.unsent >= self.window && is_full(number);
-            }
-        }
     }
 
     pub fn take(&mut self, stream: &mut Stream, weight: u64) {
@@ -96,7 +85,7 @@ impl Room {
 
     /// The streams in line whose clients have room again, each client's in order.
     pub fn unblocked(&self) -> impl Iterator<Item = u64> {
-        let with_room = self.clients.values().filter(|client| self.window_of(client) > 0);
+        let with_room = self.clients.values().filter(|client| self.window_at(client.unsent) > 0);
         with_room.flat_map(|client| client.line.values().copied())
     }
 }

@@ -182,10 +182,6 @@ impl Service {
         self.watches.handle_sent(stream, weight);
     }
 
-    pub fn cramp_watches(&mut self, is_full: impl Fn(u64) -> bool) {
-        self.watches.cramp(is_full);
-    }
-
     pub fn handle_watch_closed(&mut self, stream: StreamId) {
         self.watches.forget(stream);
     }

@@ -129,12 +129,6 @@ impl Watches {
         self.watchers.handle_sent(stream.0, weight);
     }
 
-    pub fn cramp(&mut self, is_full: impl Fn(u64) -> bool) {
-        if let Some(watchers) = self.watchers.here() {
-            watchers.cramp(is_full);
-        }
-    }
-
     pub fn forget(&mut self, stream: StreamId) {
         self.watchers.close(stream.0);
         self.deferred.retain(|deferred| deferred.stream != stream);

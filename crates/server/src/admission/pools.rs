@@ -34,7 +34,7 @@ const RESERVE_REQUEST_BYTES: usize = 2 << 10;
 const SOURCE_BYTES: usize = 384 << 20;
 /// And so much more with claims that [deserve it](Account::may_overdraw).
 const OVERDRAFT_BYTES: usize = 32 << 20;
-/// One list, view of an old revision, revision's events or backup may be of any size, and must not stop its source's writes. So
+/// One list, view of an old revision or backup may be of any size, and must not stop its source's writes. So
 /// each of these kinds counts for no more than this.
 const MOST_COUNTED_BYTES: usize = 192 << 20;
 /// Whatever else it holds, it may have this part of each pool. So its calls can go on, and make room.
@@ -62,8 +62,6 @@ pub(crate) enum Resource {
     WaitingReads,
     /// Of streams' messages that have not been read.
     StreamedBytes,
-    /// Of the events that wait in the node for its streams. The node has a pool of its own for them.
-    EventBytes,
     /// Backups that are being sent.
     Backups,
     /// Of what has been overwritten since they began, and they have yet to send. The node limits that too.
@@ -110,14 +108,14 @@ impl Resource {
             Resource::StreamedBytes | Resource::KeptBytes => 128 << 20,
             Resource::Backups => 4,
             Resource::Handshakes | Resource::Connections | Resource::SpareConnections => 2048,
-            Resource::ViewBytes | Resource::EventBytes | Resource::BackupBytes => MOST_COUNTED_BYTES,
+            Resource::ViewBytes | Resource::BackupBytes => MOST_COUNTED_BYTES,
             Resource::Passwords | Resource::UncheckedTokens => 2048,
             Resource::Tokens => 131_072,
         }
     }
 
     /// Those that take up memory worth counting, and about how much for each unit.
-    const BYTES_EACH: [(Resource, usize); 16] = [
+    const BYTES_EACH: [(Resource, usize); 15] = [
         (Resource::RequestBytes, 1),
         (Resource::ReserveBytes, 1),
         (Resource::Calls, 4 << 10),
@@ -131,7 +129,6 @@ impl Resource {
         (Resource::SpareConnections, 64 << 10),
         (Resource::KeptBytes, 1),
         (Resource::ViewBytes, 1),
-        (Resource::EventBytes, 1),
         (Resource::BackupBytes, 1),
         (Resource::Tokens, 1 << 10),
     ];
@@ -145,10 +142,7 @@ impl Resource {
     /// The most that counts towards [`SOURCE_BYTES`].
     fn most_counted(self) -> usize {
         match self {
-            Resource::LargeAnswerBytes
-            | Resource::ViewBytes
-            | Resource::EventBytes
-            | Resource::BackupBytes => MOST_COUNTED_BYTES,
+            Resource::LargeAnswerBytes | Resource::ViewBytes | Resource::BackupBytes => MOST_COUNTED_BYTES,
             // An operator who allows one source more has chosen to pay for them.
             Resource::Connections => self.limit(),
             _ => usize::MAX,
@@ -170,7 +164,6 @@ impl Resource {
             | Resource::LargeAnswerBytes
             | Resource::WaitingReads
             | Resource::StreamedBytes
-            | Resource::EventBytes
             | Resource::BackupBytes
             | Resource::Backups => OverloadCause::UnreadAnswers,
         }
@@ -210,8 +203,6 @@ pub(crate) struct Account {
     pub hashing_turns: Semaphore,
     /// All that is done for the source is spawned through this.
     pub slicer: TimeSlicer,
-    /// Which events it was last charged for, and that charge.
-    pub(super) last_events: Mutex<((usize, u64), Weak<Claim>)>,
 }
 
 /// An amount of one resource, which is given back when this is dropped.
@@ -260,7 +251,6 @@ impl Pools {
                 in_node,
                 hashing_turns,
                 slicer,
-                last_events: Mutex::default(),
             });
             accounts.insert(source, Arc::downgrade(&account));
             account

@@ -44,8 +44,8 @@ pub fn watch(
 impl Backend {
     pub(super) fn watch_stream(&self) -> (WatchSender, WatchReceiver) {
         // Each connection has a `seen` of its own.
-        let audience = Audience { source: self.account.number, connection: Arc::as_ptr(&self.seen).addr() };
-        self.handle.watch_for(audience, Some(self.account.clone()))
+        self.handle
+            .watch(Audience { source: self.account.number, connection: Arc::as_ptr(&self.seen).addr() })
     }
 }
 

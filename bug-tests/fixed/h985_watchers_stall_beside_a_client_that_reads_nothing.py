@@ -1,6 +1,6 @@
 """One connection leaves 400 watches and a list of 250 MB unread. Another at the same address reads its watch promptly.
 
-What happens: that watcher gets no more events, and no error.
+What happened: that watcher gets no more events, and no error.
 What should: it goes on, as in 0.2.
 """
 
