@@ -10,7 +10,7 @@ had to see the other.
 
 **Fix.** Some cluster must deny the hold. A move looks again just before it removes the old member, and any later hold finds the learner.
 
-**What it costs.** Nothing is put on a machine while all its clusters are down.
+**What it costs.** Nothing is put on a machine while all its clusters are down. If every cluster has users, filling an empty machine needs one.
 
 **Test.** [`w931_a_leaderless_cluster_does_not_deny_a_hold.py`](../../bug-tests/fixed/w931_a_leaderless_cluster_does_not_deny_a_hold.py).
 The race was tried only with the program that first showed it.

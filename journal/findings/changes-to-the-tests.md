@@ -606,8 +606,6 @@ No second reader has checked these.
 
 ## With L850 to L852, H733 and K5
 
-No second reader has checked these.
-
 | Change | Why | Verdict |
 |---|---|---|
 | `chaos` and the audit delete `drops-syncs` at each power cut. So do six in seven of the simulator's usual and harsh seeds, at each start | They choose afresh which disks drop syncs, and would soon have every blackout reported | Their demands are the same. They do not cover the record, which scripts, the other seeds and a bug test do |
@@ -620,3 +618,24 @@ No second reader has checked these.
 
 Two seeds with keepers that had failed were traced at 63ba9146, and pass since keepers have gates. Usual seed 9200029 was H535: one voter was wiped, and another moved back to an
 old memo, while both keepers ran. Blackout seed 9400023 was H410's report, beside a torn entry that the oracle gave as its first reason.
+
+## With the keepers' gate, and the fixes beside it
+
+A second reader gave these verdicts, but for the last two.
+
+| Change | Why | Verdict |
+|---|---|---|
+| L850's program first moves the leader away | Half of L851's fix blamed honest disks, and was undone | **Looser.** The script of that half is now expected to fail |
+| The refusal after a blackout of disks that had dropped writes before may cover 16 usual seeds, and not 12 | None is recorded | **Looser,** for refusals only |
+| The gate's new bounds | H830 | Sound for followers: a pause of 3.3 s, and quick writes after 5.5 s. With the leader the pause may be 5.4 s, which is **looser** than the 3 s that were accepted |
+| Two scripts crash the keepers before those lose power, and one has every disk drop its syncs | Keepers that run on shut their gates, and vouch | Sound. The write is still on the keepers alone, or on no disk |
+| The oracle tells from its own faults which disks had dropped syncs before | It took the nodes' word for that | **Tightened** to an earlier outage. It covers such a disk whether or not it was caught |
+| W539's program on real processes is replaced by a script | W539 is fixed | **Tightened.** The script's write had aged on three voters. Now only the keepers have it |
+| The open tests of K7, K8, S77, H55 and W796 have harder stories, and W527's machine also forgets its cluster | The old stories no longer show those bugs | Sound: the demands are the same |
+| The tests of S49, S698, S800, W525, W560 and W793 were rewritten as regression tests | Those are fixed | As strict, or stricter. W793's accepts a wait for the clock, as its text always did |
+| The simulator's operator names every absent machine as gone, and accepts old access | `recover` now asks for both | As strict. Only scripts and tests on real processes cover those questions |
+| An answer that is 300 ms old is expected to get a margin of 500 ms, and not 300 | H941 | As strict |
+| Ceilings for want of a keeper's word fell from 96 to 45, and from 39 to 28 | The gate | Stricter |
+| Eleven planted bugs are planted at other lines | The code moved | Sound: each is the same mistake |
+| `chaos` waits until the keepers count, and `writes_stay_quick` allows one election | The gate had loosened both | Made as the second reader asked |
+| Three scripts of clean stops on keepers run at version 2 | The gate hides the rules that they guard | Each has a twin at version 3, as the second reader asked |

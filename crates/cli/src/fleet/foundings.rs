@@ -85,6 +85,14 @@ impl Foundings {
             .collect()
     }
 
+    pub fn about_a_stranger(&self) -> String {
+        format!(
+            "founded there, but not in this lock. Take the newest lock. Only if that cluster is gone for good, delete {}, \
+             and run `caulk fleet apply`",
+            self.path.display()
+        )
+    }
+
     /// What to tell a person, if the lock has missed the founding of this cluster.
     pub fn missed(&self, name: &str, cluster: &Cluster) -> Option<String> {
         (!cluster.is_founded() && self.owners.values().flat_map(BTreeMap::values).any(|it| it == name)).then(|| {

@@ -19,8 +19,6 @@ use std::time::Duration;
 /// A hold that is forgotten blocks all other maintenance of its clusters.
 const LONGEST_HOLD: Duration = Duration::from_secs(7 * 86_400);
 
-const NOT_IN_THE_LOCK: &str = "founded there, but not in this lock. Take the newest lock";
-
 #[derive(clap::Args)]
 pub struct HoldArgs {
     #[command(flatten)]
@@ -111,7 +109,7 @@ impl HoldArgs {
             work.forget_hindrances();
             let all = async {
                 for name in machines.iter().flat_map(|machine| foundings.strangers_on(&lock, machine)) {
-                    work.note::<()>(name, Err(Hindrance::for_a_person(NOT_IN_THE_LOCK)))?;
+                    work.note::<()>(name, Err(Hindrance::for_a_person(foundings.about_a_stranger())))?;
                 }
                 vacancies.hold(&work, self.time).await?;
                 self.hold_all(&work, &mut parts).await
