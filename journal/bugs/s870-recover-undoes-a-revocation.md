@@ -14,3 +14,6 @@ with that the administrator who is to let them in again.
 
 **Tests.** Expected to fail: [`s870_recover_undoes_a_revocation_that_is_lost`](../../bug-tests/open/s870_recover_undoes_a_revocation_that_is_lost.py). Of the fix:
 `recover_does_not_undo_a_revocation_unasked`.
+
+At first a plan that was revised after the members had halted was not checked again. A test of the fix showed that, with blocks that misread only at the start.
+It is checked now. Only that test's own program shows it.

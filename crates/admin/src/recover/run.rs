@@ -169,7 +169,7 @@ impl Options {
     }
 
     /// False for a dry run. Fails if something else has been accepted.
-    fn accepts(&self, plan: &Plan, Proposal { summary, given_up, .. }: &Proposal) -> Result<bool> {
+    fn accepts(&self, plan: &Plan, proposal @ Proposal { summary, .. }: &Proposal) -> Result<bool> {
         match (self.consent, plan.falls_short_of()) {
             (Consent::Withheld, _) => return Ok(false),
             (Consent::Plan(hash), _) if hash != summary.hash() => bail!(Reason::PlanChanged.because(format!(
@@ -185,6 +185,10 @@ impl Options {
             ))),
             _ => {}
         }
+        self.check_access(plan, proposal).map(|()| true)
+    }
+
+    fn check_access(&self, plan: &Plan, Proposal { summary, given_up, .. }: &Proposal) -> Result<()> {
         ensure!(
             self.accept_auth_off || !summary.may_turn_auth_off,
             Reason::AuthOff.because(
@@ -203,7 +207,7 @@ impl Options {
                  was changed. Keep those users away until you have made the changes again, and add --accept-old-access."
             )
         );
-        Ok(true)
+        Ok(())
     }
 }
 
@@ -260,6 +264,7 @@ async fn carry_out(
                  have given up nothing. Run this again without --accept-loss, and read the new plan."
             )
         );
+        options.check_access(&inquiry.plan, &revised).context(UNFINISHED)?;
     }
     tell(News::Applying(&inquiry.plan));
     inquiry.apply(options.secret, timeout).await.context(UNFINISHED)?;

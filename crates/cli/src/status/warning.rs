@@ -128,7 +128,9 @@ fn unsafe_restarts(nodes: &[&Status]) -> Option<Warning> {
 
 fn dropping_disks(nodes: &[&Status]) -> Option<Warning> {
     let members = Vec::from_iter(nodes.iter().filter(|node| node.drops_syncs).map(|node| node.name.clone()));
-    (!members.is_empty()).then_some(Warning::DropsSyncs { members })
+    // To delete the mark before a blackout has been weighed would end a true report of loss.
+    let is_weighed = nodes.iter().any(|node| node.takes_writes);
+    (is_weighed && !members.is_empty()).then_some(Warning::DropsSyncs { members })
 }
 
 fn no_memo(node: &&Status) -> Option<Warning> {
@@ -219,7 +221,7 @@ impl fmt::Display for Warning {
                 f,
                 "A power loss has taken synced writes from {}. If four such voters lose power together, or all of fewer, \
                  that is reported as a possible loss. Make each disk's write cache safe, delete `drops-syncs` from its data \
-                 directory, and restart the member.",
+                 directory while the cluster takes writes, and restart the member.",
                 list(members)
             ),
             Warning::NoMemo { member, error } => write!(
@@ -286,4 +288,13 @@ fn a_state_that_is_only_in_memory_is_warned_of() {
     };
     assert_eq!([of(None), of(Some(true))], [[], []]);
     assert_eq!(of(Some(false)), [Warning::RestartIsUnsafe { members: vec!["n1".into()] }]);
+}
+
+/// W860.
+#[test]
+fn nobody_is_told_to_delete_the_mark_of_dropped_syncs_while_writes_have_stopped() {
+    let warns = |takes_writes| {
+        dropping_disks(&[&Status { drops_syncs: true, takes_writes, ..Status::default() }]).is_some()
+    };
+    assert!(warns(true) && !warns(false));
 }
