@@ -131,7 +131,7 @@ impl Run {
         if everyone.contains(&&*address) {
             Ok(None)
         } else {
-            check_machine(&address, None, &everyone, is_allowed)
+            check_machine(&address, None, &everyone, is_allowed, caulk_server::dial::look_up).await
         }
     }
 

@@ -19,6 +19,14 @@ impl Store {
         self.end_history();
     }
 
+    /// Leaves out the chosen leases, except those that have keys.
+    pub fn leave_out_bare_leases(&mut self, is_chosen: impl Fn(LeaseId) -> bool) {
+        let bare = self.leases.by_id.iter().filter(|lease| lease.keys.len() == 0).map(|lease| lease.id);
+        for lease in Vec::from_iter(bare.filter(|&lease| is_chosen(lease))) {
+            self.leases.revoke(lease);
+        }
+    }
+
     /// Notes that the new cluster's first entry comes after this index.
     pub fn begin_log_after(&mut self, index: u64) {
         self.log_began = index;

@@ -42,6 +42,10 @@ pub(crate) fn changes_a_hold(command: &Command, configuration: &Configuration) -
     let (Command::Grant { lease, .. } | Command::Renew(lease, _) | Command::Revoke(lease)) = command else {
         return None;
     };
+    held_by(*lease, configuration)
+}
+
+pub(crate) fn held_by(lease: LeaseId, configuration: &Configuration) -> Option<Held> {
     match configuration.addresses().any(|address| hold_leases(address).contains(&lease.0)) {
         true => Some(Held::Member),
         false => RESERVED.contains(&lease.0).then_some(Held::VacantMachine),

@@ -17,6 +17,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const MAX_ANSWER_BYTES: usize = 16 << 20;
+const LOOK_UP_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A host's addresses, or none if they are not found soon.
+pub async fn look_up(host: String) -> Vec<std::net::IpAddr> {
+    let found = tokio::time::timeout(LOOK_UP_PATIENCE, Names::of_this_process().look_up(&host)).await;
+    found.ok().and_then(io::Result::ok).unwrap_or_default()
+}
 
 /// etcdctl's flags.
 #[derive(Clone, Debug, clap::Args)]

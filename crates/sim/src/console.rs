@@ -239,6 +239,10 @@ impl Driver for Console<'_> {
 impl MemberCalls<NodeId> for Console<'_> {
     type Connection = NodeId;
 
+    async fn look_up(&self, _: String) -> Vec<std::net::IpAddr> {
+        Vec::new()
+    }
+
     async fn connect(&self, &at: &NodeId) -> Result<NodeId> {
         self.world().running().contains(at).then_some(at).context("it is down")
     }

@@ -8,6 +8,8 @@ pub trait MemberCalls<E> {
     /// To one node.
     type Connection;
 
+    /// A host's addresses, or none if they are not found soon.
+    async fn look_up(&self, host: String) -> Vec<std::net::IpAddr>;
     /// Fails soon if nothing listens there.
     async fn connect(&self, at: &E) -> anyhow::Result<Self::Connection>;
     /// The members, as a quorum confirms them, each with the endpoints that it is known to have.

@@ -1,19 +1,28 @@
-//! Whether a new member or keeper would share a machine, as far as the addresses show. No name is resolved.
+//! Whether a new member or keeper would share a machine, as far as the addresses and this machine's name servers show.
 
 use anyhow::{Result, ensure};
+use futures_util::future::join_all;
 use std::net::IpAddr;
 
 /// Fails if a member at `address` would share its machine with one that stays. Only warns on loopback, or if it `is_allowed`.
-pub fn check_machine(
+/// A host that `look_up` cannot find is compared as it is written.
+pub async fn check_machine(
     address: &str,
     old: Option<&str>,
     members: &[&str],
     is_allowed: bool,
+    look_up: impl AsyncFn(String) -> Vec<IpAddr>,
 ) -> Result<Option<String>> {
     let host = host_of(address);
-    let is_there = |member: &&str| host_of(member) == host;
-    let neighbour = members.iter().find(|&member| Some(*member) != old && is_there(member));
-    let Some(neighbour) = neighbour.filter(|_| !members.iter().all(is_there)) else { return Ok(None) };
+    let own = look_up(host.clone()).await;
+    let theirs = join_all(members.iter().map(|member| look_up(host_of(member)))).await;
+    let is_there =
+        |member: &str, ips: &[IpAddr]| host_of(member) == host || ips.iter().any(|ip| own.contains(ip));
+    let there = Vec::from_iter(
+        members.iter().zip(&theirs).filter_map(|(&member, ips)| is_there(member, ips).then_some(member)),
+    );
+    let neighbour = there.iter().find(|&&member| Some(member) != old);
+    let Some(neighbour) = neighbour.filter(|_| there.len() < members.len()) else { return Ok(None) };
     let fact = format!(
         "{address} is on the same machine as the member at {neighbour}, so one failure would take both"
     );
@@ -34,7 +43,13 @@ fn host_of(address: &str) -> String {
 fn a_second_member_on_a_machine_is_refused_unless_that_is_plainly_meant() {
     let judge = |new: &str, hosts: [&str; 2], is_allowed| {
         let [old, other] = [0, 1].map(|id| format!("http://{}:{id}", hosts[id]));
-        match check_machine(&format!("http://{new}:9"), Some(&old), &[&old, &other], is_allowed) {
+        let look_up = async |host: String| match &*host {
+            "alias.example" | "other.example" => vec![IpAddr::from([192, 0, 2, 2])],
+            _ => Vec::from_iter(host.parse().ok()),
+        };
+        let (new, members) = (format!("http://{new}:9"), [&*old, &*other]);
+        let check = check_machine(&new, Some(&old), &members, is_allowed, look_up);
+        match futures_util::FutureExt::now_or_never(check).unwrap() {
             Ok(None) => "goes on",
             Ok(Some(_)) => "warns",
             Err(_) => "refuses",
@@ -45,6 +60,8 @@ fn a_second_member_on_a_machine_is_refused_unless_that_is_plainly_meant() {
     assert_eq!(judge("a.example", ["a.example", "a.example"], false), "goes on");
     assert_eq!(judge("B.example.", ["a.example", "b.example"], false), "refuses");
     assert_eq!(judge("[2001:db8:0::2]", ["[2001:db8::1]", "[2001:db8::2]"], false), "refuses");
+    assert_eq!(judge("alias.example", ["192.0.2.1", "192.0.2.2"], false), "refuses");
+    assert_eq!(judge("alias.example", ["a.example", "other.example"], false), "refuses");
     assert_eq!(judge("b.example", ["a.example", "b.example"], true), "warns");
     assert_eq!(judge("127.0.0.2", ["127.0.0.1", "127.0.0.2"], false), "warns");
 }

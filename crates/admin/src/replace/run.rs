@@ -250,7 +250,10 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
         let everyone = Vec::from_iter(members.iter().map(|it| &*it.address).chain(keepers));
         if let Some(old) = old
             && let Some(warning) =
-                check_machine(address, Some(&old.address), &everyone, *allow_shared_machine)?
+                check_machine(address, Some(&old.address), &everyone, *allow_shared_machine, async |host| {
+                    self.client.look_up(host).await
+                })
+                .await?
         {
             tell(&News::Words(warning));
         }

@@ -23,6 +23,10 @@ pub struct Client<F> {
 impl<F: AsyncFn() -> Result<(), String>> MemberCalls<Url> for Client<F> {
     type Connection = ClusterClient<Session>;
 
+    async fn look_up(&self, host: String) -> Vec<std::net::IpAddr> {
+        caulk_server::dial::look_up(host).await
+    }
+
     async fn connect(&self, at: &Url) -> Result<Self::Connection> {
         Ok(ClusterClient::new(connect_to_any(&self.dialer, &mut [at.clone()], self.login.clone()).await?))
     }

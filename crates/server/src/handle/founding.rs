@@ -16,8 +16,8 @@ impl Handle {
     pub(crate) async fn found(&self, founding: Founding) -> Result<Introduction, FoundingError> {
         self.has_listened().await;
         if let Some(keepsake) = self.0.keepsake.get().cloned()
-            && let Ok(Some(objection)) = spawn_blocking(move || keepsake.objection()).await
             && self.status().await.commit_index == 0
+            && let Ok(Err(objection)) = spawn_blocking(move || keepsake.admit_founding()).await
         {
             return Err(FoundingError::Remembered(objection));
         }

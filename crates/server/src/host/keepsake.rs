@@ -6,6 +6,7 @@
 
 use super::private_dir::PrivateDir;
 use caulk_node::Member;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -31,17 +32,27 @@ struct Facts {
 }
 
 impl Keepsake {
-    /// In systemd's `CacheDirectory`, or else in this user's folder in `/var/tmp`.
-    pub fn of(data_dir: &Path, listed: Vec<String>) -> io::Result<Keepsake> {
+    /// In systemd's `CacheDirectory`, or else in this user's folder in `/var/tmp`. Containers can share that, and have one path
+    /// for different directories. As for the memo, `--run-dir` then tells them apart.
+    pub fn of(data_dir: &Path, run_dir: Option<&Path>, listed: Vec<String>) -> io::Result<Keepsake> {
         let default = || format!("/var/tmp/caulk-{}", rustix::process::geteuid().as_raw()).into();
         let (folder, data_dir) = (std::env::var_os("CACHE_DIRECTORY"), std::path::absolute(data_dir)?);
         let data_dir = PathBuf::from_iter(data_dir.components());
-        let name = format!("member-{:032x}", xxh3_128(data_dir.as_os_str().as_bytes()));
+        let paths = [&data_dir, run_dir.unwrap_or(Path::new(""))].map(|path| path.as_os_str().as_bytes());
+        let name = format!("member-{:032x}", xxh3_128(&paths.join(&0)));
         Ok(Keepsake { folder: folder.map_or_else(default, PathBuf::from), name, data_dir, listed })
     }
 
-    /// Why no cluster may be founded on the directory, and what to do instead. Blocks on a disk.
-    pub fn objection(&self) -> Option<String> {
+    /// Fails with the objection, if there is one. Otherwise the mount is noted, before any write can rest on it. Blocks on a disk.
+    pub fn admit_founding(&self) -> Result<(), String> {
+        self.objection().map_or(Ok(()), Err)?;
+        // The next renewal reports a failure.
+        _ = self.record(Vec::new());
+        Ok(())
+    }
+
+    /// Why no cluster may be founded on the directory, and what to do instead.
+    fn objection(&self) -> Option<String> {
         let Facts { unlisted, mount } = self.read().ok()?;
         let unlisted = self.unlisted(unlisted);
         let reason = match mount.filter(|mount| !is_mounted(mount)) {
@@ -96,10 +107,12 @@ impl Keepsake {
     }
 }
 
-/// Whether this is where another file system begins, or a link to one.
+/// Whether this is a mount, or a link to another file system. A bind mount has its parent's device, so the kernel is asked.
 fn is_mounted(path: &Path) -> bool {
     let device = |path: &Path| path.metadata().ok().map(|found| found.dev());
-    device(path).zip(path.parent().and_then(device)).is_some_and(|(own, parents)| own != parents)
+    let found = statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
+    path.parent().is_some() && found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        || device(path).zip(path.parent().and_then(device)).is_some_and(|(own, parents)| own != parents)
 }
 
 #[cfg(test)]
@@ -111,7 +124,10 @@ mod tests {
 
     fn keepsake(root: &Path, listed: &[&str]) -> Keepsake {
         let listed = listed.iter().map(|it| it.to_string()).collect();
-        Keepsake { folder: root.join("cache"), ..Keepsake::of(&root.join("disk/data"), listed).unwrap() }
+        Keepsake {
+            folder: root.join("cache"),
+            ..Keepsake::of(&root.join("disk/data"), None, listed).unwrap()
+        }
     }
 
     #[test]

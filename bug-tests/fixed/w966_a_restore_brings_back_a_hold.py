@@ -1,6 +1,6 @@
 """A backup is taken while a member is held. The hold is released, and the backup is later restored.
 
-What happens: the member is held again, which silences its alerts.
+Without the fix: the member is held again, which silences its alerts.
 What should: a restored cluster has no holds.
 """
 
