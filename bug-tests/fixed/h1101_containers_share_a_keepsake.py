@@ -16,7 +16,6 @@ c.start(2)
 c.settle()
 c.cut_power(*c.all)
 c.wipe(1)
-c.run_dir = lambda n: SCRATCH / "another container's"
-c.start(1)
+c.start(1, flags=[f"--run-dir={SCRATCH / 'second'}"])
 is_founded = until(lambda: c.put(1, "key"))
 judge(not is_founded, f"the second container founds a cluster: {bool(is_founded)}")
