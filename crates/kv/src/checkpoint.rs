@@ -37,6 +37,11 @@ const LONGEST_CHUNK: u64 = 3;
 const SHORTEST_CHUNK_DIVISOR: u64 = 4;
 
 impl Store {
+    /// About the size of its [chunks](Store::chunks) together. The keys' part is exact, and the rest errs on the large side.
+    pub fn checkpoint_bytes(&self) -> u64 {
+        self.sizes.encoded_bytes + self.bytes_without_keys()
+    }
+
     /// Chunks of about `chunk_bytes`, made as they are asked for, from a snapshot taken now. No value may be absent.
     pub fn chunks(&self, chunk_bytes: u64) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         self.chunks_passing(chunk_bytes, |_| ())

@@ -17,6 +17,11 @@ pub(crate) trait Sink {
     }
 }
 
+/// How many bytes [`Sink::number`] writes.
+pub(crate) fn number_bytes(number: u64) -> u64 {
+    u64::from((number | 1).ilog2() / 7 + 1)
+}
+
 impl Sink for Vec<u8> {
     fn number(&mut self, mut number: u64) {
         while number >= 0x80 {

@@ -35,6 +35,7 @@ mod rebuild;
 mod recent;
 mod record;
 mod search;
+mod sizes;
 mod sorted;
 mod store;
 mod tree;

@@ -11,7 +11,7 @@
 //! in place once, for every snapshot that shares the record.
 
 use crate::api::{Event, KeyValue, LeaseId, Revision};
-use crate::codec::{Malformed, Sink, Source};
+use crate::codec::{Malformed, Sink, Source, number_bytes};
 use crate::tree::Item;
 use bytes::Bytes;
 use std::sync::{Arc, OnceLock};
@@ -381,6 +381,13 @@ impl Record {
         self.encode_body(out);
     }
 
+    /// How much [`Record::encode`] writes. The value may be absent.
+    pub(crate) fn encoded_bytes(&self) -> u64 {
+        let words = (0..KEY_AT / 8).map(|at| self.word(at).cast_unsigned());
+        let numbers: u64 = words.chain([self.value_len() as u64]).map(number_bytes).sum();
+        numbers + self.bytes() - Record::HEADER_BYTES
+    }
+
     pub(crate) fn decode(from: &mut Source) -> Result<Record, Malformed> {
         Borrowed::decode(from).map(Borrowed::to_record)
     }
@@ -451,6 +458,7 @@ mod tests {
             assert_eq!(shown.value.as_ptr(), record.value().unwrap().as_ptr());
             assert_eq!(record.bytes() as usize, KEY_AT + 3 + value.len());
             record.encode(&mut encoded);
+            assert_eq!(record.encoded_bytes(), encoded.len() as u64);
             assert_eq!(Record::decode(&mut Source(&encoded)), Ok(record));
         }
     }

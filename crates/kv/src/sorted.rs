@@ -6,6 +6,7 @@
 use crate::api::LeaseId;
 use crate::codec::Malformed;
 use crate::record::Record;
+use crate::sizes::Sizes;
 use crate::store::Store;
 use crate::tree::{Builder, Run};
 
@@ -18,20 +19,13 @@ pub(crate) struct Stretch {
     leased: Vec<Record>,
 }
 
-#[derive(Default)]
-struct Sizes {
-    bytes: u64,
-    memory_bytes: u64,
-}
-
 impl Stretch {
     /// Fails if it is a deletion, or its key is not above all the others.
     pub fn push(&mut self, record: Record) -> Result<(), Malformed> {
         if record.is_deletion() {
             return Err(Malformed);
         }
-        self.sizes.bytes += record.bytes();
-        self.sizes.memory_bytes += record.memory_bytes();
+        self.sizes += Sizes::of(&record);
         if record.header().lease != LeaseId(0) {
             self.leased.push(record.clone());
         }
@@ -54,8 +48,7 @@ impl SortedKeys {
     /// Attaches its keys to their leases, which `store` must have already. Fails unless they are above all the others.
     pub fn append(&mut self, stretch: Stretch, store: &mut Store) -> Result<(), Malformed> {
         self.tree.append(stretch.run)?;
-        self.sizes.bytes += stretch.sizes.bytes;
-        self.sizes.memory_bytes += stretch.sizes.memory_bytes;
+        self.sizes += stretch.sizes;
         for record in stretch.leased {
             store.leases.reattach(record.key(), LeaseId(0), record.header().lease);
         }
@@ -66,6 +59,6 @@ impl SortedKeys {
     pub fn finish(self, store: &mut Store) {
         assert_eq!(store.key_count(), 0);
         store.keys = self.tree.finish();
-        (store.record_bytes, store.record_memory_bytes) = (self.sizes.bytes, self.sizes.memory_bytes);
+        store.sizes = self.sizes;
     }
 }

@@ -8,6 +8,7 @@ use crate::gaps::{Gaps, RevisionGap};
 use crate::leases::Leases;
 use crate::meter::Meter;
 use crate::record::{Change, LogOffset, Record};
+use crate::sizes::Sizes;
 use crate::tree::Tree;
 use crate::trim_units::{TrimUnit, TrimUnits};
 use std::sync::Arc;
@@ -23,9 +24,8 @@ const LEASE_MEMORY_BYTES: u64 = 320;
 #[derive(Clone)]
 pub struct Store {
     pub(crate) keys: Tree<Record>,
-    /// The size of the records in `keys`, and the sum of their [`Record::memory_bytes`].
-    pub(crate) record_bytes: u64,
-    pub(crate) record_memory_bytes: u64,
+    /// Of the records in `keys`.
+    pub(crate) sizes: Sizes,
     pub(crate) leases: Leases,
     /// The lease clock, in milliseconds.
     pub(crate) clock: u64,
@@ -48,8 +48,7 @@ impl Default for Store {
     fn default() -> Store {
         Store {
             keys: Tree::default(),
-            record_bytes: 0,
-            record_memory_bytes: 0,
+            sizes: Sizes::default(),
             leases: Leases::default(),
             clock: 0,
             revision: Revision(1),
@@ -70,7 +69,8 @@ impl Store {
 
     /// Old keys, to execute a command on and then throw away. Their size is not known, and must only not run out.
     pub(crate) fn scratch(keys: Tree<Record>, revision: Revision) -> Store {
-        Store { keys, revision, record_bytes: 1 << 60, record_memory_bytes: 1 << 60, ..Store::default() }
+        let sizes = Sizes { bytes: 1 << 60, memory_bytes: 1 << 60, encoded_bytes: 1 << 60 };
+        Store { keys, revision, sizes, ..Store::default() }
     }
 
     /// The revision of the last change.
@@ -123,20 +123,20 @@ impl Store {
         self.leases.by_id.len() as u64
     }
 
-    /// About the size of a checkpoint.
+    /// The size of the records and the leases. With short keys, a checkpoint is much smaller.
     pub fn bytes(&self) -> u64 {
-        self.record_bytes + 32 * self.lease_count()
+        self.sizes.bytes + 32 * self.lease_count()
     }
 
     /// The size of the keys and values alone.
     pub fn data_bytes(&self) -> u64 {
-        self.record_bytes - Record::HEADER_BYTES * self.key_count()
+        self.sizes.bytes - Record::HEADER_BYTES * self.key_count()
     }
 
     /// About what the keys, leases, users, roles and tokens take up in memory. The quota limits this, and not the size
     /// of a checkpoint, because a key of ten bytes takes up some twenty times that.
     pub fn memory_bytes(&self) -> u64 {
-        self.record_memory_bytes + LEASE_MEMORY_BYTES * self.lease_count() + self.auth.memory_bytes()
+        self.sizes.memory_bytes + LEASE_MEMORY_BYTES * self.lease_count() + self.auth.memory_bytes()
     }
 
     /// The lease clock as of the last entry. It counts only the time in which the cluster had a working leader.
@@ -310,8 +310,7 @@ impl Store {
         let previous = if record.is_deletion() {
             self.keys.remove(record.key())
         } else {
-            self.record_bytes += record.bytes();
-            self.record_memory_bytes += record.memory_bytes();
+            self.sizes += Sizes::of(&record);
             self.keys.insert(record.clone())
         };
         self.uncount(previous.as_ref());
@@ -334,8 +333,7 @@ impl Store {
     }
 
     fn uncount(&mut self, record: Option<&Record>) {
-        self.record_bytes -= record.map_or(0, Record::bytes);
-        self.record_memory_bytes -= record.map_or(0, Record::memory_bytes);
+        self.sizes -= record.map(Sizes::of).unwrap_or_default();
     }
 
     /// Applies all of an entry's effects but its changes to keys.

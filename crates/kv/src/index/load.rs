@@ -153,7 +153,7 @@ impl IndexLoader {
                 (lease.keys, lease.key_bytes) = (old.keys.clone(), old.key_bytes);
             }
         }
-        (store.record_bytes, store.record_memory_bytes) = (earlier.record_bytes, earlier.record_memory_bytes);
+        store.sizes = earlier.sizes;
         store.keys = earlier.keys;
         Ok(IndexLoader { sections, totals, store, keys: None, absent })
     }
@@ -186,7 +186,7 @@ impl IndexLoader {
     pub fn finish(self) -> Result<ColdStore, Malformed> {
         let IndexLoader { totals, mut store, keys, absent, .. } = self;
         keys.into_iter().for_each(|keys| keys.finish(&mut store));
-        let is_whole = totals == (store.key_count(), store.record_bytes);
+        let is_whole = totals == (store.key_count(), store.sizes.bytes);
         if is_whole { Ok(ColdStore { store, absent }) } else { Err(Malformed) }
     }
 }

@@ -62,15 +62,15 @@ impl Store {
 
     /// About the size of what every section repeats: the leases, users, roles and tokens.
     pub fn bytes_without_keys(&self) -> u64 {
-        self.bytes() - self.record_bytes + self.auth.memory_bytes()
+        self.bytes() - self.sizes.bytes + self.auth.memory_bytes()
     }
 
     fn pieces_without_keys(&self) -> impl Iterator<Item = (u8, Vec<u8>)> + Send + use<> {
         let mut totals = Vec::new();
         totals.number(self.key_count());
-        totals.number(self.record_bytes);
+        totals.number(self.sizes.bytes);
         let mut rest = self.clone();
-        (rest.keys, rest.record_bytes, rest.record_memory_bytes) = Default::default();
+        (rest.keys, rest.sizes) = Default::default();
         [(TOTALS, totals)].into_iter().chain(rest.chunks(REST_CHUNK_BYTES).map(|chunk| (REST, chunk)))
     }
 }

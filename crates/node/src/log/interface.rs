@@ -339,17 +339,23 @@ impl Replica {
         })
     }
 
-    /// Whether the checkpoint that the log called for at `point` should be made up for, at whatever entry. A large state's are
-    /// so far apart that the disk has no room for the log of two intervals.
-    pub fn has_missed_checkpoint(&self, point: u64, state_bytes: u64) -> bool {
-        self.context.config.is_large(state_bytes)
-            && self.opened().is_some_and(|Open { consensus, checkpointer, room, .. }| {
-                consensus.is_serving()
-                    && consensus.log().checkpoints().iter().map(|it| it.at.end).max().unwrap_or(0) < point
-                    && !checkpointer.is_busy()
-                    && !checkpointer.is_resting(self.now())
-                    && room.has_free(state_bytes)
-            })
+    /// Whether the disk has no room to wait for the log's next checkpoint point, so that one should be written at whatever entry.
+    /// A large state's are so far apart that this holds as soon as it has missed the last, which was at `point`.
+    pub fn cannot_await_checkpoint(&self, point: u64, state_bytes: u64) -> bool {
+        self.opened().is_some_and(|open @ Open { consensus, checkpointer, .. }| {
+            let has_missed = self.context.config.is_large(state_bytes)
+                && consensus.is_serving()
+                && consensus.log().checkpoints().iter().map(|it| it.at.end).max().unwrap_or(0) < point;
+            (has_missed || open.is_pressed(&self.context))
+                && !checkpointer.is_busy()
+                && !checkpointer.is_resting(self.now())
+                && open.would_checkpoint_fit(&self.context)
+        })
+    }
+
+    /// A checkpoint of the state would now hold so many `bytes`.
+    pub fn expect_checkpoint_of(&mut self, bytes: u64) {
+        self.context.checkpoint_bytes = bytes;
     }
 
     /// See [`crate::Status::restart_is_safe`]. `applied` is the entry that the state in memory is at.

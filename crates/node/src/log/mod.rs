@@ -138,6 +138,8 @@ struct Context {
     capacities: Capacities,
     /// How much one trim may free, if trim units are scaled. Otherwise zero.
     scaled_trim_bytes: u64,
+    /// What a checkpoint of the state would hold, as last known.
+    checkpoint_bytes: u64,
 }
 
 /// The state of the disk.
@@ -212,6 +214,7 @@ impl Replica {
             unsaved_damage: UnsavedDamage::default(),
             capacities: Capacities::default(),
             scaled_trim_bytes: 0,
+            checkpoint_bytes: 0,
         };
         let (life, door) = (Life::Blank(Blank::default()), Door::new(context.now()));
         let mut replica = Replica {

@@ -265,7 +265,7 @@ impl Applier {
             && (replica.wants_checkpoint(state.at, state.store.bytes())
                 || follows
                     && replica
-                        .has_missed_checkpoint(state.store.last_checkpoint_point(), state.store.bytes()))
+                        .cannot_await_checkpoint(state.store.last_checkpoint_point(), state.store.bytes()))
         {
             if now >= self.offer_at {
                 self.offer_at = now + config.election_timeout;

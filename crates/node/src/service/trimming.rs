@@ -91,6 +91,7 @@ pub(super) fn inform(store: &Store, sightings: &mut Sightings, config: &Config, 
     if config.is_large(store.data_bytes()) || !config.retain_time.is_zero() {
         replica.ask_capacities();
     }
+    replica.expect_checkpoint_of(store.checkpoint_bytes());
     // A trim that has waited for a checkpoint is of several units.
     replica.expect_trims_of(last_scaled_bytes(store).saturating_mul(UNITS_OF_GROWTH));
 }

@@ -3,6 +3,7 @@
 
 mod backfill;
 mod checkpoints;
+mod claim;
 mod demand;
 mod room;
 mod tasks;

@@ -68,6 +68,10 @@ impl Room {
         self.free_bytes.is_none_or(|free| free >= bytes)
     }
 
+    pub fn set_free(&mut self, bytes: Option<u64>) {
+        self.free_bytes = bytes;
+    }
+
     pub fn deadline(&self) -> Time {
         if let NextSegment::Failed { retry_at, .. } = self.next { retry_at } else { Time::MAX }
     }
@@ -128,7 +132,9 @@ impl Open {
 
     /// Whether so many `bytes` are free that the log and its repair will not soon need. An index has no claim to any others.
     pub(in crate::log) fn can_spare(&self, context: &Context, bytes: u64) -> bool {
-        let needed = self.consensus.lacking_bytes() + SEGMENTS_BEFORE_AN_INDEX * context.config.segment_bytes;
+        let needed = self.consensus.lacking_bytes()
+            + self.claim(context)
+            + SEGMENTS_BEFORE_AN_INDEX * context.config.segment_bytes;
         self.room.is_left()
             && context.ran_out.is_none()
             && self.storage.free_bytes().is_none_or(|free| free >= needed.saturating_add(bytes))
@@ -148,7 +154,9 @@ impl Open {
             self.room.lacks_for_checkpoint &= !self.consensus.log().is_whole();
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
-            if !self.can_spare(context, 0) {
+            if self.is_pressed(context) {
+                self.storage.release_space();
+            } else if !self.can_spare(context, 0) {
                 self.storage.release_indexes();
             }
             if self.room.is_left() && self.consensus.is_serving() {
@@ -209,7 +217,17 @@ impl Open {
         if !due {
             return;
         }
-        let enough = needed + if self.room.is_left() { stock } else { 0 };
+        let enough = needed + if self.room.is_left() && !self.is_pressed(context) { stock } else { 0 };
+        if room < enough
+            && let Err(failure) = self.respect_claim(context, segment)
+        {
+            if room < needed {
+                self.on_no_room(context, &failure);
+            } else {
+                self.room.next = NextSegment::NotNeeded;
+            }
+            return;
+        }
         let wanted = self.consensus.log().is_anchored().then(|| self.storage.spare_wanted(enough));
         let Some(spare) = wanted.flatten() else { return self.room.next = NextSegment::NotNeeded };
         self.room.next = NextSegment::Preparing { full: !self.room.is_left() };
@@ -257,7 +275,8 @@ impl Open {
             return Ok(false);
         }
         self.flush(context)?;
-        match self.storage.make_room(span.end) {
+        let lacking = self.storage.bytes_without_segment(span.clone()).max(1);
+        match self.respect_claim(context, lacking).and_then(|()| self.storage.make_room(span.end)) {
             Err(failure @ Failure::Write(_)) if failure.is_disk_full() => {
                 self.on_no_room(context, &failure);
                 Ok(false)

@@ -10,7 +10,7 @@ use crate::log::{Context, Open};
 use caulk_consensus::{ChunkSet, EntryId, Time};
 use caulk_storage::Failure;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// The same as that of a read for a peer that an election waits for.
 const AWAITED: Priority = Priority::Quorum { lacking_bytes: 0 };
@@ -38,8 +38,10 @@ pub struct Checkpointer {
     is_awaited: Arc<AtomicBool>,
     /// For the job to see: checkpoints have fallen behind the log, so that each start would replay more than the last.
     is_overdue: Arc<AtomicBool>,
-    /// For the job to see: the log, which no budget holds back, may soon take the room that this checkpoint needs.
+    /// For the job to see: the log, which no budget holds back, may soon have to wait for this checkpoint.
     is_cramped: Arc<AtomicBool>,
+    /// From the job: how much it has written, and then read back.
+    done_bytes: Arc<AtomicU64>,
 }
 
 impl Checkpointer {
@@ -55,6 +57,11 @@ impl Checkpointer {
         self.next.is_some() || self.writing.is_some()
     }
 
+    /// How much room the one that is being written has taken. It is more than its size once that is whole.
+    pub fn written_bytes(&self) -> u64 {
+        self.done_bytes.load(Relaxed)
+    }
+
     pub fn is_resting(&self, now: Time) -> bool {
         now < self.rests_until
     }
@@ -68,7 +75,8 @@ impl Open {
         }
         self.checkpointer.is_awaited.store(self.consensus.is_checkpoint_awaited(commit, bytes), Relaxed);
         self.checkpointer.is_overdue.store(self.is_checkpoint_overdue(context), Relaxed);
-        self.checkpointer.is_cramped.store(!self.room.has_free(STATES_OF_ROOM * bytes), Relaxed);
+        let is_cramped = self.is_pressed(context) || !self.room.has_free(STATES_OF_ROOM * bytes);
+        self.checkpointer.is_cramped.store(is_cramped, Relaxed);
         let Some((at, chunks)) = self.checkpointer.next.take_if(|_| self.checkpointer.writing.is_none())
         else {
             return;
@@ -83,7 +91,8 @@ impl Open {
         let is_urgent = self.checkpointer.is_urgent.clone();
         is_urgent.store(self.is_checkpoint_urgent(at, context), Relaxed);
         let (checkpoints, temporary) = (self.storage.checkpoints().clone(), self.storage.temporary_name());
-        let is_awaited = self.checkpointer.is_awaited.clone();
+        let (is_awaited, done_bytes) =
+            (self.checkpointer.is_awaited.clone(), self.checkpointer.done_bytes.clone());
         let raises = [
             (is_awaited.clone(), AWAITED),
             (self.checkpointer.is_overdue.clone(), Priority::Repair),
@@ -93,7 +102,10 @@ impl Open {
         let priority = raised.fold(self.checkpoint_priority(), Priority::min);
         self.start_checkpoint_job(context, "checkpoint", priority, move |pace| {
             raises.into_iter().for_each(|(flag, priority)| pace.raise_when(flag, priority));
-            let spend = &mut |bytes| pay(pace, bytes, is_urgent.load(Relaxed) || is_awaited.load(Relaxed));
+            let spend = &mut |bytes| {
+                pay(pace, bytes, is_urgent.load(Relaxed) || is_awaited.load(Relaxed));
+                done_bytes.fetch_add(bytes, Relaxed);
+            };
             let written = checkpoints.write(at, &temporary, chunks, spend);
             Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
         });
@@ -128,6 +140,7 @@ impl Open {
         bad: Result<ChunkSet, Failure>,
     ) -> Result<(), Failure> {
         self.checkpointer.writing = None;
+        self.checkpointer.done_bytes.store(0, Relaxed);
         self.room.on_checkpoint(bad.as_ref().is_err_and(Failure::is_disk_full));
         // A damaged checkpoint of the same name may have been given up meanwhile, and this file with it.
         self.flush(context)?;

@@ -1,0 +1,74 @@
+//! The room that the log must leave for the checkpoint that frees it.
+//!
+//! Log is deleted only below a checkpoint. So once more than is retained has followed the newest, a log that took the last of the disk
+//! would keep it for good. From then on the next checkpoint has a *claim* to its size, and to one segment for the entry that trims. To
+//! the log, a disk with no more than that is full. The node writes the checkpoint before it comes to this, wherever the log stands.
+
+use crate::log::{Context, Open};
+use caulk_consensus::Stage;
+use caulk_storage::Failure;
+use std::io;
+
+/// The node acts while the log can still take so many segments, and half as much as is claimed.
+const SEGMENTS_OF_NOTICE: u64 = 2;
+/// A chunk's line in the manifest, at most.
+const MANIFEST_BYTES_PER_CHUNK: u64 = 32;
+/// The summary, the last chunk of each of three kinds, the manifest and its pointer.
+const SHORT_PARTS: u64 = 6;
+
+impl Open {
+    /// About the most that a checkpoint of the present state takes up. Each of its parts is padded to whole blocks.
+    fn checkpoint_room(context: &Context) -> u64 {
+        let parts = context.checkpoint_bytes / context.config.chunk_bytes + SHORT_PARTS;
+        context.checkpoint_bytes + parts * (context.machine.disk.block_bytes() + MANIFEST_BYTES_PER_CHUNK)
+    }
+
+    /// Whether more log than is retained has followed every checkpoint whose stage `counts`.
+    fn has_outrun(&self, context: &Context, counts: impl Fn(&Stage) -> bool) -> bool {
+        let log = self.consensus.log();
+        let newest = log.checkpoints().iter().filter(|it| counts(&it.stage)).map(|it| it.at.end).max();
+        let retained = context.config.retain_bytes.saturating_add(context.scaled_trim_bytes);
+        // A repair brings its own checkpoint.
+        self.consensus.is_serving()
+            && log.is_whole()
+            && log.commit().end.saturating_sub(newest.unwrap_or(0)) > retained
+    }
+
+    fn needs_checkpoint(&self, context: &Context) -> bool {
+        self.has_outrun(context, |stage| !matches!(stage, Stage::Lacking(_)))
+    }
+
+    /// How much of what is free is claimed.
+    pub(super) fn claim(&self, context: &Context) -> u64 {
+        let unwritten = || Open::checkpoint_room(context).saturating_sub(self.checkpointer.written_bytes());
+        let awaits_trim = self.has_outrun(context, |stage| *stage == Stage::Aged);
+        let for_checkpoint = if self.needs_checkpoint(context) { unwritten() } else { 0 };
+        for_checkpoint + if awaits_trim { context.config.segment_bytes } else { 0 }
+    }
+
+    /// Whether the log has reached the claim of a checkpoint, or soon will.
+    pub(in crate::log) fn is_pressed(&self, context: &Context) -> bool {
+        let enough = || self.claim(context) * 3 / 2 + SEGMENTS_OF_NOTICE * context.config.segment_bytes;
+        self.needs_checkpoint(context) && !(self.room.is_left() && self.room.has_free(enough()))
+    }
+
+    pub(in crate::log) fn would_checkpoint_fit(&self, context: &Context) -> bool {
+        self.room.has_free(Open::checkpoint_room(context))
+    }
+
+    /// Fails as a full disk does, if segments for so many `bytes` more would take some of the claim.
+    pub(super) fn respect_claim(&mut self, context: &Context, bytes: u64) -> Result<(), Failure> {
+        let claim = self.claim(context);
+        if claim == 0 {
+            return Ok(());
+        }
+        self.room.set_free(self.storage.free_bytes());
+        if self.room.has_free(claim + bytes.next_multiple_of(context.config.segment_bytes)) {
+            return Ok(());
+        }
+        let text = format!(
+            "the disk must keep {claim} bytes free for a checkpoint and a trim, which shorten the log"
+        );
+        Err(Failure::Write(io::Error::new(io::ErrorKind::StorageFull, text)))
+    }
+}
