@@ -105,9 +105,7 @@ impl Replica {
         let (was_silent, displaced) = (matches!(failed.read_only, ReadOnly::Silent), failed.displaced.take());
         self.retry_disk(displaced);
         if matches!(self.life, Life::Failed(_)) && self.context.ran_out.is_some_and(|it| it.is_since(now)) {
-            // A start would not find that damage, and its answers would name entries that are known to be ruined.
-            let may_answer = !was_silent && self.context.unsaved_damage.is_empty();
-            let read_only = if may_answer { self.settle_for_reading("full") } else { ReadOnly::Silent };
+            let read_only = if was_silent { ReadOnly::Silent } else { self.settle_for_reading("full") };
             *self.life.read_only().expect("reading mends no disk") = read_only;
             // The pause begins only now, however long that took.
             self.note_no_room();

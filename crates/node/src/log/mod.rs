@@ -69,6 +69,8 @@ use remembered::Remembered;
 use scrub::{Scrubber, UnsavedDamage};
 use second_look::SecondLooks;
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use successor::ForeignPeers;
 use work::{Backfill, Checkpointer, RanOut, Room};
 
@@ -135,6 +137,8 @@ struct Context {
     /// Until there may be room again.
     ran_out: Option<RanOut>,
     unsaved_damage: UnsavedDamage,
+    /// Since the disk was last opened only to be read.
+    has_failed_to_read: Arc<AtomicBool>,
     capacities: Capacities,
     /// How much one trim may free, if trim units are scaled. Otherwise zero.
     scaled_trim_bytes: u64,
@@ -212,6 +216,7 @@ impl Replica {
             lacks_memo: false,
             ran_out: None,
             unsaved_damage: UnsavedDamage::default(),
+            has_failed_to_read: Arc::default(),
             capacities: Capacities::default(),
             scaled_trim_bytes: 0,
             checkpoint_bytes: 0,

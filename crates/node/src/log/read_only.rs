@@ -5,11 +5,12 @@
 //!
 //! So such a node boots consensus from what it can read, and throws its writes away. That consensus is given only questions
 //! about what it holds, and never the time, and only its answers are sent. So it stays as it booted, and the next start that can
-//! write finds the same.
+//! write finds the same. The one change is that it stops naming what it finds to be damaged, which its process remembers.
 //!
 //! A disk that is too full for a start to save is treated alike. Some of that start's writes may have landed, so it is read afresh
 //! after each attempt. To the peers, the node has crashed in its start, and come back with a read-only disk.
 
+use super::scrub::UnsavedDamage;
 use super::unwritable::Unwritable;
 use super::{Context, Open, Replica};
 use crate::api::Level;
@@ -17,6 +18,7 @@ use crate::packet::Packet;
 use caulk_consensus::{Member, Message, Task};
 use caulk_storage::{Effort, Fallback, Settings, Storage};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// What has become of a disk that is read-only, or too full to start on.
 #[derive(Default)]
@@ -36,14 +38,20 @@ impl Replica {
     }
 
     fn open_to_read(&mut self, why: &str) -> Option<Box<Open>> {
-        let Context { config, machine, rng, .. } = &mut self.context;
+        let Context { config, machine, rng, has_failed_to_read, .. } = &mut self.context;
         let settings = Settings { effort: Effort::SecondLook, only_reads: true, ..config.storage() };
         let fallback = Fallback { cluster: None, directory: None, goes_by_checkpoints: false };
-        let disk = Arc::new(Unwritable(machine.disk.clone()));
+        *has_failed_to_read = Arc::default();
+        let disk =
+            Arc::new(Unwritable { inner: machine.disk.clone(), has_failed: has_failed_to_read.clone() });
         let boot = Storage::open(disk, &mut *machine.memory, settings, rng.draw(), fallback);
         let mut open = Box::new(Open::new(&mut self.context, boot.ok()??, &self.peers));
         open.consensus.handle_second_look(None);
         self.follow_disk(&open.storage);
+        let known = self.context.unsaved_damage.clone();
+        if !known.is_empty() && !open.confirms_damage(&mut self.context, known) {
+            return None;
+        }
         open.send_answers(&mut self.context);
         self.context
             .notice(Level::Warning, format!("its disk is {why}, so it only tells its peers what it holds"));
@@ -62,6 +70,12 @@ impl Replica {
 }
 
 impl Open {
+    /// Reads again where `damage` is suspected, and no longer names what is ruined. Returns false if that is in doubt, and the
+    /// node must then be silent: a read error may pass, and it takes no second look before its peers report a loss.
+    pub(super) fn confirms_damage(&mut self, context: &mut Context, damage: UnsavedDamage) -> bool {
+        self.find_damage(context, damage).is_ok() && !context.has_failed_to_read.load(Relaxed)
+    }
+
     /// In place of `flush`.
     pub(super) fn send_answers(&mut self, context: &mut Context) {
         while self.consensus.has_writes() {

@@ -3,8 +3,19 @@
 use caulk_storage::{Disk, File, Origin, Subvolume};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-pub struct Unwritable<T>(pub T);
+pub struct Unwritable<T> {
+    pub inner: T,
+    /// It is set once something that exists could not be read. Such an error may pass.
+    pub has_failed: Arc<AtomicBool>,
+}
+
+impl<T> Unwritable<T> {
+    fn note(&self, error: &io::Error) {
+        self.has_failed.fetch_or(error.kind() != io::ErrorKind::NotFound, Relaxed);
+    }
+}
 
 fn refuse<T>() -> io::Result<T> {
     Err(io::ErrorKind::ReadOnlyFilesystem.into())
@@ -12,23 +23,24 @@ fn refuse<T>() -> io::Result<T> {
 
 impl Disk for Unwritable<Arc<dyn Disk>> {
     fn block_bytes(&self) -> u64 {
-        self.0.block_bytes()
+        self.inner.block_bytes()
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        self.0.free_bytes()
+        self.inner.free_bytes()
     }
 
     fn subvolume(&self) -> Option<Subvolume> {
-        self.0.subvolume()
+        self.inner.subvolume()
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        self.0.list()
+        self.inner.list().inspect_err(|error| self.note(error))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(Unwritable(self.0.open(name)?)))
+        let inner = self.inner.open(name).inspect_err(|error| self.note(error))?;
+        Ok(Box::new(Unwritable { inner, has_failed: self.has_failed.clone() }))
     }
 
     fn create(&self, _name: &str) -> io::Result<Box<dyn File>> {
@@ -50,7 +62,7 @@ impl Disk for Unwritable<Arc<dyn Disk>> {
 
 impl File for Unwritable<Box<dyn File>> {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
-        self.0.read(offset, into)
+        self.inner.read(offset, into).inspect_err(|error| self.note(error))
     }
 
     fn write(&self, _offset: u64, _blocks: &[u8]) -> io::Result<()> {
@@ -66,10 +78,10 @@ impl File for Unwritable<Box<dyn File>> {
     }
 
     fn origin(&self) -> io::Result<Origin> {
-        self.0.origin()
+        self.inner.origin()
     }
 
     fn has_other_links(&self) -> io::Result<bool> {
-        self.0.has_other_links()
+        self.inner.has_other_links()
     }
 }

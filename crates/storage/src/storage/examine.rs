@@ -20,6 +20,9 @@ impl Storage {
     ) -> Result<(Vec<EntryRange>, bool), Failure> {
         self.log.relist()?;
         let findings = self.check(holdings.ranges(), span);
+        if self.settings.only_reads {
+            return Ok((findings.holes, false));
+        }
         findings.holes.iter().for_each(|hole| self.log.headers.forget(hole.span()));
         self.restore_padding(&findings)?;
         self.log.sync()?;

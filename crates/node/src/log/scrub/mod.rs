@@ -91,6 +91,15 @@ impl UnsavedDamage {
     }
 }
 
+impl From<Suspect> for UnsavedDamage {
+    fn from(suspect: Suspect) -> UnsavedDamage {
+        match suspect {
+            Suspect::Log(offset) => UnsavedDamage { log: Some(offset..offset + 1), chunk: None },
+            Suspect::Checkpoint { at, chunk } => UnsavedDamage { log: None, chunk: Some((at, chunk)) },
+        }
+    }
+}
+
 pub type ScrubJob = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 
 impl Scrubber {
@@ -361,7 +370,15 @@ impl Open {
 
     /// Reads again what the last opening found damaged and could not save, before this one says a word.
     pub(super) fn find_damage_again(&mut self, context: &mut Context) -> Result<(), Failure> {
-        let UnsavedDamage { log, chunk } = context.unsaved_damage.clone();
+        self.find_damage(context, context.unsaved_damage.clone())
+    }
+
+    /// Tells consensus of what is damaged there, and saves nothing.
+    pub(super) fn find_damage(
+        &mut self,
+        context: &mut Context,
+        UnsavedDamage { log, chunk }: UnsavedDamage,
+    ) -> Result<(), Failure> {
         if let Some((at, chunk)) = chunk {
             self.report_if_bad(context, at, chunk);
         }

@@ -50,12 +50,17 @@ impl Replica {
             && let ReadOnly::Answers(open) = read_only
             && open.opening == opening
         {
-            // Damage would have to be examined, and perhaps repaired. An answer that named such entries would mislead.
-            let is_damage = matches!(outcome, Outcome::Served(_, Err(ReadError::Suspect(_)), _));
-            if is_damage || open.finish(&mut self.context, outcome).is_err() {
-                *read_only = ReadOnly::Silent;
+            let context = &mut self.context;
+            let is_sure = if let Outcome::Served(peer, Err(ReadError::Suspect(suspect)), _) = outcome {
+                open.consensus.handle_served(context.now(), peer, None, Vec::new());
+                open.confirms_damage(context, suspect.into())
             } else {
-                open.send_answers(&mut self.context);
+                open.finish(context, outcome).is_ok()
+            };
+            if is_sure {
+                open.send_answers(context);
+            } else {
+                *read_only = ReadOnly::Silent;
             }
             return None;
         }
