@@ -56,6 +56,11 @@ impl IndexEnd {
         self.offset
     }
 
+    /// Whether both are in one file.
+    pub fn shares_file_with(&self, other: &IndexEnd) -> bool {
+        self.name == other.name
+    }
+
     fn start(name: String) -> IndexEnd {
         IndexEnd { name, offset: 0, hash: Hash::default() }
     }
@@ -151,17 +156,36 @@ impl Indexes {
         let next_section = || {
             let mut chunks = Vec::new();
             loop {
-                let bytes = Bytes::from(envelope::read(&*file, end.offset, self.disk.block_bytes()).ok()??);
-                spend(bytes.len() as u64);
-                let (frame, chunk) = self.open(&bytes).filter(|(frame, _)| frame.previous == end.hash)?;
-                chunks.push(wanted(&frame.label).then(|| bytes.slice_ref(chunk))?);
-                end.pass(&bytes);
+                let (frame, chunk) = self.read_frame(&*file, &mut end, spend)?;
+                chunks.push(wanted(&frame.label).then_some(chunk)?);
                 if frame.is_last {
                     return Some(IndexSection { label: frame.label, chunks, end: end.clone() });
                 }
             }
         };
         std::iter::from_fn(next_section).collect()
+    }
+
+    /// Whether a file can still be read as far as `written`.
+    pub fn is_intact(&self, written: &IndexEnd, spend: &mut dyn FnMut(u64)) -> bool {
+        let Ok(file) = self.disk.open(&written.name) else { return false };
+        let mut end = IndexEnd::start(written.name.clone());
+        while end.offset < written.offset && self.read_frame(&*file, &mut end, spend).is_some() {}
+        end == *written
+    }
+
+    /// The frame that follows `end`, which is moved past it, and its chunk.
+    fn read_frame(
+        &self,
+        file: &dyn File,
+        end: &mut IndexEnd,
+        spend: &mut dyn FnMut(u64),
+    ) -> Option<(Frame, Bytes)> {
+        let bytes = Bytes::from(envelope::read(file, end.offset, self.disk.block_bytes()).ok()??);
+        spend(bytes.len() as u64);
+        let (frame, chunk) = self.open(&bytes).filter(|(frame, _)| frame.previous == end.hash)?;
+        end.pass(&bytes);
+        Some((frame, bytes.slice_ref(chunk)))
     }
 
     fn open<'a>(&self, bytes: &'a [u8]) -> Option<(Frame, &'a [u8])> {

@@ -179,6 +179,11 @@ impl Replica {
         self.opened().is_some_and(Open::is_mending)
     }
 
+    /// How often the scrubber has read everything, since the process began.
+    pub fn scrub_passes(&self) -> u64 {
+        self.context.counters.scrub_passes
+    }
+
     pub fn handle_suspect(&mut self, suspect: Suspect) {
         self.with_open(|open, context| open.examine(context, suspect));
     }

@@ -104,10 +104,15 @@ enum Finished {
     Applying(Progress),
     Start(Option<Box<Started>>),
     Index(Option<Written>),
+    /// With the end of the file, if that is damaged.
+    IndexCheck(Option<caulk_storage::IndexEnd>),
     Warming(Warmed),
     Batch(Box<BatchBuilder>),
     Inherited(Inheritance),
-    Read { call: u64, result: ReadResult },
+    Read {
+        call: u64,
+        result: ReadResult,
+    },
     HistoricalView(Rewound),
     Search(Searched),
     CatchUp(CaughtUp),
@@ -196,6 +201,7 @@ impl Service {
             Some(Finished::Start(started)) => {
                 self.applier.finish_start(started, &self.config, replica, &mut self.out)
             }
+            Some(Finished::IndexCheck(damaged)) => self.applier.index.finish_check(damaged),
             Some(Finished::Index(written)) => self.applier.index.finish(written, &self.config, replica),
             Some(Finished::Warming(warmed)) => {
                 let has_filled = self.applier.finish_warming(warmed, &self.config, replica, &mut self.out);

@@ -3,6 +3,8 @@
 //! A file begins with a whole section, and gets a delta for every so much log. A new one begins when the deltas add up to the
 //! whole, and at each checkpoint point. No file goes past one of those, because a node that starts may still owe that checkpoint, and
 //! needs the state as it was there.
+//!
+//! The file is read back after each pass of the scrubber, and begun afresh if it is damaged. Otherwise only a start would find that.
 
 use super::super::Finished;
 use super::super::outbox::Outbox;
@@ -36,6 +38,9 @@ pub(in crate::service) struct IndexWriter {
     point: Option<(EntryId, Store)>,
     is_working: bool,
     rests_until: Time,
+    /// How many passes the scrubber had made when the file was last read back.
+    checked_after: u64,
+    is_checking: bool,
 }
 
 #[derive(Clone)]
@@ -87,6 +92,7 @@ impl IndexWriter {
         if let Some((at, store)) = self.point.take() {
             return self.write_whole(label(at, true, replica), store, config, replica, out);
         }
+        self.check(replica, out);
         let (store, point) = (&state.store, state.store.last_checkpoint_point());
         let has_checkpoint = || point == 0 || replica.rebuild_from().is_some_and(|base| base.end > point);
         // A warm node that is not writing it has skipped it.
@@ -110,6 +116,27 @@ impl IndexWriter {
             self.write_whole(label(state.at, false, replica), store.clone(), config, replica, out);
         } else {
             self.write_delta(state, config, replica, out);
+        }
+    }
+
+    /// Deltas go on meanwhile, since this has only what the budget can spare.
+    fn check(&mut self, replica: &Replica, out: &mut Outbox) {
+        let Some(last) = self.last.as_ref().filter(|_| !self.is_checking) else { return };
+        if std::mem::replace(&mut self.checked_after, replica.scrub_passes()) < replica.scrub_passes()
+            && let Some(indexes) = replica.indexes()
+        {
+            self.is_checking = true;
+            let end = last.end.clone();
+            out.spawn("scrub-index", Priority::Scrub, move |pace| {
+                Finished::IndexCheck((!indexes.is_intact(&end, &mut |bytes| pay(pace, bytes))).then_some(end))
+            });
+        }
+    }
+
+    pub fn finish_check(&mut self, damaged: Option<IndexEnd>) {
+        self.is_checking = false;
+        if damaged.zip(self.last.as_ref()).is_some_and(|(end, last)| end.shares_file_with(&last.end)) {
+            self.changed.take_if(|_| self.point.is_none());
         }
     }
 
