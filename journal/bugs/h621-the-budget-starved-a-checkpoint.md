@@ -6,7 +6,8 @@
 
 **Cause.** Checkpoints got only their floor of the budget, while nothing holds the log back.
 
-**Fix.** A checkpoint is exempt from the budget once less than three times its size is free.
+**Fix.** A checkpoint is exempt from the budget once less than three times its size is free. On a busy machine it could still lose the
+race, until [H622](h622-very-short-keys-fill-the-stated-disk.md) kept its room from the log.
 
 **Cost.** On such a disk it competes with the clients, also those of other clusters.
 

@@ -1,17 +1,27 @@
-# H622: very short keys fill the stated disk for good
+# H622: the log took the room of the checkpoint that would free it
 
-**Status: open.** A test of full disks on real processes found it.
+**Status: fixed.** A test of full disks on real processes found it.
 
-**How it shows.** A member has the disk that the manual asks for, and 400,000 keys with four bytes of key and value each. A checkpoint finds no room,
-so the log is not trimmed, and every write is refused. Nothing is lost.
+**How it showed.** A member had the disk that the manual asks for. A checkpoint found no room, so the log was not trimmed, and every write was
+refused for good. Nothing was lost. Three things led there:
 
-**Cause.** `needed_disk_bytes` and the manual count only keys and values. A checkpoint also has each key's revisions and its place in the log.
-And `is_checkpoint_due` lets the log grow to four times a state that it counts with 48 bytes more for each key.
+- 400,000 keys had four bytes of key and value each. `is_checkpoint_due` counts 48 bytes more for each, and lets the log grow to several times that.
+- A full disk got its room back in steps, each of which the log took.
+- A busy machine wrote a checkpoint more slowly than the log. [H621](h621-the-budget-starved-a-checkpoint.md)'s test failed so once in CI, and once in 11 runs
+  under load, in one of three that made no pause between puts. That disk of 160 MB ended with one checkpoint of 20 MB and 139 MB of log.
 
-Ordinary keys end the same way if a full disk gets its room back in steps, each of which the log takes.
+**Cause.** Nothing kept a checkpoint's room from the log. The fixes of H620 and H621 only made the checkpoint likelier to win that race.
 
-**Lead.** Keep the next checkpoint's room from the log, and refuse writes that add keys before that is gone. To count each key's header in the
-manual would only weaken the promise.
+**Fix.** Once more log than is retained has followed a node's newest checkpoint, the next has a claim to its size, and to a segment for the
+trim entry. The log gets no segment out of that, and goes the way of a full disk instead. Shortly before, the node writes a checkpoint wherever the log
+stands, outside the budget. The store keeps the exact size of its keys in a checkpoint, since the old estimate was three times too high for short ones.
 
-**Tests,** expected to fail: [`h622_room_that_returns_in_steps_goes_to_the_log`](../../bug-tests/open/h622_room_that_returns_in_steps_goes_to_the_log.py) and
- [`h622_very_short_keys_fill_the_stated_disk`](../../bug-tests/open/h622_very_short_keys_fill_the_stated_disk.py).
+**What was tried.** At first the claim ignored `--retain-time`. A tight disk then wrote checkpoints that freed nothing, and filled up:
+`history_is_kept_by_time_only_where_there_is_room` failed. To refuse only the writes that add keys was rejected, since renewals and deletions would still take the room.
+
+**Cost.** A tight disk refuses writes while one checkpoint's room is still free, until that is written and has aged. No peer has a checkpoint at
+that entry, so damage to it is mended by a whole new one. No rule helps a disk that cannot hold two checkpoints beside the retained log. A
+checkpoint has 10 to 40 bytes for each key beyond its data, which the stated disk covers under the default settings, but not for millions of tiny keys with a log of a few megabytes.
+
+**Tests.** `trimming/h621_the_log_leaves_room_for_a_slow_checkpoint`, `trimming/h622_room_that_returns_in_steps_goes_to_a_checkpoint`, and
+[`h622_very_short_keys_fill_the_stated_disk`](../../bug-tests/fixed/h622_very_short_keys_fill_the_stated_disk.py).

@@ -1,11 +1,14 @@
-# H895: damage that cannot be saved hides a loss
+# H895: damage that could not be saved hid a loss
 
-**Status: open.** It is the cost of the fix of [W75](w75-found-damage-was-forgotten.md), as its author noted.
+**Status: fixed.** It was the cost of the fix of [W75](w75-found-damage-was-forgotten.md), as its author noted.
 
-**How it shows.** Every copy of an entry is damaged, and one node cannot save that it has found this. The others wait for it, and report no loss.
+**How it showed.** Every copy of an entry was damaged, and one node's disk was read-only or full. The others waited for it, and reported no loss.
 
-**Cause.** A node says nothing until its findings are saved, and a report of loss waits for every voter.
+**Cause.** Such a node fell silent once it knew of damage. If it had answered, it would have said that it was repairing, for which a report waits too.
 
-**Lead.** Let it answer surveys from what its process remembers, as a node with a read-only disk does. That has not been tried.
+**Fix.** It reads the place again, and goes on answering without those entries. It never says that it is repairing. If a read has failed it still
+falls silent: that may pass, and it takes no second look.
 
-**Test,** expected to fail: [`h895_damage_that_cannot_be_saved_hides_a_loss`](../../crates/sim/open-bugs/h895_damage_that_cannot_be_saved_hides_a_loss).
+**Cost.** A loss that is not certain can be reported although mending that disk would have ended the doubt.
+
+**Tests.** The three scripts `read_only/h895_*`. Two fail without the fix, and the third shows that a read error ends in no report.

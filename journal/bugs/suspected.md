@@ -5,8 +5,6 @@ and a file of its own.
 
 **Hangs**
 
-- While no writes are taken, a recovering member that has no room for the log skips about 1,000 terms at each attempt, every 5 s. That was seen in the simulator. After some eight months
-  of it the terms would run out. By reading, they then stay at their highest value and no election begins, so none is used twice. That was not tried.
 - Harsh seed 3076, with changes of members forced on, ends in a needless refusal at bbff0a6. It still replays there. One voter is wiped and one is
   an older copy. A third disk forgets the cut of a torn tail, and keeps later metadata, so that its node cannot tell where its log ended either.
   On that evidence the report is K3's, and names no commit. The oracle did not count the third node. Whether that node could have known

@@ -9,7 +9,7 @@ on every disk, no loss was reported.
 
 **Fix.** The process remembers where it has found damage until that is saved. Each opening reads that place again before the node says a word.
 
-**Cost.** A node that cannot save its damage now stays out of service, hands out no entry, and reports no loss, until its disk works or has room. On a full disk that is [K11](k11-no-room-for-a-repair.md). It reads the place again
+**Cost.** A node that cannot save its damage now stays out of service until its disk works or has room. At first it also hid a loss ([H895](h895-unsaved-damage-hides-a-loss.md)). On a full disk that is [K11](k11-no-room-for-a-repair.md). It reads the place again
 four times a second meanwhile. If the process ends before the save, the damage is unread again, which is [K4](k04-damage-that-nobody-has-read.md).
 
 **Test.** Script `regressions/damage_is_not_forgotten_if_its_save_fails`.

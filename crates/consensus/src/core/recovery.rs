@@ -34,6 +34,8 @@ pub(super) struct Search {
     /// There has been a second look since the last damage was found.
     is_thorough: bool,
     wants_second_look: bool,
+    /// The disk takes no write, so neither a repair nor another look will follow.
+    is_last: bool,
 }
 
 impl Search {
@@ -103,6 +105,7 @@ impl Consensus {
                 was_retracting,
                 is_thorough: false,
                 wants_second_look: false,
+                is_last: false,
             },
             is_proven_by_memo: start.proven.is_some(),
             stamps: found.stamps,
@@ -231,6 +234,12 @@ impl Consensus {
         self.cx.passed_on = self.cx.passed_on.max(commit);
     }
 
+    /// This boot searched a disk that takes no write, and the node will only say what it holds.
+    pub fn handle_last_look(&mut self) {
+        self.search.is_last = true;
+        self.handle_second_look(None);
+    }
+
     /// This boot searched the disk thoroughly. A `loss` from before it stands until there is a target.
     pub fn handle_second_look(&mut self, loss: Option<Loss>) {
         self.search.is_thorough = true;
@@ -337,7 +346,8 @@ impl Consensus {
         let is_self_sufficient =
             self.is_proven() && log.holes().is_empty() && self.cx.loaded.holds_whole_state();
         let is_hopeful = !self.is_surveying() || self.repair.is_progressing(&self.cx) || is_self_sufficient;
-        let needs_repair = matches!(self.health, Health::Damaged | Health::Unproven(_));
+        let needs_repair =
+            !self.search.is_last && matches!(self.health, Health::Damaged | Health::Unproven(_));
         needs_repair && (is_hopeful && log.is_anchored() || !self.search.is_thorough)
     }
 

@@ -56,7 +56,8 @@ impl Replica {
     }
 
     pub(super) fn close(&mut self, storage: Storage, failure: Failure) {
-        self.context.ran_out = failure.is_disk_full().then(|| RanOut::new(self.now(), storage.free_bytes()));
+        let (now, since) = (self.now(), &mut self.context.full_since);
+self.context.ran_out = failure.is_disk_full().then(|| RanOut::new(now, storage.free_bytes()).after_failures(*since.get_or_insert(now)));
         if failure.is_displacement() {
             self.fail(&failure).displaced = Some(storage);
         } else {

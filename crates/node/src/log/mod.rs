@@ -136,6 +136,8 @@ struct Context {
     lacks_memo: bool,
     /// Until there may be room again.
     ran_out: Option<RanOut>,
+    /// When that first happened, since the node was last proven and whole.
+    full_since: Option<Time>,
     unsaved_damage: UnsavedDamage,
     /// Since the disk was last opened only to be read.
     has_failed_to_read: Arc<AtomicBool>,
@@ -215,6 +217,7 @@ impl Replica {
             followed: None,
             lacks_memo: false,
             ran_out: None,
+ full_since: None,
             unsaved_damage: UnsavedDamage::default(),
             has_failed_to_read: Arc::default(),
             capacities: Capacities::default(),

@@ -46,7 +46,7 @@ impl Replica {
             Arc::new(Unwritable { inner: machine.disk.clone(), has_failed: has_failed_to_read.clone() });
         let boot = Storage::open(disk, &mut *machine.memory, settings, rng.draw(), fallback);
         let mut open = Box::new(Open::new(&mut self.context, boot.ok()??, &self.peers));
-        open.consensus.handle_second_look(None);
+        open.consensus.handle_last_look();
         self.follow_disk(&open.storage);
         let known = self.context.unsaved_damage.clone();
         if !known.is_empty() && !open.confirms_damage(&mut self.context, known) {

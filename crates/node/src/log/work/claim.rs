@@ -25,13 +25,15 @@ impl Open {
 
     /// Whether more log than is retained has followed every checkpoint whose stage `counts`.
     fn has_outrun(&self, context: &Context, counts: impl Fn(&Stage) -> bool) -> bool {
-        let log = self.consensus.log();
-        let newest = log.checkpoints().iter().filter(|it| counts(&it.stage)).map(|it| it.at.end).max();
-        let retained = context.config.retain_bytes.saturating_add(context.scaled_trim_bytes);
+        let (log, config) = (self.consensus.log(), &context.config);
+        let mut ends = log.checkpoints().iter().rev().filter(|it| counts(&it.stage)).map(|it| it.at.end);
+        let since_newest = log.commit().end.saturating_sub(ends.next().unwrap_or(0));
+        // What `--retain-time` keeps before the newest can go without another, as it does when room is short.
+        let retained = if ends.next().is_some() { config.most_retained_bytes() } else { config.retain_bytes };
         // A repair brings its own checkpoint.
-        self.consensus.is_serving()
+        since_newest > retained.saturating_add(context.scaled_trim_bytes)
+            && self.consensus.is_serving()
             && log.is_whole()
-            && log.commit().end.saturating_sub(newest.unwrap_or(0)) > retained
     }
 
     fn needs_checkpoint(&self, context: &Context) -> bool {

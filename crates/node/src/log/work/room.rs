@@ -18,6 +18,9 @@ use std::time::Duration;
 
 /// A disk that has a quota may not show that it has room again.
 const TRY_FULL_DISK_EVERY: Duration = Duration::from_secs(5);
+/// Each try of a recovering node can skip thousands of terms (R5). So a pause is this part of the time for which they have failed.
+const FULL_TIME_PER_PAUSE: u32 = 16;
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// About what the peers may be sending to a repair at one time, in I/O units.
 const UNITS_IN_FLIGHT: u64 = 8;
 /// Index files have only what is free beyond so many segments.
@@ -94,12 +97,19 @@ impl Room {
 #[derive(Clone, Copy)]
 pub struct RanOut {
     at: Time,
+    /// After so long, it is tried although it shows no more room.
+    pause: Duration,
     free_bytes: Option<u64>,
 }
 
 impl RanOut {
     pub fn new(at: Time, free_bytes: Option<u64>) -> RanOut {
-        RanOut { at, free_bytes }
+        RanOut { at, pause: TRY_FULL_DISK_EVERY, free_bytes }
+    }
+
+    /// For a disk on which no repair has succeeded `since` it first ran out.
+    pub fn after_failures(self, since: Time) -> RanOut {
+        RanOut { pause: ((self.at - since) / FULL_TIME_PER_PAUSE).clamp(self.pause, LONGEST_PAUSE), ..self }
     }
 
     pub fn is_since(self, time: Time) -> bool {
@@ -111,7 +121,7 @@ impl RanOut {
             (Some(then), Some(free)) => free.saturating_sub(then) >= enough_bytes,
             (then, free) => then != free,
         };
-        has_gained || self.at + TRY_FULL_DISK_EVERY <= now
+        has_gained || self.at + self.pause <= now
     }
 }
 
@@ -154,6 +164,7 @@ impl Open {
             self.room.lacks_for_checkpoint &= !self.consensus.log().is_whole();
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
+            context.full_since.take_if(|_| self.consensus.is_proven() && self.consensus.log().is_whole());
             if self.is_pressed(context) {
                 self.storage.release_space();
             } else if !self.can_spare(context, 0) {

@@ -1,6 +1,6 @@
 """A member has the disk that the manual asks for. Its keys have three bytes, and its values one.
 
-What happens: a checkpoint finds no room, so the log fills the disk for good.
+Without the fix: a checkpoint finds no room, so the log fills the disk for good.
 What should: the keys fit.
 """
 
