@@ -67,5 +67,4 @@ In the drill with a million keys, a member that had been away for 100 s still la
 [K4](bugs/k04-damage-that-nobody-has-read.md) is wider for a large state: a leader takes writes before it has read its checkpoint. At first that held at any size. An audit then ruined one live value on
 all five disks, and 346 writes were acknowledged on top of it, where a start without the index took none. So up to 600 MB, which is about two seconds, a leader first reads every chunk and entry that the index passed over.
 
-Nothing checks an index file while the node runs, so damage to one shows
-only as a slower start. Every section repeats all leases and users, so with very many the deltas are further apart: 512 MB of log with a million leases.
+At first nothing checked an index file while the node ran ([H960](bugs/h960-a-damaged-index-is-found-only-at-a-start.md)). Every section repeats all leases and users, so with very many the deltas are further apart: 512 MB of log with a million leases.

@@ -17,10 +17,11 @@ trim entry. The log gets no segment out of that, and goes the way of a full disk
 stands, outside the budget. The store keeps the exact size of its keys in a checkpoint, since the old estimate was three times too high for short ones.
 
 **What was tried.** At first the claim ignored `--retain-time`. A tight disk then wrote checkpoints that freed nothing, and filled up:
-`history_is_kept_by_time_only_where_there_is_room` failed. To refuse only the writes that add keys was rejected, since renewals and deletions would still take the room.
+`history_is_kept_by_time_only_where_there_is_room` failed. It also covered only the checkpoint under way, even if the log had outrun that too. Two runs of eight
+then stopped with checkpoints at entries 559 and 560, and no room for a third. To refuse only the writes that add keys was rejected, since renewals and deletions would still take the room.
 
 **Cost.** A tight disk refuses writes while one checkpoint's room is still free, until that is written and has aged. No peer has a checkpoint at
-that entry, so damage to it is mended by a whole new one. No rule helps a disk that cannot hold two checkpoints beside the retained log. A
+that entry, so damage to it is mended by a whole new one. No rule helps a disk that cannot hold three checkpoints beside the retained log. A
 checkpoint has 10 to 40 bytes for each key beyond its data, which the stated disk covers under the default settings, but not for millions of tiny keys with a log of a few megabytes.
 
 **Tests.** `trimming/h621_the_log_leaves_room_for_a_slow_checkpoint`, `trimming/h622_room_that_returns_in_steps_goes_to_a_checkpoint`, and

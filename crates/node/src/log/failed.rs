@@ -57,7 +57,9 @@ impl Replica {
 
     pub(super) fn close(&mut self, storage: Storage, failure: Failure) {
         let (now, since) = (self.now(), &mut self.context.full_since);
-self.context.ran_out = failure.is_disk_full().then(|| RanOut::new(now, storage.free_bytes()).after_failures(*since.get_or_insert(now)));
+        self.context.ran_out = failure
+            .is_disk_full()
+            .then(|| RanOut::new(now, storage.free_bytes()).after_failures(*since.get_or_insert(now)));
         if failure.is_displacement() {
             self.fail(&failure).displaced = Some(storage);
         } else {

@@ -217,7 +217,7 @@ impl Replica {
             followed: None,
             lacks_memo: false,
             ran_out: None,
- full_since: None,
+            full_since: None,
             unsaved_damage: UnsavedDamage::default(),
             has_failed_to_read: Arc::default(),
             capacities: Capacities::default(),

@@ -5,7 +5,7 @@
 //! the log, a disk with no more than that is full. The node writes the checkpoint before it comes to this, wherever the log stands.
 
 use crate::log::{Context, Open};
-use caulk_consensus::Stage;
+use caulk_consensus::{Offset, Stage};
 use caulk_storage::Failure;
 use std::io;
 
@@ -23,10 +23,24 @@ impl Open {
         context.checkpoint_bytes + parts * (context.machine.disk.block_bytes() + MANIFEST_BYTES_PER_CHUNK)
     }
 
-    /// Whether more log than is retained has followed every checkpoint whose stage `counts`.
-    fn has_outrun(&self, context: &Context, counts: impl Fn(&Stage) -> bool) -> bool {
+    /// Where the checkpoints lie whose stage `counts`, newest first.
+    fn checkpoint_ends(&self, counts: fn(&Stage) -> bool) -> impl Iterator<Item = Offset> {
+        self.consensus
+            .log()
+            .checkpoints()
+            .iter()
+            .rev()
+            .filter(move |it| counts(&it.stage))
+            .map(|it| it.at.end)
+    }
+
+    fn written_ends(&self) -> impl Iterator<Item = Offset> {
+        self.checkpoint_ends(|stage| !matches!(stage, Stage::Lacking(_)))
+    }
+
+    /// Whether more log than is retained has followed the checkpoints at `ends`, of which the first is the newest.
+    fn has_outrun(&self, context: &Context, mut ends: impl Iterator<Item = Offset>) -> bool {
         let (log, config) = (self.consensus.log(), &context.config);
-        let mut ends = log.checkpoints().iter().rev().filter(|it| counts(&it.stage)).map(|it| it.at.end);
         let since_newest = log.commit().end.saturating_sub(ends.next().unwrap_or(0));
         // What `--retain-time` keeps before the newest can go without another, as it does when room is short.
         let retained = if ends.next().is_some() { config.most_retained_bytes() } else { config.retain_bytes };
@@ -37,15 +51,21 @@ impl Open {
     }
 
     fn needs_checkpoint(&self, context: &Context) -> bool {
-        self.has_outrun(context, |stage| !matches!(stage, Stage::Lacking(_)))
+        self.has_outrun(context, self.written_ends())
     }
 
     /// How much of what is free is claimed.
     pub(super) fn claim(&self, context: &Context) -> u64 {
-        let unwritten = || Open::checkpoint_room(context).saturating_sub(self.checkpointer.written_bytes());
-        let awaits_trim = self.has_outrun(context, |stage| *stage == Stage::Aged);
-        let for_checkpoint = if self.needs_checkpoint(context) { unwritten() } else { 0 };
-        for_checkpoint + if awaits_trim { context.config.segment_bytes } else { 0 }
+        let awaits_trim = self.has_outrun(context, self.checkpoint_ends(|stage| *stage == Stage::Aged));
+        let for_trim = if awaits_trim { context.config.segment_bytes } else { 0 };
+        if !self.needs_checkpoint(context) {
+            return for_trim;
+        }
+        let whole = Open::checkpoint_room(context);
+        let Some((at, written)) = self.checkpointer.progress() else { return for_trim + whole };
+        // One that is outrun before it is finished may free next to nothing.
+        let needs_another = self.has_outrun(context, std::iter::once(at.end).chain(self.written_ends()));
+        for_trim + whole.saturating_sub(written) + if needs_another { whole } else { 0 }
     }
 
     /// Whether the log has reached the claim of a checkpoint, or soon will.

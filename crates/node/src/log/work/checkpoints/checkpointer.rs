@@ -57,9 +57,9 @@ impl Checkpointer {
         self.next.is_some() || self.writing.is_some()
     }
 
-    /// How much room the one that is being written has taken. It is more than its size once that is whole.
-    pub fn written_bytes(&self) -> u64 {
-        self.done_bytes.load(Relaxed)
+    /// The one that is being written, and how many bytes of it are. That passes its size while it is read back.
+    pub fn progress(&self) -> Option<(EntryId, u64)> {
+        self.writing.map(|at| (at, self.done_bytes.load(Relaxed)))
     }
 
     pub fn is_resting(&self, now: Time) -> bool {
