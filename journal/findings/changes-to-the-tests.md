@@ -641,3 +641,4 @@ A second reader gave these verdicts, but for the last two.
 | Three scripts of clean stops on keepers run at version 2 | The gate hides the rules that they guard | Each has a twin at version 3, as the second reader asked |
 | H895's script expects the report of loss from the two nodes that can write | H895 is fixed | The read-only node runs no survey, so it never reports one. A second reader has yet to check this |
 | H622's program of room that returns in steps is replaced by a script | H622 is fixed, and the program takes 47 to 84 s | The same story. The program passed before it was removed |
+| H622's program of short keys has a quarter of its sizes | It took 99 s on a busy machine | It still fails without the fix, in three runs of three, and the full size passed with it |
