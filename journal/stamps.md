@@ -130,3 +130,17 @@ So two of three that drop syncs in a blackout usually need a person.
 | three caught, three drop | 0 / 0 / 0 | 0 / 0 / 40 |
 
 **What remains** is a loss on disks of which fewer than four are on record, if the two best end within a few batches of each other. A new cluster's first outage is always such a case.
+
+## When a mark clears a caught disk
+
+A disk that is on record was cleared by the mark of a clean stop. But dropped syncs can bring a mark back ([L857](bugs/l857-a-stop-mark-excuses-a-caught-disk.md)), and a node that
+had long been idle for want of a majority had none ([H859](bugs/h859-a-later-reset-of-a-caught-disk-needs-a-person.md)). The first three options were weighed, and not built.
+
+| Option | Verdict |
+|---|---|
+| Believe marks only on all but one of a quorum, as row 2 does | A rack's outage would need a person if the survivors were then shut down cleanly. And three voters can all bring their marks back |
+| Believe a survivor that has held its log for W | That record comes back just as a mark does |
+| Tell the leader who is on record, and let only such quorums wait | It spares a cluster with few such disks the wait, for a new field in every acknowledgement and a new kind of quorum |
+| **The node promises nothing while its mark could come back, and leaves one when it is long cut off** | Chosen. To its peers that is a slower start, and the survey does not change |
+
+A first draft withdrew the mark only on hearing a leader or a majority. Two nodes that could each hear only a third would then never have voted.

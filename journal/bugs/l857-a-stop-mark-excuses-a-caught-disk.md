@@ -1,6 +1,6 @@
 # L857: a stop mark that comes back excuses a caught disk
 
-**Status: open.** A test of the fix of [L850](l850-disks-that-were-caught-were-believed-again.md) found it.
+**Status: fixed.** A test of the fix of [L850](l850-disks-that-were-caught-were-believed-again.md) found it.
 
 **How it shows.** A quorum of disks are on record for dropping syncs. One member is restarted cleanly just before a blackout. An
 acknowledged write vanishes unreported, as in K1.
@@ -8,6 +8,10 @@ acknowledged write vanishes unreported, as in K1.
 **Cause.** `known_to_drop` believes a single stop mark, which the dropped syncs have brought back. Nor is its report saved, so deleting
 `drops-syncs` ends it.
 
-**Lead.** Believe such marks only in numbers, as the denials do, and save the report. Neither has been tried.
+**Fix.** A node that is on record neither votes nor acknowledges while its mark could come back. One that reports a loss saves in its metadata that it was on record,
+until it has a target. Both need version 3. [The design](../stamps.md#when-a-mark-clears-a-caught-disk) has the options.
 
-**Test,** expected to fail: `open-bugs/l857_a_stop_mark_that_comes_back_excuses_a_caught_disk`.
+**Cost.** Such a member counts W later after a clean stop. Its `/readyz` fails meanwhile.
+
+**Tests.** Scripts `drops/a_mark_that_comes_back_clears_no_caught_disk` and `drops/a_mark_on_a_caught_disk_costs_one_window`. The model's `CaughtDisks` and `CaughtDiskActs`.
+Planted bugs `a-caught-disk-never-sits-out` and `a-mended-cache-ends-a-report`.

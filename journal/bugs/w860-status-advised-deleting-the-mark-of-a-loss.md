@@ -6,7 +6,7 @@
 
 **Cause.** The warning did not depend on the cluster's state.
 
-**Fix.** It is given only while writes are taken. That the deletion ends the report is a part of
+**Fix.** It is given only while writes are taken. That the deletion ended the report was a part of
 [L857](l857-a-stop-mark-excuses-a-caught-disk.md).
 
 **Test.** `nobody_is_told_to_delete_the_mark_of_dropped_syncs_while_writes_have_stopped`.

@@ -50,6 +50,10 @@ pub struct Metadata {
     /// any disk that has dropped something older (R5). From version 3, this follows `reported`.
     #[serde(skip)]
     pub outlived: TermIndex,
+    /// The node reported a loss while its disk was on record for dropping syncs, and has had no target since. To take the disk off the record
+    /// brings no write back, so it must not end the report. From version 3, this follows `outlived`.
+    #[serde(skip)]
+    pub is_blamed: bool,
 }
 
 impl Metadata {
@@ -72,6 +76,7 @@ impl Metadata {
             passed_on: TermIndex::default(),
             reported: TermIndex::default(),
             outlived: TermIndex::default(),
+            is_blamed: false,
         }
     }
 

@@ -128,8 +128,9 @@ pub fn read_file(disk: &dyn Disk, file: &dyn File, copy: usize) -> io::Result<Op
     let (following, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     (stored.metadata.hard_state.aged_logs, stored.metadata.passed_on) = following;
     let (reported, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-    (stored.metadata.reported, stored.metadata.outlived) =
-        (reported, postcard::from_bytes(rest).unwrap_or_default());
+    let (outlived, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+    (stored.metadata.reported, stored.metadata.outlived) = (reported, outlived);
+    stored.metadata.is_blamed = postcard::from_bytes(rest).unwrap_or_default();
     let copied = !file.origin()?.may_be(stored.origin) || subvolume::is_elsewhere(disk, stored.directory)?;
     Ok(Some(Copy { number: copy, version, stored, copied, overlong: false, length: bytes.len() as u64 }))
 }
@@ -368,11 +369,11 @@ impl Writer {
         order
     }
 
-    /// How far the voters' logs have aged, the commit that was passed on, and the entries that were reported lost and outlived follow the record if that makes the file no longer.
+    /// The fields that version 1 has no place for follow the record, if that makes the file no longer.
     fn seal(&self, copy: usize, length: u64) -> Vec<u8> {
         let (purpose, metadata) = (Purpose::MetadataFile { copy }, &self.stored.metadata);
         let whole = (&self.stored, &metadata.hard_state.aged_logs, metadata.passed_on, metadata.reported);
-        let since_third = (whole, metadata.outlived);
+        let since_third = (whole, metadata.outlived, metadata.is_blamed);
         if self.version >= Version::THIRD && envelope::unpadded_length(&since_third) <= length {
             envelope::seal_at(self.version, purpose, &since_third, length)
         } else if envelope::unpadded_length(&whole) <= length {

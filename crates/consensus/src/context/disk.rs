@@ -273,6 +273,7 @@ impl Context {
             passed_on: if_unnamed(self.passed_on.max(self.reported_lost())),
             reported: if_unnamed(self.reported_lost()),
             outlived: self.outlived,
+            is_blamed: self.is_blamed,
         })
     }
 

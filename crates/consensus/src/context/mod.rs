@@ -95,6 +95,10 @@ pub(crate) struct Context {
     pub reported_lost: TermIndex,
     /// See [`crate::Metadata::outlived`].
     pub outlived: TermIndex,
+    /// This node's disk is on record as one that drops syncs.
+    pub drops_syncs: bool,
+    /// See [`crate::Metadata::is_blamed`].
+    pub is_blamed: bool,
     /// See [`crate::MemoFile::is_led`].
     pub is_led: bool,
     /// What the node around consensus says of itself. What depends on the log is filled in when it is sent.
@@ -137,6 +141,8 @@ impl Context {
             saved_passed_on: TermIndex::default(),
             reported_lost: TermIndex::default(),
             outlived: TermIndex::default(),
+            drops_syncs: false,
+            is_blamed: false,
             is_led: false,
             fitness,
             loaded: Loaded::No,

@@ -23,6 +23,16 @@ impl Context {
         self.formats >= Version::THIRD && !self.rules.is_strict()
     }
 
+    /// R6: whether a survey would take this node's mark at its word, with no other beside it.
+    pub fn has_binding_marks(&self) -> bool {
+        self.drops_syncs && self.formats >= Version::THIRD && !self.rules.every_commit_ages()
+    }
+
+    /// R6: such a node neither votes nor acknowledges while a power loss could leave its disk with the mark.
+    pub fn sits_out(&self) -> bool {
+        self.has_binding_marks() && self.hard.records().mark.may_show()
+    }
+
     /// R16: whether this node's rosters allow for keepers, and it has lately heard them all.
     pub fn hears_its_keepers(&self) -> bool {
         let runs = self.own_conditions(None).roster.keepers;
@@ -38,7 +48,9 @@ impl Context {
     /// Brings the records into line with what a leader or a candidate says. Returns the conditions of a `promise` to it.
     pub fn conditions(&mut self, attendance: Attendance, promise: Promise) -> Conditions {
         let (before, now) = (self.own_conditions(None).roster.away, self.now);
-        self.hard.edit_records(|records| records.mark.withdraw(now));
+        if promise != Promise::PreVote || !self.sits_out() {
+            self.hard.edit_records(|records| records.mark.withdraw(now));
+        }
         match &self.hard.records().list {
             ListWriter::Rosters(rosters) => self.follow_roster(rosters.newest(), attendance, promise),
             ListWriter::Permits(_) => {

@@ -128,6 +128,12 @@ impl Consensus {
             // R12: another directory must not answer for the one on record. It says who it is instead.
             Request::Append(append) if append.directory != cx.config.own.directory => Some(self.introduce()),
             Request::Vote(request) if request.directory != cx.config.own.directory => None,
+            Request::Vote(VoteRequest { pre_vote: false, .. }) | Request::TimeoutNow { .. }
+                if cx.sits_out() =>
+            {
+                self.needed_at = cx.now;
+                None
+            }
             Request::Append(append) if term == cx.term() && follower.is_stuck(&append, cx) => {
                 self.on_append_of_stuck_leader(from, term, *append)
             }

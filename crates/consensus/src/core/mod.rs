@@ -71,6 +71,10 @@ pub struct Consensus {
     /// R16: since when it has been proven, and has had no leader.
     leaderless_since: Option<Time>,
     departure: Option<departure::Departure>,
+    /// R6: when it last kept a vote back. The candidate had a majority, though this node may hear none.
+    needed_at: Time,
+    /// The process is about to end.
+    has_stopped: bool,
 }
 
 /// The clock and the outputs.
@@ -111,7 +115,9 @@ impl Consensus {
             Some(role) => role.deadline(&self.follower, &self.cx),
             None => self.follower.deadline().min(self.cx.now + self.cx.retry_interval() / 2),
         };
-        own.min(self.cx.schedule.deadline()).min(self.asks_keepers_at())
+        let ageing =
+            if self.cx.sits_out() { self.cx.now + self.cx.config.heartbeat_interval } else { Time::MAX };
+        own.min(ageing).min(self.cx.schedule.deadline()).min(self.asks_keepers_at())
     }
 
     /// Carry these out in order, sync, and call `handle_synced`. If any fails, boot afresh.
@@ -485,7 +491,7 @@ impl Consensus {
 /// Steps that depend on whether the node has a role.
 impl Consensus {
     fn is_acknowledging(&self) -> bool {
-        self.health.is_proven() && self.recovery.is_none()
+        self.health.is_proven() && self.recovery.is_none() && !self.cx.sits_out()
     }
 
     /// Becomes a follower that waits a full election timeout for a leader.

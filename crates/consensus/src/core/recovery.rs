@@ -77,6 +77,8 @@ impl Consensus {
         (cx.remembered, cx.passed_on) = (start.remembered.max(start.passed_on), start.passed_on);
         cx.reported_lost = start.reported;
         cx.outlived = found.metadata.as_ref().map(|metadata| metadata.outlived).unwrap_or_default();
+        cx.is_blamed = found.metadata.as_ref().is_some_and(|metadata| metadata.is_blamed);
+        cx.drops_syncs = found.drops_syncs;
         cx.is_led = start.proven.is_some() && found.memo.as_ref().is_some_and(|memo| memo.file.is_led);
         // Nothing tells how long ago that was, or whether the disk has lost power since.
         if was_retracting && start.proven.is_none() {
@@ -109,12 +111,7 @@ impl Consensus {
             },
             is_proven_by_memo: start.proven.is_some(),
             stamps: found.stamps,
-            testimony: Testimony {
-                drops_syncs: found.drops_syncs,
-                is_torn: found.is_torn,
-                left_first: cx.is_led,
-                ..Testimony::default()
-            },
+            testimony: Testimony { is_torn: found.is_torn, left_first: cx.is_led, ..Testimony::default() },
             newest_at_boot: found.newest,
             // Until the new run id has aged on the disk, the old machine's memo could pass for current.
             quiet_until: if found.moved { Time::MAX } else { now },
@@ -123,6 +120,8 @@ impl Consensus {
             at_work_at: now,
             leaderless_since: None,
             departure: None,
+            needed_at: now,
+            has_stopped: false,
             cx,
         };
         node.cx.out.tell(Event::Booted { proven: start.proven.is_some(), why: start.row.reason() });
@@ -194,7 +193,7 @@ impl Consensus {
     /// R6: the process is about to end. If it is proven, it leaves a mark that it has promised nothing more. Any later promise
     /// withdraws that.
     pub fn stop(&mut self, now: Time) {
-        self.cx.now = now;
+        (self.cx.now, self.has_stopped) = (now, true);
         if (self.cx.rules.leaves_marks(self.cx.voters()) || self.drops_syncs()) && self.is_proven() {
             self.resign("it is stopping");
             self.cx.leave_mark();

@@ -3,6 +3,10 @@
 use super::Consensus;
 use crate::testimony::Testimony;
 use crate::{AckBound, AckStamp, EntryId, Event, Offset, Version, Write};
+use std::time::Duration;
+
+/// After so long without a majority, a node whose disk is on record leaves a mark. That adds up to W to the outage, which a short one would feel.
+const MARK_AFTER: Duration = Duration::from_secs(10);
 
 impl Consensus {
     /// `entry`, which is the first of a leader's write, is being put into the log at `start`.
@@ -12,7 +16,7 @@ impl Consensus {
 
     /// Whether this node's disk is on record as one that drops syncs.
     pub fn drops_syncs(&self) -> bool {
-        self.testimony.drops_syncs
+        self.cx.drops_syncs
     }
 
     /// Whether this node may be the only survivor of an outage, and its disk cannot show that yet. It can within W.
@@ -37,7 +41,7 @@ impl Consensus {
     pub(super) fn testimony(&self) -> Testimony {
         let is_open = self.health.evidence().is_some_and(|it| it.refilling == AckBound::default());
         Testimony {
-            drops_syncs: self.testimony.drops_syncs && is_open,
+            drops_syncs: (self.cx.drops_syncs || self.cx.is_blamed) && is_open,
             is_torn: self.testimony.is_torn && is_open,
             outlived: self.cx.outlived,
             left_first: self.testimony.left_first,
@@ -56,11 +60,34 @@ impl Consensus {
             self.cx.outlived = end.term_index();
             self.cx.save_one_copy(false, None);
         }
+        let is_blamed = self.testimony().drops_syncs && (self.cx.is_blamed || self.own_loss().is_some());
+        if std::mem::replace(&mut self.cx.is_blamed, is_blamed) != is_blamed {
+            self.cx.out.save();
+        }
+        if self.cx.has_binding_marks() && self.is_proven() && !self.has_stopped {
+            self.review_mark();
+        }
+    }
+
+    /// R6: a node that has long been without a majority is as good as stopped, and leaves the same mark. Any other withdraws it unasked.
+    fn review_mark(&mut self) {
+        let (now, wait) = (self.cx.now, MARK_AFTER.max(self.cx.patience() * 4));
+        let is_heard = |peer| self.cx.peers.heard_at(peer).is_some_and(|at| now < at + wait);
+        let is_cut_off = self.leaderless_since.is_some_and(|since| since.max(self.needed_at) + wait <= now)
+            && !self.cx.has_majority_with(self.cx.fellow_voters().filter(is_heard));
+        if is_cut_off && !self.cx.hard.records().mark.has_stopped() {
+            self.cx.leave_mark();
+        } else if !is_cut_off && self.cx.sits_out() {
+            self.cx.hard.edit_records(|records| records.mark.withdraw(now));
+            if !self.cx.sits_out() && self.is_serving() {
+                self.follower.on_serving(&mut self.cx);
+            }
+        }
     }
 
     /// The survey that gave a target has shown that this disk lacks what the node acknowledged.
     pub(super) fn on_caught_dropping(&mut self) {
-        if !std::mem::replace(&mut self.testimony.drops_syncs, true) {
+        if !std::mem::replace(&mut self.cx.drops_syncs, true) {
             self.cx.out.write(Write::MarkDropsSyncs);
             self.cx.out.tell(Event::CaughtDropping);
         }

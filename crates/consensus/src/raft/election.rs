@@ -385,6 +385,9 @@ impl Campaign {
 
     fn count_votes(&mut self, cx: &mut Context) -> Outcome {
         assert!(cx.is_voter() && !self.granted.contains(cx.config.me));
+        if cx.sits_out() {
+            return Outcome::Undecided;
+        }
         if let Some(resumed) = self.resumption(cx) {
             return resumed;
         }

@@ -44,6 +44,21 @@ impl Node {
                 || is_unmounted && !env.on(Switch::EmptyDirectoriesAnswer))
     }
 
+    /// Whether voters that are on record for dropping syncs, and have left no mark, could have committed something beyond `best` at once.
+    pub(super) fn doubts_caught_disks(&self, best: EntryId, env: &Environment) -> bool {
+        let (config, end) = (env.tree.config(best), env.tree.term_index(best));
+        let suspects = self.who(best, env, |a| !(a.proven || a.has_stopped && a.acked_at_most <= end));
+        let commits_at_once = |voters: NodeSet| {
+            (voters & suspects).count_ones() >= majority(voters) && !env.is_exposed(voters & suspects, voters)
+        };
+        self.is_blackout(best, env) && (commits_at_once(config.voters) || commits_at_once(config.other))
+    }
+
+    /// One mark clears such a voter, so it promises nothing while that could come back.
+    pub(super) fn sits_out(&self, env: &Environment) -> bool {
+        env.on(Switch::CaughtDisks) && self.disk.mark != Mark::None && env.now < self.withdrawn_at
+    }
+
     /// How many epochs a survey of everyone passes.
     pub(super) fn epochs_to_pass(&self, target: EntryId, env: &Environment) -> u16 {
         let is_vouched = env.on(Switch::OneWitnessNoLeap) && self.answers.iter().flatten().any(|a| a.serving);

@@ -84,7 +84,11 @@ pub fn run(seed: u64, switch: Switch, strict: bool, trace: bool, stats: &mut Sta
     w.note(format_args!("{setup:?} {faults:?}"));
     // Only the safety of those alternatives is modelled.
     let result = hostile(&mut w).and_then(|()| {
-        if switch.counts_unnamed() || switch == Switch::ReportingTrios { Ok(()) } else { liveness(&mut w) }
+        if switch.counts_unnamed() || switch == Switch::ReportingTrios || switch.has_caught_disks() {
+            Ok(())
+        } else {
+            liveness(&mut w)
+        }
     });
     w.stats.add("steps", w.steps);
     result
