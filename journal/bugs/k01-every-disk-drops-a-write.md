@@ -16,9 +16,7 @@ an operator can have by making `drops-syncs` on every disk, or some loss is not.
 can forget it, which adds `--fsync-window` to every write. `--survive-power-loss-of all` does that, and is too slow to be the
 default. A client's receipt from `caulk log append` does reveal the loss. The write's revision [is not used again](w81-revisions-are-used-again.md), but for [K13](k13-a-deposed-leader-has-the-same-revisions.md).
 
-**With keepers,** those nodes may be a bare majority and its keepers. That is reported, unless every other voter lost power too, before it could
-[leave a sign](l170-a-survivors-reboot-hid-a-loss-on-keepers.md): within about 3 s of being cut off or of starting again, or with its process dead, frozen or recovering until then.
-Without keepers those writes would not have been acknowledged.
+**With keepers,** a commit that rested on them is always reported. So is any other that is over 100 ms old, if [one keeper's disk is honest](l1000-an-honest-keeper-showed-no-loss.md).
 
 **Test,** expected to fail:
 [`k01_four_disks_drop_a_write`](../../crates/sim/open-bugs/k01_four_disks_drop_a_write).

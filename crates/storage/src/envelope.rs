@@ -38,6 +38,7 @@ pub enum Purpose {
     Index(ClusterId),
     KeeperState(ClusterId),
     KeeperShelf(ClusterId),
+    KeeperCommit(ClusterId),
 }
 
 impl Purpose {
@@ -52,6 +53,7 @@ impl Purpose {
             Purpose::Index(cluster) => (cluster, 7),
             Purpose::KeeperState(cluster) => (cluster, 10),
             Purpose::KeeperShelf(cluster) => (cluster, 11),
+            Purpose::KeeperCommit(cluster) => (cluster, 13),
         };
         cluster.hash(place, bytes).0
     }

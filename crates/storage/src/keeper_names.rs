@@ -10,6 +10,7 @@ pub const STATE_COPIES: u64 = 2;
 pub enum Name {
     State(u64),
     Shelf(u32),
+    Commit,
 }
 
 impl Name {
@@ -17,6 +18,7 @@ impl Name {
         match self {
             Name::State(copy) => format!("{PREFIX}state-{copy}-{:032x}", cluster.0),
             Name::Shelf(shelf) => format!("{PREFIX}shelf-{shelf}-{:032x}", cluster.0),
+            Name::Commit => format!("{PREFIX}commit-{:032x}", cluster.0),
         }
     }
 
@@ -24,6 +26,7 @@ impl Name {
         let mut parts = text.strip_prefix(PREFIX)?.split('-');
         let name = match parts.next()? {
             "state" => Name::State(parts.next()?.parse().ok()?),
+            "commit" => Name::Commit,
             _ => Name::Shelf(parts.next()?.parse().ok()?),
         };
         let cluster = ClusterId(u128::from_str_radix(parts.next()?, 16).ok()?);

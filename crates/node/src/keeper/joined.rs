@@ -11,7 +11,7 @@ use caulk_consensus::{
 };
 use caulk_storage::{self as storage, BadBatch, Failure, KeeperStore};
 
-/// How long news of commits may wait to be saved, in election timeouts.
+/// How long a change of the state may wait to be saved, in election timeouts.
 const SAVE_TIMEOUTS: u32 = 2;
 /// How long empty shelves are kept for the next entries, in election timeouts.
 const SPARE_TIMEOUTS: u32 = 60;
@@ -24,6 +24,8 @@ pub struct Joined {
     /// What the disk has.
     saved: KeeperState,
     save_at: Time,
+    /// The disk shows that this was committed, or has later entries.
+    shown_commit: TermIndex,
     /// When to remove a spare shelf.
     tidy_at: Time,
     has_free_space: bool,
@@ -52,6 +54,7 @@ impl Joined {
             store,
             saved,
             save_at,
+            shown_commit: TermIndex::default(),
             tidy_at,
             has_free_space,
             failure,
@@ -124,9 +127,10 @@ impl Joined {
     }
 
     fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
+        let commit = self.keeper.state().commit.term_index();
         if std::mem::take(&mut self.has_put) {
             self.store.sync()?;
-            self.failures = 0;
+            (self.failures, self.shown_commit) = (0, commit);
         }
         let (opens_gate, now) = (self.keeper.must_save_every_copy(), context.now());
         let is_urgent = opens_gate || self.keeper.state().must_replace(&self.saved);
@@ -138,10 +142,14 @@ impl Joined {
                 self.store.save(self.keeper.state())?;
             }
             (self.saved, self.save_at) = (self.keeper.state().clone(), Time::MAX);
-            self.has_free_space = self.store.has_free_space();
+            (self.has_free_space, self.shown_commit) = (self.store.has_free_space(), commit);
             if self.failure.take().is_some() {
                 context.notice(Level::Info, "the disk can be written again".into());
             }
+        }
+        if self.shown_commit != commit && self.failure.is_none() && self.store.version() >= Version::THIRD {
+            self.store.save_commit(self.keeper.state())?;
+            self.shown_commit = commit;
         }
         if self.save_at == Time::MAX && (!self.has_free_space || *self.keeper.state() != self.saved) {
             self.save_at = now + context.config.election_timeout * SAVE_TIMEOUTS;

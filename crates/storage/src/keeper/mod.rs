@@ -1,10 +1,11 @@
-//! A keeper's files: two copies of its state, and *shelves* of entries.
+//! A keeper's files: two copies of its state, the newest commit that it has heard of, and *shelves* of entries.
 //!
 //! A shelf is a series of envelopes, each with one batch, and is only appended to. Once all its entries are released it is filled
 //! again from its start, so that a sync need not wait for the file system's journal. Nothing is repaired.
 //!
 //! A shelf that cannot be read may have the last copy of a commit. It is *unread*: tried again, and neither filled nor removed.
 
+mod commit;
 pub mod shelf;
 
 use crate::envelope::{self, Purpose};
@@ -35,6 +36,8 @@ pub struct KeeperStore {
     sequence: u64,
     /// The version whose marker is known to be synced, with the names of both copies of the state.
     prepared_at: Option<Version>,
+    /// The name of the commit's file is known to be synced too.
+    has_commit_file: bool,
     /// The oldest is first.
     held: VecDeque<Held>,
     held_bytes: u64,
@@ -91,7 +94,8 @@ impl KeeperStore {
             copies.iter().map(|(version, _)| *version).fold(version::marked(&files).max(told), Version::max);
         Unsupported::check("this data directory", version, settings.versions).map_err(Refusal::from)?;
         let newest = copies.into_iter().filter_map(|(_, file)| file).max_by_key(|file| file.sequence);
-        let (sequence, mut state) = newest.map(|file| (file.sequence, file.state)).unwrap_or_default();
+        let newest = newest.map(|file| (file.sequence, commit::add_to(file.state, &*disk, cluster)));
+        let (sequence, mut state) = newest.unwrap_or_default();
 
         let shelves = BTreeSet::from_iter(names::shelves(&files, cluster).map(|(shelf, _)| shelf));
         let (prepared_at, held, held_bytes, filling, round) = Default::default();
@@ -102,6 +106,7 @@ impl KeeperStore {
             settings,
             sequence,
             prepared_at,
+            has_commit_file: false,
             held,
             held_bytes,
             unread: shelves.clone(),
@@ -377,13 +382,16 @@ impl KeeperStore {
 
 /// The version of that copy if it is intact, and its record if this program can read it.
 pub fn read_state(disk: &dyn Disk, cluster: ClusterId, copy: u64) -> Option<(Version, Option<StateFile>)> {
-    let file = crate::disk::open_with_retry(disk, &Name::State(copy).of(cluster)).ok()?;
-    let bytes = (0..crate::disk::READ_ATTEMPTS)
-        .find_map(|_| envelope::read(&*file, 0, disk.block_bytes()).ok())??;
+    let bytes = read_envelope(disk, &Name::State(copy).of(cluster))?;
     let purpose = Purpose::KeeperState(cluster);
     let file = envelope::open_with_rest::<StateFile>(purpose, &bytes).map(|(_, mut file, rest)| {
         file.state.past = postcard::from_bytes(rest).unwrap_or_default();
         file
     });
     Some((envelope::version(purpose, &bytes)?, file))
+}
+
+fn read_envelope(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
+    let file = crate::disk::open_with_retry(disk, name).ok()?;
+    (0..crate::disk::READ_ATTEMPTS).find_map(|_| envelope::read(&*file, 0, disk.block_bytes()).ok())?
 }

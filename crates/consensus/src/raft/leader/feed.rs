@@ -1,6 +1,6 @@
 //! Feeding the keepers: what a leader sends them, and what it knows of each.
 //!
-//! While the voters commit at once by themselves, a keeper hears only of the commit, and seldom. It is sent entries while a
+//! While the voters commit at once by themselves, a keeper hears only of the commit. It is sent entries while a
 //! majority holds some that the voters alone cannot commit at once.
 
 use super::Leader;
@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// By how much the voters' own quorum may follow a majority, before the keepers are sent entries.
 const LATE: Duration = Duration::from_millis(10);
+/// From version 3: a keeper hears of each commit within this time, so that it can show the loss if every voter's disk drops that.
+const COMMIT_NEWS: Duration = Duration::from_millis(100);
 /// How much may be on its way to one keeper, in I/O units. That bounds the keeper's memory too.
 const WINDOW_UNITS: u64 = 2;
 
@@ -134,6 +136,9 @@ impl Line {
             None if (told.counts, told.opens_gate) != (news.counts, news.opens_gate) => Duration::ZERO,
             None if news.opens_gate && cx.shuts_gates() || self.is_open == Some(!news.opens_gate) => {
                 cx.config.heartbeat_interval
+            }
+            None if told.commit != news.commit && cx.formats >= Version::THIRD => {
+                COMMIT_NEWS.min(timeout / 2)
             }
             None if told != news || self.refuses_entries => (timeout / 2).min(LONGEST_QUIET),
             None => (timeout * QUIET_TIMEOUTS).min(LONGEST_QUIET),
