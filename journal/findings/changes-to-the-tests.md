@@ -642,3 +642,7 @@ A second reader gave these verdicts, but for the last two.
 | H895's script expects the report of loss from the two nodes that can write | H895 is fixed | The read-only node runs no survey, so it never reports one. A second reader has yet to check this |
 | H622's program of room that returns in steps is replaced by a script | H622 is fixed, and the program takes 47 to 84 s | The same story. The program passed before it was removed |
 | H622's program of short keys has a quarter of its sizes | It took 99 s on a busy machine | It still fails without the fix, in three runs of three, and the full size passed with it |
+
+## With the fix of L1000
+
+`keepers/a_keeper_vouches_only_for_the_run_that_stopped` left it to chance whether each disk drops the write, and with other dice a keeper kept it. The script now has every disk drop every sync. What it expects is the same.
