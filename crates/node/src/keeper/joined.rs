@@ -135,7 +135,8 @@ impl Joined {
         let (opens_gate, now) = (self.keeper.must_save_every_copy(), context.now());
         let is_urgent = opens_gate || self.keeper.state().must_replace(&self.saved);
         if self.save_at <= now || self.failure.is_none() && is_urgent {
-            if opens_gate {
+            // A quiet keeper may not save again, and damage to one copy must not make it forget a shut gate or a clean stop.
+            if opens_gate || self.keeper.state().past != self.saved.past {
                 self.store.save_every_copy(self.keeper.state())?;
                 self.keeper.handle_every_copy_saved(context.now());
             } else {

@@ -181,10 +181,21 @@ impl Leader {
         self.aged_on_majority(cx).end >= self.configured_at.end
     }
 
+    /// A removed machine may be retired at once. Keepers can commit `Switch`, but lack what it was counted for before that.
+    fn is_switch_safe_on_voters(&self, cx: &Context) -> bool {
+        let has_it =
+            |voter| self.followers[voter].ack().is_some_and(|ack| ack.upto.end >= self.configured_at.end);
+        let holders = cx.fellow_voters().filter(has_it).with(cx.config.me);
+        cx.voters().all().contains_all(cx.log.configuration().other_voters())
+            || cx.rules.exposure(cx.voters(), holders).is_none()
+            || self.has_configuration_aged(cx)
+    }
+
     fn next_step(&mut self, cx: &Context) -> Option<Configuration> {
         let current = cx.log.configuration();
         match current.step() {
             Step::Finish => None,
+            Step::Switch if !self.is_switch_safe_on_voters(cx) => None,
             Step::Switch => Some(current.finish()),
             Step::Announce if !current.other_voters().contains(cx.config.me) => Some(current.finish()),
             Step::Announce if !self.has_configuration_aged(cx) => None,
