@@ -4,6 +4,8 @@ use crate::Settings;
 use crate::lock::{Lock, Member};
 
 pub(crate) const TOKEN: &str = "initial-cluster-token";
+/// Beside five settled members, `--initial-cluster` has room for no more.
+const MOST_ARRIVING_SEEDS: usize = 3;
 
 /// Whether a fleet file may have this among its `settings`.
 pub(crate) fn check_settable(name: &str) -> Result<(), String> {
@@ -52,7 +54,10 @@ impl Lock {
             set("keeper", "true");
         }
         let newcomer = Some(member).filter(|it| it.replaces.is_some() || it.keeper.is_some());
-        let seeds = self.clusters[cluster].settled().chain(newcomer);
+        // Keepers are added after the moves, when none of the settled members may be left.
+        let arriving = self.clusters[cluster].arriving().filter(|_| member.keeper.is_some());
+        let seeds =
+            self.clusters[cluster].settled().chain(arriving.take(MOST_ARRIVING_SEEDS)).chain(newcomer);
         let seeds = seeds.map(|seed| format!("{}={}", seed.name, self.peer_url(seed)));
         set("initial-cluster", &Vec::from_iter(seeds).join(","));
         if newcomer.is_some() {

@@ -16,11 +16,11 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Client<F> {
     pub dialer: Dialer,
     pub login: Option<Login>,
-    /// Its failure leaves the old member in place.
-    pub before_removal: F,
+    /// If it fails, the step is not taken.
+    pub before_step: F,
 }
 
-impl<F: AsyncFn() -> Result<(), String>> MemberCalls<Url> for Client<F> {
+impl<F: AsyncFn(Amendment<'_>) -> Result<(), String>> MemberCalls<Url> for Client<F> {
     type Connection = ClusterClient<Session>;
 
     async fn look_up(&self, host: String) -> Vec<std::net::IpAddr> {
@@ -41,6 +41,7 @@ impl<F: AsyncFn() -> Result<(), String>> MemberCalls<Url> for Client<F> {
     }
 
     async fn amend(&self, over: &Self::Connection, change: Amendment<'_>) -> Result<(), CallError> {
+        (self.before_step)(change).await.map_err(|words| CallError::Refused(words, None))?;
         let mut cluster = over.clone();
         match change {
             Amendment::Add { address, promote } => {
@@ -51,7 +52,6 @@ impl<F: AsyncFn() -> Result<(), String>> MemberCalls<Url> for Client<F> {
                 answer(cluster.member_promote(pb::MemberPromoteRequest { id })).await.map(drop)
             }
             Amendment::Remove(&Listed { id, .. }) => {
-                (self.before_removal)().await.map_err(|words| CallError::Refused(words, None))?;
                 answer(cluster.member_remove(pb::MemberRemoveRequest { id })).await.map(drop)
             }
         }

@@ -4,7 +4,7 @@ mod client;
 
 use crate::pin::pin;
 use anyhow::Result;
-use caulk_admin::replace::{Newcomer, News, Options};
+use caulk_admin::replace::{Amendment, Newcomer, News, Options};
 use caulk_server::Url;
 use caulk_server::admin::Remote;
 use caulk_server::dial::DialArgs;
@@ -47,7 +47,7 @@ impl Replace {
             timeout,
         };
         // A terminal that has gone away is no reason to stop half way.
-        replace(dial, &options, async || Ok(()), |news| _ = writeln!(stdout(), "{}", words(news))).await?;
+        replace(dial, &options, async |_| Ok(()), |news| _ = writeln!(stdout(), "{}", words(news))).await?;
         Ok(writeln!(
             stdout(),
             "Replaced. The member at {peer_url} votes, and the old {old} is no member: stop it."
@@ -61,23 +61,23 @@ pub async fn as_planned(
     old: String,
     new: &str,
     timeout: Duration,
-    before_removal: impl AsyncFn() -> Result<(), String>,
+    before_step: impl AsyncFn(Amendment<'_>) -> Result<(), String>,
 ) -> Result<()> {
     // The plan has seen to the machines, and may use one that another member is about to leave.
     let options =
         Options { old, new: new.into(), newcomer: Newcomer::Planned, allow_shared_machine: true, timeout };
-    replace(dial, &options, before_removal, |_| ()).await
+    replace(dial, &options, before_step, |_| ()).await
 }
 
 async fn replace(
     mut dial: DialArgs,
     options: &Options,
-    before_removal: impl AsyncFn() -> Result<(), String>,
+    before_step: impl AsyncFn(Amendment<'_>) -> Result<(), String>,
     tell: impl FnMut(&News),
 ) -> Result<()> {
     pin(&mut dial, options.timeout).await?;
     let dialer = dial.dialer()?;
-    let client = Client { dialer: dialer.clone(), login: dial.user, before_removal };
+    let client = Client { dialer: dialer.clone(), login: dial.user, before_step };
     caulk_admin::replace(&Remote::new(dialer), &client, &dial.endpoints, options, tell).await
 }
 

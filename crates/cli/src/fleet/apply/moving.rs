@@ -6,6 +6,7 @@ use crate::fleet::holds::{self, FOR_A_DEPARTURE, Hold, Remainder};
 use crate::fleet::leading;
 use crate::fleet::work::{Hindrance, Work};
 use crate::replace;
+use caulk_admin::replace::Amendment;
 use caulk_fleet::{Lock, Member, Retirement};
 use caulk_node::MemberKind;
 use std::collections::BTreeMap;
@@ -53,8 +54,7 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
         check_free(work, lock, &new.machine).await?;
     }
     let replacement = replace(work, &seen, old, new);
-    // A cluster loses nothing with a member that it already does without.
-    if seen.record_of(old).is_none() || seen.silent().any(|(member, _)| member == old) {
+    if does_without(&seen, old) {
         return replacement.await;
     }
     let mut taken = None;
@@ -74,6 +74,14 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
         _ = hold.end(work, &seen).await;
     }
     result
+}
+
+/// A cluster loses nothing with a member that it already does without.
+fn does_without(seen: &Seen<'_>, old: &Member) -> bool {
+    let is_given_up = seen.lock.machine_of(old).retired == Some(Retirement::Dead);
+    seen.record_of(old).is_none()
+        || seen.silent().any(|(member, _)| member == old)
+        || is_given_up && seen.heard().any(|(member, status)| member == old && !status.counts)
 }
 
 /// Holds `old`, and takes the lead from it. The cluster will be a voter short for a moment, so it needs all the others.
@@ -114,7 +122,12 @@ async fn set_aside<'a>(
 async fn replace(work: &Work<'_>, seen: &Seen<'_>, old: &Member, new: &Member) -> Result<(), Hindrance> {
     let Seen { lock, name, .. } = *seen;
     // A hold that is taken after this look finds the learner.
-    let is_still_free = async || check_free(work, lock, &new.machine).await.map_err(|it| it.words);
+    let is_still_free = async |step: Amendment<'_>| match step {
+        Amendment::Add { .. } => Ok(()),
+        // Beside a promoted newcomer, it would only make the quorum larger.
+        Amendment::Remove(_) if does_without(&see(&work.asker, lock, name).await, old) => Ok(()),
+        _ => check_free(work, lock, &new.machine).await.map_err(|it| it.words),
+    };
     let (old_url, new_url) = (lock.peer_url(old), lock.peer_url(new));
     let result = replace::as_planned(work.dial_args(seen), old_url, &new_url, PATIENCE, is_still_free).await;
     let ended = Instant::now();

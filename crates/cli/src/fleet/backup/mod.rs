@@ -19,6 +19,7 @@ use following::Followers;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use serde_json::json;
+use std::io::Write as _;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::str::FromStr;
@@ -124,9 +125,13 @@ impl BackupArgs {
                 .metrics
                 .iter()
                 .try_for_each(|path| write_whole(path, &metrics(backups, &own, followers)));
-            if let Ok(taken) = taken {
-                break written.map(|()| taken)?;
+            let Ok(taken) = taken else { continue };
+            match written {
+                // That must not stop the backups. The alerts fire as the file grows old.
+                Err(error) if !self.once => _ = writeln!(std::io::stderr(), "Warning: {error:#}"),
+                written => written?,
             }
+            break taken;
         };
         if is_idle {
             return Ok(Exit::Done);

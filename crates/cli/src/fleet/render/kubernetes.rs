@@ -150,6 +150,8 @@ impl Manifests<'_> {
                 json!({"name": "machine-id", "hostPath": {"path": "/etc/machine-id", "type": "File"}}),
             ],
         );
+        // A member that has the only copy of the state needs time to save it.
+        pod["terminationGracePeriodSeconds"] = json!(if group.are_keepers { 10 } else { 90 });
         // fsGroup does not apply to a folder of the host's.
         pod["initContainers"] = json!([{
             "name": "run-dir", "image": self.image, "securityContext": {"runAsUser": 0},

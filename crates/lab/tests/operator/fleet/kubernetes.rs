@@ -55,6 +55,24 @@ fn probes<'a>(manifests: &'a Value, set: &str) -> Result<Vec<&'a str>> {
 }
 
 #[test]
+fn rendered_pods_have_as_long_to_stop_as_the_shipped_ones() -> Result<()> {
+    let trial = Trial::without_members()?;
+    trial.plan(FILE, "place    1")?;
+    let rendered = trial.json("fleet render kubernetes")?.to_string();
+    for example in [
+        include_str!("../../../../../deploy/keepers.yaml"),
+        include_str!("../../../../../deploy/statefulset.yaml"),
+    ] {
+        let seconds =
+            example.lines().find_map(|line| line.trim().strip_prefix("terminationGracePeriodSeconds: "));
+        let wanted =
+            format!(r#""terminationGracePeriodSeconds":{}"#, seconds.context("the example has none")?);
+        ensure!(rendered.contains(&wanted), "no pod has {wanted}");
+    }
+    Ok(())
+}
+
+#[test]
 fn the_manifests_found_a_cluster_with_keepers_only_when_asked_to() -> Result<()> {
     let (trial, mut subnet) = (Trial::without_members()?, Subnet::claim()?);
     trial.plan(FILE, "place    1")?;

@@ -1,0 +1,14 @@
+# H1104: `apply` promotes a held learner
+
+**Status: fixed.** A test of the operator's tools found it. An earlier fix caused it, so 0.2 lacks it.
+
+**How it showed.** One of three voters was dead. Its replacement was held while it filled. `apply` promoted it, and then refused to remove
+the dead voter. The approved stop left two of four.
+
+**Cause.** The hold was checked only before the removal, and with three voters the promotion comes first.
+
+**Fix.** It is checked before each attempt to promote too. It does not bar the removal of a member that the cluster already does without.
+
+**Cost.** While a learner fills, `apply` asks for holds twice a second.
+
+**Test.** [`h1104_apply_promotes_a_held_learner.py`](../../bug-tests/fixed/h1104_apply_promotes_a_held_learner.py).
