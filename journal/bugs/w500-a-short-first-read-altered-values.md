@@ -15,3 +15,4 @@ whole frame of a header, and are shown nothing else. HTTP/1 passes through no fi
 
 **Tests.** [`w500_a_short_first_read_alters_values`](../../bug-tests/fixed/w500_a_short_first_read_alters_values.py), with TLS and without, and
 `a_body_is_untouched_wherever_two_reads_divide_a_connection`. The first draft of the former passed on 0.2: the stray parser read a length of megabytes, and skipped the value.
+[`split_links`](../../crates/lab/tests/faults/split_links.rs) looks for the same kind of fault on both ports of a cluster.

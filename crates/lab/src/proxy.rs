@@ -26,10 +26,14 @@ const BUFFER_BYTES: usize = 16 << 10;
 const DROP_EVERY_PACKET: SockFilter = SockFilter::new(0x06, 0, 0, 0);
 /// How soon after a silence the proxy finds out that an end gave up meanwhile.
 const KEEPALIVE: Duration = Duration::from_secs(5);
+/// Between two pieces on a split link, so that the receiver reads the first by itself.
+const SPLIT_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Link {
     Open,
+    /// Carries everything, in pieces that end at any byte. TCP may always do that, but on loopback it hardly ever does.
+    Split,
     /// Connections are closed, with whatever was on its way, and new ones are closed at once.
     Cut,
     /// As when a switch fails: packets vanish. Nothing is acknowledged or reset, and attempts to
@@ -207,8 +211,8 @@ impl Route {
     }
 
     /// Fails, once the link lets that be known, if `bytes` is empty because the source has ended.
-    async fn deliver(&self, bytes: &[u8], to: &mut WriteHalf<'_>, direction: usize) -> io::Result<()> {
-        let link = self.wait_for(|link| matches!(link, Link::Open | Link::Slow { .. })).await?;
+    async fn deliver(&self, mut bytes: &[u8], to: &mut WriteHalf<'_>, direction: usize) -> io::Result<()> {
+        let link = self.wait_for(|link| matches!(link, Link::Open | Link::Split | Link::Slow { .. })).await?;
         if bytes.is_empty() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
@@ -222,12 +226,24 @@ impl Route {
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
+        while link == Link::Split && bytes.len() > 1 && fastrand::bool() {
+            let (piece, rest) = bytes.split_at(split_point(bytes.len()));
+            to.write_all(piece).await?;
+            tokio::time::sleep(SPLIT_PAUSE).await;
+            bytes = rest;
+        }
         to.write_all(bytes).await
     }
 
     async fn wait_for(&self, test: impl Fn(Link) -> bool) -> io::Result<Link> {
         self.link.clone().wait_for(|&link| test(link)).await.map(|link| *link).map_err(io::Error::other)
     }
+}
+
+/// Anywhere within that many bytes, but mostly near an end, where headers and checksums are.
+fn split_point(len: usize) -> usize {
+    let near = fastrand::usize(1..len.min(32));
+    [near, near, len - near, fastrand::usize(1..len)][fastrand::usize(..4)]
 }
 
 /// Returns only on an error, such as that the proxy has been dropped.
@@ -344,6 +360,30 @@ mod tests {
         proxy.set(Link::Open).unwrap();
         run(&runtime);
         assert_eq!(read(&mut callee), Ok(0));
+    }
+
+    #[tokio::test]
+    async fn a_split_link_alters_nothing_and_ends_a_read_at_every_byte() {
+        const SENT: &[u8] = b"split";
+        let target = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let any_port = "127.0.0.1:0".parse().unwrap();
+        let proxy = Proxy::start(any_port, target.local_addr().unwrap(), None, &Handle::current()).unwrap();
+        proxy.set(Link::Split).unwrap();
+        let mut caller = tokio::net::TcpStream::connect(proxy.address()).await.unwrap();
+        let mut callee = target.accept().await.unwrap().0;
+        let mut unseen = Vec::from_iter(1..=SENT.len());
+        for _ in 0..2000 {
+            caller.write_all(SENT).await.unwrap();
+            let mut received = [0; SENT.len()];
+            let first = callee.read(&mut received).await.unwrap();
+            callee.read_exact(&mut received[first..]).await.unwrap();
+            assert_eq!(received, SENT);
+            unseen.retain(|&len| len != first);
+            if unseen.is_empty() {
+                return;
+            }
+        }
+        panic!("no first read had {unseen:?} bytes");
     }
 
     #[test]

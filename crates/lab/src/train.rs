@@ -11,7 +11,6 @@ use crate::cluster::{BACKGROUND, Cluster, Options, PROMISED_RECOVERY, empty, tls
 use crate::grpc::Endpoint;
 use crate::load::{self, Checks, Keys, Load, Mix, Pace, Plan, Shape, State, Threads, Workload};
 use anyhow::{Context, Result, ensure};
-use caulk_server::admin;
 use serde::Serialize;
 use std::fmt;
 use std::path::PathBuf;
@@ -79,7 +78,7 @@ pub fn run(args: &Args) -> Result<Report> {
 }
 
 fn train_plain(cluster: &mut Cluster, report: &mut Report) -> Result<()> {
-    let endpoints = found(cluster)?;
+    let endpoints = tls::found(cluster)?;
     BACKGROUND.block_on(run_stages(&endpoints, &PLAIN_STAGES, report))?;
     let trimmed = |status: &caulk_node::Status| status.checkpoint_index > 0 && status.first_index > 1;
     cluster.wait_for(&cluster.all(), "a checkpoint and a trimmed log", PROMISED_RECOVERY, trimmed)?;
@@ -88,20 +87,9 @@ fn train_plain(cluster: &mut Cluster, report: &mut Report) -> Result<()> {
 
 fn train_secured(cluster: &mut Cluster, report: &mut Report) -> Result<()> {
     tls::secure(cluster)?;
-    let endpoints = found(cluster)?;
+    let endpoints = tls::found(cluster)?;
     let endpoints = BACKGROUND.block_on(load::require_user(&endpoints))?;
     BACKGROUND.block_on(run_stages(&endpoints, &SECURED_STAGES, report))
-}
-
-fn found(cluster: &mut Cluster) -> Result<Vec<Endpoint>> {
-    cluster.start(&cluster.all())?;
-    let dial = tls::dial_args(cluster)?;
-    let endpoints = Endpoint::all(&dial)?;
-    BACKGROUND.block_on(async {
-        load::gather(&endpoints, PROMISED_RECOVERY).await?;
-        admin::init(&dial.dialer()?, &dial.endpoints, PROMISED_RECOVERY).await
-    })?;
-    Ok(endpoints)
 }
 
 async fn run_stages(endpoints: &[Endpoint], stages: &[Stage], report: &mut Report) -> Result<()> {

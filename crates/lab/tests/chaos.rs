@@ -33,3 +33,11 @@ fn chaos_with_racks_silence_and_absences_breaks_no_promise() -> Result<()> {
     chaos(1, "")?;
     chaos((fresh_seed() >> 32) as u32, "")
 }
+
+#[test]
+fn chaos_with_keepers_breaks_no_promise() -> Result<()> {
+    if !can_stage(&[Need::SocketFilters]) {
+        return Ok(());
+    }
+    chaos(1, "--keepers")
+}

@@ -1,6 +1,7 @@
 //! What can happen to a keeper, and the rounds that only a cluster with keepers has.
 //!
-//! Nothing that happens to one keeper may stop a cluster that would go on without keepers. So one often fails beside any other round.
+//! Nothing that happens to one keeper may stop a cluster that would go on without keepers, but that a blackout waits for its disk as
+//! for a voter's. So one often fails beside any other round.
 
 use super::trial::{Failure, Trial, pick};
 use crate::cluster::{PROMISED_RECOVERY, poll};
@@ -44,8 +45,14 @@ impl Trial<'_> {
                 self.cut_power(&[keeper], &[keeper])?;
                 let machine = &self.cluster[keeper];
                 match (kind, self.backups.get(&keeper)) {
-                    (6, _) => machine.wipe().map(|()| self.tally("keeper: wiped"))?,
-                    (7, Some(backup)) => machine.restore(backup).map(|()| self.tally("keeper: old copy"))?,
+                    (6, _) => {
+                        machine.wipe().map(|()| self.tally("keeper: wiped"))?;
+                        self.round.replaced_keepers.insert(keeper);
+                    }
+                    (7, Some(backup)) => {
+                        machine.restore(backup).map(|()| self.tally("keeper: old copy"))?;
+                        self.round.replaced_keepers.insert(keeper);
+                    }
                     (8, _) => {
                         // The first rack is the one that `labelled_outage` takes.
                         self.label(keeper, self.racks[0]);

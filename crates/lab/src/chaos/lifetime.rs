@@ -26,7 +26,8 @@ pub fn run(seed: u64, args: &Args, dir: &Path, end: Instant, report: &Mutex<Repo
         () if is_fleet => (racks::draw_labels(&mut rng, options.nodes), &[][..]),
         () => Default::default(),
     };
-    let cluster = Cluster::found(&Options { racks, keepers: keeper_racks, ..options })?;
+    let split_links = is_fleet && seed.is_multiple_of(3);
+    let cluster = Cluster::found(&Options { racks, keepers: keeper_racks, split_links, ..options })?;
     let clients = Clients::idle(&cluster, CLIENT_REST)?;
     let _attacks = hostility::attack(&cluster, seed);
     let (backups, round) = Default::default();

@@ -73,23 +73,36 @@ impl Trial<'_> {
         match poll(PROMISED_RECOVERY, wrote) {
             Some(true) => Ok(due.elapsed()),
             Some(false) => self.give_up_disks(),
+            None if self.is_still_reported_after_a_blackout() => self.force_recovery(),
             None => self.recover_two_voters(self.no_write()),
         }
     }
 
-    /// R5, row 4a: enough nodes to have committed at once are unproven, and wait for just such members as have had their
-    /// directories replaced in this round.
+    /// A report outlasts the disk that caused it, unless proven voters can deny it. Without those, the wiped disk needs a person anyway.
+    fn is_still_reported_after_a_blackout(&self) -> bool {
+        let is_unproven = |node: &usize| self.cluster[*node].status().is_ok_and(|status| !status.proven);
+        self.reported_loss().is_some_and(|loss| !loss.certain && self.round.excused.contains(&loss.first))
+            && self.could_commit_at_once(self.cluster.all().into_iter().filter(is_unproven).count())
+    }
+
+    fn could_commit_at_once(&self, nodes: usize) -> bool {
+        let voters = self.cluster.all().len() - usize::from(self.round.change.is_some());
+        !self.window.is_zero() && nodes >= voters.min(4)
+    }
+
+    /// R5, row 4a: enough nodes to have committed at once are unproven, and wait for just such members and keepers as have
+    /// had their directories replaced in this round.
     pub fn awaits_disks(&self) -> bool {
         let all = self.cluster.all();
         let statuses = Vec::from_iter(all.iter().filter_map(|&node| self.cluster[node].status().ok()));
         let is_replaced = |name: &String| {
             statuses.iter().any(|it| it.name == *name && !self.round.directories.contains(&it.directory))
+                || self.round.replaced_keepers.iter().any(|&keeper| self.cluster[keeper].name == *name)
         };
         let waiting = statuses.iter().filter(|it| {
             !it.proven && it.detail.contains("the disks on record") && it.waiting_for.iter().all(is_replaced)
         });
-        let voters = all.len() - usize::from(self.round.change.is_some());
-        !self.window.is_zero() && waiting.count() >= voters.min(4)
+        self.could_commit_at_once(waiting.count())
     }
 
     /// Says that those disks are gone. Every acknowledged write must be kept.

@@ -64,6 +64,8 @@ pub struct Round {
     pub losses_reported_at_fence: Option<u64>,
     /// Those that the nodes began it on.
     pub directories: Vec<Option<String>>,
+    /// Keepers whose directories have been wiped, or put back from a copy.
+    pub replaced_keepers: BTreeSet<usize>,
 }
 
 pub struct Change {

@@ -72,7 +72,7 @@ pub struct Progress {
 impl Clients {
     /// Clients that do nothing until they are told to.
     pub fn idle(cluster: &Cluster, rest: Duration) -> Result<Clients> {
-        Clients::idle_at(cluster.endpoints(), rest)
+        Clients::idle_at(cluster.fronts(), rest)
     }
 
     /// Call it before `caulk recover`, if the load is to go on for long afterwards.

@@ -55,6 +55,10 @@ pub struct Options {
     // Off because the proxies take time and descriptors; how much time was not measured. Turn it on for a test that
     // cuts or slows a link. See journal/silent-failures.md.
     pub links: bool,
+    /// Makes those links [`Link::Split`] while they have no fault, and puts one in front of each client port too.
+    // Off because it delays each message by about 2 ms, which would upset the tests that read the clock. Turn it on
+    // where answers are checked. See journal/bugs/w500-a-short-first-read-altered-values.md.
+    pub split_links: bool,
     /// How many machines that are added later will have such links too.
     pub spare_machines: usize,
     /// Where the cluster's own directory is made.
@@ -72,6 +76,7 @@ impl Default for Options {
             racks: &[],
             keepers: &[],
             links: false,
+            split_links: false,
             spare_machines: 0,
             parent: std::env::temp_dir(),
             run_dirs: Vec::new(),
@@ -107,9 +112,9 @@ impl Cluster {
         let hosts =
             (0..options.nodes + options.keepers.len() + options.spare_machines).map(|_| subnet.next_host());
         let spares: VecDeque<_> = hosts.collect::<Result<_>>()?;
-        let linked: Vec<_> =
-            spares.iter().filter(|_| options.links).map(|&host| node::peer_address(host)).collect();
-        let network = Network::between(&linked, subnet.own_ip())?;
+        let linked = Vec::from_iter(spares.iter().copied().filter(|_| options.links || options.split_links));
+        let healthy = if options.split_links { Link::Split } else { Link::Open };
+        let network = Network::between(&linked, subnet.own_ip(), healthy)?;
         let mut cluster = Cluster {
             nodes: Vec::new(),
             keepers: Vec::new(),
@@ -197,6 +202,12 @@ impl Cluster {
 
     pub fn endpoints(&self) -> Vec<String> {
         self.nodes.iter().map(Node::endpoint).collect()
+    }
+
+    /// The same, but through the proxies of [`Options::split_links`], if there are any.
+    pub fn fronts(&self) -> Vec<String> {
+        let front = |node: &Node| format!("{}://{}", node.scheme, self.network.front_of(node.client_address));
+        self.nodes.iter().map(front).collect()
     }
 
     /// Of the nodes and keepers that run.

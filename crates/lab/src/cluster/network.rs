@@ -3,30 +3,45 @@
 //! A machine is known here by its peer address, so its links stay with it when another takes its member's place.
 
 use super::BACKGROUND;
+use super::node::peer_address;
 use crate::proxy::{Link, Proxy};
 use anyhow::Result;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
-#[derive(Default)]
 pub struct Network {
+    /// The state of a link that has no fault.
+    healthy: Link,
+    /// If that is [`Link::Split`], a proxy in front of each client address.
+    fronts: BTreeMap<SocketAddr, Proxy>,
     /// By caller and callee, each with the state that its link has while both have power.
     proxies: BTreeMap<(SocketAddr, SocketAddr), (Proxy, Mutex<Link>)>,
     powered_off: BTreeSet<SocketAddr>,
 }
 
 impl Network {
-    /// The proxies listen at `ip`.
-    pub fn between(machines: &[SocketAddr], ip: Ipv4Addr) -> Result<Network> {
-        let mut network = Network::default();
-        for &from in machines {
-            for &to in machines.iter().filter(|&&to| to != from) {
-                let proxy = Proxy::start((ip, 0).into(), to, None, BACKGROUND.handle())?;
-                network.proxies.insert((from, to), (proxy, Mutex::new(Link::Open)));
+    /// `hosts` are the machines' client addresses. The proxies listen at `ip`.
+    pub fn between(hosts: &[SocketAddr], ip: Ipv4Addr, healthy: Link) -> Result<Network> {
+        let proxy_to = |target| {
+            let proxy = Proxy::start((ip, 0).into(), target, None, BACKGROUND.handle())?;
+            proxy.set(healthy).map(|()| proxy)
+        };
+        let (mut proxies, mut fronts) = (BTreeMap::new(), BTreeMap::new());
+        for &host in hosts {
+            for to in hosts.iter().filter(|&&other| other != host).map(|&other| peer_address(other)) {
+                proxies.insert((peer_address(host), to), (proxy_to(to)?, Mutex::new(healthy)));
+            }
+            if healthy == Link::Split {
+                fronts.insert(host, proxy_to(host)?);
             }
         }
-        Ok(network)
+        Ok(Network { healthy, fronts, proxies, powered_off: BTreeSet::new() })
+    }
+
+    /// Where clients reach the machine with this client address.
+    pub fn front_of(&self, host: SocketAddr) -> SocketAddr {
+        self.fronts.get(&host).map_or(host, Proxy::address)
     }
 
     /// The proxy through which `machine` reaches each of the others.
@@ -44,7 +59,7 @@ impl Network {
     }
 
     pub fn heal(&self) {
-        self.set(self.proxies.keys().copied(), Link::Open);
+        self.set(self.proxies.keys().copied(), self.healthy);
     }
 
     pub fn set_power(&mut self, machines: &[SocketAddr], on: bool) {

@@ -22,5 +22,6 @@ mod replacement;
 mod revisions;
 mod running_damage;
 mod slowness;
+mod split_links;
 mod story;
 mod trimming;

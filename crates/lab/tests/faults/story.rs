@@ -50,12 +50,17 @@ impl Story {
 
     /// With each node's `--rack`.
     pub fn begin_labelled(racks: &'static [&'static str]) -> Result<Story> {
-        Story::found(racks.len(), racks, &[], &[])?.under_load()
+        Story::found(Options { nodes: racks.len(), racks, ..Options::default() }, &[])?.under_load()
     }
 
     /// Racks of two, two and one, and both keepers in the last.
     pub fn begin_with_keepers() -> Result<Story> {
-        Story::found(5, &["a", "a", "b", "b", "c"], &["c", "c"], &[])?.under_load()
+        Story::found(with_keepers(), &[])?.under_load()
+    }
+
+    /// The same, with every connection of its peers and its clients split at any byte.
+    pub fn begin_on_split_links(flags: &[&str]) -> Result<Story> {
+        Story::found(Options { split_links: true, ..with_keepers() }, flags)?.under_load()
     }
 
     fn under_load(mut self) -> Result<Story> {
@@ -66,26 +71,13 @@ impl Story {
 
     /// The disks drop every sync, which does no harm until a power loss is told to forget.
     pub fn begin_idle(nodes: usize, flags: &[&str]) -> Result<Story> {
-        Story::found(nodes, &[], &[], flags)
+        Story::found(Options { nodes, ..Options::default() }, flags)
     }
 
-    fn found(
-        nodes: usize,
-        racks: &'static [&'static str],
-        keepers: &'static [&'static str],
-        flags: &[&str],
-    ) -> Result<Story> {
+    fn found(options: Options, flags: &[&str]) -> Result<Story> {
         let args = ["--segment-bytes", "524288"].iter().chain(flags).map(|&flag| flag.to_owned()).collect();
-        let cluster = Cluster::found(&Options {
-            nodes,
-            program: program(),
-            args,
-            racks,
-            keepers,
-            links: true,
-            spare_machines: 5,
-            ..Options::default()
-        })?;
+        let cluster =
+            Cluster::found(&Options { program: program(), args, links: true, spare_machines: 5, ..options })?;
         let story = Story { clients: Clients::idle(&cluster, REST)?, cluster, ended_well: false };
         if story[0].has_faulty_disk() {
             story.all().iter().try_for_each(|&i| story[i].steer(lying_disk()))?;
@@ -256,6 +248,10 @@ fn program() -> Program {
     // program has no faulty disk. Only `dist-test` should set it. The nearest entry is
     // journal/profile-guided-optimisation.md.
     if std::env::var_os("CAULK_TEST_PLAIN_DISK").is_some() { Program::Caulk } else { Program::Lab }
+}
+
+fn with_keepers() -> Options {
+    Options { racks: &["a", "a", "b", "b", "c"], keepers: &["c", "c"], ..Options::default() }
 }
 
 pub fn lying_disk() -> Faults {
