@@ -73,4 +73,3 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 - **Ragged seed 8300483,** with keepers, just after the fix of H410: n1 has dropped entries that it was counted for, takes a checkpoint in their place, and votes before it has fetched that. The oracle objects that it serves without them. No commit rested on keepers. It is untraced.
 - **The model's `Gates` fails its invariant at seeds 28099, 28166 and 52465,** and `StoppedRuns`, which has no gate, at 36448. In the first three no commit rests on keepers. The only trace of a dropped commit is the saved report of a node that is no voter, and the model's survey waits for no such node.
 - **Those four seeds of the model** go on to a lost entry without `strict`. In 52465 a lone voter's disk drops every sync, so it is probably K1. None was staged on the real node.
-- **Harsh seed 871321,** with keepers, fails at 847d2ff7. Two of five stop, and no write takes under 750 ms, though both keepers answer. The cause was not found.

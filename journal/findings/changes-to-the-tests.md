@@ -646,3 +646,29 @@ A second reader gave these verdicts, but for the last two.
 ## With the fix of L1000
 
 `keepers/a_keeper_vouches_only_for_the_run_that_stopped` left it to chance whether each disk drops the write, and with other dice a keeper kept it. The script now has every disk drop every sync. What it expects is the same.
+
+
+## When CI took on harsh seeds, split links and chaos with keepers
+
+No second reader has checked these.
+
+| Change | Why | Effect |
+|---|---|---|
+| CI runs 100 harsh seeds, and 40 with keepers | None failed of 1,000 fresh ones of each kind, from 51000000 on, at 91402f91 | Stricter. Their first ceilings are the usual margins over the rates of those runs. Each excuse for a lost write has the default of 3. One covered 2 and 5 of the 1,000 |
+| A third of the clusters of `chaos` have split links, unless `--no-labels` is given | W500 | Stricter. A seed's faults are the same |
+| The 750 ms or so that a write may take with keepers count from the end of a delay that the simulator itself gave the leader's batch | Harsh seed 871321 at 847d2ff7. The gates were open, and commits took 8 ms. But 3% of jobs wait up to ten times as long as usual, and the job that makes the next batch was held from about 42.6 s to 43.33 s. The seed passes there with this change alone | The limit is the same. **Looser** only behind such a job, which no write can pass |
+| After a blackout, `chaos --keepers` accepts a wait for the disk of a keeper that it wiped or replaced in that round | Seeds 3 and 17, two clusters of 34. [L402](../bugs/l402-a-blank-keeper-answered-for-its-disk.md) made that wait the rule, and chaos knew it only for voters | **Looser** by that refusal, which the simulator already allows. It goes by what the test did to the disk. `caulk recover` must then keep every write |
+| If `chaos` has excused a report after a blackout, and has wiped the disk that caused it, that same report may stand | Seed 12 with keepers: of three voters, only the leader had two entries, and one was flipped. Since [L405](../bugs/l405-a-report-ended-with-its-evidence.md) a report outlasts its evidence. Clusters without keepers could fail so too | As strict about service: a wipe after a blackout already needed `caulk recover`, which must still keep every write |
+
+These tests had been loosened before release 0.2, and were looked at again. None more could be restored.
+
+| Test | Why it stays |
+|---|---|
+| Images are staged only on disks that drop every sync | K5 is open |
+| The model's repeated leap, and a deposed leader's revisions | K13 is open |
+| `chaos` accepts the refusal of a trimmed receipt | K874 is open |
+| The fleet's blackout is exact | It follows holds, which open the gates, and H831 is open. H410's program has a ragged one |
+| The half-upgraded outage sends no watch to a wiped member of 0.1 | The fault is in 0.1. Members of 0.2 and of this tree get them |
+| The Kubernetes test allows failed calls | Its outage takes a majority |
+| Tests that expect `recover` (L61, L62, H88), the limits of `caulk-lab failover`, and `one_long_outage_does_not_hurry_a_rack` | They record what a fix costs, and no bug |
+| A simulated keeper that lacks a voter is restarted | The simulator still has no cards |

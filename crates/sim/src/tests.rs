@@ -78,6 +78,14 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
 }
 
 #[test]
+fn fixed_seeds_of_the_harsh_climate_keep_the_promises() {
+    let report = simulate(Climate::Harsh, 0, 100);
+    ceilings::check(&report);
+    assert!(report.tally.contains_key("forced recoveries"));
+    ceilings::check(&simulate_with_keepers(Climate::Harsh, 40, &["forced recoveries"]));
+}
+
+#[test]
 fn rack_outages_lose_no_write() {
     let report = simulate(Climate::Rack, 0, 200);
     ceilings::check(&report);

@@ -118,11 +118,12 @@ impl World {
         self.everything_is_repaired()
     }
 
+    /// No write can pass a batch that the simulator itself holds back, so the time counts from the end of that.
     fn must_write_within(&mut self, group: NodeSet, limit: Duration) -> Check {
         let start = self.now;
         while self.clients.newest_acknowledged_write() < Some(start) {
             require!(
-                self.now < start + limit,
+                self.now < start.max(self.late_batch_begins) + limit,
                 "with keepers, no write took under {limit:?}: {}",
                 self.describe(group)
             );
