@@ -647,7 +647,6 @@ A second reader gave these verdicts, but for the last two.
 
 `keepers/a_keeper_vouches_only_for_the_run_that_stopped` left it to chance whether each disk drops the write, and with other dice a keeper kept it. The script now has every disk drop every sync. What it expects is the same.
 
-
 ## When CI took on harsh seeds, split links and chaos with keepers
 
 No second reader has checked these.
