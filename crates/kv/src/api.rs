@@ -445,6 +445,8 @@ pub struct Watch {
     pub writes: Option<Bytes>,
     /// Streams with the same number here share a limit on what they have unsent.
     pub client: u64,
+    /// Which of that client's connections it came by.
+    pub connection: u64,
 }
 
 /// One message from the client of a watch stream.

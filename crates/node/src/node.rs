@@ -164,6 +164,13 @@ impl Node {
         }
     }
 
+    /// Asks of each `Watch::client` with many events unsent whether it is short of memory. If so, it gets fewer until that changes.
+    pub fn cramp_watches(&mut self, cramp_of: impl Fn(u64) -> Option<caulk_kv::Cramp>) {
+        if let Kind::Full(_, service) = &mut self.0 {
+            service.cramp_watches(cramp_of);
+        }
+    }
+
     /// The client has gone. Its watches are forgotten.
     pub fn handle_watch_closed(&mut self, stream: StreamId) {
         if let Kind::Full(_, service) = &mut self.0 {

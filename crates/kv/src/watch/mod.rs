@@ -19,6 +19,7 @@ mod twins;
 pub use catch_up::CatchUp;
 pub use left_in_log::LeftInLog;
 pub use news::{WatchNews, WatchResponse, position};
+pub use room::Cramp;
 
 use crate::api::{AuthError, Revision, Watch, WatchId, WatchRequest};
 use crate::auth::{Auth, Readable};
@@ -87,10 +88,11 @@ struct Stream {
     watchers: BTreeMap<WatchId, u64>,
     next_id: i64,
     unsent: u64,
-    /// That of its first watch.
+    /// Those of its first watch.
     client: u64,
-    /// Its place in its client's line for room.
-    ticket: Option<u64>,
+    connection: u64,
+    /// Which of its client's lines for room it is in, and its place there.
+    ticket: Option<(Option<u64>, u64)>,
     /// The watchers that are `Unsynced` and wait for room.
     blocked: BTreeSet<u64>,
 }
@@ -208,7 +210,7 @@ impl Watchers {
             WatchRequest::Create(watch) => {
                 if known.watchers.is_empty() {
                     let unsent = self.room.leave(known);
-                    known.client = watch.client;
+                    (known.client, known.connection) = (watch.client, watch.connection);
                     self.room.take(known, unsent);
                 }
                 let start = watch.start;
@@ -225,6 +227,11 @@ impl Watchers {
             }
             WatchRequest::Progress => _ = self.asking.insert(stream),
         }
+    }
+
+    /// Asks of each client with a window unsent whether it is short of memory. Call `advance` afterwards.
+    pub fn cramp(&mut self, cramp_of: impl Fn(u64) -> Option<Cramp>) {
+        self.room.cramp(cramp_of);
     }
 
     /// A message has left the process, which makes room in its stream's window. Call `advance` afterwards.

@@ -3,6 +3,8 @@
 //! A window for each stream bounds nothing, since a client may open thousands. So the windows come out of one pool, which
 //! is shared as the server shares its own: a client may take more while it holds less than is still free. Its streams'
 //! windows shrink as it gets there, so those that are read go on beside those that are not.
+//!
+//! A client that holds much other memory gets less: see [`Cramp`].
 
 use super::Stream;
 use std::collections::BTreeMap;
@@ -10,6 +12,15 @@ use std::collections::BTreeMap;
 const WINDOWS_IN_POOL: u64 = 64;
 /// A stream's window is at most this part of what its client has left.
 const STREAM_DIVISOR: u64 = 16;
+
+/// What a client may have unsent while it is short of memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cramp {
+    /// A window for each connection. Several programs may count as one client, and those that read must go on.
+    EachConnection,
+    /// One window in all.
+    WholeClient,
+}
 
 pub(super) struct Room {
     window: u64,
@@ -19,11 +30,23 @@ pub(super) struct Room {
     tickets: u64,
 }
 
+/// By their tickets, streams that are blocked with nothing unsent. Only the others' messages can make room for them.
+type Line = BTreeMap<u64, u64>;
+
 #[derive(Default)]
 struct Client {
     unsent: u64,
-    /// By their tickets, the streams that are blocked with nothing unsent. Only the others' messages can make room for them.
-    line: BTreeMap<u64, u64>,
+    /// The same for each connection that has any.
+    connections: BTreeMap<u64, u64>,
+    cramp: Option<Cramp>,
+    /// By the connection whose room they wait for, or `None` for the client's. None is empty.
+    lines: BTreeMap<Option<u64>, Line>,
+}
+
+impl Client {
+    fn cramps(&self, connection: u64, window: u64) -> bool {
+        self.cramp.is_some() && self.connections.get(&connection).is_some_and(|&unsent| unsent >= window)
+    }
 }
 
 impl Room {
@@ -33,34 +56,60 @@ impl Room {
 
     /// Whether it is to be given no further revision.
     pub fn is_full(&self, stream: &Stream) -> bool {
-        stream.unsent >= self.window_at(self.clients.get(&stream.client).map_or(0, |client| client.unsent))
+        self.clients.get(&stream.client).is_some_and(|client| {
+            stream.unsent >= self.window_of(client) || client.cramps(stream.connection, self.window)
+        })
     }
 
     /// However full the pool, a client may have one window.
-    fn window_at(&self, own: u64) -> u64 {
-        let left = (WINDOWS_IN_POOL * self.window).saturating_sub(own + self.unsent);
+    fn window_of(&self, &Client { unsent: own, cramp, .. }: &Client) -> u64 {
+        let left = match cramp {
+            Some(Cramp::WholeClient) => 0,
+            _ => (WINDOWS_IN_POOL * self.window).saturating_sub(own + self.unsent),
+        };
         if own < self.window { self.window } else { self.window.min(left / STREAM_DIVISOR) }
     }
 
+    pub fn cramp(&mut self, cramp_of: impl Fn(u64) -> Option<Cramp>) {
+        if self.unsent >= self.window {
+            for (&number, client) in &mut self.clients {
+                client.cramp = (client.unsent >= self.window).then(|| cramp_of(number)).flatten();
+            }
+        }
+    }
+
     pub fn take(&mut self, stream: &mut Stream, weight: u64) {
-        self.clients.entry(stream.client).or_default().unsent += weight;
+        let client = self.clients.entry(stream.client).or_default();
+        client.unsent += weight;
+        *client.connections.entry(stream.connection).or_default() += weight;
         stream.unsent += weight;
         self.unsent += weight;
     }
 
     pub fn give_back(&mut self, stream: &mut Stream, weight: u64) {
         let (client, weight) = (self.clients.entry(stream.client).or_default(), weight.min(stream.unsent));
+        let of_connection = client.connections.entry(stream.connection).or_default();
+        *of_connection -= weight;
+        if *of_connection == 0 {
+            client.connections.remove(&stream.connection);
+        }
         client.unsent -= weight;
         stream.unsent -= weight;
         self.unsent -= weight;
-        if client.unsent == 0 && client.line.is_empty() {
+        if client.unsent == 0 && client.lines.is_empty() {
             self.clients.remove(&stream.client);
         }
     }
 
     pub fn leave_line(&mut self, stream: &mut Stream) {
-        if let Some((client, ticket)) = self.clients.get_mut(&stream.client).zip(stream.ticket.take()) {
-            client.line.remove(&ticket);
+        if let Some((client, (which, ticket))) =
+            self.clients.get_mut(&stream.client).zip(stream.ticket.take())
+        {
+            let line = client.lines.get_mut(&which).expect("the stream is in it");
+            line.remove(&ticket);
+            if line.is_empty() {
+                client.lines.remove(&which);
+            }
         }
         self.give_back(stream, 0);
     }
@@ -77,15 +126,20 @@ impl Room {
     pub fn block(&mut self, id: u64, stream: &mut Stream, watcher: u64) {
         stream.blocked.insert(watcher);
         if stream.unsent == 0 && stream.ticket.is_none() {
+            let client = self.clients.entry(stream.client).or_default();
+            let which = Some(stream.connection).filter(|&it| client.cramps(it, self.window));
             self.tickets += 1;
-            stream.ticket = Some(self.tickets);
-            self.clients.entry(stream.client).or_default().line.insert(self.tickets, id);
+            stream.ticket = Some((which, self.tickets));
+            client.lines.entry(which).or_default().insert(self.tickets, id);
         }
     }
 
-    /// The streams in line whose clients have room again, each client's in order.
+    /// The streams in line that have room again, each line's in order.
     pub fn unblocked(&self) -> impl Iterator<Item = u64> {
-        let with_room = self.clients.values().filter(|client| self.window_at(client.unsent) > 0);
-        with_room.flat_map(|client| client.line.values().copied())
+        let with_room = self.clients.values().filter(|client| self.window_of(client) > 0);
+        let lines = with_room.flat_map(|client| {
+            client.lines.iter().filter(|(which, _)| !which.is_some_and(|it| client.cramps(it, self.window)))
+        });
+        lines.flat_map(|(_, line)| line.values().copied())
     }
 }

@@ -103,6 +103,7 @@ impl Watching {
             progress_notify: false,
             writes: None,
             client: 0,
+            connection: 0,
         };
         let next = if watch.start.0 > 0 { watch.start } else { Revision(self.run.model.revision().0 + 1) };
         self.watchers.handle_request(stream, WatchRequest::Create(watch.clone()));

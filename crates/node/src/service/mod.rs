@@ -187,6 +187,10 @@ impl Service {
         self.watches.handle_sent(stream, weight);
     }
 
+    pub fn cramp_watches(&mut self, cramp_of: impl Fn(u64) -> Option<caulk_kv::Cramp>) {
+        self.watches.cramp(cramp_of);
+    }
+
     pub fn handle_watch_closed(&mut self, stream: StreamId) {
         self.watches.forget(stream);
     }

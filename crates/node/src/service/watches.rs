@@ -129,6 +129,12 @@ impl Watches {
         self.watchers.handle_sent(stream.0, weight);
     }
 
+    pub fn cramp(&mut self, cramp_of: impl Fn(u64) -> Option<caulk_kv::Cramp>) {
+        if let Some(watchers) = self.watchers.here() {
+            watchers.cramp(cramp_of);
+        }
+    }
+
     pub fn forget(&mut self, stream: StreamId) {
         self.watchers.close(stream.0);
         self.deferred.retain(|deferred| deferred.stream != stream);

@@ -14,6 +14,7 @@
 //! docs/operating/threat-model.md lists the limits, and journal/fair-shares.md the alternatives.
 
 mod connections;
+mod events;
 mod files;
 mod line;
 mod node_room;
@@ -23,6 +24,7 @@ mod source;
 mod time_slicer;
 
 pub(crate) use connections::{Allowance, Slot};
+pub(crate) use events::WaitingEvents;
 pub(crate) use files::ConnectionLimits;
 pub(crate) use node_room::{Admitted, Ageing};
 #[cfg(test)]

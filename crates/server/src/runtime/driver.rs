@@ -3,6 +3,7 @@
 //! A step blocks while the log syncs. Meanwhile requests and messages gather in the sockets, and
 //! they share the next sync. That is all the batching there is on this side of the node.
 
+use crate::admission::Account;
 use crate::admission::ConnectionLimits;
 use crate::handle::{Delivery, Handle, Input, ReplySender, Watcher};
 use crate::host::{Budget, Crowding, Jobs, Monotonic, Naps, Timer};
@@ -16,11 +17,12 @@ use caulk_node::storage::Unsupported;
 use caulk_node::{Clock, Config, Error, Level, Machine, Node, Output, RequestId, StreamId};
 use fnv::FnvHashMap;
 use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
@@ -87,6 +89,7 @@ impl NodeThread {
             handle,
             reply_senders: FnvHashMap::default(),
             watchers: BTreeMap::new(),
+            watching: HashMap::default(),
             advice: None,
             status_at: Instant::now(),
             status_lasts: Duration::ZERO,
@@ -125,6 +128,8 @@ struct Driver {
     handle: Handle,
     reply_senders: FnvHashMap<RequestId, ReplySender>,
     watchers: BTreeMap<StreamId, Watcher>,
+    /// The accounts that have opened those, by their numbers.
+    watching: HashMap<u64, Weak<Account>>,
     /// The advice on this node's place in the cluster that was last logged.
     advice: Option<String>,
     /// When the status was last published, and how long after that it is again, even if nobody has asked for it.
@@ -176,6 +181,7 @@ impl Driver {
         self.inputs = inputs;
         // Jobs are started before the step, so that a large batch is built on another thread while this one syncs.
         let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
+        self.node.cramp_watches(|client| self.watching.get(&client)?.upgrade()?.cramp());
         self.node.set_crowding(|| self.crowding.level(began));
         self.node.step();
         has_sent |= self.carry_out_all();
@@ -228,7 +234,14 @@ impl Driver {
                 self.node.handle_request(id, credential, origin, request);
             }
             Input::Abandoned(id) => self.node.handle_abandoned(id),
-            Input::WatchOpened(stream, watcher) => drop(self.watchers.insert(stream, watcher)),
+            Input::WatchOpened(stream, watcher) => {
+                if self.watching.len() > 2 * self.watchers.len() {
+                    self.watching.retain(|_, account| account.strong_count() > 0);
+                }
+                self.watching
+                    .extend(watcher.account().map(|account| (account.number, Arc::downgrade(&account))));
+                self.watchers.insert(stream, watcher);
+            }
             Input::Watch(stream, request, _permit) if self.watchers.contains_key(&stream) => {
                 self.node.handle_watch(stream, request)
             }

@@ -118,6 +118,7 @@ impl Backend {
                 Err(error) => return Err(errors::ending_a_watch(error)),
             }
         }
-        Ok(Some((WatchRequest::Create(Watch { credential, client: self.account.number, ..watch }), claim)))
+        let (client, connection) = (self.account.number, self.connection() as u64);
+        Ok(Some((WatchRequest::Create(Watch { credential, client, connection, ..watch }), claim)))
     }
 }

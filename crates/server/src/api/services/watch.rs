@@ -42,10 +42,14 @@ pub fn watch(
 }
 
 impl Backend {
+    /// Tells the caller's connection from the others that are open, since each has a `seen` of its own.
+    pub(super) fn connection(&self) -> usize {
+        Arc::as_ptr(&self.seen).addr()
+    }
+
     pub(super) fn watch_stream(&self) -> (WatchSender, WatchReceiver) {
-        // Each connection has a `seen` of its own.
-        self.handle
-            .watch(Audience { source: self.account.number, connection: Arc::as_ptr(&self.seen).addr() })
+        let audience = Audience { source: self.account.number, connection: self.connection() };
+        self.handle.watch_for(audience, Some(self.account.clone()))
     }
 }
 
