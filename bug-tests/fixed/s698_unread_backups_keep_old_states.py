@@ -1,7 +1,7 @@
 """A client begins two backups of 280 MB, and reads neither. After each it writes all its values again.
 
 What should happen: the node grows by at most 512 MB.
-A backup that it gives up ends with an error, and not as if whole.
+A third backup, whose reader only pauses meanwhile, arrives whole.
 """
 
 from plumbing import Cluster, judge, until
@@ -29,4 +29,5 @@ for number in range(2):
     if number == 0:
         last = third.read().splitlines()[-1]
 grown = c.memory_mb(1) - before
-judge(grown > 512 or b"given up" not in last, f"it grew by {grown} MB, and a backup ended with {last[:90]!r}")
+is_whole = last.startswith(b'{"result"') and b"remaining_bytes" not in last
+judge(grown > 512 or not is_whole, f"it grew by {grown} MB, and a backup ended with {last[:90]!r}")

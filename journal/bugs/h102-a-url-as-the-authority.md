@@ -7,11 +7,9 @@
 
 **Cause.** For a call to one member, that client puts the whole URL into `:authority`. etcd never parses the header. Our HTTP/2 library does, and has no setting for that.
 
-**Fix.** Before the library sees a block of headers, an authority that begins with `http:/`, `https:/` or `#` is renamed to `user-agent`, by changing one byte
-(`api/odd_authority.rs`). The names are equally long, so HPACK's tables stay in step. The library would refuse every such value, so no call that worked before is changed.
-`#` is there for `#initially=[...]`, which etcd's Go client 3.5.0 is said to send. That client was not run.
+**Fix.** The filter that rewrites each header turns `:authority` into a `host` field at its end (`api/pseudo_headers.rs`). The library does not parse that, and the check against DNS rebinding reads both.
+The first fix renamed only values that began like a URL, and only as Go sends them. An empty authority, or a socket's path, was still reset.
 
-**Cost.** The first few fields of each call are looked at twice. It is no general cure, which would take a patched library or a second decoder of HPACK. Any other malformed
-authority, such as an empty one, is still reset. So is one of these that is not sent as Go sends it, after the other pseudo-headers and for the table. A frame that two reads divide was missed too, until frames of headers came to be read whole.
+**Cost.** Each field is parsed once more, and each call has one more entry in its map of headers.
 
-**Tests.** `calls_with_a_url_for_their_authority_are_answered` in `api/listener_tests.rs`, and `only_an_authority_that_would_be_refused_is_renamed`.
+**Test.** `calls_are_answered_whatever_their_authority_is_and_however_it_is_sent` in `api/listener_tests.rs`.

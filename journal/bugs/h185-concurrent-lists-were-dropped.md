@@ -12,8 +12,7 @@ that was meant for those who do not read.
 That goes for every call that only reads. Connections take turns in the line, and one that reads may pass one that does not. A list that goes out as JSON
 now counts for both its forms: otherwise thirty of them took a node to within 4 MB of the 512 that clients may cost it.
 
-**Cost.** A read that has waited is computed twice. A client that does not read is refused after 7 s, and not at once. The line counts as standing while no
-whole answer leaves, so a connection that takes 192 MiB of answers side by side, at under 27 MB/s, still has its further ones refused. The answer to a write cannot be made
-again, and is dropped as before.
+**Cost.** A read that has waited is computed twice. A client that does not read is refused after 7 s, and not at once. So was one that read slowly ([H1062](h1062-lists-were-refused-behind-others-that-were-being-read.md)).
+The answer to a write cannot be made again, and is dropped as before, if its address is over its stated share of unread answers.
 
 **Tests.** [`h185_concurrent_lists_are_dropped`](../../bug-tests/fixed/h185_concurrent_lists_are_dropped.py), and those of the line in `api/transport/client.rs`.

@@ -23,6 +23,6 @@ This may be what failed 124 calls in H160's trial. That procedure was not kept, 
 **What was not done.** HTTP/2 shows when a client has heard, by its answer to a ping, but our library does not pass that on. Stopping the node first would end the watches,
 and so let every connection end by itself. But peers might then wait for a member that is silent and still linked.
 
-**Cost.** A watch keeps its connection open, so a member that has one takes 0.5 s longer to stop. A client that is over 250 ms late can still lose a call.
+**Cost.** A watch keeps its connection open, so a member that has one takes 0.5 s longer to stop. A client that is over 250 ms late can still lose a call ([H1063](h1063-a-late-client-loses-a-call-at-a-clean-stop.md)).
 
 **Test.** `a_clean_stop_waits_for_a_client_that_has_not_left`, in `crates/server/src/serve.rs`.

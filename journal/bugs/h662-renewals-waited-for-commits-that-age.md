@@ -12,6 +12,6 @@ whichever proposed entries survive. So the committed state must show that an ele
 have the lease, no unapplied entry may grant that id anew, and both stores must permit the caller. The header has the committed revision.
 
 **Cost.** None. The first renewal after an election still needs an entry, and takes W while commits age. So does every write, which a client
-with a timeout of 2 s must retry.
+with a timeout of 2 s must retry ([K1064](k1064-a-slow-write-outlasts-patronis-timeout.md)).
 
 **Tests.** Script `leases/renewals_are_quick_while_commits_age`, which also shows that two of five renew nothing.

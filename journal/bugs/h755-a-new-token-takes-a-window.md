@@ -8,9 +8,12 @@ With the cheapest hashes 1 to 11 did. Leases of 15 s outlasted a failover to thr
 **Cause.** That client signs in on a new connection, with no token. The new token is a write, and so is a lease's first renewal after an election.
 A new `etcdctl --user` waits for its token too, which outlasts its dial timeout of 2 s.
 
-**What was tried.** Giving a client its own token back cannot help one that shows none. Two more ways were weighed. To answer before the commit gives out a token that
-may be lost, and that no member knows yet. To share one token among a user's clients needs it kept in the clear, and a leaked one would never expire.
+**What was done.** A member remembers, in memory only, the last token that it issued to each user. If a new one is slow to come, a client that has shown the password gets that one, once a linearizable read
+says that it has over a minute left. That gives no further right: a user's tokens all end together, and a leaked one always lasted for as long as it was used. With a window of 3 s, such a sign-in took 3 s, and now waits for no commit.
+Each still issues a new token, so the shared one keeps changing.
+
+**What is left.** A user's first sign-in at a member, or the first since that token ended. To answer before the commit would give out a token that an election may lose, and that no member knows yet.
 
 **Lead.** Tokens that any member can verify by a signature. They need a key in the replicated state, which a disk or backup would reveal.
 
-**Test.** [`h755_a_new_token_and_a_renewal_take_two_windows`](../../bug-tests/open/h755_a_new_token_and_a_renewal_take_two_windows.py).
+**Tests.** [`h755_signing_in_without_a_token_waits_for_a_slow_write`](../../bug-tests/fixed/h755_signing_in_without_a_token_waits_for_a_slow_write.py). Expected to fail: [`h755_a_new_token_and_a_renewal_take_two_windows`](../../bug-tests/open/h755_a_new_token_and_a_renewal_take_two_windows.py).

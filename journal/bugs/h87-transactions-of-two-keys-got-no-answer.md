@@ -11,6 +11,6 @@ revision of its own. A member makes those one at a time.
 **Fix.** It takes a view of each key that the transaction reads, and none for a key that it only puts. The rebuilt changes must still be the entry's, apart from the versions of
 keys that were not read.
 
-**Cost.** None. A transaction that reads over 16 different keys, or two ranges, still needs the view of all, so thousands of those at once can still time out.
+**Cost.** None. Transactions that read over 16 different keys, or two ranges, are [H1067](h1067-committed-transactions-of-two-ranges-time-out.md).
 
 **Test.** `an_answer_is_rebuilt_from_the_past_of_just_the_keys_that_were_read`.

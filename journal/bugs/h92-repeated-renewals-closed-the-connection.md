@@ -12,5 +12,6 @@ the HTTP/2 library took so many small frames for an attack.
 way, whose lease may have been revoked before the repeat was sent.
 
 **Cost.** In such a backlog, answers come in another order than their requests. A stream on which 65,536 different leases wait is still left unread.
+No harm from that could be reproduced. 80,000 first renewals were sent at once on one stream, with one of three members down. All were answered, in 43 s, and the connection stayed open.
 
 **Test.** `repeats_join_a_renewal_that_waits_in_a_long_backlog`.

@@ -6,6 +6,7 @@
 
 **Cause.** The node's thread both syncs the log and serves reads.
 
-**Lead.** Hand the standby thread a copy of the state before each sync, with what decides whether it may be shown. It was not tried.
+**Why it is left.** The standby thread could be lent the state during each sync. That was not built, since it is worse than the bug. A hung member applies nothing, so it would serve a deleted user for as long as
+it hung, in a cluster that is otherwise well ([S802](s802-a-member-that-is-cut-off-serves-a-deleted-user.md)). And clients that now get an error, and go to another member, would read frozen values with no sign of that.
 
 **Test.** [`h947_a_hung_disk_stops_serializable_reads`](../../bug-tests/open/h947_a_hung_disk_stops_serializable_reads.py).

@@ -8,7 +8,7 @@ for 110 s and more. A backup from there waits too. Nothing is lost.
 **Cause.** Waiting events counted in the address's share, and with the list they filled it. All its streams then have one window together (`Room::cramp`), which the unread ones hold.
 They also hold the 2 MiB of stream messages that a full account is left.
 
-**Fix.** That part of the fix is undone, so S49 is open again. Leaving a full account two more windows was tried first. The watchers then
+**Fix.** A full account has a window for each connection, and its events stop short of the room that readers need: see S49. Leaving it two more windows in all was tried first. The watchers then
 went on only until the backup began.
 
 **Test.**

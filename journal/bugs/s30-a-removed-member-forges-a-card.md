@@ -14,7 +14,7 @@ the newest secret that its reader has. The secret cannot be in the entry of the 
 that holds the secret tells that member nothing, even if it has not yet heard that the removal is committed, as after a restart. A card is shown
 only to the members on it, and answers to forwarded calls have no secrets.
 
-**What no fix can close.** A node that has missed the removal of R cannot refuse R. Take the history in which R was never removed, and is rightly
+**What no fix can close.** A node that has missed the removal of R cannot refuse R ([K1065](k1065-a-node-that-missed-a-removal-admits-the-removed.md)). Take the history in which R was never removed, and is rightly
 calling. The node has the same disk in both, and R can say the same words. That holds whether the node knew R, or R joined while it was away, and in the
 first history it must admit R, or three healthy voters take no write. In the same way, a lone voter on an old image must stop for a member that
 has since been removed. And a recovery that has to wait for R, because the disks have lost the removal, hides nothing from it. Only revoking the certificate tells the histories apart.

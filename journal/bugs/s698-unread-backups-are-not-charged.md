@@ -12,8 +12,7 @@ read: the first fix lacked that, and ended honest backups ([H980](h980-a-backup-
 
 Claiming the state's size beforehand would refuse any backup of a large state. `State::replaced_bytes` counts a key each time that it is rewritten, and so would end honest backups of a busy cluster.
 
-**Cost.** A backup that keeps 192 MiB, or about a quarter of a large state, fails if its reader pauses while as much is put. For an address that has filled its share, 8 MiB is enough.
-Backups that are read slowly are not limited ([S983](s983-slowly-read-backups-keep-old-states.md)).
+**Cost.** A backup failed if its reader paused, and one that was read slowly was not limited. The fix of [S983](s983-slowly-read-backups-keep-old-states.md) ended both.
 Leases and users that it keeps alive are not counted.
 
 **Tests.** [`s698_unread_backups_keep_old_states`](../../bug-tests/fixed/s698_unread_backups_keep_old_states.py), and `a_backup_counts_once_for_each_key_that_is_replaced_before_it_is_sent`.

@@ -15,7 +15,6 @@ the other ids of such a member. Listed members keep their old ids, which 0.2 mus
 command took for a member before its addition ends with that. If the member that takes the call dies between the change and its answer, a lease that was granted
 during that very call stays. `caulk fleet status` shows it.
 
-While writes are slow, each round of revocations takes a window. So an addition takes 6 s and not 2, and etcdctl gives up after 5. To ask first whether
-the leases exist gained nothing. To run the first round beside the change gave 4.1 s, and etcdctl still gave up. Neither was kept.
+It also made an addition take three slow writes ([H1061](h1061-adding-a-member-took-three-slow-writes.md)).
 
 **Test.** [`s800_any_user_holds_a_member_that_is_yet_to_be_added`](../../bug-tests/fixed/s800_any_user_holds_a_member_that_is_yet_to_be_added.py).

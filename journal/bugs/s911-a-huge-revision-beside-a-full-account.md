@@ -6,7 +6,10 @@
 
 **Cause.** An entry is read whole, and a watcher is given a revision whole. [The largest](s48-a-watch-of-one-past-deletion.md) takes 450 MB.
 
-**Lead.** Nothing was built. To claim that much first would keep an honest address with a few thousand streams from ever passing such a revision. So the entry would have to be read and sent in parts,
-although its checksum covers only the whole.
+**Tried.** Counting the events in the address's share, as S49's fix does, left 535 MB. They are not the cause. A watch that passes the deletion and wants none of its keys takes 533 MB, and the deletion with
+an empty account takes 267: the entry, and its decoded keys. To wait for that much room would stall honest watchers beside a client that reads nothing, as in [H985](h985-watchers-stall-beside-a-client-that-reads-nothing.md), and keep an address with a few thousand streams from ever passing such a
+revision.
+
+**Lead.** Read and send the entry in parts, although its checksum covers only the whole. To decode it in parts is not enough, since a full share and the entry alone come to 544 MiB. That was not built.
 
 **Test,** expected to fail: [`s911_a_huge_revision_beside_a_full_account`](../../bug-tests/open/s911_a_huge_revision_beside_a_full_account.py).

@@ -69,7 +69,6 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 ## Since the first fixes after release 0.2
 
 - **Usual seed 197749053309747,** without keepers, ended in a needless report of a possible loss at 045002d2. It is untraced, and may come from L405. It passes at 63ba9146, with other dice, as does harsh seed 9000154, which failed once.
-- **Unruly seed 6410001786** fails at 1b98fb63. A lease of 2 s is renewed while commits stall, and ends 4.5 s later. But only 1.76 s of that follow the stall, and the oracle wants 1.82, at a drift of 10 %. By reading, `LeaseClock::advance` counts the leader's last sleep of a stall, since the commit that ends it raises the limit first. No change was tried.
 - **Ragged seed 8300483,** with keepers, just after the fix of H410: n1 has dropped entries that it was counted for, takes a checkpoint in their place, and votes before it has fetched that. The oracle objects that it serves without them. No commit rested on keepers. It is untraced.
 - **The model's `Gates` fails its invariant at seeds 28099, 28166 and 52465,** and `StoppedRuns`, which has no gate, at 36448. In the first three no commit rests on keepers. The only trace of a dropped commit is the saved report of a node that is no voter, and the model's survey waits for no such node.
 - **Those four seeds of the model** go on to a lost entry without `strict`. In 52465 a lone voter's disk drops every sync, so it is probably K1. None was staged on the real node.

@@ -671,3 +671,12 @@ These tests had been loosened before release 0.2, and were looked at again. None
 | The Kubernetes test allows failed calls | Its outage takes a majority |
 | Tests that expect `recover` (L61, L62, H88), the limits of `caulk-lab failover`, and `one_long_outage_does_not_hurry_a_rack` | They record what a fix costs, and no bug |
 | A simulated keeper that lacks a voter is restarted | The simulator still has no cards |
+
+## With the fixes of S983, H102 and W1060
+
+A second reader has yet to check these.
+
+| Change | Why | How strict |
+|---|---|---|
+| S698's program wants its paused backup whole, and not given up. The unit test of H980's rule is gone, and its program stays | S983: such a backup moves to the disk | The bound on memory is the same. The tests in `services/spool.rs` cover the error |
+| A test of the table of pseudo-headers expects an authority back as `host` | H102 | As strict: it compares the whole frame |

@@ -19,7 +19,7 @@ use crate::tree::Tree;
 use crate::view::HistoricalView;
 use std::time::Duration;
 
-/// A transaction that reads more different keys, or more than one range, gets one view of all keys.
+/// A transaction that reads more different keys, or more than one range, gets one view from the first of them to the last.
 const MOST_VIEWS: usize = 16;
 
 /// Why a response was not rebuilt.
@@ -96,6 +96,17 @@ impl Effects {
     }
 }
 
+/// The least range that covers them all.
+fn span(all: &[Keys]) -> Keys {
+    let end_of =
+        |it: &Keys| if it.is_single() { [&it.key[..], &[0]].concat().into() } else { it.end.clone() };
+    let key = all.iter().map(|keys| keys.key.clone()).min().unwrap_or_default();
+    match all.iter().any(Keys::is_open_ended) {
+        true => Keys { key, ..Keys::all() },
+        false => Keys { key, end: all.iter().map(end_of).max().unwrap_or_default() },
+    }
+}
+
 impl Op {
     /// Covers all keys on whose past its answer depends. Only the first may be a range.
     fn keys_read(&self) -> Vec<Keys> {
@@ -103,12 +114,12 @@ impl Op {
         self.note_keys_read(&mut read);
         read.sort_by_key(Keys::is_single);
         let is_too_many = read.len() > MOST_VIEWS || read.get(1).is_some_and(|keys| !keys.is_single());
-        if is_too_many { vec![Keys::all()] } else { read }
+        if is_too_many { vec![span(&read)] } else { read }
     }
 
     fn note_keys_read(&self, read: &mut Vec<Keys>) {
         let mut note = |keys: &Keys| {
-            if read.len() <= MOST_VIEWS && !read.contains(keys) {
+            if read.len() > MOST_VIEWS || !read.contains(keys) {
                 read.push(keys.clone());
             }
         };

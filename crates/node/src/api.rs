@@ -230,8 +230,20 @@ pub struct Snapshot {
     pub entry: Receipt,
     /// The chunks.
     pub chunks: Chunks,
-    /// Set before they end early, which they do if they keep too much alive that has since been replaced.
-    pub is_given_up: Arc<std::sync::atomic::AtomicBool>,
+    /// The node keeps this up to date.
+    pub burden: Arc<std::sync::Mutex<Burden>>,
+}
+
+/// How much a backup's remaining chunks keep alive that has since been replaced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Burden {
+    /// Little.
+    #[default]
+    Light,
+    /// So much that they should leave memory, without waiting for their reader.
+    Heavy,
+    /// More than their client may have. If they cannot leave memory, they must be dropped.
+    Unbearable,
 }
 
 impl std::fmt::Debug for Snapshot {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 #[derive(Clone, Default)]
 pub struct About {
     build: String,
-    data_dir: String,
+    pub(crate) data_dir: String,
     settings: BTreeMap<String, String>,
     token_digest: String,
 }

@@ -60,19 +60,33 @@ fn neither_a_renewal_nor_a_change_of_leader_takes_a_margin_back() {
     assert_eq!(deadline(&cluster), 16);
 }
 
-#[test]
-fn an_answer_is_rebuilt_from_the_past_of_just_the_keys_that_were_read() {
+fn views_to_rebuild(ops: Vec<Op>) -> Vec<Keys> {
     let mut cluster = Cluster::new();
     ["a", "b", "c"].into_iter().for_each(|key| _ = cluster.op(put(key, "old")));
-    let command = Command::Op(txn(vec![delete("a", ""), put("b", "new"), delete("c", "")], Vec::new()));
-    cluster.run(&command).unwrap();
+    let command = Command::Op(txn(ops, Vec::new()));
+    let response = cluster.run(&command).unwrap();
     let effects = Effects::decode(cluster.log.values().last().unwrap()).unwrap();
     let (mut views, mut needed) = (Vec::new(), Vec::new());
     while let Err(NotRebuilt::Needs(keys, revision)) = effects.rebuild_response(&command, &views) {
         views.push(cluster.view(&keys, revision));
         needed.push(keys);
     }
+    assert_eq!(effects.rebuild_response(&command, &views), Ok(response));
+    needed
+}
+
+#[test]
+fn an_answer_is_rebuilt_from_the_past_of_just_the_keys_that_were_read() {
+    let needed = views_to_rebuild(vec![delete("a", ""), put("b", "new"), delete("c", "")]);
     assert_eq!(needed, [keys("a", ""), keys("c", "")]);
+    // H1067.
+    assert_eq!(
+        views_to_rebuild(vec![delete("c", "d"), put("a", "new"), delete("b", "bb")]),
+        [keys("b", "d")]
+    );
+    assert_eq!(views_to_rebuild(vec![delete("c", "\0"), delete("a", "b")]), [keys("a", "\0")]);
+    let many = (10..40).map(|key| delete(&format!("b{key}"), "")).chain([delete("c", "")]);
+    assert_eq!(views_to_rebuild(many.collect()), [keys("b10", "c\0")]);
 }
 
 #[test]

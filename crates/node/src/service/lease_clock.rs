@@ -14,6 +14,10 @@ use caulk_kv::{LeaseId, Store};
 use std::time::Duration;
 
 const LONGEST_TICK: Duration = Duration::from_secs(30);
+/// So many syncs may pass until a tick is committed: it waits behind other batches, on the leader's disk and on a follower's.
+const SYNCS_PER_ROUND: u32 = 8;
+/// An outage may take that time from a lease. So it is at most an election timeout, or this part of what any lease has left.
+const SLOW_ROUND_DIVISOR: u32 = 8;
 
 #[derive(Clone)]
 pub(super) struct LeaseClock {
@@ -28,6 +32,9 @@ pub(super) struct LeaseClock {
     limit: Duration,
     /// Half an election timeout: the shortest tick, and how late an entry may be before the clock stops.
     slack: Duration,
+    /// How long the leader's syncs wait, and how much later an entry may be for that.
+    congestion: Duration,
+    slow_round: Duration,
     grace: Duration,
     fsync_window: Duration,
     /// The tick that would follow what had been proposed when the leadership was last confirmed.
@@ -54,6 +61,8 @@ impl LeaseClock {
             began: reading,
             limit: reading,
             slack: config.election_timeout / 2,
+            congestion: Duration::ZERO,
+            slow_round: Duration::ZERO,
             grace: config.lease_grace(),
             fsync_window: config.fsync_window,
             confirmed_tick: Duration::ZERO,
@@ -69,7 +78,8 @@ impl LeaseClock {
         self.read_at = now;
     }
 
-    pub fn allow_for(&mut self, gain: Duration) {
+    pub fn allow_for(&mut self, gain: Duration, congestion: Duration) {
+        self.congestion = congestion;
         self.owed += gain - std::mem::replace(&mut self.gain, gain);
     }
 
@@ -79,9 +89,12 @@ impl LeaseClock {
         }
         let committed_tick = self.tick_after(committed);
         let tick = self.confirmed_tick.clamp(committed_tick, committed_tick + self.fsync_window);
-        self.limit = self.reading.max(tick + self.slack);
+        // The time that has passed goes by the limit that held then. A commit that ends a stall says nothing of the stall.
         let passed = now.saturating_sub(self.read_at);
         self.reading = self.limit.min(self.reading + passed.saturating_sub(self.owed));
+        let longest = (self.time_left(committed) / SLOW_ROUND_DIVISOR).max(2 * self.slack);
+        self.slow_round = longest.min(SYNCS_PER_ROUND * self.congestion);
+        self.limit = self.reading.max(tick + self.slack + self.slow_round);
         self.owed = self.owed.saturating_sub(passed);
         if missed_a_member_at >= self.read_at {
             self.missed_at = self.reading;
@@ -98,10 +111,11 @@ impl LeaseClock {
 
     /// If the clock is about to stop for want of a commit, has `request` ask for a confirmation of the leadership.
     pub fn confirm_if_late(&mut self, speculative: &Store, request: impl FnOnce() -> Option<u64>) {
-        let is_late = self.asked.is_none() && self.reading + self.slack * 3 / 4 >= self.limit;
+        let is_late =
+            self.asked.is_none() && self.reading + self.slow_round + self.slack * 3 / 4 >= self.limit;
         if is_late && speculative.next_deadline().is_some() {
             let tick = self.tick_after(speculative);
-            if tick > self.confirmed_tick && tick + self.slack > self.limit {
+            if tick > self.confirmed_tick && tick + self.slack + self.slow_round > self.limit {
                 self.asked = request().map(|asked| (asked, tick));
             }
         }
@@ -144,16 +158,31 @@ impl LeaseClock {
         store.next_expiry().filter(|&(_, lease)| !is_spared(lease))
     }
 
+    /// From the last reading in `store` to the first deadline.
+    fn time_left(&self, store: &Store) -> Duration {
+        store.next_deadline().max(self.renewed_until).unwrap_or_default().saturating_sub(store.lease_clock())
+    }
+
     /// When the reading should be logged even if nothing else is. Time that was not logged is lost at an
     /// election, which makes leases last longer. Ticks grow rare while this leader lasts and no lease is near
     /// its end, so an idle cluster stays idle, and an election loses at most a fifth of the time since the one
     /// before.
     fn tick_after(&self, store: &Store) -> Duration {
-        let logged = store.lease_clock();
-        let left = store
-            .next_deadline()
-            .max(self.renewed_until)
-            .map_or(Duration::ZERO, |deadline| deadline.saturating_sub(logged));
+        let (logged, left) = (store.lease_clock(), self.time_left(store));
         logged + (left.min(logged.saturating_sub(self.began)) / 4).min(LONGEST_TICK).max(self.slack)
     }
+}
+
+/// W1060.
+#[test]
+fn the_commit_that_ends_a_stall_adds_none_of_the_stall_to_the_clock() {
+    let (mut store, at) = (Store::default(), Duration::from_millis);
+    let mut clock =
+        LeaseClock::resume(&store, &Config::new("n1".into(), "N1".into(), Vec::new()), at(0), at(0));
+    [0, 5000].into_iter().for_each(|now| clock.advance(&store, 0, at(0), at(now)));
+    let stalled = clock.reading;
+    store.tick(caulk_kv::ExecContext { offset: 0, lease_clock: stalled, salt: 0 });
+    clock.advance(&store, 0, at(0), at(6000));
+    clock.advance(&store, 0, at(0), at(6100));
+    assert_eq!(clock.reading, stalled + at(100));
 }

@@ -259,7 +259,7 @@ impl Service {
         }
         if let Some(state) = self.applier.state() {
             replica.follow_authentication(state.at.index, state.store.is_auth_enabled());
-            state.backups.review(views::pool_bytes(&state.store), &mut self.out);
+            state.backups.review(views::pool_bytes(&state.store));
             if state.store.leaps_in_doubt() == 0 && !replica.era().is_news_to(&state.store) {
                 replica.handle_no_gap_due(state.at);
             }

@@ -422,6 +422,10 @@ impl Account {
         self.lines[line].take_in_turn(take).await
     }
 
+    pub fn note_lines_moving(&self) {
+        self.lines.iter().for_each(|line| line.last_release.note());
+    }
+
     /// When that line last moved. A source that holds none of the pool waits for the others.
     pub fn line_moved_at(&self, line: usize) -> Instant {
         match self.held[Resource::WITH_LINES[line] as usize].load(Relaxed) {

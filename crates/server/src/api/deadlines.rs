@@ -207,7 +207,8 @@ impl Counted {
 
     fn count(&self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if let Poll::Ready(Ok(bytes)) = poll {
-            self.activity.sent_bytes.fetch_add(bytes as u64, Relaxed);
+            let earlier = self.activity.sent_bytes.fetch_add(bytes as u64, Relaxed);
+            self.client.note_sent(earlier, bytes as u64);
         } else if poll.is_pending() && self.client.is_past_refusing() {
             self.client.account.report_shortage(Resource::AnswerBytes);
             return Poll::Ready(Err(io::Error::other("it does not read its answers")));

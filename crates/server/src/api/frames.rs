@@ -1,7 +1,7 @@
 //! The one parser of HTTP/2's frames in front of `h2`.
 //!
 //! It is made only once the whole preface has been read, so it begins at a frame, and it sees every byte after that. The frames of
-//! a header are gathered whole, and shown to [`odd_authority`] and the [`Rewriter`]. Any other frame goes on as it is, and no
+//! a header are gathered whole, and shown to the [`Rewriter`]. Any other frame goes on as it is, and no
 //! filter is shown a byte of it.
 //!
 //! It also bounds what `h2` is given at a time:
@@ -12,10 +12,7 @@
 //!   connection has taken them.
 //! - `h2` would keep seven frames of an unfinished header. So that is charged, and one that is too long already ends the connection.
 
-use super::hpack::{
-    CONTINUATION, END_HEADERS, HEADER_BYTES, HEADERS, Head, MAX_FRAME_BYTES, PADDED, PRIORITY,
-};
-use super::odd_authority;
+use super::hpack::{CONTINUATION, END_HEADERS, HEADER_BYTES, HEADERS, Head, MAX_FRAME_BYTES};
 use super::pseudo_headers::Rewriter;
 use crate::admission::{Account, Claim, Resource};
 use std::io;
@@ -149,7 +146,7 @@ impl Frames {
     fn give(&mut self, into: &mut ReadBuf) -> io::Result<()> {
         let (mut received, mut at) = (std::mem::take(&mut self.received), 0);
         while into.remaining() > 0 {
-            let rest = &mut received[at..];
+            let rest = &received[at..];
             if !self.rewritten.is_empty() {
                 let length = into.remaining().min(self.rewritten.len());
                 into.put_slice(self.rewritten.drain(..length).as_slice());
@@ -169,11 +166,11 @@ impl Frames {
     }
 
     /// Returns how many bytes it took, or `None` if the frame must wait.
-    fn begin_frame(&mut self, rest: &mut [u8]) -> io::Result<Option<usize>> {
+    fn begin_frame(&mut self, rest: &[u8]) -> io::Result<Option<usize>> {
         let may_go_on = self.costly_since_pause < COSTLY_AT_A_TIME && self.data_frames < DATA_AT_A_TIME;
         let Some(head) = Head::of(rest).filter(|_| may_go_on) else { return Ok(None) };
         match head.kind {
-            HEADERS | CONTINUATION => return self.take_header(head, &mut rest[HEADER_BYTES..]),
+            HEADERS | CONTINUATION => return self.take_header(head, &rest[HEADER_BYTES..]),
             PUSH_PROMISE => return Err(invalid()),
             SETTINGS | GOAWAY => self.costly_since_pause += 1,
             DATA => self.data_frames += 1,
@@ -183,16 +180,13 @@ impl Frames {
         Ok(Some(0))
     }
 
-    fn take_header(&mut self, head: Head, rest: &mut [u8]) -> io::Result<Option<usize>> {
+    fn take_header(&mut self, head: Head, rest: &[u8]) -> io::Result<Option<usize>> {
         let unfinished_bytes =
             if head.flags & END_HEADERS == 0 { self.unfinished_bytes + head.length } else { 0 };
         if head.length > MAX_FRAME_BYTES || unfinished_bytes > MAX_HEAD_BYTES {
             return Err(invalid());
         }
-        let Some(payload) = rest.get_mut(..head.length) else { return Ok(None) };
-        if head.kind == HEADERS && head.flags & (PADDED | PRIORITY) == 0 {
-            odd_authority::rename(payload);
-        }
+        let Some(payload) = rest.get(..head.length) else { return Ok(None) };
         self.rewriter.rewrite(head, payload, &mut self.rewritten).ok_or_else(invalid)?;
         self.unfinished_bytes = unfinished_bytes;
         Ok(Some(HEADER_BYTES + head.length))

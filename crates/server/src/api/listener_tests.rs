@@ -99,18 +99,28 @@ async fn head_gets_no_body_in_http2() {
 
 /// The second call names all its fields by their places in the table.
 #[tokio::test]
-async fn calls_with_a_url_for_their_authority_are_answered() {
+async fn calls_are_answered_whatever_their_authority_is_and_however_it_is_sent() {
     const HEADERS: u8 = 1;
     const RESET: u8 = 3;
     let call =
         |stream, block: &[u8]| [&[0, 0, block.len() as u8, HEADERS, 5, 0, 0, 0, stream], block].concat();
     let first = call(1, b"\x83\x86\x45\x04/a/b\x41\x08http://a\x5f\x10application/grpc");
     let second = call(3, b"\x83\x86\xc0\xbf\xbe");
+    let others: [&[u8]; 4] = [
+        b"\x81",
+        b"\x01\x05a%2Fb",
+        b"\0\x0a:authority\x01#",
+        b"\0\x88\xb8\x3b\x53\x39\xec\x32\x7d\x7f\x02/a",
+    ];
+    let others = (5..)
+        .step_by(2)
+        .zip(others)
+        .flat_map(|(stream, it)| call(stream, &[it, b"\x83\x86\xc0\xbe"].concat()));
     let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
     let mut socket = net::connect(&listen("", Deadlines { greeting: NEVER, ..LENIENT })).await.unwrap();
-    socket.write_all(&[&preface[..], &first, &second].concat()).await.unwrap();
+    socket.write_all(&[&preface[..], &first, &second, &Vec::from_iter(others)].concat()).await.unwrap();
     let (mut head, mut answers) = ([0; 9], 0);
-    while answers < 2 {
+    while answers < 6 {
         in_time(socket.read_exact(&mut head)).await.unwrap();
         assert_ne!(head[3], RESET);
         in_time(socket.read_exact(&mut vec![0; head[2].into()])).await.unwrap();

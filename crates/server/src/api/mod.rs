@@ -19,7 +19,6 @@ pub(crate) mod listener;
 #[cfg(test)]
 mod listener_tests;
 mod metrics;
-mod odd_authority;
 mod probes;
 mod pseudo_headers;
 #[cfg(test)]

@@ -3,6 +3,9 @@
 //! `h2` would keep each as a slice of the buffer that it came in, and so a hundred buffers for each connection (S83). So they have
 //! a table here, of copies. `h2` gets them spelled out in each request, and the other entries renumbered. Its table has the
 //! same size as the client's and fewer entries to hold, so it has every one that the client may still name.
+//!
+//! `:authority` becomes a `host` field at the end of its header. etcd never parses it, and clients put a URL there, a socket's path, or
+//! nothing. `h2` would reset their streams, and has no setting for that.
 
 use super::hpack::{
     self, CONTINUATION, END_HEADERS, Field, Form, HEADER_BYTES, HEADERS, Head, MAX_FRAME_BYTES, PADDED,
@@ -18,12 +21,17 @@ const ENTRY_BYTES: usize = 32 + ":path".len();
 const LONGEST_HUFFMAN_CODE_BYTES: usize = 4;
 const LAST_STATIC_PSEUDO_HEADER: usize = 14;
 const LAST_STATIC: usize = 61;
+const STATIC_AUTHORITY: usize = 1;
+const STATIC_HOST: usize = 38;
+const AUTHORITY_IN_HUFFMAN: &[u8] = b"\xb8\x3b\x53\x39\xec\x32\x7d\x7f";
 
 /// Rewrites the headers that one connection in HTTP/2 receives.
 #[derive(Default)]
 pub(super) struct Rewriter {
     /// The beginning of a field that the next frame continues.
     divided: Vec<u8>,
+    /// What stands for the authority of the header that is under way.
+    host: Vec<u8>,
     table: Table,
 }
 
@@ -55,11 +63,30 @@ impl Rewriter {
         // A header may name each pseudo-header once.
         let most = HEADER_BYTES + block.len() + 2 * TABLE_BYTES;
         while let Some(field) = hpack::field(&mut block) {
+            let start = fields.len();
             self.table.rewrite(&field, fields).filter(|()| fields.len() <= most)?;
+            if self.host.is_empty()
+                && let Some(value) = authority(&fields[start..])
+            {
+                Form::Literal.write(STATIC_HOST, &mut self.host);
+                self.host.extend_from_slice(value);
+                fields.truncate(start);
+            }
+        }
+        if flags & END_HEADERS != 0 {
+            fields.extend(std::mem::take(&mut self.host));
         }
         self.divided = block.to_vec();
         (block.is_empty() || flags & END_HEADERS == 0).then_some(())
     }
+}
+
+/// The value with its length, if this field is an `:authority` that needs no table of the client's.
+fn authority(mut bytes: &[u8]) -> Option<&[u8]> {
+    let Field { form, index, name, value } = hpack::field(&mut bytes)?;
+    let spelled = if name.is_huffman { AUTHORITY_IN_HUFFMAN } else { b":authority" };
+    let is_one = form != Form::TableSize && index == STATIC_AUTHORITY || name.bytes == spelled;
+    is_one.then_some(if form == Form::Indexed { &[0] } else { value.with_length })
 }
 
 /// Corrects the head of the frame that was rewritten. There is more than one, if the fields have outgrown theirs.
@@ -195,11 +222,13 @@ mod tests {
     fn an_entry_that_is_sent_longer_than_it_counts_is_not_forgotten_early() {
         let tildes = b"\xff\xef\xff\x7f\xfb\xff\xdf\xfe\xff\xf7\xff\xbf\xfd".repeat(6);
         let spelled = b"\x40\x0a:authority\x02ab".to_vec();
-        for (entry, count) in [(spelled, 93), ([&[0x41, 0x80 | 78], &tildes[..]].concat(), 40)] {
+        for (entry, count, value_at) in
+            [(spelled, 93, 12), ([&[0x41, 0x80 | 78], &tildes[..]].concat(), 40, 1)]
+        {
             let mut oldest = Vec::new();
             Form::Indexed.write(LAST_STATIC + count, &mut oldest);
             let given = rewritten(&[header(&entry.repeat(count)), header(&oldest)].concat()).unwrap();
-            assert!(given.ends_with(&entry[1..]));
+            assert!(given.ends_with(&header(&[b"\x0f\x17", &entry[value_at..]].concat())));
         }
     }
 

@@ -24,6 +24,7 @@ impl Service {
             handle,
             account,
             max_message_bytes,
+            data_dir: std::path::Path::new(&settings.about.data_dir).into(),
             caller,
             room,
             seen: Arc::default(),

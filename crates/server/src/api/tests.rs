@@ -510,7 +510,7 @@ async fn a_backup_counts_even_before_its_stream_has_come_for_it() {
             revision,
             entry: SOME_ENTRY,
             chunks: Box::new(chunks),
-            is_given_up: Default::default(),
+            burden: Default::default(),
         };
         reply_to.send(Ok(caulk_node::Reply::Snapshot(snapshot))).unwrap();
         streams.push(stream);
@@ -611,7 +611,7 @@ async fn a_source_may_leave_only_two_backups_unread() {
                 revision,
                 entry: SOME_ENTRY,
                 chunks: Box::new([vec![1; 100], vec![2; 100]].into_iter()),
-                is_given_up: Default::default(),
+                burden: Default::default(),
             };
             reply_to.send(Ok(caulk_node::Reply::Snapshot(snapshot))).unwrap();
         };

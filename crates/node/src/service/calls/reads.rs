@@ -355,13 +355,13 @@ impl Calls {
                 self.start_job(number, read, cx);
             }
             Request::Snapshot => {
-                let (chunks, is_given_up) =
+                let (chunks, burden) =
                     state.backups.begin(&state.store, cx.config.chunk_bytes, call.share.clone());
                 let (version, revision, entry) =
                     (cx.replica.version(), state.store.revision(), state.at.into());
                 self.reply(
                     number,
-                    Reply::Snapshot(Snapshot { version, revision, entry, chunks, is_given_up }),
+                    Reply::Snapshot(Snapshot { version, revision, entry, chunks, burden }),
                     cx,
                 );
             }

@@ -419,7 +419,7 @@ impl Proposer {
         let gain = cx.replica.clock_gain();
         let clock =
             self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, gain, cx.now));
-        clock.allow_for(gain);
+        clock.allow_for(gain, cx.replica.congestion());
         if let Some(speculative) = &self.speculative {
             clock.renewed_until = speculative.next_deadline().filter(|_| !self.unlogged.is_empty());
         }

@@ -14,6 +14,8 @@ use tonic::{Code, Status};
 
 /// A token that is given back must last until this use of it is logged. The committed lease clock may be 30 s behind.
 const LEAST_TIME_LEFT: Duration = Duration::from_secs(60);
+/// A new one that takes longer than this is taken to wait for a slow commit.
+const PATIENCE_FOR_A_TOKEN: Duration = Duration::from_millis(300);
 
 type Header = Option<pb::ResponseHeader>;
 
@@ -48,22 +50,48 @@ pub async fn authenticate(
     if !backend.caller.hasher.verify(&backend.account, password, &hash).await? {
         return Err(failed);
     }
-    if let Some(answer) = give_token_back(&node, &user).await {
+    // etcd's Go client signs in again for each stream. A new token is a write, which may take W, and its leases would run out
+    // meanwhile. So it keeps the one that it came with, or else shares one with the user's other clients if it must.
+    if let Some(answer) = give_token_again(&node, &user, node.caller.token_text).await {
         return Ok(answer);
     }
-    let (token, ttl) = (tokens::generate(), backend.caller.tokens.logged_ttl());
-    let issue = AuthUpdate::IssueToken { token: tokens::digest(token.as_bytes()), user, verified: hash, ttl };
-    Ok(pb::AuthenticateResponse { header: update(&node, issue).await?, token })
+    // In a task of its own, so that the next caller has this token even if this one does not wait for it.
+    let mut issue = tokio::spawn(issue_token(node.clone(), user.clone(), hash));
+    let shared = async {
+        if node.handle.ageing().get().is_zero() {
+            tokio::time::sleep(PATIENCE_FOR_A_TOKEN).await;
+        }
+        give_token_again(&node, &user, node.caller.tokens.issued_to(&user)).await
+    };
+    tokio::select! {
+        biased;
+        issued = &mut issue => issued.unwrap_or_else(|_| Err(errors::status(caulk_node::Error::TimedOut))),
+        Some(answer) = shared => Ok(answer),
+    }
 }
 
-/// etcd's Go client signs in again for each stream. A new token is a write, which may take W, and its leases would run out
-/// meanwhile. So it keeps the one that it came with, if a linearizable read shows that to be as good.
-async fn give_token_back(node: &Backend, user: &Name) -> Option<pb::AuthenticateResponse> {
-    let text = node.caller.token_text?;
+async fn issue_token(node: Backend, user: Name, verified: PasswordHash) -> Answer<pb::AuthenticateResponse> {
+    let (token, ttl) = (tokens::generate(), node.caller.tokens.logged_ttl());
+    let issue =
+        AuthUpdate::IssueToken { token: tokens::digest(token.as_bytes()), user: user.clone(), verified, ttl };
+    // It may outlast its call.
+    let _open = node.account.charge(crate::admission::Resource::Calls, 1);
+    let header = update(&node, issue).await?;
+    node.caller.tokens.note_issued(user, &token);
+    Ok(pb::AuthenticateResponse { header, token })
+}
+
+/// Only if a linearizable read shows it to be as good as a new one.
+async fn give_token_again(
+    node: &Backend,
+    user: &Name,
+    text: Option<tokens::Text>,
+) -> Option<pb::AuthenticateResponse> {
+    let text = text?;
     node.handle.status().await.cluster_version.filter(|&version| version >= Version::THIRD)?;
-    let least = LEAST_TIME_LEFT + node.handle.ageing().get();
-    let (header, _) =
-        query(node, AuthQuery::RequireToken(tokens::digest(&text), user.clone(), least)).await.ok()?;
+    let (token, least) = (tokens::digest(&text), LEAST_TIME_LEFT + node.handle.ageing().get());
+    let (header, _) = query(node, AuthQuery::RequireToken(token, user.clone(), least)).await.ok()?;
+    node.caller.tokens.note_use(token, &node.handle, &node.account)?;
     Some(pb::AuthenticateResponse { header, token: String::from_utf8(text.into()).ok()? })
 }
 

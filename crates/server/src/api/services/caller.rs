@@ -39,7 +39,7 @@ pub struct Caller {
     /// Keeps the token from ending while the call lasts.
     _token: Option<TokenUse>,
     /// The token itself, if this call renews it.
-    pub(super) token_text: Option<[u8; tokens::LENGTH]>,
+    pub(super) token_text: Option<tokens::Text>,
     /// These two are shared by all callers.
     pub(super) tokens: Arc<TokensInUse>,
     pub(super) hasher: Arc<Hasher>,

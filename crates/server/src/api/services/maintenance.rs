@@ -1,17 +1,13 @@
 //! The Maintenance calls that concern the data: hashes, backups, and a defragmentation with nothing to do.
 
+use super::spool::{self, DataDir};
 use super::{Answer, Backend, ETCD_MINOR_VERSION, mismatch};
 use crate::backup;
 use crate::proto::etcdserverpb as pb;
 use caulk_node::kv::{Command, Outcome, Revision};
 use caulk_node::{Reply, Request};
-use futures_util::{Stream, StreamExt, TryFutureExt, stream};
+use futures_util::{Stream, StreamExt, TryFutureExt};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
-use tonic::Status;
-
-const GIVEN_UP: &str = "caulk: the backup was given up, since it was not read while much of what it had yet to send was replaced; \
-                        take it again, and read it without a pause";
 
 /// Segments are deleted whole, so there is never free space inside a file to give back.
 pub async fn defragment(backend: Arc<Backend>, _: pb::DefragmentRequest) -> Answer<pb::DefragmentResponse> {
@@ -40,17 +36,19 @@ pub fn snapshot(
         let Reply::Snapshot(snapshot) = backend.request(Request::Snapshot).await? else {
             return Err(mismatch());
         };
-        let (header, is_given_up) = (backend.header(snapshot.revision), snapshot.is_given_up.clone());
+        let (header, burden) = (backend.header(snapshot.revision), snapshot.burden.clone());
         let (cluster, member) = (backend.handle.header_info().cluster_id, backend.handle.name_and_address());
         // The whole size is not known beforehand. The next piece's is a lower bound, and is zero only at the end.
         let mut pieces =
             backup::write_snapshot(snapshot, cluster, member).filter(|it| !it.is_empty()).peekable();
-        let pieces = std::iter::from_fn(move || {
-            let made = (pieces.next()?, pieces.peek().map_or(0, |it| it.len() as u64));
-            // Only afterwards, or the end of a file that lacks chunks could be sent.
-            Some(if is_given_up.load(SeqCst) { Err(Status::resource_exhausted(GIVEN_UP)) } else { Ok(made) })
-        });
-        Ok(stream::iter(pieces).then(move |made| async move {
+        let parts =
+            std::iter::from_fn(move || Some((pieces.next()?, pieces.peek().map_or(0, |it| it.len() as u64))));
+        let disk = DataDir {
+            path: backend.data_dir.clone(),
+            state_bytes: backend.handle.status().await.state_bytes,
+        };
+        let burden = move || *burden.lock().expect("a panic stops the process");
+        Ok(spool::send(Box::new(parts), burden, disk).then(move |made| async move {
             let (piece, remaining_bytes) = made?;
             // Encoding and hashing never wait, and other clients share this thread.
             tokio::task::yield_now().await;

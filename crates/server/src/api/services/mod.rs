@@ -24,6 +24,7 @@ mod passwords;
 mod queue;
 pub mod range_stream;
 mod room;
+mod spool;
 mod tokens;
 pub mod upgrade;
 pub mod watch;
@@ -80,6 +81,7 @@ pub struct Backend {
     pub lasting: Arc<lasting::LastingCalls>,
     /// Watch responses larger than this are split, for those who ask.
     pub max_message_bytes: usize,
+    pub data_dir: Arc<std::path::Path>,
     pub caller: Caller,
     pub room: Room,
     /// The highest revision in any answer on the caller's connection.

@@ -15,12 +15,16 @@ impl Backend {
                 return backend.ask(Request::ChangeMembers(change)).await;
             }
             // Also beforehand, in case this process does not live to see the addition.
-            node.end_holds(&address).await?;
+            node.end_committed_holds(&address).await?;
             let result = backend.ask(Request::ChangeMembers(change)).await;
             if matches!(result, Err(Error::Members(ChangeError::Exists))) {
                 return result;
             }
-            let ended = node.end_holds(&address).await;
+            let ended = match result {
+                // A user's grant can only have come before the addition, and so is committed too.
+                Ok(_) => node.end_committed_holds(&address).await,
+                Err(_) => node.end_leases(hold_leases(&address).map(LeaseId).into()).await,
+            };
             // Any other error would deny the addition.
             result.and_then(|reply| ended.map(|()| reply).or(Err(Error::TimedOut)))
         });
@@ -41,14 +45,25 @@ impl Backend {
         Ok(matches!(members, Reply::Members(known) if !known.lists(Member::at(address))))
     }
 
-    async fn end_holds(&self, address: &str) -> Result<(), Error> {
+    /// A read finds them. Even a revocation that finds nothing waits for a commit, which may take W.
+    async fn end_committed_holds(&self, address: &str) -> Result<(), Error> {
+        let mut holds = Vec::from(hold_leases(address).map(LeaseId));
+        if let Ok(Reply::Kv(Response { outcome: Outcome::Leases(all), .. })) =
+            self.ask_of_store(Command::Leases).await
+        {
+            holds.retain(|hold| all.contains(hold));
+        }
+        self.end_leases(holds).await
+    }
+
+    async fn end_leases(&self, leases: Vec<LeaseId>) -> Result<(), Error> {
         let end = |id| async move {
-            match self.ask_of_store(Command::Revoke(LeaseId(id))).await {
+            match self.ask_of_store(Command::Revoke(id)).await {
                 Ok(_) | Err(Error::Kv(kv::Error::LeaseNotFound)) => Ok(()),
                 Err(error) => Err(error),
             }
         };
-        try_join_all(hold_leases(address).map(end)).await.map(drop)
+        try_join_all(leases.into_iter().map(end)).await.map(drop)
     }
 
     async fn ask_of_store(&self, command: Command) -> Result<Reply, Error> {

@@ -8,7 +8,7 @@
 
 use crate::Handle;
 use crate::admission::{Account, Claim, Resource};
-use caulk_node::kv::{AuthUpdate, Command, Credential, TokenDigest};
+use caulk_node::kv::{AuthUpdate, Command, Credential, Name, TokenDigest};
 use caulk_node::{Error, Request};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -17,7 +17,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-pub const LENGTH: usize = 32;
+const LENGTH: usize = 32;
+pub type Text = [u8; LENGTH];
+/// So many users' newest tokens are remembered.
+const MOST_REMEMBERED: usize = 4096;
 const RENEWALS_PER_TTL: u32 = 4;
 /// Before a renewal that failed is tried again.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -38,11 +41,26 @@ pub type TokenUse = Arc<AtomicBool>;
 pub struct TokensInUse {
     ttl: Duration,
     in_use: Mutex<HashMap<TokenDigest, TokenUse>>,
+    /// The last that this process issued to each user, by a digest of the name.
+    newest: Mutex<HashMap<TokenDigest, Text>>,
 }
 
 impl TokensInUse {
     pub fn new(ttl: Duration) -> TokensInUse {
-        TokensInUse { ttl, in_use: Mutex::default() }
+        TokensInUse { ttl, in_use: Mutex::default(), newest: Mutex::default() }
+    }
+
+    pub fn note_issued(&self, user: Name, token: &str) {
+        let mut newest = self.newest.lock();
+        if newest.len() > MOST_REMEMBERED {
+            newest.clear();
+        }
+        newest.insert(digest(user.as_bytes()), token.as_bytes().try_into().expect("it was generated here"));
+    }
+
+    /// It may have ended since.
+    pub fn issued_to(&self, user: &Name) -> Option<Text> {
+        self.newest.lock().get(&digest(user.as_bytes())).copied()
     }
 
     /// A token must end no sooner than `ttl` after its last use, which may be logged only with the next renewal.

@@ -37,6 +37,8 @@ pub const CALL_TABLE_BYTES: usize = 6 * FRAME_TABLE_BYTES;
 pub const FRAME_TABLE_BYTES: usize = 300;
 /// How often a read that waits looks whether it may pass the line, or should give up.
 const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
+/// The lines move with each such part of a connection's answers that leaves.
+const PROGRESS_BYTES: u64 = 1 << 20;
 /// A line that has stood for this long is reported as overload.
 const STANDSTILL: Duration = Duration::from_millis(500);
 
@@ -127,6 +129,16 @@ impl Client {
             && !self.is_lag_forbidden.load(Relaxed)
             && self.unread_bytes.load(Relaxed) <= streamed + READING_BYTES
             && self.account.has_room(Resource::StreamedBytes, 0)
+    }
+
+    /// Its socket has taken so many `bytes` after so many `earlier` ones. HTTP/2 sends answers side by side, so it can be long
+    /// until the first has left whole.
+    pub fn note_sent(&self, earlier: u64, bytes: u64) {
+        if earlier % PROGRESS_BYTES + bytes >= PROGRESS_BYTES
+            && self.unread_bytes.load(Relaxed) > self.unread_streamed_bytes.load(Relaxed) + READING_BYTES
+        {
+            self.account.note_lines_moving();
+        }
     }
 
     pub fn forbid_lag(&self) {

@@ -1,0 +1,18 @@
+"""Two of five members are stopped, in a cluster without keepers. A client allows each write 2 s, as Patroni does by default.
+
+What happens: each takes just over that.
+What should: one is answered in time.
+"""
+
+import signal
+
+from plumbing import Cluster, judge, until
+from plumbing.power import need
+
+c = Cluster(5, "--segment-bytes=1MiB").found()
+need(until(c.all_count), "five that count")
+leader = c.leader()
+c.kill(*[n for n in c.all if n != leader][:2], how=signal.SIGTERM)
+need(until(lambda: c.put(leader, "key")), "a write that may take its time")
+answered = [c.put(leader, "key", timeout=2) for _ in range(2)]
+judge(not any(answered), f"their revisions are {answered}")
