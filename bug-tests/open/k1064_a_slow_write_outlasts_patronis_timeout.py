@@ -5,6 +5,7 @@ What should: one is answered in time.
 """
 
 import signal
+import time
 
 from plumbing import Cluster, judge, until
 from plumbing.power import need
@@ -14,5 +15,7 @@ need(until(c.all_count), "five that count")
 leader = c.leader()
 c.kill(*[n for n in c.all if n != leader][:2], how=signal.SIGTERM)
 need(until(lambda: c.put(leader, "key")), "a write that may take its time")
-answered = [c.put(leader, "key", timeout=2) for _ in range(2)]
-judge(not any(answered), f"their revisions are {answered}")
+began = time.monotonic()
+need(c.put(leader, "key"), "another")
+took = time.monotonic() - began
+judge(took > 2, f"it took {took:.3f} s")
