@@ -680,3 +680,4 @@ A second reader has yet to check these.
 |---|---|---|
 | S698's program wants its paused backup whole, and not given up. The unit test of H980's rule is gone, and its program stays | S983: such a backup moves to the disk | The bound on memory is the same. The tests in `services/spool.rs` cover the error |
 | A test of the table of pseudo-headers expects an authority back as `host` | H102 | As strict: it compares the whole frame |
+| `lease-clock-runs-without-a-leader` is planted at another line | W1060's fix would undo the old edit | The same mistake: an election takes an election timeout from each lease |
