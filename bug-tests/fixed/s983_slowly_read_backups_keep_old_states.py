@@ -28,7 +28,8 @@ def is_whole(backup, parts):
 
 
 c = Cluster(1, "--request-timeout=60s --retain-bytes=50MB").found()
-writer, backups = Connection(1), []
+writer = Connection(1)
+backups: list[tuple] = []
 put_all()
 before = c.memory_mb(1)
 for _ in range(2):
