@@ -358,6 +358,11 @@ impl Replica {
         })
     }
 
+    /// Whether the disk may fill up before the state is loaded, if that goes on waiting for the budget.
+    pub fn is_log_piling_up(&self) -> bool {
+        self.opened().is_some_and(|open| open.is_log_piling_up(&self.context))
+    }
+
     /// A checkpoint of the state would now hold so many `bytes`.
     pub fn expect_checkpoint_of(&mut self, bytes: u64) {
         self.context.checkpoint_bytes = bytes;

@@ -10,7 +10,7 @@
 //! warmer has read its values.
 //!
 //! What arrives during the loading waits in memory, so only the log from before is read. A follower's jobs read that with what
-//! the clients leave of the machine's budget.
+//! the clients leave of the machine's budget, unless its disk is filling up meanwhile.
 //!
 //! A job usually changes a copy of the state, so that the node can go on reading the original. That costs time, and
 //! memory for every version that the job replaces. So a state that has just been loaded, and that nobody has seen
@@ -82,8 +82,8 @@ pub(super) struct Applier {
     /// How many checkpoint points have been passed since the state was last `loaded`.
     checkpoint_points_passed: u32,
     spill: Spill,
-    /// For the job to see.
-    leads: Arc<AtomicBool>,
+    /// For the job to see: it is exempt from the budget.
+    is_urgent: Arc<AtomicBool>,
     pub index: IndexWriter,
     /// The index files have been tried with this checkpoint.
     index_tried_with: Option<EntryId>,
@@ -138,7 +138,7 @@ impl Applier {
             steps_deferred: 0,
             checkpoint_points_passed: 0,
             spill: Spill::default(),
-            leads: Arc::default(),
+            is_urgent: Arc::default(),
             index: IndexWriter::default(),
             index_tried_with: None,
             warmer: None,
@@ -217,7 +217,7 @@ impl Applier {
         known: impl FnMut(EntryId) -> Option<Effects>,
     ) {
         (self.wake, self.steps_deferred) = (Time::MAX, 0);
-        self.leads.store(leads(replica), Relaxed);
+        self.is_urgent.store(is_urgent(replica), Relaxed);
         self.spill.note(replica.spilled_bytes(), 2 * IO_UNITS_PER_JOB * config.io_unit_bytes);
         if self.working {
             return;
@@ -306,7 +306,8 @@ impl Applier {
         );
         out.push(Output::Notice { level: Level::Info, text });
         out.starts_from_index += 1;
-        self.warmer = Some(Warmer::new(last.at, cold.store.bytes(), cold.absent, owed, self.leads.clone()));
+        self.warmer =
+            Some(Warmer::new(last.at, cold.store.bytes(), cold.absent, owed, self.is_urgent.clone()));
         self.adopt(State::new(cold.store, last.at, config.io_unit_bytes));
         self.index.resume(last);
         self.go_on_unseen(config, replica, out);
@@ -450,9 +451,9 @@ impl Applier {
         out: &mut Outbox,
         work: impl FnOnce(&mut dyn Pace) -> Finished + Send + 'static,
     ) {
-        let (leads, spill) = (self.leads.clone(), self.spill.clone());
+        let (is_urgent, spill) = (self.is_urgent.clone(), self.spill.clone());
         out.spawn(name, priority, move |pace| {
-            pace.raise_when(leads, Priority::Client);
+            pace.raise_when(is_urgent, Priority::Client);
             spill.relieve(pace, work)
         });
     }
@@ -564,11 +565,16 @@ fn write_checkpoint(store: &Store, at: EntryId, config: &Config, replica: &mut R
 
 fn loading_priority(behind_bytes: u64, replica: &Replica) -> Priority {
     match replica.leader() {
-        Some(_) if leads(replica) => Priority::Client,
+        Some(_) if is_urgent(replica) => Priority::Client,
         Some(_) => Priority::Loading { behind_bytes },
         // This node may be elected, but no election happens before the repairs that make a quorum.
         None => Priority::Quorum { lacking_bytes: u64::MAX },
     }
+}
+
+/// With no leader the log does not grow.
+fn is_urgent(replica: &Replica) -> bool {
+    leads(replica) || replica.leader().is_some() && replica.is_log_piling_up()
 }
 
 fn leads(replica: &Replica) -> bool {

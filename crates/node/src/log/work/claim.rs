@@ -74,6 +74,13 @@ impl Open {
         self.needs_checkpoint(context) && !(self.room.is_left() && self.room.has_free(enough()))
     }
 
+    /// Whether less is free than the log that waits for a checkpoint. A node that has yet to replay that can delete none of it.
+    pub(in crate::log) fn is_log_piling_up(&self, context: &Context) -> bool {
+        let waiting =
+            self.consensus.log().commit().end.saturating_sub(self.written_ends().next().unwrap_or(0));
+        self.needs_checkpoint(context) && !self.room.has_free(self.claim(context).saturating_add(waiting))
+    }
+
     pub(in crate::log) fn would_checkpoint_fit(&self, context: &Context) -> bool {
         self.room.has_free(Open::checkpoint_room(context))
     }

@@ -47,7 +47,7 @@ pub(in crate::service) struct Warmer {
     pub owed: Option<(EntryId, Store)>,
     warmth: Warmth,
     /// For the job to see.
-    leads: Arc<AtomicBool>,
+    is_urgent: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,13 +86,13 @@ impl Warmer {
         bytes: u64,
         absent: Vec<Record>,
         owed: Option<(EntryId, Store)>,
-        leads: Arc<AtomicBool>,
+        is_urgent: Arc<AtomicBool>,
     ) -> Warmer {
         let sought = Sought::new(absent);
         Warmer {
             loaded_at,
             bytes,
-            leads,
+            is_urgent,
             counts: (sought.len(), sought.len()),
             sweep: Some(sought.thoroughly()),
             sweep_at: Time::ZERO,
@@ -154,9 +154,9 @@ impl Warmer {
             return wake.min(self.sweep_at);
         }
         if let Some(mut sought) = self.sweep.take_if(|sought| !sought.is_done()) {
-            let (bytes_left, leads) = (IO_UNITS_PER_JOB * config.io_unit_bytes, self.leads.clone());
+            let (bytes_left, is_urgent) = (IO_UNITS_PER_JOB * config.io_unit_bytes, self.is_urgent.clone());
             self.start("warm", sweep_priority(replica), config, replica, out, move |sources| {
-                sources.pace.raise_when(leads, Priority::Client);
+                sources.pace.raise_when(is_urgent, Priority::Client);
                 let error = Sources { bytes_left, ..sources }.fill(&mut sought).err();
                 (Work::Sweep(Box::new(sought)), Vec::from_iter(error))
             });
