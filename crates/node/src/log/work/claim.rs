@@ -3,6 +3,8 @@
 //! Log is deleted only below a checkpoint. So once more than is retained has followed the newest, a log that took the last of the disk
 //! would keep it for good. From then on the next checkpoint has a *claim* to its size, and to one segment for the entry that trims. To
 //! the log, a disk with no more than that is full. The node writes the checkpoint before it comes to this, wherever the log stands.
+//!
+//! A node that has jumped takes new entries while it fetches its first checkpoint. There the claim is to all that it lacks.
 
 use crate::log::{Context, Open};
 use caulk_consensus::{Offset, Stage};
@@ -11,6 +13,8 @@ use std::io;
 
 /// The node acts while the log can still take so many segments, and half as much as is claimed.
 const SEGMENTS_OF_NOTICE: u64 = 2;
+/// A node that stops taking entries may have to jump again, and needs a segment for that before any log is deleted.
+const SEGMENTS_FOR_JUMPS: u64 = 4;
 /// A chunk's line in the manifest, at most.
 const MANIFEST_BYTES_PER_CHUNK: u64 = 32;
 /// The summary, the last chunk of each of three kinds, the manifest and its pointer.
@@ -54,8 +58,20 @@ impl Open {
         self.has_outrun(context, self.written_ends())
     }
 
+    /// The room of the log from before a jump is as good as free, and acknowledgements do not wait for it.
+    fn awaits_fetched_checkpoint(&self) -> bool {
+        let log = self.consensus.log();
+        log.is_anchored() && log.rebuild_from().is_none() && !self.storage.is_deleting_old_log()
+    }
+
     /// How much of what is free is claimed.
     pub(super) fn claim(&self, context: &Context) -> u64 {
+        if self.awaits_fetched_checkpoint() {
+            // What it lacks of a checkpoint is unknown until the manifest comes, and it may have to begin another.
+            return self.consensus.lacking_bytes()
+                + Open::checkpoint_room(context)
+                + SEGMENTS_FOR_JUMPS * context.config.segment_bytes;
+        }
         let awaits_trim = self.has_outrun(context, self.checkpoint_ends(|stage| *stage == Stage::Aged));
         let for_trim = if awaits_trim { context.config.segment_bytes } else { 0 };
         if !self.needs_checkpoint(context) {
