@@ -18,7 +18,7 @@ stands, outside the budget. The store keeps the exact size of its keys in a chec
 
 **What was tried.** At first the claim ignored `--retain-time`. A tight disk then wrote checkpoints that freed nothing, and filled up:
 `history_is_kept_by_time_only_where_there_is_room` failed. It also covered only the checkpoint under way, even if the log had outrun that too. Two runs of eight
-then stopped with checkpoints at entries 559 and 560, and no room for a third. To refuse only the writes that add keys was rejected, since renewals and deletions would still take the room.
+then stopped with checkpoints at entries 559 and 560, and no room for a third. Since then 32 of 32 have passed. To refuse only the writes that add keys was rejected, since renewals and deletions would still take the room.
 
 **Cost.** A tight disk refuses writes while one checkpoint's room is still free, until that is written and has aged. No peer has a checkpoint at
 that entry, so damage to it is mended by a whole new one. No rule helps a disk that cannot hold three checkpoints beside the retained log. A
