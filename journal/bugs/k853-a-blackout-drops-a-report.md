@@ -9,4 +9,7 @@
 One could keep a report to oneself until its save has aged. The test would then pass, and save nothing: the same write would be lost, with no alert and no line
 in any log, and every other report would come W later. So that was not built.
 
+**In the model,** this is how `Gates` fails at seeds 28099, 28166 and 52465, and `StoppedRuns` at 36448. Each has one or two voters. A commit's last copy is ruined, and the voters then drop it and their
+reports. One report is left, on a node that was removed or was never a member, which no survey waits for. The checker counts that as a trace, and was left so. The real node gives a learner 10 s.
+
 **Test,** expected to fail: [`k853_a_blackout_drops_a_report_with_its_evidence`](../../crates/sim/open-bugs/k853_a_blackout_drops_a_report_with_its_evidence).

@@ -11,6 +11,6 @@ count as witnesses for the others.
 **Fix.** A member with an older program is no witness while its term is in a later epoch than its log, which is how a survey of everyone leaves it. The
 upgraded members then apply their own rules, for keepers too.
 
-**Cost.** They wait for every voter until a leader has written. Older members that are a majority still go on by themselves, as they would have before the upgrade began.
+**Cost.** They wait for every voter until a leader has written. Older members that are a majority were left to [L969](l969-an-older-majority-recovers-by-its-own-rules.md).
 
 **Tests.** [`l521_a_half_upgraded_cluster_does_not_wait_for_a_disk`](../../bug-tests/fixed/l521_a_half_upgraded_cluster_does_not_wait_for_a_disk.py).

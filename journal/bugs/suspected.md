@@ -69,6 +69,4 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 ## Since the first fixes after release 0.2
 
 - **Usual seed 197749053309747,** without keepers, ended in a needless report of a possible loss at 045002d2. It is untraced, and may come from L405. It passes at 63ba9146, with other dice, as does harsh seed 9000154, which failed once.
-- **Ragged seed 8300483,** with keepers, just after the fix of H410: n1 has dropped entries that it was counted for, takes a checkpoint in their place, and votes before it has fetched that. The oracle objects that it serves without them. No commit rested on keepers. It is untraced.
-- **The model's `Gates` fails its invariant at seeds 28099, 28166 and 52465,** and `StoppedRuns`, which has no gate, at 36448. In the first three no commit rests on keepers. The only trace of a dropped commit is the saved report of a node that is no voter, and the model's survey waits for no such node.
-- **Those four seeds of the model** go on to a lost entry without `strict`. In 52465 a lone voter's disk drops every sync, so it is probably K1. None was staged on the real node.
+- **Ragged seed 8300483,** with keepers, just after the fix of H410: n1 has dropped entries that it was counted for, takes a checkpoint in their place, and votes before it has fetched that. The oracle objects that it serves without them. No commit rested on keepers. It is untraced, and passes at 91402f91 and 0bb91fb3, with other dice.

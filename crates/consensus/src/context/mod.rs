@@ -264,6 +264,12 @@ impl Context {
         own.or_else(|| self.peers.versions(member, self.now.saturating_sub(self.patience() + quiet)))
     }
 
+    /// R15: whether `member`'s program lacks some of this one's rules for a blackout.
+    pub fn runs_an_older_program(&self, member: Member) -> bool {
+        let own = self.config.own.versions.newest.min(Version::THIRD);
+        self.versions_of(member).is_some_and(|theirs| theirs.newest < own)
+    }
+
     /// The peers that this node is connected to, or has heard from lately.
     pub fn reachable(&self) -> Members {
         self.book.members().filter(|peer| self.peers.is_linked(peer) || self.heard_lately(peer))

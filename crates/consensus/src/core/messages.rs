@@ -3,7 +3,7 @@
 use super::Consensus;
 use crate::answer::Answer;
 use crate::context::LongWrite;
-use crate::health::Recovery;
+use crate::health::{Health, Recovery};
 use crate::message::{Append, AppendPayload, Body, History, Note, Offer, Reply, Request, VoteRequest};
 use crate::nonces::{ReceiverNonce, RequestNonce};
 use crate::raft::{self, Role};
@@ -121,6 +121,12 @@ impl Consensus {
                 // R15: the memo may carry the verdict of an older program.
                 if self.is_proven_by_memo && self.cx.formats < Version::THIRD {
                     answer.discount_an_older_verdict(self.cx.term());
+                }
+                if matches!(self.health, Health::Unproven(_))
+                    && self.cx.runs_an_older_program(from)
+                    && self.recovery.as_ref().is_some_and(Recovery::holds_older_members_back)
+                {
+                    answer.searched_to = 0;
                 }
                 Some(answer.into())
             }
@@ -266,8 +272,7 @@ impl Consensus {
             self.consider_offer(term, &Offer { history, checkpoints, checkpoint_bytes: u64::MAX });
         }
         self.review_health();
-        let own = self.cx.config.own.versions.newest.min(Version::THIRD);
-        if self.cx.versions_of(from).is_some_and(|theirs| theirs.newest < own) {
+        if self.cx.runs_an_older_program(from) {
             answer.discount_an_older_verdict(term);
         }
         let is_current = round == self.cx.nonces.round() && !self.cx.is_halted();

@@ -9,7 +9,7 @@
 //!
 //! `boot` decides where a node starts. `recovery` asks the peers what an unproven node must hold, and `survey` is the
 //! table that weighs their `answers`. `blackout` has what it must allow for when too few kept their power. `early` lets a
-//! node acknowledge before it has repaired old entries. `keepers` has what those add to a survey.
+//! node acknowledge before it has repaired old entries. `keepers` has what those add to a survey, and `older` holds older programs back.
 
 pub(crate) mod answers;
 mod blackout;
@@ -18,6 +18,7 @@ mod denials;
 pub(crate) mod drops;
 mod early;
 mod keepers;
+mod older;
 mod recovery;
 mod round_time;
 pub(crate) mod survey;

@@ -8,6 +8,7 @@ use super::answers::{self, Answers};
 use super::drops;
 use super::early::EarlyProof;
 use super::keepers;
+use super::older::OlderMembers;
 use super::round_time::RoundTime;
 use super::survey::{self, Verdict};
 use crate::answer::Answer;
@@ -46,6 +47,7 @@ pub struct Recovery {
     learns_until: Time,
     /// A leader has called it a learner while its disk was untouched, so this directory has never counted.
     is_new_directory: bool,
+    older: OlderMembers,
 }
 
 #[derive(Default)]
@@ -155,6 +157,7 @@ impl Recovery {
             since: cx.now,
             learns_until: Time::ZERO,
             is_new_directory: false,
+            older: OlderMembers::default(),
         }
     }
 
@@ -169,6 +172,11 @@ impl Recovery {
 
     pub fn has_target(&self) -> bool {
         self.has_target
+    }
+
+    /// R15: whether members with older programs must not yet end a survey of everyone.
+    pub fn holds_older_members_back(&self) -> bool {
+        !self.has_target && !self.older.may_go_on
     }
 
     pub fn loss(&self) -> Option<Loss> {
@@ -311,6 +319,7 @@ impl Recovery {
             cx.reported_lost(),
             &survey.answers,
         );
+        let verdict = self.older.review(verdict, known, &survey.answers, cx);
         self.is_doubtful |= matches!(verdict, Verdict::Doubtful(_));
         match survey.await_learners(verdict, cx) {
             Verdict::NotAdmitted => {
