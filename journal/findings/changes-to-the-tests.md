@@ -681,3 +681,7 @@ A second reader has yet to check these.
 | S698's program wants its paused backup whole, and not given up. The unit test of H980's rule is gone, and its program stays | S983: such a backup moves to the disk | The bound on memory is the same. The tests in `services/spool.rs` cover the error |
 | A test of the table of pseudo-headers expects an authority back as `host` | H102 | As strict: it compares the whole frame |
 | `lease-clock-runs-without-a-leader` is planted at another line | W1060's fix would undo the old edit | The same mistake: an election takes an election timeout from each lease |
+
+## Commits on keepers
+
+The oracle ceased to count a commit as resting on keepers once a fourth voter had it, or it was four fifths of W old. Its loss could then be excused. Now it cannot, until it has surely aged. That is stricter.
