@@ -186,7 +186,7 @@ impl Consensus {
         }
         // Even a node that acknowledges nothing wants to know where to forward its clients.
         // The leader cannot judge a node that has restarted until it has heard of its mark.
-        let counts = append.counts && !self.cx.hard.records().mark.has_stopped();
+        let counts = append.counts && !self.cx.hard.records().mark.has_stopped() && !self.cx.sits_out();
         self.follow(from, append.leader_id, append.silence, counts);
         if self.recovery.as_mut().is_some_and(|recovery| recovery.on_admitted(self.cx.now)) {
             self.begin_round();
