@@ -126,7 +126,7 @@ fn build_and_pack() -> Result<PathBuf> {
 }
 
 /// The fault tests that make a disk fail or forget, which only `caulk-lab node` can do.
-const NEED_THE_FAULTY_DISK: [&str; 17] = [
+const NEED_THE_FAULTY_DISK: &[&str] = &[
     "changes::",
     "damaged_outages::forgotten_syncs_never_tear_every_copy_of_the_metadata",
     "damaged_outages::torn_tails",
@@ -144,6 +144,7 @@ const NEED_THE_FAULTY_DISK: [&str; 17] = [
     "running_damage::the_leaders_disk_hangs",
     "running_damage::the_leaders_syncs_fail",
     "running_damage::the_leaders_writes_and_reads_fail_now_and_then",
+    "slowness::a_member_with_slow_syncs_keeps_up_with_its_clients",
 ];
 
 /// The usual tests run programs that are optimised differently, and Rust 1.95 with fat LTO has been seen to

@@ -136,3 +136,13 @@ fn the_search_from_the_end_finds_every_place() {
         assert!((0..=last).all(|revision| recent.count_after(Revision(revision)) as i64 == last - revision));
     }
 }
+
+#[test]
+fn appended_changes_follow_those_that_were_there() {
+    let (mut recent, mut later) = (Recent::new(Revision(1)), Recent::new(Revision(3)));
+    [2, 3].into_iter().for_each(|revision| recent.push(change_at(revision)));
+    later.push(change_at(4));
+    recent.append(later);
+    let revisions = recent.from(Revision(2)).unwrap().map(|change| change.record.revision().0);
+    assert_eq!(Vec::from_iter(revisions), [2, 3, 4]);
+}

@@ -1,6 +1,7 @@
 //! The pure parts against naive oracles, and the tables row by row. Whole clusters are the simulator's job.
 
 mod boot;
+mod checkpoints;
 mod configuration;
 mod forced;
 mod history;
