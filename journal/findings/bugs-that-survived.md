@@ -99,3 +99,22 @@ The other six now name a test. **We do not know whether random seeds still find 
 The last has become almost harmless among five, since a leader with no majority now stops the clock. In eight stories of freezes, partitions and
 bad disks or links it ended a lease at most 0.51 s sooner. A lone voter always has its majority, and there the lease ended as soon as the node thawed.
 Why `four-answers` has become so much harder to find was not traced.
+
+## The whole list at 91402f91
+
+Of 330, 315 were caught as they stood, in shares on a very busy machine. None of the other 15 showed a bug in caulk.
+
+| Bug | Why it survived | What catches it now |
+|---|---|---|
+| `aged-logs-are-not-saved`, `aged-logs-go-with-the-memo`, `only-logs-show-an-image` | Version 3 reaches the same verdicts without those rules, probably by its stamps | Twins of their scripts at version 2 |
+| `a-departing-member-holds-calls` | At version 3 the member learns of its removal in time anyway, unless a voter is down | Stories with a voter down, and at version 2 |
+| `old-era-gives-way-in-silence` | A node now allows for its slow clock | A script in which the clocks are corrected first |
+| `candidate-forgets-rack-stalls`, `restless-voters-waste-terms` | Other dice. 7 of 16 other rhythms catch the first, and 3 of 15 the second | Three more rhythms in each script |
+| `no-gap`, `lock-has-two-holders` | The first edit had become harmless at version 3, and the second no longer built | The same tests, with new edits |
+| `no-lane-for-costly-writes` | Not traced. Its hostile trial passed | A new unit test of the lanes. Nothing is known to catch the bug's second edit alone |
+| `permits-dropped-early`, `stamp-is-ignored` | Random seeds had only five to eight minutes on a few crowded cores | Tests that were there already |
+| `trim-below-unverified-checkpoint`, `bulk-entry-hides-earlier-changes` | The same, and no unit test of their crates caught them | New unit tests |
+| `recover-waits-for-no-keeper` | Not traced here | Nothing did at that commit |
+
+We do not know whether random seeds still find those four.
+One share of the random seeds was ended before its run with no bug planted.

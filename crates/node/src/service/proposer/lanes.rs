@@ -137,3 +137,26 @@ impl Lanes {
         if kind == Kind::Costly { &mut self.costly } else { &mut self.large }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its id and its request are the simplest that a peer could send.
+    fn costly_write() -> QueuedWrite {
+        let (id, write) = (postcard::from_bytes(&[1; 32]).unwrap(), postcard::from_bytes(&[0; 32]).unwrap());
+        let (views, needs, awaits) = Default::default();
+        QueuedWrite { id, write, kind: Kind::Costly, views, needs, awaits, arrived: Time::ZERO }
+    }
+
+    #[test]
+    fn a_long_lane_gives_one_turn_for_each_batch() {
+        let mut lanes = Lanes::default();
+        (0..300).for_each(|_| lanes.push(costly_write()));
+        let turns = [(); 3].map(|()| {
+            lanes.begin_turn(std::iter::empty());
+            std::iter::from_fn(|| lanes.poll(Time::ZERO, usize::MAX)).count()
+        });
+        assert_eq!(turns, [128, 128, 44]);
+    }
+}
