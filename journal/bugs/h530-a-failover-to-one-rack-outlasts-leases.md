@@ -11,6 +11,19 @@ and the client's own clock runs on.
 **What was tried.** The pause is the rack's patience and 2 W, so it is under 10 s only if that patience is halved, to 5 s. We did that. In `a_rack_that_is_cut_off_waits_before_it_takes_permits`, where the switch
 dies 8 s before the power, the first node back then waited for a second, and no write was taken. That trades promise 5 for a lease, so it was undone.
 
-**Lead.** Answer renewals while the three have no leader. Each such answer would have to bind whoever leads next.
+We then let the three elect during their patience, by aged votes and without naming their trio. In the simulator:
+
+| | Pause | That script |
+|---|---|---|
+| As it is | 15.1 s | Passes |
+| An early election | 12.2 s | Passes |
+| A patience of 7 s | 11.3 s | Fails |
+| Both | 9.2 s | Fails |
+
+The trio may not be named for 8 s, and counts only W later, so no timing gives under 10 s. The early election saves no lease for certain, and
+changes what an election leaves on the disks, so it was not kept.
+
+**Lead.** Let such a leader answer renewals before it has committed anything. That is unsafe as it stands. The old leader may have ended the lease in an entry
+that only the other two hold. If the rack then loses power, their log is the target, and the lease ends just after it was renewed.
 
 **Test,** expected to fail: [`h530_a_failover_to_one_rack_outlasts_leases`](../../bug-tests/open/h530_a_failover_to_one_rack_outlasts_leases.py).

@@ -14,6 +14,7 @@ off, and they may have struck the other off, committed with it alone, and forgot
 | Cure | Why not |
 |---|---|
 | Wait only if no keeper vouches | It loses that write, in the script `strict_recovery_lets_no_roster_stand_in_for_a_keeper` |
+| Wait only if no keeper vouches, or some voter is silent, or a roster of any of the five names the dead one | We built this, and it ended the wait. But in `strict_recovery_waits_for_a_keeper_that_came_back_unseen`, which tells the story above, it gave up an acknowledged write in silence |
 | The witnesses' word that the keeper was struck off, or the live keeper's | They would say the same in that story |
 | [A gate](../the-keepers-gate.md) | Its record is on the disk that does not answer |
 | Name a keeper again only once four voters have stored an entry that says so | It looks safe, and needs no format. But it is `keeper remove` and `add`, done unasked, and a keeper that returned to a bare majority would no longer help it. Not built |

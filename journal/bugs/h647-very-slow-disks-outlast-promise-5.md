@@ -10,6 +10,10 @@ nothing 15 s and 2 W, where a quick one allows 3 s and 2 W. In one seed the lead
 
 **What was tried.** Two more rounds of H640's rules took those seeds from 12 to 9, and then to 4.
 
+With syncs of 0.4, 0.6, 0.8, 1 and 1.2 s, the test's write takes 13, 15, 23, 24 and 31 s. That is over twenty syncs in a row. Sending a write in doubt ahead
+([H1121](h1121-a-write-in-doubt-took-a-window-more.md)) took the first of those from 18 s, and changed no other. Syncing a save's copies together would shorten them all, but one
+power cut on an honest disk could then tear every copy that has the newest records.
+
 **Lead.** Fewer syncs in a row for a save, or replies that need not wait for the save that drops an old roster. Both bear on what a power cut can tear.
 
 **Test,** expected to fail: [`h647_three_very_slow_disks_need_over_30_s`](../../crates/sim/open-bugs/h647_three_very_slow_disks_need_over_30_s).

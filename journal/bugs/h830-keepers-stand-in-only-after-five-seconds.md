@@ -1,9 +1,9 @@
 # H830: keepers stand in only 5 s after a failure
 
 **Status: open.** It is the price of [the gate](../the-keepers-gate.md), and breaks P36 and P50 from version 3 on. A pause of about 3 s was
-accepted beforehand. The 5.3 s after an election were not.
+accepted beforehand.
 
-**How it shows.** Two of five voters fail without warning. Writes pause for 3.2 s, or 5.3 s if one was the leader, and not for 0.2 s. With one of three
+**How it shows.** Two of five voters fail without warning. Writes pause for 3.2 s, and not for 0.2 s. With one of three
 down, each write takes W for the first 5 s. After a rack's outage, the first write with one member back takes 2.2 to 5.2 s. A clean stop or a hold costs
 none of that.
 
@@ -12,6 +12,6 @@ none of that.
 **Why it stays.** A disk must have ceased to show a shut gate W before its keeper counts. So a keeper that counts within 0.2 s of any failure can never
 show one, which is [H410](h410-a-blackout-with-keepers-needs-a-person.md). Opening at once would give 2.3 s, but a third of the blackouts that spread over 3 s would need a person.
 
-**Lead.** A leader that keepers have elected waits an election timeout before it asks for a trio, and takes no write until its first entry has aged.
+**What was fixed.** The pause was 5.3 s if one of the two was the leader. That was [H1121](h1121-a-write-in-doubt-took-a-window-more.md).
 
 **Tests,** expected to fail: `open-bugs/h830_*`. Their twins in `scripts/keepers` pass at version 2. `caulk-lab failover --cures keepers` and the drill's `--keepers` keep their old limits.

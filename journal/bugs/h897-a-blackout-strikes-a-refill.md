@@ -7,6 +7,9 @@ is lost during a restore ([H88](h88-a-disk-was-lost-during-a-restore.md)), or a 
 
 **Cause.** The old disk may merely be unmounted, and have the only copy of a write that the others dropped.
 
+**What was tried.** We let row 4a go on if only one voter is on another directory. The test then passed. But in `row4a_one_disk_of_three_that_is_mounted_late`, where the
+old disk is only unmounted and the other two have dropped a write, that write was lost in silence. The disks that answer cannot tell the two stories apart.
+
 **Lead.** H88 has a rule for the restore, which has not been modelled. In the other cases only a person knows that the disk is gone.
 
 **Test,** expected to fail: [`h897_a_blackout_strikes_a_refill`](../../crates/sim/open-bugs/h897_a_blackout_strikes_a_refill).

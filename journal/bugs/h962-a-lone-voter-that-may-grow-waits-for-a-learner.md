@@ -8,4 +8,7 @@
 
 **Why no fix is known.** Both histories leave the same disk, and only the learner knows which it is. To go on is [L6](l06-an-old-copy-forks-the-history.md).
 
+**What was tried.** Without that wait the test passes. But in the script `a_lone_voter_asks_all_whom_its_flags_list`, an image of the founder then leads alone, without a
+commit that two others hold.
+
 **Test,** expected to fail: [`h962_a_lone_voter_that_may_grow_waits_for_a_learner`](../../crates/sim/open-bugs/h962_a_lone_voter_that_may_grow_waits_for_a_learner).

@@ -634,6 +634,7 @@ A second reader gave these verdicts, but for the last two.
 | The open tests of K7, K8, S77, H55 and W796 have harder stories, and W527's machine also forgets its cluster | The old stories no longer show those bugs | Sound: the demands are the same |
 | The tests of S49, S698, S800, W525, W560 and W793 were rewritten as regression tests | Those are fixed | As strict, or stricter. W793's accepts a wait for the clock, as its text always did |
 | The simulator's operator names every absent machine as gone, and accepts old access | `recover` now asks for both | As strict. Only scripts and tests on real processes cover those questions |
+| `three_elect_at_once_and_are_quick_after_five_seconds` bounds the pause at 3.3 s, and not 5.4 s | H1121 | Stricter. Writes must still be quick after 5.5 s |
 | An answer that is 300 ms old is expected to get a margin of 500 ms, and not 300 | H941 | As strict |
 | Ceilings for want of a keeper's word fell from 96 to 45, and from 39 to 28 | The gate | Stricter |
 | Eleven planted bugs are planted at other lines | The code moved | Sound: each is the same mistake |

@@ -3,6 +3,7 @@
 use super::leader::KeptTerm;
 use crate::context::{Context, most_patience};
 use crate::message::{Fitness, Request, VoteRequest};
+use crate::quorum::RACK_PATIENCE;
 use crate::records::{Attendance, Conditions, Promise};
 use crate::{Member, Members, PerMember, Roster, Run, RunId, Term, TermIndex, Time, Version};
 use std::cmp::Reverse;
@@ -332,8 +333,12 @@ impl Campaign {
     /// first gets time to reply, and one that has a better log gets time to win.
     fn consider_trio(&mut self, cx: &mut Context) {
         let willing = self.usable(cx);
-        // A fourth node may grant every pre-vote, which needs no disk, and fail every real one.
-        let expects_a_fourth = self.ballot == Ballot::Vote && self.setbacks == 0;
+        // A fourth node may grant every pre-vote, which needs no disk, and fail every real one. A rack that has waited out its patience
+        // has too little of promise 5's time left to lose a term by that.
+        let is_late = cx.voters().share_a_rack(willing)
+            && cx.wait.since(cx.now) + RACK_PATIENCE <= cx.now
+            && self.began_at + cx.config.election_timeout <= cx.now;
+        let expects_a_fourth = self.ballot == Ballot::Vote && self.setbacks == 0 && !is_late;
         if expects_a_fourth || !cx.voters().has_trios() || !willing.is_trio() {
             return;
         }

@@ -34,7 +34,7 @@ pub(super) struct CallId {
 }
 
 impl CallId {
-    /// What the call's entry carries. At most one attempt has an entry, so that need not say which.
+    /// What the call's entry carries. No log has entries of two attempts, so that need not say which.
     pub fn write_id(self) -> kv::WriteId {
         kv::WriteId { process: self.process, number: self.number }
     }

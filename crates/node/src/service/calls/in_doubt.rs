@@ -9,6 +9,9 @@
 //! 3. So it searches the log, from what was committed when the write was sent. If the id is not there, the write had
 //!    no effect, and goes to the new leader. If it is, the response is rebuilt from the entry.
 //!
+//! A new leader's first entry may take W to commit, and the write would then take W more. So if that leader has not inherited the
+//! write, it is *sent ahead*. The two attempts are then on different branches of the log, of which only one can commit.
+//!
 //! None of this costs anything until one fails. A node that cannot read those entries, because it is being
 //! repaired or they were trimmed, waits for the old leader to answer after all, or else reports an unknown outcome.
 
@@ -20,7 +23,7 @@ use super::kind::{Rebuild, Write};
 use super::{Call, Calls, Stage};
 use crate::api::{Error, Request};
 use crate::job::Priority;
-use caulk_consensus::{EntryId, Index, LeaderId, Time, Version};
+use caulk_consensus::{Batch, EntryId, Index, LeaderId, Time, Version};
 use caulk_kv::NotRebuilt;
 use caulk_storage::ReadError;
 use std::collections::BTreeMap;
@@ -43,7 +46,9 @@ pub(super) struct Searches {
     /// After a failure, the log is left to be repaired until this.
     retry_at: Time,
     /// The leadership of the last entry applied, as last seen.
-    applied: LeaderId,
+    pub applied: LeaderId,
+    /// The last leadership whose inherited entries were searched.
+    looked_ahead: LeaderId,
     /// A rebuild waits for a job to make a view.
     awaits_view: bool,
     /// The number of the last request to settle, and when the next may go.
@@ -55,12 +60,25 @@ pub(in crate::service) struct Searched {
     /// Each call that was looked for, and its attempt. If it has since been sent again, the result is out of date.
     attempts: BTreeMap<u64, u32>,
     found: Result<BTreeMap<u64, Committed>, ReadError>,
+    /// The search was of what this leadership has inherited, committed or not.
+    ahead_to: Option<LeaderId>,
 }
 
 /// Whether a committed entry of `applied` shows that no later entry of `asked` can commit. A leader's term is above
 /// those of all the entries before its own. Disks may forget a term, so two leaders can have had the same.
 fn has_ended(asked: LeaderId, applied: LeaderId) -> bool {
     applied != asked && applied.term >= asked.term
+}
+
+/// The batches from `after` to the first entry of `leader_id`, if all are in memory.
+fn inherited(mut after: EntryId, leader_id: LeaderId, cx: &Context) -> Option<Vec<Batch>> {
+    let mut batches = Vec::new();
+    while after.leader_id != leader_id {
+        let batch = cx.replica.recent(after)?;
+        after = batch.range.last;
+        batches.push(batch);
+    }
+    Some(batches)
 }
 
 impl Calls {
@@ -103,14 +121,19 @@ impl Calls {
         let Some(EntryId { leader_id: applied, index, .. }) = cx.applier.state().map(|state| state.at) else {
             return;
         };
-        let is_settled =
-            |call: &Call| call.is_in_doubt() && call.write().ends_by.is_some_and(|end| end <= index);
+        let is_settled = |call: &Call| {
+            call.is_in_doubt()
+                && !call.write().is_ahead
+                && call.write().ends_by.is_some_and(|end| end <= index)
+        };
         let is_decided = |call: &Call| match call.stage {
             Stage::Sent(_, asked) => is_settled(call) || call.is_in_doubt() && has_ended(asked, applied),
             _ => false,
         };
-        if self.searches.running || cx.now < self.searches.retry_at || !self.calls.values().any(is_decided) {
+        if self.searches.running || cx.now < self.searches.retry_at {
             return;
+        } else if !self.calls.values().any(is_decided) {
+            return self.look_ahead(applied, cx);
         }
         let Some(history) = History::of(cx) else { return };
         let sought = self
@@ -127,12 +150,65 @@ impl Calls {
         self.searches.running = true;
         cx.out.spawn("search", Priority::Client, move |_| {
             let found = history.find_writes(after, process, &attempts.keys().copied().collect());
-            Finished::Search(Searched { attempts, found })
+            Finished::Search(Searched { attempts, found, ahead_to: None })
         });
     }
 
-    pub fn finish_search(&mut self, Searched { attempts, found }: Searched, cx: &mut Context) {
+    /// Searches what the leader has inherited, if its first entry is here and is slow to commit.
+    fn look_ahead(&mut self, applied: LeaderId, cx: &mut Context) {
+        let Some((_, new)) = self.reachable_leader(cx) else { return };
+        let is_slow = applied.term < new.term && self.leader_age(cx) >= cx.config.heartbeat_interval / 2;
+        if !is_slow || cx.replica.end().leader_id != new || self.searches.looked_ahead == new {
+            return;
+        }
+        self.searches.looked_ahead = new;
+        let sought = self.calls.iter().filter(|(_, call)| {
+            matches!(call.stage, Stage::Sent(_, asked) if asked.term < new.term)
+                && call.is_in_doubt()
+                && cx.replica.recent_start().is_some_and(|start| start.end <= call.write().sent_after.end)
+        });
+        let after = sought.clone().map(|(_, call)| call.write().sent_after).min_by_key(|after| after.index);
+        let Some((batches, history)) = after.and_then(|it| inherited(it, new, cx)).zip(History::of(cx))
+        else {
+            return;
+        };
+        let attempts: BTreeMap<u64, u32> = sought.map(|(&number, call)| (number, call.attempt)).collect();
+        let process = cx.forwarder.process();
+        self.searches.running = true;
+        cx.out.spawn("search", Priority::Client, move |_| {
+            let found = history.find_writes_in(&batches, process, &attempts.keys().copied().collect());
+            Finished::Search(Searched { attempts, found, ahead_to: Some(new) })
+        });
+    }
+
+    /// The write stays in doubt, so it does not wait to be routed, which could refuse it.
+    fn send_ahead(&mut self, number: u64, to: LeaderId, cx: &mut Context) {
+        let call = &self.calls[&number];
+        if call.is_abandoned || self.reachable_leader(cx).is_none_or(|(_, leader_id)| leader_id != to) {
+            return;
+        }
+        let sent_after = call.write().sent_after;
+        cx.out.writes_resent += 1;
+        self.forward_write(number, cx);
+        let write = self.calls.get_mut(&number).expect("it has been sent").write_mut();
+        (write.sent_after, write.is_ahead) = (sent_after, true);
+    }
+
+    /// The leader to which a write was sent ahead has committed an entry, so only that attempt can take effect.
+    pub(super) fn forget_earlier_attempts(&mut self, number: u64, cx: &mut Context) {
+        let write = self.calls.get_mut(&number).expect("the caller has just seen it").write_mut();
+        write.is_ahead = false;
+        if let Some((id, refusal)) = write.refusal.take().map(|it| *it) {
+            self.handle_response(id, refusal, cx);
+        }
+    }
+
+    pub fn finish_search(&mut self, Searched { attempts, found, ahead_to }: Searched, cx: &mut Context) {
         self.searches.running = false;
+        if ahead_to.is_some() {
+            // It may have held up the search that decides.
+            self.sweep_at = Time::ZERO;
+        }
         let mut found = match found {
             Ok(found) => found,
             Err(error) => {
@@ -147,7 +223,11 @@ impl Calls {
             let is_current =
                 |call: &&mut Call| call.attempt == attempt && matches!(call.stage, Stage::Sent(..));
             let Some(call) = self.calls.get_mut(&number).filter(is_current) else { continue };
-            if let Some(committed) = found.remove(&number) {
+            if let Some(leader_id) = ahead_to {
+                if !found.contains_key(&number) {
+                    self.send_ahead(number, leader_id, cx);
+                }
+            } else if let Some(committed) = found.remove(&number) {
                 call.write_mut().rebuild = Some(Box::new(Rebuild { committed, views: Vec::new() }));
                 self.enter(number, Stage::Rebuilding, cx);
                 self.rebuild(number, cx);

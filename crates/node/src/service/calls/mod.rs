@@ -1,8 +1,8 @@
 //! Every request that this node has taken and not yet answered (a *call*), and where each has got to.
 //!
 //! A read or a lease renewal does no harm if it runs twice, so it is retried whenever it may have been lost.
-//! Any other write must take effect at most once. It is sent to one leadership, and sent again only when it is
-//! known to have had no effect: because that leader says so, or because the log shows it (see [`in_doubt`]).
+//! Any other write must take effect at most once. It is sent to one leadership, and sent again only when the two
+//! cannot both take effect: because that leader says so, or because the log shows it (see [`in_doubt`]).
 
 mod call;
 mod effort;
@@ -207,6 +207,9 @@ impl Calls {
             _ if !awaited || call.stage == Stage::Rebuilding => {}
             // The leader's process has restarted, and cannot tell. The log will.
             ForwardResponse::Done(Err(Error::OutcomeUnknown)) if call.is_in_doubt() => {}
+            refusal if call.is_in_doubt() && call.write().is_ahead => {
+                call.write_mut().refusal = Some(Box::new((id, refusal)))
+            }
             ForwardResponse::Done(Err(error))
                 if !call.is_repeatable() || !matches!(error, Error::TimedOut | Error::OutcomeUnknown) =>
             {
@@ -271,6 +274,11 @@ impl Calls {
         }
         match call.stage {
             Stage::Held => self.fresh.push(number),
+            Stage::Sent(_, asked)
+                if call.is_in_doubt() && call.write().is_ahead && asked == self.searches.applied =>
+            {
+                self.forget_earlier_attempts(number, cx)
+            }
             Stage::Sent(to, leader_id) if call.is_in_doubt() => {
                 // The link broke, but the leader lives on. Before version 3, nothing can then show that the write is lost.
                 // If it is not, its answer may have to wait until it has aged.
@@ -322,15 +330,16 @@ impl Calls {
             _ if !leading && !call.is_serializable() && cx.replica.is_departing() => {
                 self.finish(number, Err(Error::NoLeader), cx)
             }
-            _ if call.is_write() => self.forward(
-                number,
-                |credential, request, client| {
-                    ForwardRequest::Write(WriteRequest::new(credential, request, client))
-                },
-                cx,
-            ),
+            _ if call.is_write() => self.forward_write(number, cx),
             _ => self.route_read(number, leading, cx),
         }
+    }
+
+    fn forward_write(&mut self, number: u64, cx: &mut Context) {
+        let wrap = |credential, request, client| {
+            ForwardRequest::Write(WriteRequest::new(credential, request, client))
+        };
+        self.forward(number, wrap, cx);
     }
 
     fn forward(

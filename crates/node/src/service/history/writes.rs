@@ -1,10 +1,10 @@
-//! Looks in the committed log for the entries of this process's own writes.
+//! Looks in the log for the entries of this process's own writes.
 
 use super::History;
 use crate::api::Receipt;
-use caulk_consensus::EntryId;
+use caulk_consensus::{Batch, EntryId};
 use caulk_kv::Effects;
-use caulk_storage::ReadError;
+use caulk_storage::{Entry, ReadError, entries};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The most log that is searched. It is about half a minute of the usual load, and a call waits for seconds at most.
@@ -31,8 +31,27 @@ impl History {
         process: u64,
         numbers: &BTreeSet<u64>,
     ) -> Result<BTreeMap<u64, Committed>, ReadError> {
+        self.find_among(self.entries_after(after), process, numbers)
+    }
+
+    /// The same for `batches` that are in memory. What is found there need not be committed.
+    pub fn find_writes_in(
+        &self,
+        batches: &[Batch],
+        process: u64,
+        numbers: &BTreeSet<u64>,
+    ) -> Result<BTreeMap<u64, Committed>, ReadError> {
+        self.find_among(batches.iter().flat_map(entries).map(Ok), process, numbers)
+    }
+
+    fn find_among(
+        &self,
+        entries: impl Iterator<Item = Result<Entry, ReadError>>,
+        process: u64,
+        numbers: &BTreeSet<u64>,
+    ) -> Result<BTreeMap<u64, Committed>, ReadError> {
         let (mut found, mut previous) = (BTreeMap::new(), None);
-        for entry in self.entries_after(after) {
+        for entry in entries {
             let entry = entry?;
             let Some(effects) = self.effects(&entry.content)? else { continue };
             let Some(id) = effects.write_tag().resolve(previous) else { continue };

@@ -1,11 +1,12 @@
 //! What a write keeps, in case its leader fails.
 
+use crate::service::forwarder::{CallId, ForwardResponse};
 use crate::service::history::Committed;
 use caulk_consensus::{EntryId, Index, Time};
 use caulk_kv::HistoricalView;
 
 pub(in crate::service::calls) struct Write {
-    /// An entry that was committed before the last attempt was sent. The attempt's own can only come later.
+    /// An entry that was committed before any attempt that is still in doubt was sent. Its own can only come later.
     pub sent_after: EntryId,
     /// Since the last attempt was sent, the link to its leader has broken, which may have lost it or its response.
     link_broke_at: Option<Time>,
@@ -13,6 +14,10 @@ pub(in crate::service::calls) struct Write {
     pub settles_before: u64,
     /// Its leader has said that the last attempt has no entry after this.
     pub ends_by: Option<Index>,
+    /// The last attempt was sent ahead: an earlier one may yet commit instead, until this one's leader has committed something.
+    pub is_ahead: bool,
+    /// That leader has refused it meanwhile, which says nothing of the earlier one.
+    pub refusal: Option<Box<(CallId, ForwardResponse)>>,
     /// Once it has been found in the log.
     pub rebuild: Option<Box<Rebuild>>,
 }
@@ -30,6 +35,8 @@ impl Default for Write {
             link_broke_at: None,
             settles_before: 0,
             ends_by: None,
+            is_ahead: false,
+            refusal: None,
             rebuild: None,
         }
     }
@@ -39,6 +46,7 @@ impl Write {
     pub fn handle_sent(&mut self, known_commit: EntryId, settles_before: u64) {
         (self.settles_before, self.ends_by) = (settles_before, None);
         (self.sent_after, self.link_broke_at) = (known_commit, None);
+        (self.is_ahead, self.refusal) = (false, None);
     }
 
     pub fn handle_link_down(&mut self, now: Time) {
