@@ -99,6 +99,10 @@ impl Leader {
         if delay < cx.config.slow_delay() || cx.now < cx.keeps_leading_until || cx.needs_a_slow_peer() {
             return None;
         }
+        // Among three, the writes that have waited for this election must age and commit before they wait for another.
+        if self.trio().is_some() && cx.now < self.since + cx.config.longest_window() * 2 {
+            return None;
+        }
         // A slow leader is slow to learn how far its followers are, so they need only keep up by its own measure.
         let ready = self.alive(cx).filter(|peer| self.counts(peer, cx) && self.is_in_trio(peer));
         let acks = ready.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
