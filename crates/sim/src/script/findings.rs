@@ -89,6 +89,13 @@ impl Story {
         nodes.iter().map(last).collect()
     }
 
+    /// Whether a node has said something `about` a matter `under` so many times.
+    pub fn repeats(&self, member: NodeId, args: &Args) -> Result {
+        let (about, limit) = args.get("about").zip(args.number("under")?).ok_or("what, and how often?")?;
+        let count = notices(&self.world.trace.text, member).filter(|it| it.contains(about)).count() as u64;
+        Ok(if count < limit { format!("under {limit} times") } else { format!("{count} times") })
+    }
+
     /// Whether a node has opened its disk `under` so many times.
     pub fn openings(&self, member: NodeId, args: &Args) -> Result {
         let count =

@@ -122,6 +122,7 @@ impl Story {
             "loading-bytes" => return self.loading_bytes(args.node(everyone)?, args),
             "room" => return self.room(args.node(everyone)?),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
+            "repeats" => return self.repeats(args.node(everyone)?, args),
             "openings" => return self.openings(args.node(everyone)?, args),
             "written" => return Ok(self.written()),
             "sources" => return Ok(self.sources()),

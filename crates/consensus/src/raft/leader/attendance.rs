@@ -27,6 +27,8 @@ impl Leader {
         }
         let silent = fellows.except(self.alive(cx).filter(|peer| self.followers[peer].has_answered()));
         let wanted = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
+        let wanted =
+            if wanted.is_some_and(|trio| self.would_turn_back(trio, cx)) { self.trio() } else { wanted };
         let is_asked_for = |trio| self.attendance.roster.trio == Some(trio);
         let is_one_rack = wanted.is_some_and(|trio| cx.voters().share_a_rack(trio) && !is_asked_for(trio));
         cx.rack_stalls.observe(is_one_rack && cx.is_commit_overdue(), now);
@@ -61,10 +63,21 @@ impl Leader {
         }
         if before.roster.trio != trio {
             cx.out.tell(Event::TrioChanged(trio));
+            self.replaced = before.roster.trio.filter(|_| trio.is_some()).map(|old| (old, now));
             // Each new trio must age, so two must not take turns.
             let replaced = before.roster.trio.zip(trio).map(|(old, new)| old.except(new)).unwrap_or_default();
             replaced.iter().for_each(|peer| self.followers[peer].distrust(now + cx.config.fsync_window));
         }
+    }
+
+    /// R14: whether `trio` was given up during this wait for a commit, for one that has had no time to age. The patience depends on which is
+    /// asked for, so each can make the other look better.
+    fn would_turn_back(&self, trio: Members, cx: &Context) -> bool {
+        let Some(((old, at), asked)) = self.replaced.zip(self.trio()) else { return false };
+        old == trio
+            && cx.wait.since(cx.now) <= at
+            && cx.now < at + cx.config.longest_window() + cx.config.election_timeout * 2
+            && !asked.except(old).iter().any(|peer| cx.peers.is_disconnected(peer))
     }
 
     /// This node, and the live voters that are not far behind it.

@@ -67,6 +67,8 @@ pub struct Leader {
     attendance: Attendance,
     /// How often that has changed.
     attendance_changes: u32,
+    /// The last trio that another has replaced, and when.
+    replaced: Option<(Members, Time)>,
     /// The one voter that is silent, and since when.
     absentee: Option<(Member, Time)>,
     shortage: Option<Shortage>,
@@ -137,6 +139,7 @@ impl Leader {
             must_age: None,
             attendance: cx.first_attendance(trio, cx.voters().all().except(voters)),
             attendance_changes: 0,
+            replaced: None,
             absentee: None,
             shortage: None,
             shunned: Members::default(),
