@@ -13,7 +13,7 @@ A node's memo [counts too](w73-recover-went-by-flags-that-showed-nothing.md). Wh
 
 **What was narrowed.** If the disks cannot show that the voters are unchanged, an absent voter may know better. So `recover` refuses until that voter is named
 in `--gone`, or its machine has told a member that no process listens there. Such a voter carries no second history on, and the plan says that its writes are given up.
-That exception keeps `--accept-loss` enough where members were simply stopped: without it, six tests that follow the manual of 0.2 were refused. It trusts a firewall that rejects calls as it does a machine.
+That exception keeps `--accept-loss` enough where members were simply stopped: without it, six tests that follow the manual of 0.2 were refused. It trusts a firewall that rejects calls as it does a machine, but [not a port that hangs up](w1023-a-hang-up-passed-for-a-stopped-voter.md).
 The script `forced_recovery/a_voter_out_of_reach_may_know_of_others` has the first story.
 
 **Why the rest has no fix.** The operator may be wrong, or the voters that know may all be stopped. To refuse then too is to refuse whenever most disks are lost, which is what the command is for.

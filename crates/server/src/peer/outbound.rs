@@ -62,7 +62,8 @@ pub(super) async fn maintain(links: &Links, peer: &Peer, lane: Lane) {
 fn note_failure(links: &Links, peer: &Peer, was_connected: bool, error: &io::Error) {
     peer.set_answers_calls(false);
     let is_closed = how_it_ended(error) == Link::Closed;
-    peer.is_port_closed.set(is_closed && !was_connected);
+    // A process that runs may hang up too, and so may a proxy that cannot reach it.
+    peer.is_port_closed.set(error.kind() == io::ErrorKind::ConnectionRefused);
     peer.update(|processes| match was_connected {
         true => processes.lose_touch(is_closed),
         false => processes.miss(is_closed),

@@ -137,6 +137,23 @@ fn both_lanes_carry_messages_and_a_greeting_carries_client_urls() {
     assert_eq!(b.links.handle.client_urls(network.member(A)), ["http://a:1"]);
 }
 
+/// As a proxy does that cannot reach its member.
+#[test]
+fn a_port_that_hangs_up_does_not_show_that_its_member_has_stopped() {
+    let (network, proxy) = (Network::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (b, at) = (network.0[B].url(), proxy.local_addr().unwrap());
+    let mut a = network.start(A, &format!("--peer-route {b}=http://{at}"));
+    let hangs_up = std::thread::spawn(move || {
+        proxy.incoming().take(3).for_each(drop);
+        proxy
+    });
+    let c = Member::at("http://127.0.0.1:1");
+    run_until(&mut a, &mut Network::new().start(A, ""), |a, _| {
+        hangs_up.is_finished() && a.links.stopped().contains(c)
+    });
+    assert!(!a.links.stopped().contains(network.member(B)));
+}
+
 #[test]
 fn a_heartbeat_overtakes_bulk_and_a_full_queue_drops() {
     let network = Network::new();
