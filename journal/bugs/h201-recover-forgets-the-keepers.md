@@ -8,4 +8,4 @@
 
 **Fix.** A halted voter counts as still searching until each keeper has answered, for at most an election timeout.
 
-**Test.** Script `keepers/recover_keeps_what_only_keepers_hold`. Planted bug `recover-waits-for-no-keeper`.
+**Test.** Scripts `keepers/recover_keeps_what_only_keepers_hold` and `keepers/recover_waits_for_keepers_that_are_far`. Planted bug `recover-waits-for-no-keeper`.

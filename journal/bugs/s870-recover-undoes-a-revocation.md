@@ -16,4 +16,4 @@ with that the administrator who is to let them in again.
 `recover_does_not_undo_a_revocation_unasked`.
 
 At first a plan that was revised after the members had halted was not checked again. A test of the fix showed that, with blocks that misread only at the start.
-It is checked now. Only that test's own program shows it.
+It is checked now (`forced_recovery/a_revised_plan_undoes_no_revocation_unasked`). So is [a preview that fails](s1024-a-failed-preview-showed-no-change-of-access.md).

@@ -35,7 +35,10 @@ pub enum Fate {
     /// Once its fence has reached these, and no others.
     #[cfg(test)]
     Fences(NodeSet),
-    /// Once its decision has.
+    /// Never, but no member's preview reaches it.
+    #[cfg(test)]
+    LosesPreviews,
+    /// Once its decision has reached these.
     Applies(NodeSet),
 }
 
@@ -228,6 +231,10 @@ impl Driver for Console<'_> {
         self.travel().await;
         if !self.is_sent(step, at) {
             return pending().await;
+        }
+        #[cfg(test)]
+        if let (Fate::LosesPreviews, RecoverStep::Preview(..)) = (self.fate.get(), step) {
+            anyhow::bail!("{at} does not answer");
         }
         if let RecoverStep::Fence { .. } = step {
             self.halted.set(self.halted.get().with(at));

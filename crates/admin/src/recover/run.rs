@@ -197,14 +197,21 @@ impl Options {
             )
         );
         // To accept an open cluster is to accept any access.
-        let undoes_access = plan.has_had_authentication()
-            && !summary.may_turn_auth_off
-            && given_up.as_ref().is_ok_and(|it| !it.access.is_empty());
+        if self.accept_old_access || !plan.has_had_authentication() || summary.may_turn_auth_off {
+            return Ok(());
+        }
         ensure!(
-            self.accept_old_access || !undoes_access,
+            !given_up.as_ref().is_ok_and(|it| !it.access.is_empty()),
             Reason::OldAccess.because(
                 "this undoes changes to users or roles, so a password or a permission that was revoked may work again. Nothing \
                  was changed. Keep those users away until you have made the changes again, and add --accept-old-access."
+            )
+        );
+        ensure!(
+            given_up.as_ref().is_ok_and(|it| !it.has_more_keys),
+            Reason::OldAccess.because(
+                "not all that this gives up could be listed, so it may undo changes to users or roles. Nothing was changed. Run \
+                 this again, with a longer --timeout. Or add --accept-old-access, and check the users and roles afterwards."
             )
         );
         Ok(())

@@ -46,6 +46,18 @@ impl Story {
         self.recover_until_killed(present, Fate::Applies(told))
     }
 
+    /// One run, which gives the scrubbers no time first, and without `--accept-old-access`.
+    pub fn recover_once(&mut self, args: &Args, present: NodeSet) -> Result {
+        self.world.begin_judging_by_era();
+        let fate = if args.has("losing-previews") { Fate::LosesPreviews } else { Fate::Finishes };
+        let options = Options { accept_old_access: false, ..self.world.recover_options() };
+        match self.world.recover_once(present, fate, &options)? {
+            Some(Ok(Outcome::Recovered { .. })) => Ok("recovered".into()),
+            Some(Err(reason)) => Ok(format!("recover stops: {reason:?}")),
+            _ => Err("it asks a question".into()),
+        }
+    }
+
     /// A run that is killed as soon as it has fenced `told`.
     pub fn fence(&mut self, present: NodeSet, told: NodeSet) -> Result<()> {
         self.recover_until_killed(present, Fate::Fences(told))?

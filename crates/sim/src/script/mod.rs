@@ -133,6 +133,7 @@ impl Story {
             "verdict" => return Ok(self.verdict()),
             "fence" => self.fence(nodes, args.nodes_in("reaching", everyone).unwrap_or(nodes))?,
             "recover" => return self.recover(nodes),
+            "recover-once" => return self.recover_once(args, nodes),
             "accept-few-copies" => world.accepts_few_copies = true,
             "dry-run" => return self.dry_run(nodes),
             "look-for-room" => return self.look_for_room(nodes),

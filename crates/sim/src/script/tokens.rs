@@ -20,7 +20,9 @@ impl Story {
     }
 
     pub fn change_user(&mut self, args: &Args) -> Result {
-        let (user, role) = (args.get("user").ok_or("which user?")?.into(), ROOT.into());
+        let name = args.get("user").ok_or("which user?")?;
+        self.values.insert(name.into(), name.to_owned().into());
+        let (user, role) = (name.into(), ROOT.into());
         self.update(match args.0.name.as_str() {
             "add-user" => AuthUpdate::AddUser { user, password: None },
             "grant-root" => AuthUpdate::GrantRole { user, role },
