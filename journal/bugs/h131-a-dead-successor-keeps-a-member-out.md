@@ -15,7 +15,7 @@ to do, in its log and its status. [The options](../names-and-callers.md#options-
 **Cost.** The successor may only be cut off, and other nodes may still hear it. [R12](../../docs/internals/protocol-members.md#r12-directories) keeps the
 two from both counting, unless one runs on an image of the other's disk.
 
-The rest is open, as [W796](w796-a-member-and-its-image-both-count.md).
+The rest is [W796](w796-a-member-and-its-image-both-count.md).
 
 **Test.** `the_old_machine_at_the_name_is_heard_again_once_the_new_has_died_in_silence` in `crates/server/src/peer/tests.rs`, and those of
 `incumbent.rs`. Planted bug `a-dead-successor-keeps-its-place`.

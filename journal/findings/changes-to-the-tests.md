@@ -686,3 +686,13 @@ A second reader has yet to check these.
 ## Commits on keepers
 
 The oracle ceased to count a commit as resting on keepers once a fourth voter had it, or it was four fifths of W old. Its loss could then be excused. Now it cannot, until it has surely aged. That is stricter.
+
+## With incarnations
+
+| Change | Why |
+|---|---|
+| W796's test lets the first machine rejoin before it is paused, and needs a write on the second machine's side | It needed one on the first machine's side, which now rightly refuses. It still fails without the fix |
+| `memos/three_that_move_unseen_cannot_vouch_for_each_other` runs at version 2 | At version 3 the three cannot recover unseen. Its results are unchanged |
+| `memos/a_disk_that_recovered_elsewhere_outdates_its_memo` starts n4 too | A moved disk needs a third peer. Its results are unchanged |
+| `regressions/a_second_look_finds_one_copy_of_the_metadata` slows n5's link for a second | Its story needs n2 to search before n5 does, which was left to chance. Its results are unchanged |
+| `catching_up/a_member_that_skipped_an_entry_is_no_witness_for_it` has other states in its results | Its timing changed, which showed L1022. No write is taken, as before |

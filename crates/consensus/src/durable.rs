@@ -151,6 +151,8 @@ pub struct Found {
     pub copied: bool,
     /// The node has not been proven on this machine since the disk was on another, or may have been.
     pub moved: bool,
+    /// The metadata has shown that, and was not merely unreadable.
+    pub surely_moved: bool,
     /// See [`Metadata::term_may_be_old`].
     pub term_may_be_old: bool,
     /// A copy of the metadata that was not read may be newer than those that were. A power loss could bring it back readable.

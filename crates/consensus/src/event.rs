@@ -161,6 +161,11 @@ pub enum Event {
         /// The peer that says so.
         known_to: Member,
     },
+    /// Another process has begun a recovery with this directory's id since this node was proven, so it no longer is.
+    Superseded {
+        /// The peer that says so.
+        known_to: Member,
+    },
     /// So many voters have lost power that a commit may have vanished without a trace.
     MayHaveDropped {
         /// The end of the log that is left.

@@ -3,6 +3,7 @@
 //! [`HardStateWriter`] is the only code that changes it. Every change marks the state as unsaved, and no message leaves
 //! the node while it is, so a promise is on disk before anyone hears of it.
 
+use crate::incarnations::{Incarnations, IncarnationsWriter};
 use crate::records::{Records, RecordsWriter};
 use crate::{
     AgedLogs, Assumptions, EntryId, ForcedRecovery, Index, LeaderId, Loss, LossCause, Member, Term, Time,
@@ -29,12 +30,16 @@ pub struct HardState {
     /// How far it knows the voters' logs to have aged (R5). The memo and the metadata keep that after their records.
     #[serde(skip)]
     pub aged_logs: AgedLogs,
+    /// Which process counts for each directory (R12). From version 3, the memo and the metadata end with that.
+    #[serde(skip)]
+    pub incarnations: Incarnations,
 }
 
 impl HardState {
-    /// The time and the aged logs are no promises, and change with every commit.
+    /// The time and the aged logs are no promises, and change with every commit. Nor are the incarnations.
     pub fn promises_the_same(&self, other: &HardState) -> bool {
-        HardState { in_use_at: other.in_use_at, aged_logs: other.aged_logs.clone(), ..self.clone() } == *other
+        let (aged_logs, incarnations) = (other.aged_logs.clone(), other.incarnations.clone());
+        HardState { in_use_at: other.in_use_at, aged_logs, incarnations, ..self.clone() } == *other
     }
 }
 
@@ -96,6 +101,8 @@ pub(crate) struct HardStateWriter {
     in_use_at: u64,
     /// These call for no save of their own.
     aged_logs: AgedLogs,
+    /// Whoever changes these decides how soon they are saved.
+    pub incarnations: IncarnationsWriter,
     /// When no power loss can take this node back to an earlier epoch. It is `None` until the term has been synced.
     epoch_aged_at: Option<Time>,
     /// Something has changed since the last save was queued.
@@ -104,8 +111,17 @@ pub(crate) struct HardStateWriter {
 
 impl HardStateWriter {
     pub fn new(saved: HardState) -> HardStateWriter {
-        let HardState { term, vote, records, assumptions, halted, forced_recovery, in_use_at, aged_logs } =
-            saved;
+        let HardState {
+            term,
+            vote,
+            records,
+            assumptions,
+            halted,
+            forced_recovery,
+            in_use_at,
+            aged_logs,
+            incarnations,
+        } = saved;
         let records = RecordsWriter::new(records);
         HardStateWriter {
             term,
@@ -116,6 +132,7 @@ impl HardStateWriter {
             forced_recovery,
             in_use_at,
             aged_logs,
+            incarnations: IncarnationsWriter::new(incarnations),
             epoch_aged_at: None,
             is_unsaved: false,
         }
@@ -131,6 +148,7 @@ impl HardStateWriter {
             forced_recovery: self.forced_recovery.clone(),
             in_use_at: self.in_use_at,
             aged_logs: self.aged_logs.clone(),
+            incarnations: self.incarnations.known().clone(),
         }
     }
 
@@ -146,6 +164,7 @@ impl HardStateWriter {
     pub fn on_synced(&mut self, aged_at: Time) {
         assert!(!self.is_unsaved, "no record must age before it is on disk");
         self.records.on_synced(aged_at);
+        self.incarnations.on_synced(aged_at);
         self.epoch_aged_at.get_or_insert(aged_at);
     }
 
@@ -279,6 +298,8 @@ impl HardStateWriter {
         self.edit_records(|records| records.set_on_keepers(false));
         // Those commits may have been given up.
         self.aged_logs = AgedLogs::default();
+        // Each voter is now the process that was fenced, whatever ran before.
+        self.incarnations = IncarnationsWriter::default();
         (self.halted, self.forced_recovery) = (None, Some(forced));
     }
 }

@@ -27,6 +27,9 @@ pub struct Message {
     /// The sender's current term.
     pub(crate) term: Term,
     pub(crate) body: Body,
+    /// From version 3 it follows the message, if there is one (R12).
+    #[serde(skip)]
+    pub lineage: Option<Box<crate::Lineage>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -179,6 +182,19 @@ pub enum Reply {
     TailWithRuns(Box<Tail>, crate::PastRuns, bool),
     /// Since version 3: as `Kept`, but it counts for no commit, since the keeper's gate has not been open for W.
     KeptBehindGate(Box<Kept>),
+}
+
+impl Body {
+    /// Whether a [`crate::Lineage`] follows it.
+    pub(crate) fn takes_a_lineage(&self) -> bool {
+        use Reply::{Answer, AnswerWithAgedLogs, AnswerWithStamps};
+        matches!(
+            self,
+            Body::Stale(_)
+                | Body::Request { request: Request::Survey { .. }, .. }
+                | Body::Reply { reply: Answer(_) | AnswerWithAgedLogs(..) | AnswerWithStamps(..), .. }
+        )
+    }
 }
 
 impl From<Tail> for Reply {

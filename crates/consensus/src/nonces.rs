@@ -11,7 +11,7 @@
 //! A member that restarts again and again would end every round before its replies were in. So each peer may end only so many,
 //! and its further messages are dropped for a while. That is as safe as any loss of a message.
 
-use crate::{Member, PerMember, Rng, Time};
+use crate::{DirectoryId, Member, PerMember, Rng, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -46,6 +46,8 @@ pub struct Nonces {
     round: RequestNonce,
     /// Each peer's nonce. None of them has changed since the round began.
     peers: PerMember<ReceiverNonce>,
+    /// The directory from which each of those came.
+    directories: PerMember<Option<DirectoryId>>,
     /// The last recovery that each peer told of.
     recoveries: PerMember<RecoveryId>,
     /// What is left of each peer's rations of new nonces and new recoveries.
@@ -114,6 +116,21 @@ impl Nonces {
     #[must_use]
     pub fn learn(&mut self, peer: Member, nonce: ReceiverNonce) -> bool {
         std::mem::replace(&mut self.peers[peer], nonce) != nonce
+    }
+
+    /// Whether `peer`'s nonce may have come from `directory`.
+    pub fn may_be_of(&self, peer: Member, directory: DirectoryId) -> bool {
+        self.directories[peer].is_none_or(|it| it == directory)
+    }
+
+    pub fn note_directory(&mut self, peer: Member, directory: DirectoryId) {
+        self.directories[peer] = Some(directory);
+    }
+
+    /// R12: `directory` has a new incarnation. Returns whether `peer`'s nonce was an earlier one's, which ends the round.
+    #[must_use]
+    pub fn forget_if_of(&mut self, peer: Member, directory: DirectoryId) -> bool {
+        self.may_be_of(peer, directory) && self.learn(peer, ReceiverNonce::default())
     }
 
     /// Returns whether this is news, which calls for a new receiver nonce.

@@ -151,6 +151,11 @@ impl Packet {
         if let Packet::ForwardBatch { forwarded, .. } = self {
             bytes.extend_from_slice(forwarded);
         }
+        if let Packet::Consensus(message) = self
+            && let Some(lineage) = &message.lineage
+        {
+            bytes = postcard::to_extend(lineage, bytes).expect("our own types encode");
+        }
         bytes.extend_from_slice(&message_checksum(&bytes));
         bytes.into()
     }
@@ -159,6 +164,11 @@ impl Packet {
         let (mut packet, rest) = postcard::take_from_bytes(bytes).ok()?;
         if let Packet::ForwardBatch { forwarded, .. } = &mut packet {
             *forwarded = bytes.slice_ref(rest);
+        }
+        if let Packet::Consensus(message) = &mut packet
+            && !rest.is_empty()
+        {
+            message.lineage = Some(postcard::from_bytes(rest).ok()?);
         }
         #[cfg(feature = "next-version")]
         if let Packet::FirstEraBatch(forwarded) = packet {

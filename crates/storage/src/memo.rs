@@ -46,8 +46,9 @@ impl StoredMemo {
         let (version, mut memo, rest) = envelope::open_with_rest::<StoredMemo>(Purpose::Memo, &bytes)?;
         if let Some(proven) = &mut memo.kept.memo {
             let (logs, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            (proven.hard_state.aged_logs, memo.kept.is_led) =
-                (logs, postcard::from_bytes(rest).unwrap_or_default());
+            proven.hard_state.aged_logs = logs;
+            (memo.kept.is_led, proven.hard_state.incarnations) =
+                postcard::from_bytes(rest).unwrap_or_default();
         }
         (supported.contains(version) && memo.owner.admits(node)).then_some(StoredMemo { version, ..memo })
     }
@@ -83,13 +84,17 @@ impl StoredMemo {
         memory.store(&short.seal()).or_else(|_| memory.delete()).map(|()| Some(error))
     }
 
-    /// From version 2, how far the voters' logs have aged follows the record. From version 3, so does whether the node is led.
+    /// From version 2, how far the voters' logs have aged follows the record. From version 3, so do whether the node is led, and the incarnations.
     fn seal(&self) -> Vec<u8> {
-        match self.kept.memo.as_ref().map(|memo| &memo.hard_state.aged_logs) {
-            Some(logs) if self.version >= Version::THIRD => {
-                envelope::seal_at(self.version, Purpose::Memo, &(self, logs, self.kept.is_led), 1)
-            }
-            Some(logs) if !logs.is_empty() => {
+        match self.kept.memo.as_ref().map(|memo| (&memo.hard_state.aged_logs, &memo.hard_state.incarnations))
+        {
+            Some((logs, incarnations)) if self.version >= Version::THIRD => envelope::seal_at(
+                self.version,
+                Purpose::Memo,
+                &(self, logs, self.kept.is_led, incarnations),
+                1,
+            ),
+            Some((logs, _)) if !logs.is_empty() => {
                 envelope::seal_at(self.version, Purpose::Memo, &(self, logs), 1)
             }
             _ => envelope::seal_at(self.version, Purpose::Memo, self, 1),

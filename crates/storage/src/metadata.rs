@@ -23,6 +23,14 @@ pub const COPIES: usize = 4;
 pub const BUSY: usize = 3;
 /// Stands for no machine, so that a restart does not make a disk that has just been moved look at home (R6).
 const IN_TRANSIT: u64 = 0;
+/// The same, for a disk that only may have moved, since a start could read no copy.
+const MAYBE_IN_TRANSIT: u64 = u64::MAX;
+
+/// See [`caulk_consensus::Found::surely_moved`].
+pub fn names_another_machine(copies: &[Copy], machine: u64) -> bool {
+    let newest = copies.iter().max_by_key(|copy| copy.stored.sequence);
+    newest.is_some_and(|copy| ![machine, MAYBE_IN_TRANSIT].contains(&copy.stored.machine))
+}
 
 /// The node that uses a directory. The default is nobody, which admits any node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,7 +138,8 @@ pub fn read_file(disk: &dyn Disk, file: &dyn File, copy: usize) -> io::Result<Op
     let (reported, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     let (outlived, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     (stored.metadata.reported, stored.metadata.outlived) = (reported, outlived);
-    stored.metadata.is_blamed = postcard::from_bytes(rest).unwrap_or_default();
+    (stored.metadata.is_blamed, stored.metadata.hard_state.incarnations) =
+        postcard::from_bytes(rest).unwrap_or_default();
     let copied = !file.origin()?.may_be(stored.origin) || subvolume::is_elsewhere(disk, stored.directory)?;
     Ok(Some(Copy { number: copy, version, stored, copied, overlong: false, length: bytes.len() as u64 }))
 }
@@ -215,7 +224,8 @@ impl Writer {
         if moved {
             // Every copy counts as unknown, so none will rest. One that kept its run id would let the other machine's
             // memo vouch for this disk.
-            stored.machine = IN_TRANSIT;
+            stored.machine =
+                if names_another_machine(found, machine) { IN_TRANSIT } else { MAYBE_IN_TRANSIT };
         } else {
             for copy in
                 found.iter().filter(|copy| copy.is_sound() && copy.stored.directory == stored.directory)
@@ -373,7 +383,7 @@ impl Writer {
     fn seal(&self, copy: usize, length: u64) -> Vec<u8> {
         let (purpose, metadata) = (Purpose::MetadataFile { copy }, &self.stored.metadata);
         let whole = (&self.stored, &metadata.hard_state.aged_logs, metadata.passed_on, metadata.reported);
-        let since_third = (whole, metadata.outlived, metadata.is_blamed);
+        let since_third = (whole, metadata.outlived, metadata.is_blamed, &metadata.hard_state.incarnations);
         if self.version >= Version::THIRD && envelope::unpadded_length(&since_third) <= length {
             envelope::seal_at(self.version, purpose, &since_third, length)
         } else if envelope::unpadded_length(&whole) <= length {
@@ -396,7 +406,8 @@ impl Writer {
         let sealed = |length| self.seal(copy, length);
         // The file is half a block longer than it need be, so that the metadata can still grow when the disk is full.
         let (needed, block) = (envelope::unpadded_length(&self.stored), disk.block_bytes());
-        let mut length = (needed + block / 2).next_multiple_of(block);
+        let incarnations = self.stored.metadata.hard_state.incarnations.most_bytes();
+        let mut length = (needed + incarnations + block / 2).next_multiple_of(block);
         if let Err(failure) = file.write(0, &sealed(length)).map_err(Failure::Write) {
             let fits = |&old: &u64| failure.is_disk_full() && (needed..length).contains(&old);
             length = before.filter(fits).ok_or(failure)?;

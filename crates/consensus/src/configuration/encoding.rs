@@ -1,6 +1,6 @@
-//! A configuration as it is written and sent. These are version 1's types, and without keepers or a succession its bytes.
+//! A configuration as it is written and sent. These are version 1's types, and without keepers, a succession or retired directories its bytes.
 
-use super::{KeeperInfo, MemberInfo, Succession};
+use super::{KeeperInfo, MemberInfo, Retired, Succession};
 use crate::secrets::Secrets;
 use crate::{Member, Members, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -23,19 +23,31 @@ enum Step {
     Switch,
     Finish,
     WithKeepers(super::Step, Vec<KeeperInfo>),
-    WithSuccession(super::Step, Vec<KeeperInfo>, Succession),
+    WithSuccession(super::Step, Vec<KeeperInfo>, Option<Succession>, Vec<Retired>),
 }
 
 impl Serialize for super::Configuration {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { version, members, voters, other_voters, step, removed, secrets, keepers, succession } =
-            self.clone();
-        let step = match (step, succession) {
-            (_, Some(succession)) => Step::WithSuccession(step, keepers, succession),
+        let Self {
+            version,
+            members,
+            voters,
+            other_voters,
+            step,
+            removed,
+            secrets,
+            keepers,
+            succession,
+            retired,
+        } = self.clone();
+        let step = match step {
+            _ if succession.is_some() || !retired.is_empty() => {
+                Step::WithSuccession(step, keepers, succession, retired)
+            }
             _ if !keepers.is_empty() => Step::WithKeepers(step, keepers),
-            (super::Step::Announce, _) => Step::Announce,
-            (super::Step::Switch, _) => Step::Switch,
-            (super::Step::Finish, _) => Step::Finish,
+            super::Step::Announce => Step::Announce,
+            super::Step::Switch => Step::Switch,
+            super::Step::Finish => Step::Finish,
         };
         let encoded = Configuration { version, members, voters, other_voters, step, removed, secrets };
         Configuration::serialize(&encoded, serializer)
@@ -47,16 +59,28 @@ impl<'de> Deserialize<'de> for super::Configuration {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Configuration { version, members, voters, other_voters, step, removed, secrets } =
             Configuration::deserialize(deserializer)?;
-        let (step, mut keepers, succession) = match step {
-            Step::Announce => (super::Step::Announce, Vec::new(), None),
-            Step::Switch => (super::Step::Switch, Vec::new(), None),
-            Step::Finish => (super::Step::Finish, Vec::new(), None),
-            Step::WithKeepers(step, keepers) => (step, keepers, None),
-            Step::WithSuccession(step, keepers, succession) => (step, keepers, Some(succession)),
+        let (step, mut keepers, (succession, retired)) = match step {
+            Step::Announce => (super::Step::Announce, Vec::new(), Default::default()),
+            Step::Switch => (super::Step::Switch, Vec::new(), Default::default()),
+            Step::Finish => (super::Step::Finish, Vec::new(), Default::default()),
+            Step::WithKeepers(step, keepers) => (step, keepers, Default::default()),
+            Step::WithSuccession(step, keepers, succession, retired) => {
+                (step, keepers, (succession, retired))
+            }
         };
         keepers.iter_mut().for_each(|info| info.member = Member::at(&info.address));
-        let decoded =
-            Self { version, members, voters, other_voters, step, removed, secrets, keepers, succession };
+        let decoded = Self {
+            version,
+            members,
+            voters,
+            other_voters,
+            step,
+            removed,
+            secrets,
+            keepers,
+            succession,
+            retired,
+        };
         decoded.checked().map_err(serde::de::Error::custom)
     }
 }

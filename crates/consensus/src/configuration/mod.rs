@@ -9,7 +9,7 @@ mod keepers;
 mod succession;
 
 pub use keepers::{KeeperInfo, MAX_KEEPERS};
-pub(crate) use succession::{Donor, Succession};
+pub(crate) use succession::{Donor, Retired, Succession};
 
 use crate::secrets::Secrets;
 use crate::{Member, Members, Secret, Version, Versions};
@@ -201,6 +201,8 @@ pub struct Configuration {
     keepers: Vec<KeeperInfo>,
     /// Since version 3.
     succession: Option<Succession>,
+    /// The last few, oldest first. It is empty before version 3.
+    retired: Vec<Retired>,
 }
 
 impl Configuration {
@@ -313,7 +315,7 @@ impl Configuration {
 
     /// For answers to clients. Those may pass through a member that has just been removed.
     pub fn without_secrets(&self) -> Configuration {
-        Configuration { secrets: Secrets::default(), succession: None, ..self.clone() }
+        Configuration { secrets: Secrets::default(), succession: None, retired: Vec::new(), ..self.clone() }
     }
 
     /// Whether `own` is a member's named directory, and gives another name or rack than the one on record.
@@ -416,6 +418,7 @@ impl Configuration {
         if self.members.len() > MAX_MEMBERS
             || self.removed.len() > MAX_REMOVED
             || !self.secrets.is_well_formed(MAX_MEMBERS + MAX_KEEPERS)
+            || self.retired.len() > MAX_VOTERS
             || !self.succession.iter().all(Succession::is_well_formed)
         {
             return Err(ChangeError::TooManyMembers);

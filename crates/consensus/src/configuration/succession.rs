@@ -3,7 +3,7 @@
 
 use super::{Configuration, DirectoryId, MAX_LABEL_BYTES, MAX_MEMBERS, MemberInfo};
 use crate::secrets::Secrets;
-use crate::{Member, Version};
+use crate::{AgedLogs, MAX_VOTERS, Member, TermIndex, Version};
 use serde::{Deserialize, Serialize};
 
 /// A voter whose data took part in a forced recovery. If that was no copy, the old history has not heard of it since.
@@ -12,8 +12,19 @@ pub(crate) struct Donor {
     /// As the old history had it on record.
     pub member: Member,
     pub directory: DirectoryId,
-    /// The term and the offset that this data reached.
-    pub reached: (u32, u64),
+    /// The highest entry that this data holds or names. `None` if its last save of the metadata is lost, which may have named more.
+    pub reached: Option<TermIndex>,
+}
+
+/// A voter's directory that has been taken off the record. A forced recovery may have been made from it before that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Retired {
+    pub member: Member,
+    pub directory: DirectoryId,
+    /// When, in microseconds since 1970.
+    pub at: u64,
+    /// A commit that its metadata is known to have named for good.
+    pub named: TermIndex,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +47,25 @@ impl Succession {
 impl Configuration {
     pub(crate) fn succession(&self) -> Option<&Succession> {
         self.succession.as_ref()
+    }
+
+    pub(crate) fn retired(&self, member: Member, directory: DirectoryId) -> Option<&Retired> {
+        self.retired.iter().rfind(|it| (it.member, it.directory) == (member, directory))
+    }
+
+    /// The same, with a record of the voters' directories that `old` names, and this no longer does `at` that time.
+    pub(crate) fn retiring(mut self, old: &Configuration, aged: &AgedLogs, at: u64) -> Configuration {
+        for info in old.members.iter().filter(|info| !old.learners().contains(info.member())) {
+            let member = info.member();
+            if let Some(directory) = info.directory.filter(|&it| !self.names(member, it))
+                && old.version >= Version::THIRD
+            {
+                let named = aged.of(member, directory).map(|log| log.named).unwrap_or_default();
+                self.retired.push(Retired { member, directory, at, named });
+            }
+        }
+        self.retired.drain(..self.retired.len().saturating_sub(MAX_VOTERS));
+        self
     }
 
     /// The same, as the successor of `old`. A recovery that leaves no majority behind keeps the record of the last that did.

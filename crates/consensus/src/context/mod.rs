@@ -21,6 +21,7 @@ pub(crate) use lag::{LocalLag, most_patience};
 pub(crate) use long_write::LongWrite;
 
 use crate::hard_state::HardStateWriter;
+use crate::incarnations::Incarnation;
 use crate::keeping::QUIET_TIMEOUTS;
 use crate::message::{Body, Fitness, History, Note, Request};
 use crate::nonces::Nonces;
@@ -101,6 +102,8 @@ pub(crate) struct Context {
     pub is_blamed: bool,
     /// See [`crate::MemoFile::is_led`].
     pub is_led: bool,
+    /// R12: another machine has run on this directory, or on an image of it, and this node has not been proven since.
+    pub is_moving: bool,
     /// What the node around consensus says of itself. What depends on the log is filled in when it is sent.
     pub fitness: Fitness,
     pub loaded: Loaded,
@@ -144,6 +147,7 @@ impl Context {
             drops_syncs: false,
             is_blamed: false,
             is_led: false,
+            is_moving: false,
             fitness,
             loaded: Loaded::No,
             can_grow: true,
@@ -402,6 +406,13 @@ impl Context {
     }
 
     pub fn message(&self, body: Body) -> Message {
-        Message { era: self.hard.era(), term: self.term(), body }
+        let lineage = (self.formats >= Version::THIRD && body.takes_a_lineage())
+            .then(|| Box::new(self.hard.incarnations.lineage(self.config.own.directory, self.now)));
+        Message { era: self.hard.era(), term: self.term(), body, lineage }
+    }
+
+    /// This node's own.
+    pub fn incarnation(&self) -> Incarnation {
+        self.hard.incarnations.known().of(self.config.me, self.config.own.directory)
     }
 }

@@ -268,6 +268,8 @@ impl Consensus {
         self.step_down("an operator has forced a recovery");
         self.health.enter_era(Evidence { written_at_least, ..old.with_bound(bound) });
         self.cx.hard.enter_era(forced.clone());
+        self.owes_incarnation = self.fence.era() != Some(forced.era);
+        self.cx.is_moving &= self.owes_incarnation;
         self.recovery = Some(Recovery::begin(&mut self.cx));
         (self.source, self.retention) = Default::default();
         self.tails = Tails::of_new_era(&self.cx);

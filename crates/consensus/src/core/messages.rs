@@ -65,7 +65,8 @@ impl Consensus {
             Body::Stale(nonce) => nonces.admits(from, nonce, now, timeout),
             _ => true,
         };
-        if !is_heeded {
+        let lineage = message.lineage.as_deref();
+        if !is_heeded || lineage.is_some_and(|it| !self.weigh_lineage(from, it, &message.body)) {
             return;
         }
         match message.body {
@@ -74,6 +75,9 @@ impl Consensus {
             }
             Body::Stale(nonce) if self.cx.nonces.learn(from, nonce) => self.begin_round(),
             Body::Reply { round, reply } if round == self.cx.nonces.round() => {
+                if lineage.is_some_and(|it| it.has_aged(self.cx.incarnation())) {
+                    self.recovery.iter_mut().for_each(|recovery| recovery.on_incarnation_aged(from));
+                }
                 self.on_reply(from, message.term, reply)
             }
             Body::Reply {

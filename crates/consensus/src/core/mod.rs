@@ -9,6 +9,7 @@ mod departure;
 mod disk;
 mod farewell;
 mod forced;
+mod incarnations;
 mod members;
 mod messages;
 mod recovery;
@@ -53,6 +54,8 @@ pub struct Consensus {
     search: Search,
     /// It started proven, and has not recovered since.
     is_proven_by_memo: bool,
+    /// R12: it started unproven, and has not begun a new incarnation yet.
+    owes_incarnation: bool,
     /// Of the entries that the boot read, and of all that have been written since.
     stamps: crate::AckStamps,
     /// What [`Self::testimony`] is made from.

@@ -76,6 +76,9 @@ impl Consensus {
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
         (cx.remembered, cx.passed_on) = (start.remembered.max(start.passed_on), start.passed_on);
         cx.reported_lost = start.reported;
+        let was_unproven = found.metadata.as_ref().is_some_and(|metadata| metadata.acked_at_most.is_some());
+        cx.is_moving =
+            start.proven.is_none() && (found.surely_moved || was_unproven && cx.incarnation().is_a_move());
         cx.outlived = found.metadata.as_ref().map(|metadata| metadata.outlived).unwrap_or_default();
         cx.is_blamed = found.metadata.as_ref().is_some_and(|metadata| metadata.is_blamed);
         cx.drops_syncs = found.drops_syncs;
@@ -110,6 +113,7 @@ impl Consensus {
                 is_last: false,
             },
             is_proven_by_memo: start.proven.is_some(),
+            owes_incarnation: start.proven.is_none(),
             stamps: found.stamps,
             testimony: Testimony { is_torn: found.is_torn, left_first: cx.is_led, ..Testimony::default() },
             newest_at_boot: found.newest,
@@ -411,6 +415,7 @@ impl Consensus {
             self.tails.ask(&mut self.cx);
             return self.spread_halt(halt);
         }
+        self.begin_owed_incarnation();
         let Some(recovery) = &mut self.recovery else { return self.cx.review_report() };
         if self.health.role().is_some() {
             // R2: it was proven all along, and its holes are filled.
@@ -501,7 +506,7 @@ impl Consensus {
     fn finish_recovery(&mut self) {
         assert!(self.cx.log.is_anchored());
         (self.recovery, self.cx.proven_at) = (None, self.cx.now);
-        self.is_proven_by_memo = false;
+        (self.is_proven_by_memo, self.owes_incarnation, self.cx.is_moving) = (false, false, false);
         self.health.prove(&self.cx.log);
         self.cx.hard.assume(self.cx.config.assumptions());
         self.cx.edit_permits(RecordsWriter::owe_everything);

@@ -78,11 +78,11 @@ impl MemberReport {
         self.forced_recovery.as_ref().filter(|forced_recovery| newest >= Some(forced_recovery.era.term))
     }
 
-    /// The term and the offset that its own log reaches, with or without holes.
-    pub(super) fn reach(&self) -> (u32, u64) {
+    /// See [`crate::configuration::Donor::reached`].
+    pub(super) fn reach(&self) -> Option<TermIndex> {
         let held = self.answer.intact().map(|range| range.last);
-        let ends = held.chain([self.answer.commit, self.chain.end()]);
-        ends.map(|entry| (entry.leader_id.term.0, entry.end)).max().unwrap_or_default()
+        let ends = held.chain([self.answer.commit, self.chain.end()]).map(|entry| entry.term_index());
+        ends.chain([self.answer.written_at_least]).max().filter(|_| !self.answer.synced_to_may_be_old)
     }
 
     /// The last entry of everything that this member holds or can name.

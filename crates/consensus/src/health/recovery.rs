@@ -55,6 +55,8 @@ struct Survey {
     /// Of the current round only (R4).
     answers: Answers,
     highest_term: Term,
+    /// Those who can no longer forget this node's incarnation (R12).
+    aged_on: Members,
     ask_at: Time,
     /// When this round's first request went out. A round is renewed now and then, so that a peer that has gone away
     /// since it answered is waited for.
@@ -75,6 +77,18 @@ impl Survey {
         let is_too_soon =
             cx.is_retracting() && held.any(|last| !target.allows(last) && last.term_index() > commit);
         (kept == written || cx.may_cut(kept, written, commit)) && !is_too_soon
+    }
+
+    /// R12: a disk that has moved may be an image, whose original still runs. Its own records say nothing of what that will do, so
+    /// some other member of every majority must know of the move. Returns the rest of a majority, if none of them is among the `aware`.
+    fn unaware_of_move(&self, verdict: &Verdict, aware: Members, cx: &Context) -> Option<Members> {
+        let Verdict::Target { chain, .. } = verdict else { return None };
+        let has_moved = cx.is_moving && cx.incarnation().is_a_move();
+        let configurations = has_moved.then(|| answers::configurations(&self.answers))?;
+        configurations.at_end_of(chain)?.configuration.voter_sets().into_iter().find_map(|voters| {
+            let unaware = voters.except(aware).without(cx.config.me);
+            (!unaware.is_empty() && unaware.with(cx.config.me).has_majority_of(voters)).then_some(unaware)
+        })
     }
 
     /// A learner may have the only copy of a commit, if every voter's disk has gone back in time. But it was in no quorum,
@@ -164,6 +178,12 @@ impl Recovery {
     /// For a node that `caulk recover` has told its target.
     pub fn with_target(cx: &mut Context) -> Recovery {
         Recovery { survey: None, has_target: true, ..Recovery::begin(cx) }
+    }
+
+    /// R12: what an earlier incarnation was told counts for nothing.
+    pub fn begin_again(&mut self, cx: &mut Context) {
+        (self.id, self.survey) = (RecoveryId::draw(&mut cx.rng), Some(Survey::default()));
+        (self.has_target, self.early) = (false, None);
     }
 
     pub fn is_surveying(&self) -> bool {
@@ -289,6 +309,10 @@ impl Recovery {
         true
     }
 
+    pub fn on_incarnation_aged(&mut self, peer: Member) {
+        self.survey.iter_mut().for_each(|survey| survey.aged_on = survey.aged_on.with(peer));
+    }
+
     /// An answer to an earlier round has come.
     pub fn on_late_answer(&mut self, from: Member, cx: &Context) {
         self.survey.iter_mut().for_each(|survey| survey.round_time.on_late_answer(from, cx));
@@ -321,6 +345,9 @@ impl Recovery {
         );
         let verdict = self.older.review(verdict, known, &survey.answers, cx);
         self.is_doubtful |= matches!(verdict, Verdict::Doubtful(_));
+        let silent = survey.unaware_of_move(&verdict, answers::who(&survey.answers, |_| true), cx);
+        let may_forget_move = survey.unaware_of_move(&verdict, survey.aged_on, cx).is_some();
+        let verdict = silent.map_or(verdict, Verdict::Waiting);
         match survey.await_learners(verdict, cx) {
             Verdict::NotAdmitted => {
                 let manifests = answers::manifests_to_fetch(cx.config.me, &survey.answers);
@@ -336,6 +363,10 @@ impl Recovery {
             Verdict::Target { chain, grounds } if !survey.may_cut(written, &chain, cx) => {
                 self.withdraw_report();
                 Decision::AwaitCut(grounds)
+            }
+            Verdict::Target { .. } if may_forget_move => {
+                self.withdraw_report();
+                Decision::Wait
             }
             Verdict::Target { chain, grounds } => {
                 Decision::Take(Box::new(self.end_survey(chain, grounds, cx)))

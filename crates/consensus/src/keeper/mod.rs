@@ -299,7 +299,7 @@ impl Keeper {
     }
 
     fn send(&mut self, to: Member, body: Body) {
-        let message = Message { era: self.state.era(), term: self.state.term, body };
+        let message = Message { era: self.state.era(), term: self.state.term, body, lineage: None };
         if message.only_asks() || !self.book.keeps_secret_from(to, &self.state.configurations) {
             self.outbox.push((to, message));
         }

@@ -34,7 +34,7 @@ impl Rig {
     }
 
     fn send(&mut self, term: u32, body: Body) -> Option<Message> {
-        let message = Message { era: self.era, term: Term(term), body };
+        let message = Message { era: self.era, term: Term(term), body, lineage: None };
         if let Some(KeeperWork::Put(_, batch)) =
             self.keeper.handle_message(self.now, n(2), message, self.held.iter())
         {

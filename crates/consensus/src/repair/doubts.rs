@@ -13,8 +13,9 @@ pub struct Doubts(PerMember<Doubt>);
 struct Doubt {
     /// The lowest since the peer last surveyed. A backfill goes upwards, so that is where it would be stuck.
     refused: Option<Offset>,
-    /// It stays until it is fetched, since every peer must refuse the same request before anything follows.
-    sought: Option<Offset>,
+    /// Each stays until it is fetched, since every peer must refuse the same request before anything follows. There are two, since the
+    /// first may be one that the peer has long had from another.
+    sought: [Option<Offset>; 2],
 }
 
 impl Doubts {
@@ -26,12 +27,15 @@ impl Doubts {
 
     pub fn on_survey(&mut self, peer: Member, log: &Log) {
         let Doubt { refused, sought } = &mut self.0[peer];
-        *sought = sought.filter(|&at| is_skipped(at, log)).or_else(|| refused.take());
+        refused.take_if(|at| sought.contains(&Some(*at)));
+        for place in sought {
+            *place = place.filter(|&at| is_skipped(at, log)).or_else(|| refused.take());
+        }
     }
 
     /// The places to fetch before the rest of what was skipped.
     pub(super) fn sought(&self) -> impl Iterator<Item = Offset> {
-        self.0.values().filter_map(|doubt| doubt.sought)
+        self.0.values().flat_map(|doubt| doubt.sought).flatten()
     }
 
     pub(super) fn retain(&mut self, peers: Members) {

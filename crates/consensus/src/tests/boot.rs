@@ -23,6 +23,7 @@ fn disk_of(size: usize) -> Found {
         memo: None,
         copied: false,
         moved: false,
+        surely_moved: false,
         term_may_be_old: false,
         may_hide_a_copy: false,
         has_unread_metadata: false,

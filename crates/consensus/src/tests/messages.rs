@@ -15,7 +15,7 @@ fn tell(n1: &mut Consensus, now: Time, peer: usize, body: Body) -> Vec<Body> {
 }
 
 fn tell_in(term: Term, n1: &mut Consensus, now: Time, peer: usize, body: Body) -> Vec<Body> {
-    n1.handle_message(now, n(peer), Message { era: LeaderId::default(), term, body });
+    n1.handle_message(now, n(peer), Message { era: LeaderId::default(), term, body, lineage: None });
     n1.advance(now);
     while n1.poll_write().is_some() {}
     n1.handle_synced(now);

@@ -56,7 +56,7 @@ fn samples() -> Vec<(&'static str, Body)> {
 #[test]
 fn messages_are_written_and_read_as_ever() {
     let encode = |(label, body)| {
-        let message = Message { era: LeaderId::default(), term: Term(1), body };
+        let message = Message { era: LeaderId::default(), term: Term(1), body, lineage: None };
         let bytes = postcard::to_stdvec(&message).unwrap();
         assert_eq!(format!("{:?}", postcard::from_bytes::<Message>(&bytes).unwrap()), format!("{message:?}"));
         (label, bytes)

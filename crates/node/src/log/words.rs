@@ -47,6 +47,13 @@ pub fn words(contacts: &Contacts, event: Event) -> Option<(Level, String)> {
         Event::Surveying => (Warning, "no peer in reach has what this node lacks: surveying".into()),
         Event::Waiting(silent) => (Warning, waiting(contacts, silent)),
         Event::Unmounted(voters) => (Warning, unmounted(contacts, voters)),
+        Event::Superseded { known_to } => (
+            Error,
+            format!(
+                "another machine has run as this member, on an image of its disk, as {} can tell. This node counts for nothing until it has recovered. Make sure that only one of them runs",
+                contacts.name(known_to)
+            ),
+        ),
         Event::OldImage { known_to } => (
             Warning,
             format!(

@@ -372,7 +372,8 @@ impl Handshaker {
     fn check_settings(&self, theirs: &Hello) -> Result<(), String> {
         let ours = self.hello(String::new(), theirs.lane);
         let me = &ours.name;
-        // A new era shares no quorum with the one that it has replaced, and may have changed these settings since.
+        // A new era shares no quorum with the one that it has replaced, and may have changed these settings since. Its seal
+        // shows which cluster it is of.
         let shares_quorums = theirs.lane != Lane::Farewell;
         Err(if !theirs.versions.overlaps(ours.versions) {
             format!(
@@ -381,7 +382,7 @@ impl Handshaker {
             )
         } else if theirs.cluster != ours.cluster && theirs.cluster != 0 && ours.cluster != 0 {
             format!("the caller is of another cluster, {:x}; {me} is of {:x}", theirs.cluster, ours.cluster)
-        } else if theirs.token != ours.token {
+        } else if shares_quorums && theirs.token != ours.token {
             format!("the caller is of another cluster: its --initial-cluster-token is not {me}'s")
         } else if shares_quorums && theirs.fsync_window != ours.fsync_window {
             format!(

@@ -244,6 +244,7 @@ impl Storage {
             lacks_last_save: copies.iter().all(|copy| copy.number != BUSY),
             copied: newest.is_some_and(|copy| copy.copied),
             moved,
+            surely_moved: metadata::names_another_machine(&copies, memory.machine()),
             term_may_be_old,
             may_hide_a_copy: copies.len() == 1,
             has_unread_metadata: false,

@@ -133,7 +133,8 @@ impl Leader {
             let next =
                 self.next_step(cx).or_else(|| self.next_directory(cx)).or_else(|| self.next_labels(cx));
             let next = next.or_else(|| self.next_promotion(cx)).or_else(|| self.next_keepers(cx));
-            self.next_configuration = next.map(Arc::new);
+            let (current, aged) = (cx.log.configuration(), cx.hard.aged_logs());
+            self.next_configuration = next.map(|next| next.retiring(current, aged, cx.wall_clock()).into());
         }
     }
 

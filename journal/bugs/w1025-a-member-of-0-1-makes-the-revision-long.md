@@ -1,0 +1,14 @@
+# W1025: a member of 0.1 makes the revision long after `recover`
+
+**Status: open.** A test of the operator's tools found it.
+
+**How it shows.** This release's `caulk recover` is run while a member still runs 0.1, and that one is elected. The revision has 16 digits for good, although the plan showed 13 "or more".
+
+**Cause.** The era's first leader chooses the revision, and 0.1 never goes below the era's time in microseconds.
+
+**What was considered.** Neither was built.
+
+- The era could be given a lower time. But that time also tells which of two histories is the later, so members that were merely absent would halt.
+- The command could refuse until that member is upgraded. But that takes a restart during the outage, and its memory may hold the last copy of the state.
+
+**Test,** expected to fail: [`w1025_a_member_of_0_1_makes_the_revision_long`](../../bug-tests/open/w1025_a_member_of_0_1_makes_the_revision_long.py).
