@@ -692,6 +692,8 @@ The oracle ceased to count a commit as resting on keepers once a fourth voter ha
 | Change | Why |
 |---|---|
 | W796's test lets the first machine rejoin before it is paused, and needs a write on the second machine's side | It needed one on the first machine's side, which now rightly refuses. It still fails without the fix |
+| `nor_if_those_who_saw_it_leave_are_wiped_too` lets a third member hear of the move, and wipes it too | The moved disk now waits for that one, which the test checks |
+| `a_member_that_returns_with_more_of_the_old_history_sets_it_aside` names its stopped voters in `--gone` | They are behind proxies (W1023) |
 | `memos/three_that_move_unseen_cannot_vouch_for_each_other` runs at version 2 | At version 3 the three cannot recover unseen. Its results are unchanged |
 | `memos/a_disk_that_recovered_elsewhere_outdates_its_memo` starts n4 too | A moved disk needs a third peer. Its results are unchanged |
 | `regressions/a_second_look_finds_one_copy_of_the_metadata` slows n5's link for a second | Its story needs n2 to search before n5 does, which was left to chance. Its results are unchanged |

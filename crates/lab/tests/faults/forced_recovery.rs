@@ -350,7 +350,10 @@ fn a_member_that_returns_with_more_of_the_old_history_sets_it_aside() -> Result<
     story.start(&[c, d, e])?;
     wait_for_state(&story, &[c], State::Waiting)?;
     let absent = format!("only {} and {} may hold", story[a.min(b)].name, story[a.max(b)].name);
-    ensure!(accept_loss(&story)?.contains(&absent));
+    // The lab's proxies hang up for a node that has stopped, as they do for one that is cut off.
+    let gone_voters = format!("--gone={},{}", story[a].name, story[b].name);
+    let (succeeded, printed) = recover(&story, &["--accept-loss", &gone_voters])?;
+    ensure!(succeeded && printed.contains(&absent), "{printed}");
     story.expect_writes("recover")?;
 
     story.start(&[a, b])?;

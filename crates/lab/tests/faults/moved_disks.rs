@@ -1,6 +1,6 @@
 //! R6: what a machine remembers of a member, once the member's disk is gone or has been elsewhere.
 
-use crate::forced_recovery::accept_loss;
+use crate::forced_recovery::{accept_loss, wait_for_state};
 use crate::loss::expect_lost;
 use crate::story::Story;
 use anyhow::Result;
@@ -56,7 +56,7 @@ fn a_wiped_member_does_not_believe_the_machine_that_it_had_left() -> Result<()> 
     expect_no_new_history(story, &[a, b], c, memory)
 }
 
-/// The two that keep their disks never hear from it on the second machine.
+/// The one that keeps its disk never hears from it on the second machine. Three must (R12).
 #[test]
 fn nor_if_those_who_saw_it_leave_are_wiped_too() -> Result<()> {
     let mut story = Story::begin()?;
@@ -64,11 +64,14 @@ fn nor_if_those_who_saw_it_leave_are_wiped_too() -> Result<()> {
     story.set_links(&[c], &[d, e], Link::Cut);
     story.set_links(&[d, e], &[c], Link::Cut);
     let memory = move_disk(&mut story, c)?;
+    wait_for_state(&story, &[c], State::Waiting)?;
+    story.set_links(&[c], &[d], Link::Open);
+    story.set_links(&[d], &[c], Link::Open);
     story.wait_until_serving(&[c])?;
     story.cut_off(&[d, e]);
     story.expect_writes("two were cut off")?;
     story.landmark(&[a, b, c])?;
-    expect_no_new_history(story, &[a, b], c, memory)
+    expect_no_new_history(story, &[a, b, d], c, memory)
 }
 
 /// It goes to a second machine, wiped back to the first, and wiped to the second again.
