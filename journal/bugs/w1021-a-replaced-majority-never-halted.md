@@ -1,6 +1,6 @@
 # W1021: a replaced majority never halted, although it was called
 
-**Status: fixed,** from version 3. A test of the fix of [W525](w525-two-sides-of-a-split-never-halt.md) found it. It was filed as a part of [W790](w790-a-replaced-majority-serves-until-it-is-called.md).
+**Status: fixed.** That needs version 3. A test of the fix of [W525](w525-two-sides-of-a-split-never-halt.md) found it. It was filed as a part of [W790](w790-a-replaced-majority-serves-until-it-is-called.md).
 
 **How it showed.** n3's disk is recovered at a new address, and n1 and n2 run again. Both sides took writes for good, in three cases.
 

@@ -1,6 +1,6 @@
 # W796: a member and its image both counted
 
-**Status: fixed,** from version 3. The fix of [H131](h131-a-dead-successor-keeps-a-member-out.md) left it, as its author noted.
+**Status: fixed.** That needs version 3. The fix of [H131](h131-a-dead-successor-keeps-a-member-out.md) left it, as its author noted.
 
 **How it showed.** A second machine runs as n3, on an image of its disk, and recovers from n1 and n2 while the first is paused. Then the first goes
 on. A partition leaves n1 with it, and n2 with the second. Both sides take writes, and each denies the other's.
