@@ -38,6 +38,11 @@ impl AgedLogs {
         AgedLogs(news.0.iter().take(MAX_VOTERS).map(most).collect())
     }
 
+    /// The term and index of a commit that its metadata has named for good.
+    pub(crate) fn named(&self, member: Member, directory: DirectoryId) -> (u32, u64) {
+        self.of(member, directory).map(|log| (log.named.term.0, log.named.index.0)).unwrap_or_default()
+    }
+
     /// What is known of that very directory.
     pub(crate) fn of(&self, member: Member, directory: DirectoryId) -> Option<&AgedLog> {
         self.0.iter().find(|log| (log.member, log.directory) == (member, directory))

@@ -3,7 +3,7 @@
 
 use super::{Configuration, DirectoryId, MAX_LABEL_BYTES, MAX_MEMBERS, MemberInfo};
 use crate::secrets::Secrets;
-use crate::{AgedLogs, MAX_VOTERS, Member, TermIndex, Version};
+use crate::{MAX_VOTERS, Member, Version};
 use serde::{Deserialize, Serialize};
 
 /// A voter whose data took part in a forced recovery. If that was no copy, the old history has not heard of it since.
@@ -12,8 +12,8 @@ pub(crate) struct Donor {
     /// As the old history had it on record.
     pub member: Member,
     pub directory: DirectoryId,
-    /// The highest entry that this data holds or names. `None` if its last save of the metadata is lost, which may have named more.
-    pub reached: Option<TermIndex>,
+    /// The term and index of the highest entry that this data holds or names. `None` if its last save of the metadata is lost, which may have named more.
+    pub reached: Option<(u32, u64)>,
 }
 
 /// A voter's directory that has been taken off the record. A forced recovery may have been made from it before that.
@@ -23,8 +23,8 @@ pub(crate) struct Retired {
     pub directory: DirectoryId,
     /// When, in microseconds since 1970.
     pub at: u64,
-    /// A commit that its metadata is known to have named for good.
-    pub named: TermIndex,
+    /// The term and index of a commit that its metadata is known to have named for good.
+    pub named: (u32, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,13 +54,18 @@ impl Configuration {
     }
 
     /// The same, with a record of the voters' directories that `old` names, and this no longer does `at` that time.
-    pub(crate) fn retiring(mut self, old: &Configuration, aged: &AgedLogs, at: u64) -> Configuration {
+    pub(crate) fn retiring(
+        mut self,
+        old: &Configuration,
+        named: impl Fn(Member, DirectoryId) -> (u32, u64),
+        at: u64,
+    ) -> Configuration {
         for info in old.members.iter().filter(|info| !old.learners().contains(info.member())) {
             let member = info.member();
             if let Some(directory) = info.directory.filter(|&it| !self.names(member, it))
                 && old.version >= Version::THIRD
             {
-                let named = aged.of(member, directory).map(|log| log.named).unwrap_or_default();
+                let named = named(member, directory);
                 self.retired.push(Retired { member, directory, at, named });
             }
         }

@@ -35,7 +35,7 @@ impl Farewell {
     ) -> bool {
         let has_left = |&Donor { member, directory, reached }: &Donor| {
             let named = match known.names(member, directory) {
-                true => Some(aged.of(member, directory).map(|log| log.named).unwrap_or_default()),
+                true => Some(aged.named(member, directory)),
                 // One that this history had done with by then was merely discarded.
                 false => {
                     known.retired(member, directory).filter(|it| it.at > self.era.nonce).map(|it| it.named)
@@ -99,7 +99,7 @@ fn a_history_gives_way_only_to_an_era_that_has_taken_its_voters() {
     let (old, n1) = (founded(3), Member::at("n1"));
     let (directory, at) =
         (old.get(n1).unwrap().directory.unwrap(), |index| TermIndex { term: Term(1), index: Index(index) });
-    let donor = Donor { member: n1, directory, reached: Some(at(500)) };
+    let donor = Donor { member: n1, directory, reached: Some((1, 500)) };
     let new = founded(1).succeeding(&old, vec![donor]);
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&new).unwrap()), Ok(new.clone()));
     assert_eq!(founded(1).succeeding(&new, vec![donor]), new, "a second recovery keeps the record");
@@ -121,7 +121,7 @@ fn a_history_gives_way_only_to_an_era_that_has_taken_its_voters() {
     let halts = |named, at| {
         farewell.succeeds(
             era(0, 0),
-            &vacant.clone().retiring(&old, &aged(named), at),
+            &vacant.clone().retiring(&old, |_, _| (1, named), at),
             &AgedLogs::default(),
             silent,
         )

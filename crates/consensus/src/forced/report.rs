@@ -79,10 +79,11 @@ impl MemberReport {
     }
 
     /// See [`crate::configuration::Donor::reached`].
-    pub(super) fn reach(&self) -> Option<TermIndex> {
+    pub(super) fn reach(&self) -> Option<(u32, u64)> {
         let held = self.answer.intact().map(|range| range.last);
         let ends = held.chain([self.answer.commit, self.chain.end()]).map(|entry| entry.term_index());
-        ends.chain([self.answer.written_at_least]).max().filter(|_| !self.answer.synced_to_may_be_old)
+        let highest = ends.chain([self.answer.written_at_least]).max();
+        highest.map(|it| (it.term.0, it.index.0)).filter(|_| !self.answer.synced_to_may_be_old)
     }
 
     /// The last entry of everything that this member holds or can name.

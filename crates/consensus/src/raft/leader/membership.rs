@@ -133,8 +133,9 @@ impl Leader {
             let next =
                 self.next_step(cx).or_else(|| self.next_directory(cx)).or_else(|| self.next_labels(cx));
             let next = next.or_else(|| self.next_promotion(cx)).or_else(|| self.next_keepers(cx));
-            let (current, aged) = (cx.log.configuration(), cx.hard.aged_logs());
-            self.next_configuration = next.map(|next| next.retiring(current, aged, cx.wall_clock()).into());
+            let named = |member, directory| cx.hard.aged_logs().named(member, directory);
+            self.next_configuration =
+                next.map(|next| next.retiring(cx.log.configuration(), named, cx.wall_clock()).into());
         }
     }
 
