@@ -6,7 +6,11 @@ What should: they halt.
 
 import signal
 
-from plumbing.splits import judge_whether_the_old_side_halts, recover_at_new_addresses, three_of_which_two_freeze
+from plumbing.splits import (
+    judge_whether_the_old_side_halts,
+    recover_at_new_addresses,
+    three_of_which_two_freeze,
+)
 
 c = three_of_which_two_freeze()
 c.ruin(3, b"before")

@@ -9,7 +9,11 @@ import signal
 
 from plumbing import until
 from plumbing.power import need
-from plumbing.splits import judge_whether_the_old_side_halts, recover_at_new_addresses, three_of_which_two_freeze
+from plumbing.splits import (
+    judge_whether_the_old_side_halts,
+    recover_at_new_addresses,
+    three_of_which_two_freeze,
+)
 
 c = three_of_which_two_freeze()
 recover_at_new_addresses(c)

@@ -27,7 +27,7 @@ def _mount_image(c: Racks, n: int) -> None:
 
 
 def _routed(to: dict[int, int]) -> list[str]:
-    return [CAULK, "serve", *(f"--peer-route={peer_url(n)}={peer_url(instead)}" for n, instead in to.items())]
+    return [str(CAULK), "serve", *(f"--peer-route={peer_url(n)}={peer_url(instead)}" for n, instead in to.items())]
 
 
 def run_a_member_beside_its_image(window: str, is_clone: bool) -> None:
