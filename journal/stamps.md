@@ -144,3 +144,13 @@ had long been idle for want of a majority had none ([H859](bugs/h859-a-later-res
 | **The node promises nothing while its mark could come back, and leaves one when it is long cut off** | Chosen. To its peers that is a slower start, and the survey does not change |
 
 A first draft withdrew the mark only on hearing a leader or a majority. Two nodes that could each hear only a third would then never have voted.
+
+## Measured after L857 and L1000
+
+When all drop 0 to 1.9 s, 37 of 2,000 fresh seeds lose a write in silence, 1,953 report a loss, and 10 report needlessly. The rows on honest disks, on three or four that drop, and on caught disks
+were run for 8 seeds each with five voters, and agree with the table above. Of the keepers' rows, "L170" had 1 silent loss in 16, "L170, 1 write/s" had 4, and "honest, over 3 s" needed no person. The rest were not run again.
+
+| Fresh `ragged` seeds | Seeds | Failures | Silent losses of K1 | Reported losses | Power failed while commits rested on keepers |
+|---|---|---|---|---|---|
+| With keepers, from 91,000,000 | 1,500 | 1, which is [K1001](bugs/k1001-a-doubt-about-keepers-ends-beside-a-loss.md) | 59 | 175 | 171 |
+| Without, from 92,000,000 | 3,800 | 0 | 205 | 194 | |

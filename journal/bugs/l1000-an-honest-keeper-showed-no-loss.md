@@ -17,7 +17,8 @@ None of these commits had rested on keepers.
 **Cause.** A keeper heard of the commit each half second, and saved it 2 s later. So its disk was always further behind than a voter's can fall.
 
 **Fix.** From version 3 a leader tells of a new commit within 100 ms, and the keeper syncs it at once. That goes into a file of its own, since a disk that drops syncs could otherwise tear both
-copies of the state. The survey needed no change. The same 200 seeds then had 2 silent losses. What is left is [K1](k01-every-disk-drops-a-write.md).
+copies of the state. The survey needed no change. The same 200 seeds then had 2 silent losses in one build, and 10 in the next, of which 8 count against the ceiling of 16.
+In 1,500 fresh seeds there were 59, or 3.9%, where there had been about 4.8%. So that sample was unusually rich in honest keepers. What is left is [K1](k01-every-disk-drops-a-write.md).
 
 **Cost.** Under load a keeper gets ten messages a second, and not two, and syncs a block for each. An idle one does no more than before.
 
