@@ -13,6 +13,7 @@ from plumbing.etcd import ETCD, start_etcd
 
 CA, LEAF = "basicConstraints=critical,CA:TRUE", "basicConstraints=CA:FALSE"
 UNKNOWN = "1.2.3.4=critical,ASN1:NULL"
+ANY = "extendedKeyUsage=anyExtendedKeyUsage"
 YEARS = {"early": (2090, 2099), "expired": (2001, 2002)}
 # Each chain begins with the certificate that is trusted. That signs itself, and each other is signed by the one before.
 GOOD = {
@@ -21,7 +22,9 @@ GOOD = {
     "pinned-and-marked-as-an-authority": [CA],
     "three-levels": [f"{CA},pathlen:1 keyUsage=keyCertSign", f"{CA},pathlen:0 keyUsage=keyCertSign", LEAF],
     "root-for-clients": [f"{CA} extendedKeyUsage=clientAuth", LEAF],
-    "root-for-any-use": [f"{CA} extendedKeyUsage=anyExtendedKeyUsage", LEAF],
+    "root-for-any-use": [f"{CA} {ANY}", LEAF],
+    "middle-for-any-use": [CA, f"{CA} {ANY}", LEAF],
+    "leaf-for-any-use": [CA, f"{LEAF} {ANY}"],
     "root-with-an-address": [f"{CA} authorityInfoAccess=critical,caIssuers;URI:http://a.test", LEAF],
 }
 BAD = {
@@ -40,6 +43,9 @@ for flaw, words in {"servers": "extendedKeyUsage=serverAuth", "unknown": UNKNOWN
     BAD[f"{flaw}-middle"] = [CA, f"{CA} {words}", LEAF]
     BAD[f"{flaw}-leaf"] = [CA, f"{LEAF} {words}"]
     BAD[f"{flaw}-pinned"] = [f"{LEAF} {words}"]
+# The library stops at a use that it does not know. That must hide no other flaw.
+BAD |= {f"{name}-any": [*it[:-1], f"{ANY} {it[-1]}"] for name, it in BAD.items() if "extendedKeyUsage" not in it[-1]}
+BAD["servers-leaf-below-any"] = [CA, f"{CA} {ANY}", f"{LEAF} extendedKeyUsage=serverAuth"]
 
 
 def issue(name, chain):

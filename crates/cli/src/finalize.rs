@@ -1,6 +1,6 @@
 //! `caulk finalize`: the last step of an upgrade, after which the cluster uses the newer formats.
 
-use crate::grpc::connect_to_any;
+use crate::grpc::{Roaming, found_no_leader};
 use crate::session::Session;
 use anyhow::{Result, anyhow};
 use caulk_node::Versions;
@@ -25,8 +25,9 @@ pub struct Finalize {
 impl Finalize {
     pub async fn run(mut self) -> Result<()> {
         crate::pin::pin(&mut self.dial, Duration::ZERO).await?;
-        let session = connect_to_any(&self.dial.dialer()?, &mut self.dial.endpoints, self.dial.user).await?;
-        let version = finalize(session, self.to).await?;
+        let mut cluster = Roaming::connect(self.dial).await?;
+        let version =
+            cluster.call(found_no_leader, async |it| ask(it, self.to).await).await.map_err(explain)?;
         Ok(writeln!(
             stdout(),
             "The cluster is at version {version}. A caulk that does not support it cannot take part."
@@ -36,10 +37,14 @@ impl Finalize {
 
 /// Returns the cluster's version.
 pub async fn finalize(session: Session, to: u8) -> Result<u32> {
+    ask(session, to).await.map_err(explain)
+}
+
+async fn ask(session: Session, to: u8) -> tonic::Result<u32> {
     let mut client = UpgradeClient::new(session);
     let answer = tokio::time::timeout(TIMEOUT, client.finalize(FinalizeRequest { version: to.into() }));
     let answer = answer.await.unwrap_or_else(|_| Err(Status::unavailable("no answer")));
-    Ok(answer.map_err(explain)?.into_inner().version)
+    Ok(answer?.into_inner().version)
 }
 
 fn explain(error: Status) -> anyhow::Error {

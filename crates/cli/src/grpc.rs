@@ -1,7 +1,7 @@
 //! A gRPC connection to whichever endpoint answers for the cluster that is meant.
 
 use crate::identity::{CONNECT_TIMEOUT, check, endpoint};
-use crate::session::Session;
+use crate::session::{Session, signed_in};
 use anyhow::{Result, anyhow, bail};
 use caulk_server::dial::{DialArgs, Dialer, Login};
 use caulk_server::{Stream, Url};
@@ -23,6 +23,50 @@ pub async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url], login: Optio
         endpoints.rotate_left(1);
     }
     bail!("no endpoint answers\n{}", failures.join("\n"))
+}
+
+/// A session that leaves an endpoint which takes connections but cannot serve, as when it is cut off from its peers.
+pub struct Roaming {
+    dial: DialArgs,
+    dialer: Dialer,
+    pub session: Session,
+}
+
+impl Roaming {
+    pub async fn connect(mut dial: DialArgs) -> Result<Roaming> {
+        let dialer = dial.dialer()?;
+        let session = connect_to_any(&dialer, &mut dial.endpoints, dial.user.clone()).await?;
+        Ok(Roaming { dial, dialer, session })
+    }
+
+    pub fn endpoint(&self) -> &Url {
+        &self.dial.endpoints[0]
+    }
+
+    pub async fn move_on(&mut self) -> Result<()> {
+        self.dial.endpoints.rotate_left(1);
+        self.session = connect_to_any(&self.dialer, &mut self.dial.endpoints, self.dial.user.clone()).await?;
+        Ok(())
+    }
+
+    /// Makes `call` on each endpoint in turn, for as long as it fails in a way that `may_repeat` allows.
+    pub async fn call<T>(
+        &mut self,
+        may_repeat: fn(&tonic::Status) -> bool,
+        call: impl AsyncFn(Session) -> tonic::Result<T>,
+    ) -> tonic::Result<T> {
+        let mut tried = Vec::new();
+        loop {
+            let result = signed_in(async || call(self.session.clone()).await).await;
+            if !result.as_ref().is_err_and(may_repeat) {
+                return result;
+            }
+            tried.push(self.endpoint().clone());
+            if self.move_on().await.is_err() || tried.contains(self.endpoint()) {
+                return result;
+            }
+        }
+    }
 }
 
 async fn connect(dialer: Dialer, url: Url) -> Result<Channel> {
@@ -75,4 +119,9 @@ pub async fn connect_for_bulk(dial: &DialArgs, dials: Arc<AtomicU64>) -> Result<
 /// Whether a call that failed so is worth repeating. tonic reports a broken connection with one of the last two codes.
 pub fn may_pass(error: &tonic::Status) -> bool {
     [Code::Unavailable, Code::Unknown, Code::Cancelled].contains(&error.code())
+}
+
+/// A call that failed so has had no effect, and another member may have a leader.
+pub fn found_no_leader(error: &tonic::Status) -> bool {
+    error.code() == Code::Unavailable && error.message() == "etcdserver: no leader"
 }

@@ -3,11 +3,11 @@
 //! A receipt is written `index:hash`. A record is printed on one line after its receipt, with control
 //! characters and stray bytes escaped, or else exactly as it came.
 
+use crate::grpc::{Roaming, found_no_leader};
 use crate::pin::{RollCall, pin};
-use crate::session::{Session, signed_in};
+use crate::session::Session;
 use anyhow::{Context, Result, anyhow};
-use caulk_server::Url;
-use caulk_server::dial::{DialArgs, Dialer, Login};
+use caulk_server::dial::DialArgs;
 use caulk_server::proto::caulk::{self as pb, check_response::Verdict, log_client::LogClient};
 use std::io::{Write, stdout};
 use std::process::ExitCode;
@@ -88,22 +88,21 @@ impl Log {
         let Log { dial: mut args, action } = self;
         let patience = if matches!(action, Action::Tail(_)) { Duration::MAX } else { Duration::ZERO };
         pin(&mut args, patience).await?;
-        let (dialer, mut endpoints) = (args.dialer()?, args.endpoints.clone());
-        let mut client = connect_to_any(&dialer, &mut endpoints, &args.user).await?;
+        let mut cluster = Roaming::connect(args.clone()).await?;
         match action {
-            Action::Append { record, raw, after } => append(&mut client, record, raw, after).await?,
-            Action::Read { mut reader, limit } => reader.read(&mut client, limit.unwrap_or(u64::MAX)).await?,
+            Action::Append { record, raw, after } => append(&mut cluster, record, raw, after).await?,
+            Action::Read { mut reader, limit } => {
+                reader.read(&mut cluster, limit.unwrap_or(u64::MAX)).await?
+            }
             Action::Tail(mut reader) => loop {
-                let interruption = reader.tail(&mut client).await?;
-                eprintln!("{}: {interruption}; trying again", endpoints[0]);
+                let interruption = reader.tail(&mut client(cluster.session.clone())).await?;
+                eprintln!("{}: {interruption}; trying again", cluster.endpoint());
                 tokio::time::sleep(RETRY_PAUSE).await;
-                endpoints.rotate_left(1);
-                match connect_to_any(&dialer, &mut endpoints, &args.user).await {
-                    Ok(next) => client = next,
-                    Err(_) => ensure_not_replaced(args.clone()).await?,
+                if cluster.move_on().await.is_err() {
+                    ensure_not_replaced(args.clone()).await?;
                 }
             },
-            Action::Check { receipt } => return check(&mut client, receipt).await,
+            Action::Check { receipt } => return check(&mut cluster, receipt).await,
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -121,7 +120,7 @@ async fn ensure_not_replaced(mut dial: DialArgs) -> Result<()> {
 }
 
 async fn append(
-    client: &mut Client,
+    cluster: &mut Roaming,
     record: Option<String>,
     raw: bool,
     mut after: Option<pb::Receipt>,
@@ -130,7 +129,10 @@ async fn append(
     let mut is_first = true;
     let mut append = async |data: Vec<u8>| {
         let request = pb::AppendRequest { data: data.into(), after: after.take() };
-        let response = signed_in(async || client.append(request.clone()).await).await.map_err(|status| match is_interruption(&status) {
+        let response =
+            cluster.call(found_no_leader, async |it| client(it).append(request.clone()).await).await;
+        let response = response.map_err(|status| match is_interruption(&status) {
+            true if found_no_leader(&status) => explain(status).context("the record was not appended"),
             true => explain(status).context("the record may or may not have been appended"),
             false if !is_first && status.code() == Code::FailedPrecondition => explain(status).context(
                 "each line is appended after the last receipt printed; to go on regardless, run this again without --after",
@@ -156,8 +158,10 @@ async fn append(
     Ok(())
 }
 
-async fn check(client: &mut Client, receipt: pb::Receipt) -> Result<ExitCode> {
-    let response = client.check(pb::CheckRequest { receipt: Some(receipt) }).await.map_err(explain)?;
+async fn check(cluster: &mut Roaming, receipt: pb::Receipt) -> Result<ExitCode> {
+    let request = pb::CheckRequest { receipt: Some(receipt) };
+    let check = async |session| client(session).check(request.clone()).await;
+    let response = cluster.call(is_interruption, check).await.map_err(explain)?;
     let verdict = response.get_ref().verdict();
     writeln!(stdout(), "{}", verdict.as_str_name().to_lowercase().replace('_', " "))?;
     Ok(crate::exit_code(verdict == Verdict::InHistory))
@@ -168,15 +172,15 @@ impl Reader {
         self.from.or(self.after.as_ref().map(|after| after.index.saturating_add(1))).unwrap_or(0)
     }
 
-    async fn read(&mut self, client: &mut Client, mut limit: u64) -> Result<()> {
+    async fn read(&mut self, cluster: &mut Roaming, mut limit: u64) -> Result<()> {
         while limit > 0 {
             let request = pb::ReadRequest {
                 from: self.next(),
                 after: self.after.clone(),
                 limit: limit.try_into().unwrap_or(u32::MAX),
             };
-            let page =
-                signed_in(async || client.read(request.clone()).await).await.map_err(explain)?.into_inner();
+            let read = async |session| client(session).read(request.clone()).await;
+            let page = cluster.call(is_interruption, read).await.map_err(explain)?.into_inner();
             self.print(&page)?;
             limit = if page.more { limit.saturating_sub(page.records.len() as u64) } else { 0 };
         }
@@ -231,10 +235,8 @@ impl Reader {
     }
 }
 
-/// Leaves the endpoint that answered at the front.
-async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url], user: &Option<Login>) -> Result<Client> {
-    let session = crate::grpc::connect_to_any(dialer, endpoints, user.clone()).await?;
-    Ok(LogClient::new(session).max_decoding_message_size(usize::MAX))
+fn client(session: Session) -> Client {
+    LogClient::new(session).max_decoding_message_size(usize::MAX)
 }
 
 /// The node or the connection failed, which says nothing about the request.

@@ -171,6 +171,11 @@ impl Node {
         }
     }
 
+    /// Each `Watch::client` whose unread streams keep its other streams waiting.
+    pub fn starved_clients(&mut self) -> Vec<u64> {
+        if let Kind::Full(_, service) = &mut self.0 { service.starved_clients() } else { Vec::new() }
+    }
+
     /// The client has gone. Its watches are forgotten.
     pub fn handle_watch_closed(&mut self, stream: StreamId) {
         if let Kind::Full(_, service) = &mut self.0 {

@@ -16,6 +16,12 @@ const AUTHORITY_AS_PARTY: &str = "The certificate is marked as an authority's, a
 const KEY: &str = "caulk takes keys on P-256, P-384 or P-521, of Ed25519, and of RSA from 2,048 bits, its own up to 4,096. \
     It takes no signature with SHA-1 or MD5. If the certificate or its authority has another kind, reissue it with a new key \
     (`openssl ecparam -genkey -name secp384r1`) and `-sha256`";
+const CRITICAL_EXTENSION: &str = "The certificate, or an authority's that came with it, has a critical extension that caulk \
+    cannot check, such as certificatePolicies. Reissue that one, for the same key, without `critical` there. An authority with \
+    critical policies can be listed among the trusted ones instead";
+const NAME_CONSTRAINT: &str = "The certificate has a name that its authority's nameConstraints forbid, or that caulk cannot \
+    compare with them: it checks only constraints on DNS names and IP addresses. Reissue it without the name, such as a URI, or \
+    from an authority without that constraint";
 
 /// For one of our own certificates, if it is of a kind that the library cannot load.
 pub(crate) fn advice_for(certificate: &[u8]) -> Option<&'static str> {
@@ -36,6 +42,8 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
         Some(Error::InvalidCertificate(CertificateError::Other(cause))) => match cause.0.downcast_ref() {
             Some(webpki::Error::UnsupportedCertVersion) => VERSION_1,
             Some(webpki::Error::CaUsedAsEndEntity) => AUTHORITY_AS_PARTY,
+            Some(webpki::Error::UnsupportedCriticalExtension) => CRITICAL_EXTENSION,
+            Some(webpki::Error::NameConstraintViolation) => NAME_CONSTRAINT,
             _ => return error,
         },
         // Whoever has such a key sees that we could not check it, and shows no certificate, or gives up.

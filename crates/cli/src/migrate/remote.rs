@@ -1,5 +1,6 @@
 //! A cluster that speaks etcd's API, for work that takes minutes and must outlast the restart of a member.
 
+use crate::grpc::connect_for_bulk;
 use crate::session::Session;
 use anyhow::{Context, Result, anyhow, bail};
 use caulk_node::kv::{Keys, LeaseId, Revision};
@@ -45,7 +46,18 @@ impl Remote {
         if !roll.is_nameless() {
             roll.pin(&mut dial, &[])?;
         }
-        Ok(Remote { session: crate::grpc::connect_for_bulk(&dial, Arc::clone(&dials)).await?, dials })
+        let mut session = connect_for_bulk(&dial, Arc::clone(&dials)).await?;
+        // A member that is cut off from its peers takes connections too.
+        for _ in 1..dial.endpoints.len() {
+            let read =
+                tokio::time::timeout(PATIENCE, KvClient::new(session.clone()).range(least_read())).await;
+            if read.is_ok_and(|read| !read.is_err_and(|error| error.code() == Code::Unavailable)) {
+                break;
+            }
+            dial.endpoints.rotate_left(1);
+            session = connect_for_bulk(&dial, Arc::clone(&dials)).await?;
+        }
+        Ok(Remote { session, dials })
     }
 
     /// A number that changes before any answer comes over a new connection.
@@ -75,8 +87,7 @@ impl Remote {
 
     /// Of a linearizable read, so the member that answers has also applied every earlier grant of a lease.
     async fn current_header(&self) -> Result<pb::ResponseHeader> {
-        let request = pb::RangeRequest { key: vec![0].into(), count_only: true, ..Default::default() };
-        self.range(request).await.map_err(explain)?.header.context("an answer has no header")
+        self.range(least_read()).await.map_err(explain)?.header.context("an answer has no header")
     }
 
     /// At revision zero, the current count.
@@ -159,6 +170,10 @@ pub async fn retry<T>(call: impl AsyncFn() -> Result<Response<T>, Status>) -> Re
             result => return result.map(Response::into_inner),
         }
     }
+}
+
+fn least_read() -> pb::RangeRequest {
+    pb::RangeRequest { key: vec![0].into(), count_only: true, ..Default::default() }
 }
 
 pub async fn pause() {

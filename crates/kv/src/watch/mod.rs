@@ -234,6 +234,11 @@ impl Watchers {
         self.room.cramp(cramp_of);
     }
 
+    /// The clients whose unread streams keep their other streams waiting.
+    pub fn starved_clients(&self) -> impl Iterator<Item = u64> {
+        self.room.starved()
+    }
+
     /// A message has left the process, which makes room in its stream's window. Call `advance` afterwards.
     pub fn handle_sent(&mut self, stream: u64, weight: u64) {
         if let Some(stream) = self.streams.get_mut(&stream) {

@@ -4,6 +4,9 @@
 //! is shared as the server shares its own: a client may take more while it holds less than is still free. Its streams'
 //! windows shrink as it gets there, so those that are read go on beside those that are not.
 //!
+//! Several programs may count as one client, and one that has stopped reading may hold all its room. So connections that have little
+//! unsent may overdraw that by one window in all. If streams wait even so, the caller is [told](Room::starved).
+//!
 //! A client that holds much other memory gets less: see [`Cramp`].
 
 use super::Stream;
@@ -12,6 +15,8 @@ use std::collections::BTreeMap;
 const WINDOWS_IN_POOL: u64 = 64;
 /// A stream's window is at most this part of what its client has left.
 const STREAM_DIVISOR: u64 = 16;
+/// A connection with no more than this part of a window unsent is taken to be reading.
+const READING_DIVISOR: u64 = 64;
 
 /// What a client may have unsent while it is short of memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +43,8 @@ struct Client {
     unsent: u64,
     /// The same for each connection that has any.
     connections: BTreeMap<u64, u64>,
+    /// What it has taken while it had no room, less what has been sent since.
+    overdrawn: u64,
     cramp: Option<Cramp>,
     /// By the connection whose room they wait for, or `None` for the client's. None is empty.
     lines: BTreeMap<Option<u64>, Line>,
@@ -46,6 +53,14 @@ struct Client {
 impl Client {
     fn cramps(&self, connection: u64, window: u64) -> bool {
         self.cramp.is_some() && self.connections.get(&connection).is_some_and(|&unsent| unsent >= window)
+    }
+
+    fn is_reading(&self, connection: u64, window: u64) -> bool {
+        self.connections.get(&connection).is_none_or(|&unsent| unsent <= window / READING_DIVISOR)
+    }
+
+    fn may_overdraw(&self, window: u64) -> bool {
+        self.overdrawn < window && self.cramp != Some(Cramp::WholeClient)
     }
 }
 
@@ -56,9 +71,23 @@ impl Room {
 
     /// Whether it is to be given no further revision.
     pub fn is_full(&self, stream: &Stream) -> bool {
-        self.clients.get(&stream.client).is_some_and(|client| {
-            stream.unsent >= self.window_of(client) || client.cramps(stream.connection, self.window)
-        })
+        self.clients
+            .get(&stream.client)
+            .is_some_and(|it| !self.has_room(it, stream.connection, stream.unsent))
+    }
+
+    /// For a stream that has so much `unsent`.
+    fn has_room(&self, client: &Client, connection: u64, unsent: u64) -> bool {
+        match self.window_of(client) {
+            0 => client.may_overdraw(self.window) && client.is_reading(connection, self.window),
+            window => unsent < window && !client.cramps(connection, self.window),
+        }
+    }
+
+    /// The clients that have no room, and a stream that waits for it with nothing unsent.
+    pub fn starved(&self) -> impl Iterator<Item = u64> {
+        let is_starved = |client: &Client| !client.lines.is_empty() && self.window_of(client) == 0;
+        self.clients.iter().filter(move |(_, client)| is_starved(client)).map(|(&number, _)| number)
     }
 
     /// However full the pool, a client may have one window.
@@ -79,7 +108,9 @@ impl Room {
     }
 
     pub fn take(&mut self, stream: &mut Stream, weight: u64) {
+        let overdraws = self.clients.get(&stream.client).is_some_and(|client| self.window_of(client) == 0);
         let client = self.clients.entry(stream.client).or_default();
+        client.overdrawn += if overdraws { weight } else { 0 };
         client.unsent += weight;
         *client.connections.entry(stream.connection).or_default() += weight;
         stream.unsent += weight;
@@ -93,6 +124,7 @@ impl Room {
         if *of_connection == 0 {
             client.connections.remove(&stream.connection);
         }
+        client.overdrawn = client.overdrawn.saturating_sub(weight);
         client.unsent -= weight;
         stream.unsent -= weight;
         self.unsent -= weight;
@@ -127,19 +159,21 @@ impl Room {
         stream.blocked.insert(watcher);
         if stream.unsent == 0 && stream.ticket.is_none() {
             let client = self.clients.entry(stream.client).or_default();
-            let which = Some(stream.connection).filter(|&it| client.cramps(it, self.window));
+            let which = Some(stream.connection).filter(|&it| !client.is_reading(it, self.window));
             self.tickets += 1;
             stream.ticket = Some((which, self.tickets));
             client.lines.entry(which).or_default().insert(self.tickets, id);
         }
     }
 
-    /// The streams in line that have room again, each line's in order.
+    /// The streams in line that have room again, each line's in order. The line that has waited longest is first.
     pub fn unblocked(&self) -> impl Iterator<Item = u64> {
-        let with_room = self.clients.values().filter(|client| self.window_of(client) > 0);
-        let lines = with_room.flat_map(|client| {
-            client.lines.iter().filter(|(which, _)| !which.is_some_and(|it| client.cramps(it, self.window)))
-        });
-        lines.flat_map(|(_, line)| line.values().copied())
+        let with_room =
+            self.clients.values().filter(|it| self.window_of(it) > 0 || it.may_overdraw(self.window));
+        let mut lines = Vec::from_iter(with_room.flat_map(|client| {
+            client.lines.iter().filter(|(which, _)| which.is_none_or(|it| self.has_room(client, it, 0)))
+        }));
+        lines.sort_by_key(|(_, line)| line.keys().next());
+        lines.into_iter().flat_map(|(_, line)| line.values().copied())
     }
 }

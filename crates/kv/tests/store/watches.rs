@@ -398,6 +398,47 @@ fn a_cramped_clients_connection_that_reads_goes_on_beside_one_that_does_not_and_
     assert_eq!(read(&cluster, 1), [400, 400]);
 }
 
+/// Seventy clients stop reading, and so do some `paused` connections of one more. Returns how many events of 100 another connection of
+/// that one gets, and whether its client is starved.
+fn events_beside(paused: u64) -> (usize, bool) {
+    const WINDOW: u64 = 64 << 10;
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(WINDOW));
+    watchers.advance(&cluster.follower, &cluster.recent);
+    for stream in 0..=paused + 70 {
+        let (key, client) = (if stream == 0 { "b" } else { "a" }, stream.saturating_sub(paused));
+        let watch = Watch { keys: keys(key, ""), client, connection: stream, ..Watch::default() };
+        watchers.handle_request(stream, WatchRequest::Create(watch));
+    }
+    let (mut events, mut unread) = (0, 0);
+    for round in 0..100 {
+        cluster.op(put("a", vec![0; 4000])).unwrap();
+        cluster.op(put("b", "")).unwrap();
+        for _ in 0..20 {
+            watchers.advance(&cluster.follower, &cluster.recent);
+            while let Some(Delivery { stream, response, weight }) = watchers.poll() {
+                if let (0, WatchNews::Events { events: some, .. }) = (stream, response.news) {
+                    events += some.len();
+                }
+                // Its neighbours pause once the others have filled the pool.
+                if stream == 0 || stream <= paused && round < 50 {
+                    watchers.handle_sent(stream, weight);
+                } else if stream <= paused {
+                    unread += weight;
+                }
+            }
+        }
+        assert!(!watchers.has_more_to_do() && unread < 2 * WINDOW + 10_000);
+    }
+    (events, watchers.starved_clients().eq([0]))
+}
+
+/// H1140.
+#[test]
+fn a_connection_that_reads_goes_on_beside_paused_ones_in_a_full_pool_or_its_client_counts_as_starved() {
+    assert_eq!([1, 20].map(events_beside), [(100, false); 2]);
+    assert!(matches!(events_beside(40), (..100, true)));
+}
+
 #[test]
 fn small_events_weigh_what_they_take_up_in_memory() {
     const WINDOW: u64 = 64 << 10;

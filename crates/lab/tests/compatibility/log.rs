@@ -139,3 +139,28 @@ fn a_tail_that_comes_to_another_history_fails_and_skips_nothing() {
     let last_but_one = receipts.lines().nth(18).unwrap();
     assert_eq!(succeed(&mut log(&new, 0, &format!("read --raw --after {last_but_one}")), ""), "new");
 }
+
+/// H1145.
+#[test]
+fn commands_pass_over_a_first_endpoint_that_is_cut_off_from_its_peers() {
+    let cluster = start(Cluster::new(&Options { nodes: 3, links: true, ..Options::default() }).unwrap());
+    let receipt = succeed(&mut log(&cluster, 0, "append first"), "");
+    cluster.cut_off(&[0]);
+    cluster.wait_for(&[0], "no leader", PATIENCE, |status| status.leader.is_none()).unwrap();
+    let endpoints = [0, 1, 2].map(|node| cluster[node].endpoint()).join(",");
+    let caulk = |words: &str| {
+        succeed(program("caulk").unwrap().args(words.split(' ')).args(["--endpoints", &endpoints]), "")
+    };
+    let folder = tempfile::tempdir().unwrap();
+    // Each waits for a request's timeout there.
+    std::thread::scope(|all| {
+        all.spawn(|| caulk("log append second"));
+        all.spawn(|| assert!(caulk("log read").contains("first")));
+        all.spawn(|| caulk(&format!("log check {}", receipt.trim())));
+        all.spawn(|| caulk("finalize"));
+        all.spawn(|| caulk(&format!("import {}/copy", folder.path().display())));
+        all.spawn(|| fail(&mut log(&cluster, 0, "append third"), "was not appended"));
+    });
+    cluster.heal();
+    assert_eq!(caulk("log read --raw"), "firstsecond");
+}

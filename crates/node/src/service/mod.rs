@@ -191,6 +191,10 @@ impl Service {
         self.watches.cramp(cramp_of);
     }
 
+    pub fn starved_clients(&mut self) -> Vec<u64> {
+        self.watches.starved_clients()
+    }
+
     pub fn handle_watch_closed(&mut self, stream: StreamId) {
         self.watches.forget(stream);
     }

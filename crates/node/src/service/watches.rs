@@ -135,6 +135,10 @@ impl Watches {
         }
     }
 
+    pub fn starved_clients(&mut self) -> Vec<u64> {
+        self.watchers.here().map(|watchers| watchers.starved_clients().collect()).unwrap_or_default()
+    }
+
     pub fn forget(&mut self, stream: StreamId) {
         self.watchers.close(stream.0);
         self.deferred.retain(|deferred| deferred.stream != stream);

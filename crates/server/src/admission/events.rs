@@ -7,11 +7,27 @@ use super::{Account, Claim, Resource};
 use caulk_node::kv::{WatchNews, WatchResponse};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// So much is covered by what the stream itself counts for.
 const TRIFLING_WEIGHT: u64 = 2 << 10;
 /// What a message takes up even if its events are shared.
 const MESSAGE_BYTES: usize = 192;
+/// For so long after it was last seen, a source still counts as starved.
+const STARVED_FOR: Duration = Duration::from_secs(10);
+
+impl Account {
+    /// The node has no room for its events, and some of its streams wait for others to be read.
+    pub fn note_starved(&self) {
+        *self.starved_at.lock() = Some(Instant::now());
+        self.report_shortage(Resource::EventBytes);
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.starved_at.lock().is_some_and(|at| at.elapsed() < STARVED_FOR)
+    }
+}
 
 /// The charges of one stream.
 pub(crate) struct WaitingEvents {

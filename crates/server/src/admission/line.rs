@@ -10,6 +10,16 @@ use tokio::time::{Instant, timeout};
 
 /// Room that another source gives up wakes nobody, so the first in line looks for it this often.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// Those who wait outside a line may be thousands, and each looks for itself. So their pauses double, from the first to the second.
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+
+/// Returns once the source's own release rings `released`, or there is room without that.
+pub(super) async fn until_released(released: &Notify, has_room: impl Fn() -> bool) {
+    let (mut rung, [mut pause, longest]) = (std::pin::pin!(released.notified()), PAUSES);
+    while timeout(pause, &mut rung).await.is_err() && !has_room() {
+        pause = longest.min(2 * pause);
+    }
+}
 
 /// When an answer of one pool was last read or dropped.
 pub(super) struct LastRelease(Mutex<Instant>);

@@ -10,7 +10,7 @@
 //! One source's shares of all the pools would add up to over a gigabyte. So once they come to [`SOURCE_BYTES`], it is left
 //! only a little of each. Its connections count in that sum too, and so do the old revisions that the node holds for it.
 
-use super::line::{LastRelease, Line};
+use super::line::{LastRelease, Line, until_released};
 use super::node_room::{Admitted, Ageing, Crowd, NodeRoom};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
@@ -217,6 +217,7 @@ pub(crate) struct Account {
     pub slicer: TimeSlicer,
     /// Which events it was last charged for, and that charge.
     pub(super) last_events: Mutex<((usize, u64), Weak<Claim>)>,
+    pub(super) starved_at: Mutex<Option<Instant>>,
 }
 
 /// An amount of one resource, which is given back when this is dropped.
@@ -266,6 +267,7 @@ impl Pools {
                 hashing_turns,
                 slicer,
                 last_events: Mutex::default(),
+                starved_at: Mutex::default(),
             });
             accounts.insert(source, Arc::downgrade(&account));
             account
@@ -398,21 +400,26 @@ impl Account {
 
     /// A wait is reported as overload.
     pub async fn wait_for_room(&self, resource: Resource) {
-        self.until_room(resource, || self.report_shortage(resource)).await;
+        self.wait_until(resource, || self.has_room(resource, 0)).await;
+    }
+
+    /// The same for one who may overdraw.
+    pub async fn wait_until(&self, resource: Resource, has_room: impl Fn() -> bool) {
+        self.until_room(resource, has_room, || self.report_shortage(resource)).await;
     }
 
     /// One unit, for work that no call waits for. So a wait is no overload.
     pub async fn charge_in_turn(self: &Arc<Self>, resource: Resource) -> Claim {
-        self.until_room(resource, || ()).await;
+        self.until_room(resource, || self.has_room(resource, 0), || ()).await;
         self.charge(resource, 1)
     }
 
     /// Those who wait go on one after another, each waking the next.
-    async fn until_room(&self, resource: Resource, before_waiting: impl Fn()) {
+    async fn until_room(&self, resource: Resource, has_room: impl Fn() -> bool, before_waiting: impl Fn()) {
         let released = &self.released[resource as usize];
-        while !self.has_room(resource, 0) {
+        while !has_room() {
             before_waiting();
-            released.notified().await;
+            Box::pin(until_released(released, &has_room)).await;
         }
         released.notify_one();
     }

@@ -195,6 +195,7 @@ impl Driver {
         let now = Instant::now();
         self.handle.publish_step(self.node.headline(), now);
         if now >= self.status_at + self.status_lasts {
+            self.note_starved_clients();
             self.publish_status();
         }
         self.handle.0.outbox.post_all(&mut self.deliveries);
@@ -220,6 +221,11 @@ impl Driver {
         }
         self.handle.publish_status(status);
         (self.status_at, self.status_lasts) = (Instant::now(), STATUS_EVERY);
+    }
+
+    fn note_starved_clients(&mut self) {
+        let starved = self.node.starved_clients().into_iter();
+        starved.filter_map(|client| self.watching.get(&client)?.upgrade()).for_each(|it| it.note_starved());
     }
 
     /// More has changed than the indexes and counters.

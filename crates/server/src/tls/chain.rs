@@ -10,7 +10,7 @@ use rustls::client::verify_server_cert_signed_by_trust_anchor as verify_chain;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 use std::sync::Arc;
 use x509_parser::asn1_rs::{Any, Class, FromDer};
 
@@ -65,16 +65,23 @@ fn check_shape(authorities: &[CertificateDer]) -> Result<(), Error> {
 pub(super) struct Bounded<V: ?Sized>(pub Arc<V>, pub Trust);
 
 impl<V: ?Sized> Bounded<V> {
+    /// `verdict` is the library's. Its refusal stands, unless that is for the chain's uses and they prove to be good.
     fn check_signers(
         &self,
+        verdict: Result<(), Error>,
         own: &CertificateDer,
         authorities: &[CertificateDer],
         role: Role,
         now: UnixTime,
     ) -> Result<(), Error> {
-        self.1
-            .check_signers(own, authorities, role, now)
-            .map_err(|error| Error::General(format!("{error:#}")))
+        let check = || self.1.check_signers(own, authorities, role, now);
+        match verdict {
+            Ok(()) => check().map_err(|error| Error::General(format!("{error:#}"))),
+            Err(Error::InvalidCertificate(CertificateError::InvalidPurposeContext { .. })) => {
+                check().or(verdict)
+            }
+            Err(_) => verdict,
+        }
     }
 }
 
@@ -120,8 +127,9 @@ impl ClientCertVerifier for Bounded<dyn ClientCertVerifier> {
         if self.1.lists(own, Role::Client, now) {
             return ParsedCertificate::try_from(own).map(|_| ClientCertVerified::assertion());
         }
-        let verified = self.0.verify_client_cert(own, authorities, now)?;
-        self.check_signers(own, authorities, Role::Client, now).map(|()| verified)
+        let verdict = self.0.verify_client_cert(own, authorities, now).map(drop);
+        self.check_signers(verdict, own, authorities, Role::Client, now)
+            .map(|()| ClientCertVerified::assertion())
     }
 
     pass_on_signatures!();
@@ -139,8 +147,8 @@ impl ServerCertVerifier for Bounded<dyn ServerCertVerifier> {
         check_shape(authorities)?;
         if !self.1.lists(own, Role::Server, now) {
             let algorithms = super::ring().signature_verification_algorithms.all;
-            verify_chain(&own.try_into()?, &self.1.roots, authorities, now, algorithms)?;
-            self.check_signers(own, authorities, Role::Server, now)?;
+            let verdict = verify_chain(&own.try_into()?, &self.1.roots, authorities, now, algorithms);
+            self.check_signers(verdict, own, authorities, Role::Server, now)?;
         }
         super::hosts::check(own, name).map(|()| ServerCertVerified::assertion())
     }

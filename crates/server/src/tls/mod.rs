@@ -33,6 +33,8 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use trust::Trust;
+use x509_parser::asn1_rs::Tag;
+use x509_parser::x509::AttributeTypeAndValue;
 
 /// How often the list of revoked certificates is read for the sake of open connections.
 const REVOCATIONS_EVERY: Duration = Duration::from_secs(1);
@@ -80,7 +82,7 @@ impl Credentials {
     /// that the authority checked would let a client choose its name.
     pub fn common_name(&self) -> Option<String> {
         let (_, certificate) = x509_parser::parse_x509_certificate(self.0.first()?).ok()?;
-        Some(certificate.subject().iter_common_name().last()?.as_str().ok()?.into())
+        text_of(certificate.subject().iter_common_name().last()?)
     }
 
     pub fn is_valid_at(&self, url: &Url) -> bool {
@@ -89,6 +91,19 @@ impl Credentials {
 
     fn is_valid_for(&self, host: &ServerName) -> bool {
         self.0.first().is_some_and(|own| hosts::check(own, host).is_ok())
+    }
+}
+
+/// `None` unless it can be read in only one way. Programs differ on a T61String that is not ASCII, and on surrogates in a BMPString.
+fn text_of(name: &AttributeTypeAndValue) -> Option<String> {
+    let bytes = name.as_slice();
+    match name.attr_value().tag() {
+        Tag::T61String => bytes.iter().map(|&byte| byte.is_ascii().then_some(char::from(byte))).collect(),
+        Tag::BmpString => {
+            let (units, []) = bytes.strip_suffix(&[0, 0]).unwrap_or(bytes).as_chunks() else { return None };
+            units.iter().map(|&unit| char::from_u32(u16::from_be_bytes(unit).into())).collect()
+        }
+        _ => name.as_str().ok().map(Into::into),
     }
 }
 

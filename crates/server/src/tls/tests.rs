@@ -150,6 +150,40 @@ async fn a_listed_certificate_that_is_no_authority_vouches_for_nobody_at_either_
     assert_eq!(call(&node, &node).await.map(|end| end.err()), [None, None]);
 }
 
+/// H1143.
+#[tokio::test]
+async fn a_name_that_its_authority_does_not_permit_is_refused_with_advice() {
+    let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    params.distinguished_name.push(DnType::CommonName, "root");
+    let permitted_subtrees = vec![rcgen::GeneralSubtree::IpAddress("10.0.0.0/8".parse().unwrap())];
+    params.name_constraints =
+        Some(rcgen::NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+    let root = Authority { pem: params.self_signed(&key).unwrap().pem(), issuer: Issuer::new(params, key) };
+    let party = Party::new(&root, &[&root], 1);
+    assert_refused(&call(&party, &party).await[0], "Reissue it without the name");
+}
+
+/// H1142.
+#[test]
+fn a_common_name_is_read_in_any_encoding_that_leaves_no_doubt() {
+    use rcgen::DnValue::{BmpString, TeletexString};
+    let signed = |name| {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.self_signed(&KeyPair::generate().unwrap()).unwrap().der().to_vec()
+    };
+    let read = |der: Vec<u8>| Credentials(vec![der.into()]).common_name();
+    for name in ["café", "café\0"] {
+        assert_eq!(read(signed(BmpString(name.try_into().unwrap()))).unwrap(), "café");
+    }
+    let mut teletex = signed(TeletexString("canteen".try_into().unwrap()));
+    assert_eq!(read(teletex.clone()).unwrap(), "canteen");
+    let subject = teletex.windows(7).rposition(|it| it == b"canteen").unwrap();
+    teletex[subject] = 0xe9;
+    assert_eq!(read(teletex), None);
+}
+
 #[tokio::test]
 async fn a_good_certificate_is_refused_with_padding_behind_it() {
     let root = Authority::new("root", None);

@@ -9,7 +9,7 @@ use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use std::cell::Cell;
 use std::sync::Arc;
-use webpki::{EndEntityCert, KeyUsage, VerifiedPath};
+use webpki::{EndEntityCert, ExtendedKeyUsageValidator, KeyPurposeIdIter, VerifiedPath};
 use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::{ParsedExtension, X509Extension};
 use x509_parser::x509::X509Version;
@@ -19,6 +19,15 @@ use x509_parser::x509::X509Version;
 pub(super) enum Role {
     Client,
     Server,
+}
+
+/// The library does not know `anyExtendedKeyUsage`. So it checks only that the uses can be read, and [`check_use`] judges them.
+struct ReadableUses;
+
+impl ExtendedKeyUsageValidator for ReadableUses {
+    fn validate(&self, mut uses: KeyPurposeIdIter) -> Result<(), webpki::Error> {
+        uses.try_for_each(|it| it.map(drop))
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -41,7 +50,7 @@ impl Trust {
         self.all.contains(own) && parse(own).and_then(|own| check_use(&own, role, now)).is_ok()
     }
 
-    /// For a chain that the library has accepted. Some path through it must have only signers that were allowed to sign.
+    /// Verifies a chain in full. Some path through it must be good for `role`, and have only signers that were allowed to sign.
     pub fn check_signers(
         &self,
         own: &CertificateDer,
@@ -56,18 +65,22 @@ impl Trust {
                 webpki::Error::UnknownIssuer
             })
         };
-        let usage = match role {
-            Role::Client => KeyUsage::client_auth(),
-            Role::Server => KeyUsage::server_auth(),
-        };
         let (own, algorithms) =
             (EndEntityCert::try_from(own)?, super::ring().signature_verification_algorithms.all);
-        let found =
-            own.verify_for_usage(algorithms, &self.roots.roots, authorities, now, usage, None, Some(&check));
+        let found = own.verify_for_usage(
+            algorithms,
+            &self.roots.roots,
+            authorities,
+            now,
+            ReadableUses,
+            None,
+            Some(&check),
+        );
         found.map(drop).map_err(|error| reason.take().unwrap_or(error.into()))
     }
 
     fn check_path(&self, path: &VerifiedPath, role: Role, now: UnixTime) -> Result<()> {
+        check_use(&parse(&path.end_entity().der())?, role, now)?;
         let top =
             self.roots.roots.element_offset(path.anchor()).context("its authority is not in the file")?;
         let signers = path.intermediate_certificates().map(|it| it.der()).chain([self.all[top].clone()]);

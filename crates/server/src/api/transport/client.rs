@@ -10,6 +10,7 @@
 //! room of that size, and reads again.
 
 use super::Body;
+use super::uploads::Uploads;
 use crate::admission::{Account, Claim, Resource};
 use crate::api::services::{Answer, errors};
 use bytes::Bytes;
@@ -47,6 +48,7 @@ pub struct Client {
     /// That of its certificate.
     common_name: Option<String>,
     pub(crate) account: Arc<Account>,
+    pub(super) uploads: Arc<Uploads>,
     open_calls: AtomicUsize,
     unread_bytes: AtomicUsize,
     /// What those take in HTTP/2's tables besides.
@@ -96,6 +98,7 @@ impl Client {
             address,
             common_name,
             account,
+            uploads: Arc::default(),
             open_calls,
             unread_bytes,
             unread_table_bytes,
@@ -129,6 +132,7 @@ impl Client {
             && !self.is_lag_forbidden.load(Relaxed)
             && self.unread_bytes.load(Relaxed) <= streamed + READING_BYTES
             && self.account.has_room(Resource::StreamedBytes, 0)
+            && !self.account.is_starved()
     }
 
     /// Its socket has taken so many `bytes` after so many `earlier` ones. HTTP/2 sends answers side by side, so it can be long
@@ -206,7 +210,7 @@ impl Client {
     pub(super) async fn wait_for_room(&self, resource: Resource) {
         while !self.has_room(resource, 0) {
             tokio::select! {
-                () = self.account.wait_for_room(resource) => {}
+                () = self.account.wait_until(resource, || self.has_room(resource, 0)) => {}
                 () = self.has_read.notified() => {}
             }
         }
@@ -413,6 +417,32 @@ mod tests {
         reads.truncate(2000);
         assert!(neighbour(&stuck).await_turn(1 << 20, Duration::MAX).await.is_ok());
         assert!(futures_util::future::join_all(reads).await.iter().all(Result::is_err));
+    }
+
+    /// H1140.
+    #[tokio::test(start_paused = true)]
+    async fn no_connection_may_lag_while_its_sources_watches_wait_for_room_in_the_node() {
+        let paused = client();
+        let _unread = paused.charge(Resource::StreamedBytes, 1);
+        paused.account.note_starved();
+        assert!(!paused.may_lag());
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert!(paused.may_lag());
+    }
+
+    /// H1141. With the larger amount unread, the room is only an overdraft.
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_goes_on_once_other_sources_have_made_room() {
+        const POOL: Resource = Resource::StreamedBytes;
+        for unread in [20 << 20, 70 << 20] {
+            let [own, other] = crate::admission::two_sources();
+            let (_paused, others) = (own.charge(POOL, unread), other.charge(POOL, 128 << 20));
+            let reader = Client::new(client().address, None, own);
+            let mut room = std::pin::pin!(reader.wait_for_room(POOL));
+            assert!(timeout(Duration::from_secs(100), &mut room).await.is_err());
+            drop(others);
+            assert!(timeout(PATIENCE, room).await.is_ok());
+        }
     }
 
     #[test]

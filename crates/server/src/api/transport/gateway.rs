@@ -426,8 +426,9 @@ mod tests {
     fn watch_requests(frames: impl Iterator<Item = Bytes> + Send + 'static) -> Messages {
         let body = stream::iter(frames.map(|data| Ok::<_, Status>(Frame::data(data))));
         let [account, _] = crate::admission::two_sources();
+        let client = super::super::Client::new(([10, 0, 0, 1], 1).into(), None, account);
         let reader =
-            Reader::new(http_body_util::StreamBody::new(body), &account, std::time::Duration::from_secs(600));
+            Reader::new(http_body_util::StreamBody::new(body), &client, std::time::Duration::from_secs(600));
         let kind = DESCRIPTORS.get_message_by_name("etcdserverpb.WatchRequest").unwrap();
         objects(reader, Input { kind, max_steps: 10_000 })
     }

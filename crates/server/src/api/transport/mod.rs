@@ -15,6 +15,7 @@ mod record;
 mod ticket;
 mod timeout;
 mod to_json;
+mod uploads;
 
 pub use body::{Body, json, text};
 pub use call::Call;
@@ -143,7 +144,7 @@ impl Transports {
     }
 
     fn reader<B: http_body::Body<Data = Bytes> + Unpin + 'static>(&self, call: &Call, body: B) -> Reader<B> {
-        Reader::new(body, &self.backend.account, self.settings.body_timeout).with_reserve(call.is_urgent)
+        Reader::new(body, &self.client, self.settings.body_timeout).with_reserve(call.is_urgent)
     }
 
     fn record(&self, call: &Call) -> CallRecord {

@@ -1,7 +1,8 @@
 //! Reads the bodies of requests, within a deadline and the share of their source.
 
-use super::client::too_many_requests;
-use crate::admission::{Account, Claim, Resource};
+use super::client::{Client, too_many_requests};
+use super::uploads::Uploads;
+use crate::admission::{Claim, Resource};
 use crate::api::services::Answer;
 use bytes::Bytes;
 use futures_util::stream::{BoxStream, StreamExt};
@@ -32,19 +33,21 @@ pub struct Reader<B> {
     pub buffer: Vec<u8>,
     claim: Claim,
     timeout: Duration,
-    /// For the message that is being read.
-    deadline: Option<Instant>,
+    uploads: Arc<Uploads>,
+    /// When the message that is being read was first waited for.
+    began: Option<Instant>,
 }
 
 impl<B: http_body::Body<Data = Bytes> + Unpin + 'static> Reader<B> {
-    /// Each message must arrive within `timeout`.
-    pub(super) fn new(body: B, account: &Arc<Account>, timeout: Duration) -> Reader<B> {
+    /// Each message must arrive within `timeout` of the last progress on its connection.
+    pub(super) fn new(body: B, client: &Client, timeout: Duration) -> Reader<B> {
         Reader {
             body,
             buffer: Vec::new(),
-            claim: account.charge(Resource::RequestBytes, 0),
+            claim: client.account.charge(Resource::RequestBytes, 0),
             timeout,
-            deadline: None,
+            uploads: client.uploads.clone(),
+            began: None,
         }
     }
 
@@ -65,11 +68,16 @@ impl<B: http_body::Body<Data = Bytes> + Unpin + 'static> Reader<B> {
     }
 
     async fn fill_in_time(&mut self) -> Answer<bool> {
-        let timeout = self.timeout;
-        let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
-        let late =
-            |_| Status::deadline_exceeded(format!("caulk: the request did not arrive within {timeout:?}"));
-        timeout_at(deadline, self.read_frame()).await.map_err(late)?
+        let began = *self.began.get_or_insert_with(Instant::now);
+        loop {
+            let deadline = self.uploads.deadline(began, self.timeout);
+            if let Ok(more) = timeout_at(deadline, self.read_frame()).await {
+                return more;
+            } else if self.uploads.deadline(began, self.timeout) == deadline {
+                let words = format!("caulk: the request did not arrive within {:.0?}", deadline - began);
+                return Err(Status::deadline_exceeded(words));
+            }
+        }
     }
 
     /// The same for a stream, which may be quiet between two messages for as long as it likes.
@@ -87,7 +95,9 @@ impl<B: http_body::Body<Data = Bytes> + Unpin + 'static> Reader<B> {
             // The node may have refused the body. Any other error means that the client has gone.
             let frame =
                 frame.map_err(|error| <dyn Any>::downcast_ref(&error).cloned().unwrap_or_else(cancelled))?;
-            self.buffer.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+            let data = frame.data_ref().map_or(&[][..], |data| data);
+            self.uploads.note(data.len());
+            self.buffer.extend_from_slice(data);
             self.claim.resize(self.buffer.len()).then_some(true).ok_or_else(too_many_requests)
         })
     }
@@ -105,7 +115,7 @@ impl<B: http_body::Body<Data = Bytes> + Unpin + 'static> Reader<B> {
         self.buffer.shrink_to(2 * self.buffer.len());
         let shrunk = self.claim.resize(self.buffer.len());
         assert!(shrunk, "a claim can always shrink");
-        self.deadline = None;
+        self.began = None;
         taken
     }
 }
@@ -113,4 +123,36 @@ impl<B: http_body::Body<Data = Bytes> + Unpin + 'static> Reader<B> {
 /// Lets other tasks run after some dozens of `requests`. A window holds a hundred thousand, and none makes its call wait.
 pub(super) fn in_turns(requests: BoxStream<'static, Answer<Bytes>>) -> BoxStream<'static, Answer<Bytes>> {
     requests.then(|request| cooperative(ready(request))).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::stream;
+
+    /// On one connection, a body gets so many `bytes` in each of so many `seconds` and never ends, and another gets nothing.
+    /// Returns after how many seconds each is given up.
+    async fn given_up_after(bytes: usize, seconds: usize) -> [u64; 2] {
+        let [account, _] = crate::admission::two_sources();
+        let (client, began) = (Client::new(([10, 0, 0, 1], 1).into(), None, account), Instant::now());
+        let read = async |seconds| {
+            let frames = stream::iter(0..seconds).then(move |_| async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                Ok::<_, Status>(http_body::Frame::data(Bytes::from(vec![0; bytes])))
+            });
+            let body = http_body_util::StreamBody::new(frames.chain(stream::pending()).boxed());
+            let mut reader = Reader::new(body, &client, Duration::from_secs(20));
+            while reader.fill().await.is_ok() {}
+            began.elapsed().as_secs()
+        };
+        tokio::join!(read(seconds), read(0)).into()
+    }
+
+    /// H1144.
+    #[tokio::test(start_paused = true)]
+    async fn bodies_have_time_while_their_connection_makes_progress_but_not_for_ever() {
+        assert_eq!(given_up_after(64 << 10, 100).await, [120; 2]);
+        assert_eq!(given_up_after(1000, 100).await, [20; 2]);
+        assert_eq!(given_up_after(8 << 10, 1000).await, [600; 2]);
+    }
 }
