@@ -72,5 +72,4 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 - **Ragged seed 8300483,** with keepers, just after the fix of H410: n1 has dropped entries that it was counted for, takes a checkpoint in their place, and votes before it has fetched that. The oracle objects that it serves without them. No commit rested on keepers. It is untraced, and passes at 91402f91 and 0bb91fb3, with other dice.
 - **Unruly seed 51125308** fails at 91402f91, and may be W1060. A lease of 3 s ends 4.3 s after its renewal, under one leader, so no promise is broken. But only 2.76 s of that follow the stall. Or a renewal without an entry may raise the clock's limit, through `tick_after`. That is unconfirmed.
 - **Four leases of 5 s ended 3.7 s after the Go client had seen their last answers,** once, in a half-upgraded cluster on an overloaded machine. The three on record lasted over 7.6 s from their requests, and the client may have stalled. By the kernel's times of arrival, none of 7,600 leases ended early.
-- **A follower's clean stop ended 191 of 1,000 sessions of 5 s,** once, on an overloaded machine, and none without passwords. The Go client signs in again for each stream, and a member verifies only two passwords at a time. To remember verified passwords would put quick hashes of them in memory, and was not tried.
 - **`to_the_next_release::a_backup_keeps_its_version_and_one_from_before_is_the_way_back`** failed once, after 4 s, in `cargo xtask dist-test` at 91402f91. Its output was lost. The machine's disk was found full about a minute later, which may be the cause. It passed 24 further runs of the same programs.
