@@ -7,6 +7,8 @@ Of eight such stories at each speed, none failed at 100 or 200 ms, one at 300 ms
 
 **Cause.** Whenever a slow voter falls behind, the leader asks for a trio with the restarting one, whose roster never ages. The seed's leader stayed with that for 8 s at a time.
 
-**Lead.** `choose_trio` passes over failing voters only while it needs a very slow peer.
+**What was tried.** `choose_trio` passes over failing voters only while it needs a very slow peer. Doing so whenever a commit is overdue left as many of those stories failing.
+
+**Lead.** A candidate leaves out a voter that has only just started, once a term has come to nothing (`may_waste_a_term`). A leader has no such rule.
 
 **Test,** expected to fail: [`h1125_a_restarting_voter_is_preferred_to_a_slow_one`](../../crates/sim/open-bugs/h1125_a_restarting_voter_is_preferred_to_a_slow_one).

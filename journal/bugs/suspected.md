@@ -73,3 +73,4 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 - **Unruly seed 51125308** fails at 91402f91, and may be W1060. A lease of 3 s ends 4.3 s after its renewal, under one leader, so no promise is broken. But only 2.76 s of that follow the stall. Or a renewal without an entry may raise the clock's limit, through `tick_after`. That is unconfirmed.
 - **Four leases of 5 s ended 3.7 s after the Go client had seen their last answers,** once, in a half-upgraded cluster on an overloaded machine. The three on record lasted over 7.6 s from their requests, and the client may have stalled. By the kernel's times of arrival, none of 7,600 leases ended early.
 - **`to_the_next_release::a_backup_keeps_its_version_and_one_from_before_is_the_way_back`** failed once, after 4 s, in `cargo xtask dist-test` at 91402f91. Its output was lost. The machine's disk was found full about a minute later, which may be the cause. It passed 24 further runs of the same programs.
+- **Harsh seed 51200232** fails at 91402f91. A lone voter whose syncs fail reports a possible loss of entries that were never committed, and the oracle calls that needless. It is untraced.
