@@ -14,6 +14,9 @@ With syncs of 0.4, 0.6, 0.8, 1 and 1.2 s, the test's write takes 13, 15, 23, 24 
 ([H1121](h1121-a-write-in-doubt-took-a-window-more.md)) took the first of those from 18 s, and changed no other. Syncing a save's copies together would shorten them all, but one
 power cut on an honest disk could then tear every copy that has the newest records.
 
+After the fixes of H1120 to H1124, `unruly` seed 51302140 still failed, with syncs of 200 ms and the default window. A rack's three lost two terms, and elected a slow leader with a
+fourth voter's help. That committed nothing for 7 s, and then made way, which cost two terms more. H1123's rule did not apply, since it had no trio. It has no script of its own.
+
 **Lead.** Fewer syncs in a row for a save, or replies that need not wait for the save that drops an old roster. Both bear on what a power cut can tear.
 
 **Test,** expected to fail: [`h647_three_very_slow_disks_need_over_30_s`](../../crates/sim/open-bugs/h647_three_very_slow_disks_need_over_30_s).
