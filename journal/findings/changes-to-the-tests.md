@@ -698,3 +698,7 @@ The oracle ceased to count a commit as resting on keepers once a fourth voter ha
 | `memos/a_disk_that_recovered_elsewhere_outdates_its_memo` starts n4 too | A moved disk needs a third peer. Its results are unchanged |
 | `regressions/a_second_look_finds_one_copy_of_the_metadata` slows n5's link for a second | Its story needs n2 to search before n5 does, which was left to chance. Its results are unchanged |
 | `catching_up/a_member_that_skipped_an_entry_is_no_witness_for_it` has other states in its results | Its timing changed, which showed L1022. No write is taken, as before |
+
+## With the fix of H1103
+
+`keepers/a_keeper_counts_only_when_no_disk_can_show_its_gate_shut` now names put b as the first that is lost, and not c. A keeper's extra save redrew how much each disk drops. The loss must still be reported.
