@@ -50,8 +50,8 @@ pub struct Metadata {
     /// any disk that has dropped something older (R5). From version 3, this follows `reported`.
     #[serde(skip)]
     pub outlived: TermIndex,
-    /// The node reported a loss while its disk was on record for dropping syncs, and has had no target since. To take the disk off the record
-    /// brings no write back, so it must not end the report. From version 3, this follows `outlived`.
+    /// The disk is on record for dropping syncs, or was when it last lost power, and the node has had no target since. To take it off the
+    /// record brings no write back, so it must hide no loss. From version 3, this follows `outlived`.
     #[serde(skip)]
     pub is_blamed: bool,
 }

@@ -141,7 +141,7 @@ impl Consensus {
             Request::Vote(VoteRequest { pre_vote: false, .. }) | Request::TimeoutNow { .. }
                 if cx.sits_out() =>
             {
-                self.needed_at = cx.now;
+                self.needed_at = Some(cx.now);
                 None
             }
             Request::Append(append) if term == cx.term() && follower.is_stuck(&append, cx) => {

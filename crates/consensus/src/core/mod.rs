@@ -75,7 +75,7 @@ pub struct Consensus {
     leaderless_since: Option<Time>,
     departure: Option<departure::Departure>,
     /// R6: when it last kept a vote back. The candidate had a majority, though this node may hear none.
-    needed_at: Time,
+    needed_at: Option<Time>,
     /// The process is about to end.
     has_stopped: bool,
 }

@@ -124,7 +124,7 @@ impl Consensus {
             at_work_at: now,
             leaderless_since: None,
             departure: None,
-            needed_at: now,
+            needed_at: None,
             has_stopped: false,
             cx,
         };

@@ -60,7 +60,8 @@ impl Consensus {
             self.cx.outlived = end.term_index();
             self.cx.save_one_copy(false, None);
         }
-        let is_blamed = self.testimony().drops_syncs && (self.cx.is_blamed || self.own_loss().is_some());
+        let is_blamed =
+            self.cx.formats >= Version::THIRD && (self.cx.drops_syncs || self.testimony().drops_syncs);
         if std::mem::replace(&mut self.cx.is_blamed, is_blamed) != is_blamed {
             self.cx.out.save();
         }
@@ -69,13 +70,16 @@ impl Consensus {
         }
     }
 
-    /// R6: a node that has long been without a majority is as good as stopped, and leaves the same mark. Any other withdraws it unasked.
+    /// R6: a node that has long been without a majority is as good as stopped, and leaves the same mark, or keeps it. Any other withdraws it unasked.
     fn review_mark(&mut self) {
         let (now, wait) = (self.cx.now, MARK_AFTER.max(self.cx.patience() * 4));
         let is_heard = |peer| self.cx.peers.heard_at(peer).is_some_and(|at| now < at + wait);
-        let is_cut_off = self.leaderless_since.is_some_and(|since| since.max(self.needed_at) + wait <= now)
+        let has_mark = self.cx.hard.records().mark.has_stopped();
+        let is_cut_off = (has_mark && self.leader().is_none()
+            || self.leaderless_since.is_some_and(|since| since + wait <= now))
+            && self.needed_at.is_none_or(|at| at + wait <= now)
             && !self.cx.has_majority_with(self.cx.fellow_voters().filter(is_heard));
-        if is_cut_off && !self.cx.hard.records().mark.has_stopped() {
+        if is_cut_off && !has_mark {
             self.cx.leave_mark();
         } else if !is_cut_off && self.cx.sits_out() {
             self.cx.hard.edit_records(|records| records.mark.withdraw(now));
