@@ -11,4 +11,7 @@ the dead voter. The approved stop left two of four.
 
 **Cost.** While a learner fills, `apply` asks for holds twice a second.
 
+A test of the fix showed that a hold barred the removal after all, if the newcomer voted already, since each round begins by trying to
+promote. That try is now let through.
+
 **Test.** [`h1104_apply_promotes_a_held_learner.py`](../../bug-tests/fixed/h1104_apply_promotes_a_held_learner.py).

@@ -7,6 +7,7 @@ new ones never counted.
 
 **Cause.** A new keeper was started with the voters from before the plan, and is added only after they have all moved.
 
-**Fix.** Its `--initial-cluster` also has up to three of the arriving members.
+**Fix.** Its `--initial-cluster` also has up to two of the arriving members. A test of the fix showed that the last voter to move
+needs them too, if its predecessor dies.
 
 **Test.** [`h1106_new_keepers_know_only_removed_voters.py`](../../bug-tests/fixed/h1106_new_keepers_know_only_removed_voters.py).

@@ -8,4 +8,6 @@
 
 **Fix.** It is printed, and the backups go on. With `--once` it still fails the command, after the backups.
 
+A test of the fix showed that a full disk for its output ended the command too. That no longer does.
+
 **Test.** [`h1107_a_full_disk_for_metrics_stops_all_backups.py`](../../bug-tests/fixed/h1107_a_full_disk_for_metrics_stops_all_backups.py).

@@ -9,4 +9,7 @@
 **Fix.** Hosts are also looked up, for at most 2 s, and two that share an address are one machine. That shows only what the operator's name
 servers say, and misses a machine with two addresses. The nodes could report their machines' ids, but the new one runs only after the check.
 
+At first, names that all led to one proxy passed even if two were the same. A test of the fix found that, and names and addresses are now
+judged apart.
+
 **Test.** [`w965_replace_misses_a_machines_other_name.py`](../../bug-tests/fixed/w965_replace_misses_a_machines_other_name.py).

@@ -4,8 +4,8 @@ use crate::Settings;
 use crate::lock::{Lock, Member};
 
 pub(crate) const TOKEN: &str = "initial-cluster-token";
-/// Beside five settled members, `--initial-cluster` has room for no more.
-const MOST_ARRIVING_SEEDS: usize = 3;
+/// Beside five settled members and the newcomer, `--initial-cluster` has room for no more.
+const MOST_ARRIVING_SEEDS: usize = 2;
 
 /// Whether a fleet file may have this among its `settings`.
 pub(crate) fn check_settable(name: &str) -> Result<(), String> {
@@ -54,8 +54,8 @@ impl Lock {
             set("keeper", "true");
         }
         let newcomer = Some(member).filter(|it| it.replaces.is_some() || it.keeper.is_some());
-        // Keepers are added after the moves, when none of the settled members may be left.
-        let arriving = self.clusters[cluster].arriving().filter(|_| member.keeper.is_some());
+        // When a newcomer's turn comes, none of the settled members may be left.
+        let arriving = self.clusters[cluster].arriving().filter(|&it| newcomer.is_some_and(|own| own != it));
         let seeds =
             self.clusters[cluster].settled().chain(arriving.take(MOST_ARRIVING_SEEDS)).chain(newcomer);
         let seeds = seeds.map(|seed| format!("{}={}", seed.name, self.peer_url(seed)));

@@ -95,7 +95,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     handle.recall_client_urls(hints.client_urls.clone());
     let keeping_hints = hints.keep(directory.clone(), names.clone(), args.token_to_keep(), handle.clone());
     let listed = roster.seeds().into_iter().map(|(_, address)| address).collect();
-    let remembering = handle.heed(Keepsake::of(&data_dir, args.run_dir.as_deref(), listed)?);
+    let remembering = handle.heed(Keepsake::of(&data_dir, &run_dir.path, listed)?);
     let metrics = handle.0.metrics.clone();
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
     let machine = Machine {

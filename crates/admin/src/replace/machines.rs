@@ -16,13 +16,12 @@ pub async fn check_machine(
     let host = host_of(address);
     let own = look_up(host.clone()).await;
     let theirs = join_all(members.iter().map(|member| look_up(host_of(member)))).await;
-    let is_there =
-        |member: &str, ips: &[IpAddr]| host_of(member) == host || ips.iter().any(|ip| own.contains(ip));
-    let there = Vec::from_iter(
-        members.iter().zip(&theirs).filter_map(|(&member, ips)| is_there(member, ips).then_some(member)),
-    );
-    let neighbour = there.iter().find(|&&member| Some(member) != old);
-    let Some(neighbour) = neighbour.filter(|_| there.len() < members.len()) else { return Ok(None) };
+    let by_name = Vec::from_iter(members.iter().filter(|member| host_of(member) == host));
+    let by_ip = members.iter().zip(&theirs).filter(|(_, ips)| ips.iter().any(|ip| own.contains(ip)));
+    // Each is judged by itself, since a proxy can give all the names one address.
+    let there = [by_name, by_ip.map(|(member, _)| member).collect()];
+    let mut neighbours = there.into_iter().filter(|there| there.len() < members.len()).flatten();
+    let Some(neighbour) = neighbours.find(|&&member| Some(member) != old) else { return Ok(None) };
     let fact = format!(
         "{address} is on the same machine as the member at {neighbour}, so one failure would take both"
     );
@@ -62,6 +61,7 @@ fn a_second_member_on_a_machine_is_refused_unless_that_is_plainly_meant() {
     assert_eq!(judge("[2001:db8:0::2]", ["[2001:db8::1]", "[2001:db8::2]"], false), "refuses");
     assert_eq!(judge("alias.example", ["192.0.2.1", "192.0.2.2"], false), "refuses");
     assert_eq!(judge("alias.example", ["a.example", "other.example"], false), "refuses");
+    assert_eq!(judge("alias.example", ["other.example", "alias.example"], false), "refuses");
     assert_eq!(judge("b.example", ["a.example", "b.example"], true), "warns");
     assert_eq!(judge("127.0.0.2", ["127.0.0.1", "127.0.0.2"], false), "warns");
 }

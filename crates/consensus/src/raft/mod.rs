@@ -225,10 +225,14 @@ impl Role {
             }
             (_, Reply::Learner { .. } | Reply::LearnerWithoutHistory { .. }) => {}
             _ if term > cx.term() => {
+                // The term is then its successor's, whose request for a vote is on its way.
+                let is_handing_over = matches!(self, Role::Leader(leader) if leader.is_handing_over());
                 self.resign("a peer has a higher term", follower, cx);
                 follower.follow_nobody(cx);
                 cx.hard.raise_term(term);
-                follower.campaign_soon(cx);
+                if !is_handing_over {
+                    follower.campaign_soon(cx);
+                }
             }
             (Role::Candidate(campaign), Reply::Granted { pre_vote, conditions }) => {
                 let outcome = campaign.on_granted(from, Ballot::of(pre_vote), conditions, cx);

@@ -28,17 +28,18 @@ pub(crate) struct Keepsake {
 struct Facts {
     /// Addresses.
     unlisted: Vec<String>,
-    mount: Option<PathBuf>,
+    /// All that the directory is on. The innermost may be one that systemd makes, wherever it is.
+    mounts: Vec<PathBuf>,
 }
 
 impl Keepsake {
     /// In systemd's `CacheDirectory`, or else in this user's folder in `/var/tmp`. Containers can share that, and have one path
     /// for different directories. As for the memo, `--run-dir` then tells them apart.
-    pub fn of(data_dir: &Path, run_dir: Option<&Path>, listed: Vec<String>) -> io::Result<Keepsake> {
+    pub fn of(data_dir: &Path, run_dir: &Path, listed: Vec<String>) -> io::Result<Keepsake> {
         let default = || format!("/var/tmp/caulk-{}", rustix::process::geteuid().as_raw()).into();
         let (folder, data_dir) = (std::env::var_os("CACHE_DIRECTORY"), std::path::absolute(data_dir)?);
         let data_dir = PathBuf::from_iter(data_dir.components());
-        let paths = [&data_dir, run_dir.unwrap_or(Path::new(""))].map(|path| path.as_os_str().as_bytes());
+        let paths = [&data_dir, run_dir].map(|path| path.as_os_str().as_bytes());
         let name = format!("member-{:032x}", xxh3_128(&paths.join(&0)));
         Ok(Keepsake { folder: folder.map_or_else(default, PathBuf::from), name, data_dir, listed })
     }
@@ -53,9 +54,9 @@ impl Keepsake {
 
     /// Why no cluster may be founded on the directory, and what to do instead.
     fn objection(&self) -> Option<String> {
-        let Facts { unlisted, mount } = self.read().ok()?;
+        let Facts { unlisted, mounts } = self.read().ok()?;
         let unlisted = self.unlisted(unlisted);
-        let reason = match mount.filter(|mount| !is_mounted(mount)) {
+        let reason = match mounts.iter().find(|mount| !is_mounted(mount)) {
             Some(mount) => format!("its data was on {}, which is not mounted. Mount it", mount.display()),
             None if unlisted.is_empty() => return None,
             None => format!(
@@ -72,8 +73,8 @@ impl Keepsake {
 
     /// The directory is in use, in a cluster with these `members`. Blocks on a disk.
     pub fn record(&self, members: Vec<String>) -> io::Result<()> {
-        let mount = self.data_dir.ancestors().find(|path| is_mounted(path)).map(Path::to_owned);
-        let facts = Facts { unlisted: self.unlisted(members), mount };
+        let mounts = self.data_dir.ancestors().filter(|path| is_mounted(path)).map(Path::to_owned).collect();
+        let facts = Facts { unlisted: self.unlisted(members), mounts };
         if facts == Facts::default() {
             return self.forget();
         }
@@ -126,7 +127,7 @@ mod tests {
         let listed = listed.iter().map(|it| it.to_string()).collect();
         Keepsake {
             folder: root.join("cache"),
-            ..Keepsake::of(&root.join("disk/data"), None, listed).unwrap()
+            ..Keepsake::of(&root.join("disk/data"), root, listed).unwrap()
         }
     }
 

@@ -25,7 +25,7 @@ const RESERVED_BYTES: usize = 8 << 10;
 
 #[derive(Clone)]
 pub(crate) struct RunDir {
-    path: PathBuf,
+    pub path: PathBuf,
     /// Replaced if someone removes the directory.
     directory: Arc<Mutex<PrivateDir>>,
     /// A hash of the kernel's boot id. Every file here is bound to it, so that a run directory that wrongly survives a

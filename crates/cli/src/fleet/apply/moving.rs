@@ -124,6 +124,7 @@ async fn replace(work: &Work<'_>, seen: &Seen<'_>, old: &Member, new: &Member) -
     // A hold that is taken after this look finds the learner.
     let is_still_free = async |step: Amendment<'_>| match step {
         Amendment::Add { .. } => Ok(()),
+        Amendment::Promote(it) if !it.is_learner => Ok(()),
         // Beside a promoted newcomer, it would only make the quorum larger.
         Amendment::Remove(_) if does_without(&see(&work.asker, lock, name).await, old) => Ok(()),
         _ => check_free(work, lock, &new.machine).await.map_err(|it| it.words),

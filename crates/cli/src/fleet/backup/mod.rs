@@ -137,7 +137,9 @@ impl BackupArgs {
             return Ok(Exit::Done);
         }
         let text = format!("{}Backed up {}.", taken.concat(), count(taken.len(), "cluster"));
-        work.conclude(scope, text, json!({"backed_up": taken.len()}))
+        let told = work.conclude(scope, text, json!({"backed_up": taken.len()}));
+        // Nor must a full disk for the log stop them.
+        if self.once { told } else { Ok(Exit::Done) }
     }
 }
 

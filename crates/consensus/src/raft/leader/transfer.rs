@@ -30,6 +30,10 @@ impl Leader {
         }
     }
 
+    pub fn is_handing_over(&self) -> bool {
+        self.transfer.is_some()
+    }
+
     pub(super) fn is_making_way(&self) -> bool {
         self.transfer.is_some_and(|transfer| transfer.is_slow)
     }
