@@ -4,7 +4,7 @@
 
 use crate::context::Context;
 use crate::evidence::Evidence;
-use crate::message::Pin;
+use crate::message::{Offer, Pin};
 use crate::{EntryId, Stage, Write};
 
 #[derive(Default)]
@@ -51,13 +51,44 @@ impl Retention {
             .map(|pin| pin.log_after)
             .filter(|&entry| is_within_bounds(entry) && chain.contains(entry));
         let start = pinned.chain([free]).min_by_key(|entry| entry.end).unwrap_or(free);
+        self.delete_up_to(start, cx);
+        start != free
+    }
+
+    /// R9: a node with no base deletes nothing until it has fetched a checkpoint, for which it may then have no room. So if room is
+    /// short, it gives up what lies below both the trim point and a checkpoint that it is fetching. It does so only on an `offer` of
+    /// that checkpoint, which shows that a peer has it whole just now.
+    pub fn make_way(&mut self, offer: &Offer, evidence: Option<Evidence>, cx: &mut Context) {
+        let log = &cx.log;
+        // A peer that does not know the size says the most.
+        let size = Some(offer.checkpoint_bytes).filter(|&bytes| bytes < u64::MAX).unwrap_or(0);
+        let needed = size.saturating_add(log.end().end - log.chain().start().end);
+        let has_room = self.free_bytes.is_none_or(|bytes| bytes / 2 > needed);
+        if has_room || log.rebuild_from().is_some() || !log.is_anchored() || cx.is_halted() {
+            return;
+        }
+        let is_fetched = |&at: &EntryId| log.stage(at).is_some() && log.chain().contains(at);
+        let Some(fetched) = offer.checkpoints.iter().copied().rfind(is_fetched) else { return };
+        let limits = [fetched, log.trim(), offer.history.trim];
+        let start = limits.into_iter().min_by_key(|entry| entry.end).unwrap_or(fetched);
+        if !log.chain().contains(start) {
+            return;
+        }
+        // The newest whole one stays. It has chunks to give, and `caulk recover` could go back to it.
+        let older = log.checkpoints().iter().filter(|held| held.at.end < start.end);
+        let kept = older.clone().rfind(|held| held.is_whole()).map(|held| held.at);
+        let needless = Vec::from_iter(older.map(|held| held.at).filter(|&at| Some(at) != kept));
+        needless.into_iter().for_each(|at| cx.delete_checkpoint(at, evidence));
+        self.delete_up_to(start, cx);
+    }
+
+    fn delete_up_to(&mut self, start: EntryId, cx: &mut Context) {
         if start.end > self.deleted.end {
             cx.log.forget_up_to(start);
             self.deleted = start;
             cx.schedule.save_soon(cx.now);
             cx.out.write(Write::DeleteLog(start.end));
         }
-        start != free
     }
 }
 

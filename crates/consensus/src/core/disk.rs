@@ -133,6 +133,13 @@ impl Consensus {
         self.review_health();
     }
 
+    /// Answers `Task::Store`, if the disk was full.
+    pub fn handle_no_room_to_store(&mut self, now: Time, peer: Member, at: EntryId) {
+        self.cx.now = now;
+        self.repair.on_no_room(peer, at, &mut self.cx);
+        self.review_health();
+    }
+
     /// Answers `Task::Allowance`.
     pub fn handle_allowance(&mut self, now: Time, peer: Member) {
         self.cx.now = now;

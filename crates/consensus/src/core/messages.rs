@@ -356,7 +356,10 @@ impl Consensus {
                 let trim = offer.as_ref().map(|offer| offer.history.trim).unwrap_or_default();
                 self.repair.on_refused(from, &request, trim, self.cx.now);
                 match offer.filter(|_| self.cx.log.is_anchored()) {
-                    Some(offer) if !self.cx.log.is_whole() => self.consider_offer(term, &offer),
+                    Some(offer) if !self.cx.log.is_whole() => {
+                        self.consider_offer(term, &offer);
+                        self.retention.make_way(&offer, self.health.evidence(), &mut self.cx);
+                    }
                     // It may be leading, so it takes no news of commits from here.
                     Some(_) if trim.end <= self.cx.log.commit().end && !self.cx.log.is_complete() => {
                         self.cx.learn_trim(trim)

@@ -9,6 +9,8 @@ use std::ops::Range;
 
 /// Unfinished checkpoints that are repaired at a time. As many hopeless ones may be kept besides, for their chunks.
 pub(super) const MAX_UNFINISHED: usize = 3;
+/// Log is deleted within so many W, unless another checkpoint is taken on, whose save makes the wait begin again.
+const WINDOWS_TO_DELETE: u32 = 5;
 
 impl Repair {
     /// The checkpoint at `at` has been read back, and has no bad chunk.
@@ -39,7 +41,19 @@ impl Repair {
         }
         cx.log.set_stage(at, Some(if lacking.is_empty() { Stage::Written } else { Stage::Lacking(lacking) }));
         self.hopeless.retain(|&base| base != at);
+        self.no_room_until = None;
         self.on_progress(peer, cx);
+    }
+
+    /// Chunks from `peer` found this disk full. With no other base to try, that is no refusal: the node would take on one
+    /// checkpoint after another, and then conclude that nobody has what it lacks.
+    pub fn on_no_room(&mut self, peer: Member, at: EntryId, cx: &mut Context) {
+        if self.has_a_base_besides(at, &cx.log) {
+            return self.fetcher.refused(peer, cx.now);
+        }
+        self.fetcher.delivered(peer);
+        self.hopeless.retain(|&base| base != at);
+        self.no_room_until = Some(cx.now + cx.config.election_timeout / 2);
     }
 
     /// Whether only a checkpoint of the state in memory can replace one that is damaged.
@@ -62,6 +76,7 @@ impl Repair {
         self.unnamed.retain(|&index| index != at.index);
         if cx.log.stage(at).is_none() {
             cx.log.set_stage(at, Some(Stage::Lacking(ChunkSet::all())));
+            self.listed_at = cx.now;
             cx.out.save();
         }
     }
@@ -117,7 +132,7 @@ impl Repair {
         &self,
         offer: &Offer,
         may_take: impl Fn(&EntryId) -> bool,
-        Context { config, log, .. }: &Context,
+        Context { config, log, now, .. }: &Context,
     ) -> Option<EntryId> {
         // No checkpoint of its own will do once the log between that and the peer's is gone.
         let is_cut_off = offer.history.chain.start().end > log.end().end;
@@ -125,7 +140,14 @@ impl Repair {
             |&at: &EntryId| log.stage(at).is_none() && at.end >= log.unbroken_from() && may_take(&at);
         let is_shorter = |at| self.spared_by(at, log) > offer.checkpoint_bytes.max(config.far_bytes);
         let newest = offer.checkpoints.iter().copied().rfind(is_new);
-        newest.filter(|&at| is_cut_off || self.lacks_a_base(log) || is_shorter(at))
+        // Only one at the trim point lets the log before that go.
+        let trim = offer.history.trim.end;
+        let is_crowded_out = self.no_room_until.is_some()
+            && self.listed_at + config.fsync_window * WINDOWS_TO_DELETE <= *now
+            && log.rebuild_from().is_none()
+            && log.checkpoints().iter().all(|held| held.at.end < trim);
+        let frees_room = |at: EntryId| is_crowded_out && at.end >= trim;
+        newest.filter(|&at| is_cut_off || frees_room(at) || self.lacks_a_base(log) || is_shorter(at))
     }
 
     /// A damaged checkpoint is given up if another will do, and this one is older or cannot be repaired. None will do for

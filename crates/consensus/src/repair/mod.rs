@@ -56,6 +56,10 @@ pub struct Repair {
     puts_off_commits: bool,
     /// When it may next say that it is far behind.
     far_behind_at: Time,
+    /// If the last chunks found no room: when to go on fetching.
+    no_room_until: Option<Time>,
+    /// When it last took on a checkpoint.
+    listed_at: Time,
     /// A damaged checkpoint was given up, and should be replaced from the state in memory.
     wants_rebuild: bool,
     /// See [`crate::Found::unnamed`]. They are kept until a peer names them, or this node serves without them.
@@ -91,6 +95,8 @@ impl Repair {
             awaited: None,
             puts_off_commits: false,
             far_behind_at: now,
+            no_room_until: None,
+            listed_at: now,
             wants_rebuild: false,
             unnamed,
         }

@@ -24,7 +24,11 @@ const _: () = assert!((MAX_UNFINISHED + 4) * LOOKAHEAD + MAX_VOTERS < MAX_REFUSA
 impl Repair {
     /// What to fetch next: first the state, then the log, unless trimming may gain on it. Last comes what was skipped
     /// before the newest base, since no vote waits for that.
-    pub(super) fn requests(&self, Context { config, log, .. }: &Context) -> Vec<FetchRequest> {
+    pub(super) fn requests(&self, Context { config, log, now, .. }: &Context) -> Vec<FetchRequest> {
+        // An offer may let it make room.
+        if self.no_room_until.is_some_and(|until| *now < until) {
+            return vec![FetchRequest::AnyCheckpoint];
+        }
         let seeks_one = self.lacks_a_base(log) || self.spared_by(log.end(), log) > config.far_bytes;
         let mut requests = Vec::from_iter(seeks_one.then_some(FetchRequest::AnyCheckpoint));
         let units = self.fetcher.window(config.io_unit_bytes);
@@ -135,6 +139,10 @@ impl Repair {
     /// No base is whole, and none can be completed.
     pub fn lacks_a_base(&self, log: &Log) -> bool {
         log.rebuild_from().is_none() && bases(log).all(|base| self.hopeless.contains(&base))
+    }
+
+    pub(super) fn has_a_base_besides(&self, at: EntryId, log: &Log) -> bool {
+        log.rebuild_from().is_some() || bases(log).any(|base| base != at && !self.hopeless.contains(&base))
     }
 
     /// Nobody has `request`. If only some bases need it, gives those up and returns true.

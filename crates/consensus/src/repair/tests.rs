@@ -182,3 +182,31 @@ fn a_source_whose_replies_were_lost_is_allowed_less_time_again_once_they_are_pro
     };
     assert_eq!([20_000, 5000, 10].map(&mut is_tardy_after), [true, true, false]);
 }
+
+#[test]
+fn chunks_that_find_no_room_are_asked_for_again() {
+    let mut log = Log::new(chain(0), holdings(&[]), Default::default(), e(0), e(0), Vec::new(), founded(3));
+    log.adopt(chain(5).starting_at(e(5)), e(5), &founded(3));
+    let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+    cx.review_members();
+    (2..=3).for_each(|peer| _ = cx.peers.on_link(n(peer), Link::Up));
+    let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
+    repair.list_checkpoint(e(5), &mut cx);
+    let mut tries = 0;
+    for _ in 0..100 {
+        cx.now += cx.config.election_timeout / 10;
+        assert!(repair.advance(None, None, &mut cx) == Outcome::Pending && !repair.lacks_a_base(&cx.log));
+        for peer in [n(2), n(3)] {
+            repair.on_allowance(peer, false, &mut cx);
+            match repair.fetcher.was_sent(peer).cloned() {
+                Some(FetchRequest::Chunks { at, .. }) => {
+                    tries += 1;
+                    repair.on_no_room(peer, at, &mut cx);
+                }
+                Some(request) => repair.on_refused(peer, &request, e(5), cx.now),
+                None => {}
+            }
+        }
+    }
+    assert!((10..=20).contains(&tries), "{tries} tries in ten election timeouts");
+}

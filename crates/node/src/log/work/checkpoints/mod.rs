@@ -54,8 +54,13 @@ impl Open {
         match outcome {
             Outcome::Stored { peer, at, stored } => {
                 let has_failed = stored.is_err();
-                self.room.on_checkpoint(stored == Err(NotStored::NoRoom));
-                self.consensus.handle_stored(context.now(), peer, at, stored.ok());
+                let is_full = stored == Err(NotStored::NoRoom);
+                self.room.on_checkpoint(is_full);
+                if is_full {
+                    self.consensus.handle_no_room_to_store(context.now(), peer, at);
+                } else {
+                    self.consensus.handle_stored(context.now(), peer, at, stored.ok());
+                }
                 if has_failed {
                     // The disk may be full, and a log that waits for a checkpoint uses up no trimmed segment.
                     self.storage.release_space();
