@@ -7,12 +7,12 @@ What should: promise 1. They wait for that disk, and go on once it is mounted.
 
 import shutil
 
-from plumbing import judge, until
+from plumbing import judge
 from plumbing.half_upgraded import after_a_blackout
 from plumbing.machine import SCRATCH
 
 c = after_a_blackout(upgraded=(4, 5))
-went_on = bool(until(lambda: c.put(1, "after", timeout=4), 8))
+went_on = c.resumes(1)
 c.kill(5)
 shutil.rmtree(c.dir(5))
 (SCRATCH / "unmounted").rename(c.dir(5))

@@ -11,8 +11,9 @@ from .power import Moment, need
 from .racks import Racks
 
 
-def after_a_blackout(upgraded: tuple[int, ...] = (3, 4, 5)) -> Racks:
-    """The others run 0.1. Only n5's disk has the key `precious`, and is not mounted."""
+def after_a_blackout(upgraded: tuple[int, ...] = (3, 4, 5), spared: tuple[int, ...] = ()) -> Racks:
+    """The others run 0.1. Only n5's disk has the key `precious`, and is not mounted. Those that are `spared` keep
+    their power, but have crashed before that write."""
     old = release_0_1()
     c = Racks("aabbc")
     c.start(*c.all, program=(old, "serve"))
@@ -24,11 +25,13 @@ def after_a_blackout(upgraded: tuple[int, ...] = (3, 4, 5)) -> Racks:
         c.start(n)
         c.settle()
     c.write(1, "before")
+    c.kill(*spared)
     time.sleep(6)
-    moment = Moment(c, 1, 2, 3, 4)
+    struck = [n for n in c.all if n not in spared]
+    moment = Moment(c, *(n for n in struck if n != 5))
     c.write(5, "precious")
     need(until(lambda: c.holds(5, b"precious"), 1), "a copy on n5")
-    c.cut_power(*c.all)
+    c.cut_power(*struck)
     moment.drop_later_writes()
     c.dir(5).rename(SCRATCH / "unmounted")
     c.start(*(n for n in c.all if n not in upgraded), program=(old, "serve"))

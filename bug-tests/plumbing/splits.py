@@ -63,8 +63,14 @@ def run_a_member_beside_its_image(window: str, is_clone: bool) -> None:
     c.start(2, program=_routed({1: NOBODY, 3: TWIN}))
     c.start(TWIN, program=second_machine + _routed({1: NOBODY}))
     revision = c.write(2, "other side")
-    need(until(lambda: c.state(3) == "waiting" or c.put(1, "one side", timeout=3)), "a first machine that n1 hears")
-    rival = c.put(1, "one side", timeout=5)
+    answers: list[int | None] = []
+
+    def is_heard() -> bool:
+        answers.append(c.put(1, "one side", timeout=3))
+        return bool(answers[-1]) or c.state(3) == "waiting"
+
+    need(until(is_heard), "a first machine that n1 hears")
+    rival = answers[-1] or c.put(1, "one side", timeout=5)
     judge(bool(rival), f"the sides' writes get revisions {revision} and {rival}, and the states are {c.states()}")
 
 

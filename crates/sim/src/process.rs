@@ -7,6 +7,7 @@ use crate::nodes::NodeId;
 use caulk_consensus::{EntryId, LeaderId, Link, Member, Members};
 use caulk_node::kv::WatchRequest;
 use caulk_node::{Done, Node, Output, Request, RequestId, Role, State, Status, StreamId, kv};
+use std::ops::Range;
 use std::time::Duration;
 
 pub struct Process {
@@ -21,6 +22,8 @@ pub struct Process {
     pub busy_until: Duration,
     pub busy_steps: u32,
     pub countdowns: Countdowns,
+    /// The times in which the simulator holds one of its batches back, beyond what a job usually waits.
+    pub late_batches: Vec<Range<Duration>>,
 }
 
 pub enum Input {

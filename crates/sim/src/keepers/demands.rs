@@ -118,12 +118,19 @@ impl World {
         self.everything_is_repaired()
     }
 
-    /// No write can pass a batch that the simulator itself holds back, so the time counts from the end of that.
+    /// For how much of the time since `start` the simulator has held back the present leader's batches.
+    fn leader_was_held_since(&self, start: Duration) -> Duration {
+        let leader = self.leader().and_then(|leader| self[leader].process.as_ref());
+        let delays = leader.into_iter().flat_map(|process| &process.late_batches);
+        delays.map(|delay| delay.end.min(self.now).saturating_sub(delay.start.max(start))).sum()
+    }
+
+    /// No write can pass a batch that the simulator itself holds back, so that time is not counted.
     fn must_write_within(&mut self, group: NodeSet, limit: Duration) -> Check {
         let start = self.now;
         while self.clients.newest_acknowledged_write() < Some(start) {
             require!(
-                self.now < start.max(self.late_batch_begins) + limit,
+                self.now < start + limit + self.leader_was_held_since(start),
                 "with keepers, no write took under {limit:?}: {}",
                 self.describe(group)
             );

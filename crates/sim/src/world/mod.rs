@@ -54,8 +54,6 @@ pub struct World {
     pub upgrade: Upgrade,
     /// Those that have ever ended a watch stream.
     pub have_ended_watches: NodeSet,
-    /// When the last of the leaders' batches begins that the simulator has held back for longer than a job usually waits.
-    pub late_batch_begins: Duration,
     sites: Vec<Site>,
     /// The names and bytes of some index files that disks have had.
     old_indexes: Vec<(String, Vec<u8>)>,
@@ -158,7 +156,6 @@ impl World {
             is_changing_members: false,
             accepts_few_copies: false,
             have_ended_watches: NodeSet::default(),
-            late_batch_begins: Duration::ZERO,
             may_lose_to_damage: false,
             upgrade: Upgrade::founded_by(setup.program),
             sites,
