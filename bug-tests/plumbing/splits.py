@@ -30,7 +30,7 @@ def _routed(to: dict[int, int]) -> list[str]:
     return [str(CAULK), "serve", *(f"--peer-route={peer_url(n)}={peer_url(instead)}" for n, instead in to.items())]
 
 
-def run_a_member_beside_its_image(window: str, is_clone: bool) -> None:
+def run_a_member_beside_its_image(window: str, is_clone: bool, rejoins_first: bool = True) -> None:
     """A second machine runs as n3, on an image of its disk. It joins while the first is paused. Then that goes on,
     and a partition leaves n1 with it, and n2 with the second. A clone has the first's machine id and paths too."""
     c = Racks("---", flags=f"--fsync-window={window}")
@@ -39,7 +39,7 @@ def run_a_member_beside_its_image(window: str, is_clone: bool) -> None:
     _mount_image(c, 3)
     with needing("a cluster"):
         c.found()
-    c.shut_down(3)
+    c.shut_down(*([3] if rejoins_first else c.all))
     need(launch("umount", _disk(3)).wait() == 0, "a disk at rest")
     shutil.copy(_image(3), _image(TWIN))
     for n in 3, TWIN:
@@ -50,9 +50,12 @@ def run_a_member_beside_its_image(window: str, is_clone: bool) -> None:
         c.run_dir(TWIN).mkdir(mode=0o700)
         mounts = f"mount --bind {_disk(TWIN)} {_disk(3)} && mount --bind {c.run_dir(TWIN)} {c.run_dir(3)}"
         second_machine = ["unshare", "--mount", "sh", "-c", f'{mounts} && exec "$@"', "-"]
-    c.start(3)
-    need(until(lambda: c.state(3) == "serving"), "the first machine")
-    c.kill(1, 2)
+    if rejoins_first:
+        c.start(3)
+        need(until(lambda: c.state(3) == "serving"), "the first machine")
+        c.kill(1, 2, 3)
+    c.start(3, program=_routed({2: NOBODY}))
+    need(until(lambda: c.state(3)), "a first machine that cannot call n2")
     c.send_signal(signal.SIGSTOP, 3)
     c.start(1, 2, program=_routed({3: TWIN}))
     c.start(TWIN, program=second_machine + _routed({}))

@@ -1,6 +1,6 @@
 # H622: the log took the room of the checkpoint that would free it
 
-**Status: fixed.** A test of full disks on real processes found it.
+**Status: open.** It is fixed in part. A test of full disks on real processes found it.
 
 **How it showed.** A member had the disk that the manual asks for. A checkpoint found no room, so the log was not trimmed, and every write was
 refused for good. Nothing was lost. Three things led there:
@@ -21,8 +21,12 @@ stands, outside the budget. The store keeps the exact size of its keys in a chec
 then stopped with checkpoints at entries 559 and 560, and no room for a third. Since then 32 of 32 have passed. To refuse only the writes that add keys was rejected, since renewals and deletions would still take the room.
 
 **Cost.** A tight disk refuses writes while one checkpoint's room is still free, until that is written and has aged. No peer has a checkpoint at
-that entry, so damage to it is mended by a whole new one. No rule helps a disk that cannot hold three checkpoints beside the retained log. A
-checkpoint has 10 to 40 bytes for each key beyond its data, which the stated disk covers under the default settings, but not for millions of tiny keys with a log of a few megabytes.
+that entry, so damage to it is mended by a whole new one. No rule helps a disk that cannot hold three checkpoints beside the retained log.
 
 **Tests.** `trimming/h621_the_log_leaves_room_for_a_slow_checkpoint`, `trimming/h622_room_that_returns_in_steps_goes_to_a_checkpoint`, and
 [`h622_very_short_keys_fill_the_stated_disk`](../../bug-tests/fixed/h622_very_short_keys_fill_the_stated_disk.py).
+
+**What is left.** A checkpoint has 10 to 40 bytes for each key beyond its data. The stated disk covers that under the default settings, but not for very many tiny keys with a small log.
+With 256 KiB retained, a disk for 400,000 keys of four bytes refused writes after 352,000. With 32 bytes more counted for each key, all fitted, and were overwritten three times.
+
+**Test,** expected to fail: [`h622_many_short_keys_outgrow_the_disk_of_a_small_log`](../../bug-tests/open/h622_many_short_keys_outgrow_the_disk_of_a_small_log.py).

@@ -640,9 +640,9 @@ A second reader gave these verdicts, but for the last two.
 | Eleven planted bugs are planted at other lines | The code moved | Sound: each is the same mistake |
 | `chaos` waits until the keepers count, and `writes_stay_quick` allows one election | The gate had loosened both | Made as the second reader asked |
 | Three scripts of clean stops on keepers run at version 2 | The gate hides the rules that they guard | Each has a twin at version 3, as the second reader asked |
-| H895's script expects the report of loss from the two nodes that can write | H895 is fixed | The read-only node runs no survey, so it never reports one. A second reader has yet to check this |
-| H622's program of room that returns in steps is replaced by a script | H622 is fixed, and the program takes 47 to 84 s | The same story. The program passed before it was removed |
-| H622's program of short keys has a quarter of its sizes | It took 99 s on a busy machine | It still fails without the fix, in three runs of three, and the full size passed with it |
+| H895's script expects the report of loss from the two nodes that can write | H895 is fixed | The read-only node runs no survey, so it never reports one. **Looser,** and a second reader found that right |
+| H622's program of room that returns in steps is replaced by a script | H622 is fixed, and the program takes 47 to 84 s | The same story, but no longer on a real file system. The program passed before it was removed |
+| H622's program of short keys has a quarter of its sizes | It took 99 s on a busy machine | Slightly **looser:** rounding gives 18% more disk than is stated, and not 3%. It still fails without the fix, in three runs of three, and the full size passed with it |
 
 ## With the fix of L1000
 
@@ -650,15 +650,15 @@ A second reader gave these verdicts, but for the last two.
 
 ## When CI took on harsh seeds, split links and chaos with keepers
 
-No second reader has checked these.
+[A second reader](reading-the-tests-of-the-last-fixes.md) checked these and the next five sections, and lists changes that they leave out.
 
 | Change | Why | Effect |
 |---|---|---|
 | CI runs 100 harsh seeds, and 40 with keepers | None failed of 1,000 fresh ones of each kind, from 51000000 on, at 91402f91 | Stricter. Their first ceilings are the usual margins over the rates of those runs. Each excuse for a lost write has the default of 3. One covered 2 and 5 of the 1,000 |
 | A third of the clusters of `chaos` have split links, unless `--no-labels` is given | W500 | Stricter. A seed's faults are the same |
-| The 750 ms or so that a write may take with keepers count from the end of a delay that the simulator itself gave the leader's batch | Harsh seed 871321 at 847d2ff7. The gates were open, and commits took 8 ms. But 3% of jobs wait up to ten times as long as usual, and the job that makes the next batch was held from about 42.6 s to 43.33 s. The seed passes there with this change alone | The limit is the same. **Looser** only behind such a job, which no write can pass |
+| The 750 ms or so that a write may take with keepers count from the end of a delay that the simulator itself gave the leader's batch | Harsh seed 871321 at 847d2ff7. The gates were open, and commits took 8 ms. But 3% of jobs wait up to ten times as long as usual, and the job that makes the next batch was held from about 42.6 s to 43.33 s. The seed passes there with this change alone | **Tightened.** Any late batch, on any node, started the whole limit afresh. Now only the present leader's excess delay is added |
 | After a blackout, `chaos --keepers` accepts a wait for the disk of a keeper that it wiped or replaced in that round | Seeds 3 and 17, two clusters of 34. [L402](../bugs/l402-a-blank-keeper-answered-for-its-disk.md) made that wait the rule, and chaos knew it only for voters | **Looser** by that refusal, which the simulator already allows. It goes by what the test did to the disk. `caulk recover` must then keep every write |
-| If `chaos` has excused a report after a blackout, and has wiped the disk that caused it, that same report may stand | Seed 12 with keepers: of three voters, only the leader had two entries, and one was flipped. Since [L405](../bugs/l405-a-report-ended-with-its-evidence.md) a report outlasts its evidence. Clusters without keepers could fail so too | As strict about service: a wipe after a blackout already needed `caulk recover`, which must still keep every write |
+| If `chaos` has excused a report after a blackout, and has wiped the disk that caused it, that same report may stand | Seed 12 with keepers: of three voters, only the leader had two entries, and one was flipped. Since [L405](../bugs/l405-a-report-ended-with-its-evidence.md) a report outlasts its evidence. Clusters without keepers could fail so too | **Looser,** for a refusal. A wipe after a blackout already needed `caulk recover`, which must still keep every write |
 
 These tests had been loosened before release 0.2, and were looked at again. None more could be restored.
 
@@ -675,8 +675,6 @@ These tests had been loosened before release 0.2, and were looked at again. None
 
 ## With the fixes of S983, H102 and W1060
 
-A second reader has yet to check these.
-
 | Change | Why | How strict |
 |---|---|---|
 | S698's program wants its paused backup whole, and not given up. The unit test of H980's rule is gone, and its program stays | S983: such a backup moves to the disk | The bound on memory is the same. The tests in `services/spool.rs` cover the error |
@@ -691,7 +689,7 @@ The oracle ceased to count a commit as resting on keepers once a fourth voter ha
 
 | Change | Why |
 |---|---|
-| W796's test lets the first machine rejoin before it is paused, and needs a write on the second machine's side | It needed one on the first machine's side, which now rightly refuses. It still fails without the fix |
+| W796's test lets the first machine rejoin before it is paused, and needs a write on the second machine's side | It needed one on the first machine's side, which now rightly refuses. It still fails without the fix. **Tightened:** it discarded the answer to one put, and no test kept the old story |
 | `nor_if_those_who_saw_it_leave_are_wiped_too` lets a third member hear of the move, and wipes it too | The moved disk now waits for that one, which the test checks |
 | `a_member_that_returns_with_more_of_the_old_history_sets_it_aside` names its stopped voters in `--gone` | They are behind proxies (W1023) |
 | `memos/three_that_move_unseen_cannot_vouch_for_each_other` runs at version 2 | At version 3 the three cannot recover unseen. Its results are unchanged |
