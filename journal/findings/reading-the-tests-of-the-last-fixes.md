@@ -49,7 +49,7 @@ The rows that left the known issues:
 | Finding | Now |
 |---|---|
 | W796's programs | They judge every put. The old story has a program again |
-| `must_write_within` | It adds only the time for which the present leader's batches were held beyond the usual, while that write waited. 300 harsh seeds with keepers passed, and made that check 17 times |
+| `must_write_within` | It adds only the time for which the present leader's batches were held beyond the usual, while that write waited. 300 harsh seeds with keepers passed, and made that check 17 times. So did 500 drills, 250 times |
 | L969's program | It watches for 30 s again |
 | L969, H622 and W965 | Each is open, with a row and an expected failure. The advice for short keys is back |
 | H985 | It is open, with a row. It still has no test |
