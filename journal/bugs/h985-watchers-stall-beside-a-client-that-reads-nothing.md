@@ -1,6 +1,6 @@
 # H985: watchers stall beside a client at their address that reads nothing
 
-**Status: open.** It is fixed in part. The fix of [S49](s49-one-address-fills-several-pools.md) caused it, and a test of that fix found it. 0.2 does not have it.
+**Status: fixed.** A harder case is left, as below. The fix of [S49](s49-one-address-fills-several-pools.md) caused it, and a test of that fix found it. 0.2 does not have it.
 
 **How it shows.** One connection stays alive, but leaves 400 watches and a list of 250 MB unread. Watchers on other connections from that address get no more events and no error,
 for 110 s and more. A backup from there waits too. Nothing is lost.
@@ -14,4 +14,5 @@ went on only until the backup began.
 **Test.**
 [`h985_watchers_stall_beside_a_client_that_reads_nothing.py`](../../bug-tests/fixed/h985_watchers_stall_beside_a_client_that_reads_nothing.py).
 
-**What is left.** Eight or more connections that read nothing can still stall the watchers at their own address, once its share is full. S49 has what was weighed. That has no test.
+**What is left.** Eight or more connections that read nothing can still stall the watchers at their own address, once its share is full. S49 has what was weighed. That has no test:
+the same 400 watches, spread over 8, 16, 64 or 400 connections, stalled nobody.
