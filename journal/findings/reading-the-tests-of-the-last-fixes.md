@@ -52,7 +52,7 @@ The rows that left the known issues:
 | `must_write_within` | It adds only the time for which the present leader's batches were held beyond the usual, while that write waited. 300 harsh seeds with keepers passed, and made that check 17 times. So did 500 drills, 250 times |
 | L969's program | It watches for 30 s again |
 | L969, H622 and W965 | Each is open, with a row and an expected failure. The advice for short keys is back |
-| H985 | It is open, with a row. It still has no test |
+| H985 | Its remainder has a row under "Without a test". One attempt did not stage it |
 | `no-lane-for-costly-writes`, the rounding of H622's disk, and the expected failures of K4 and W790 | **Not done** |
 
 The program with a clone was not staged in two runs of four, because its partition leaked: the first machine could call n2. In the run that was traced, each of the two machines was
