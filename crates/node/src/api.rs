@@ -242,7 +242,7 @@ pub enum Burden {
     Light,
     /// So much that they should leave memory, without waiting for their reader.
     Heavy,
-    /// More than their client may have. If they cannot leave memory, they must be dropped.
+    /// More than their client may have, since one was last taken. If they cannot leave memory, they must be dropped.
     Unbearable,
 }
 

@@ -1,7 +1,8 @@
 //! Counts what the backups that are being sent keep alive, and tells their senders when that is too much.
 //!
 //! A backup is made from a snapshot. That keeps each version which has since been replaced, until the backup has passed its key.
-//! The node grows by that only as new values come, so a deletion alone makes no backup a burden.
+//! The node grows by that only as new values come, so a deletion alone makes no backup a burden. And none is unbearable
+//! while its chunks are being taken.
 
 use crate::api::{Burden, Chunks, ClientAddress, MemoryShare};
 use caulk_kv::{Change, Revision, Store};
@@ -33,8 +34,9 @@ struct Tally {
     /// The later keys that have been replaced, what each keeps, and the sum.
     replaced: BTreeMap<Vec<u8>, u64>,
     bytes: u64,
-    /// Of all that has been put since the backup began.
+    /// Of all that has been put since the backup began, and since a chunk was last taken.
     put_bytes: u64,
+    put_while_unread: u64,
     charge: Option<Box<dyn Send + Sync>>,
 }
 
@@ -53,7 +55,9 @@ impl Backups {
         let (tally, burden) = (Mutex::default(), Arc::<Mutex<Burden>>::default());
         let backup = Arc::new(Backup { revision: store.revision(), share, tally, burden: burden.clone() });
         lock(&self.0).push(Arc::downgrade(&backup));
-        (Box::new(store.chunks_passing(chunk_bytes, move |key| lock(&backup.tally).pass(key))), burden)
+        let passing = backup.clone();
+        let chunks = store.chunks_passing(chunk_bytes, move |key| lock(&passing.tally).pass(key));
+        (Box::new(chunks.inspect(move |_| lock(&backup.tally).put_while_unread = 0)), burden)
     }
 
     pub fn under_way(&self) -> Vec<Arc<Backup>> {
@@ -62,7 +66,7 @@ impl Backups {
         all.iter().filter_map(Weak::upgrade).collect()
     }
 
-    /// One client's backups may make the node grow by at `most` so many bytes together. The oldest comes first.
+    /// One client's unread backups may make the node grow by at `most` so many bytes together. The oldest comes first.
     pub fn review(&self, most: u64) {
         let mut kept = Vec::<(Option<ClientAddress>, u64)>::new();
         for backup in self.under_way() {
@@ -78,6 +82,7 @@ impl Backup {
         let (mut tally, overhead) = (lock(&self.tally), record.key().len() as u64 + VERSION_BYTES);
         if !record.is_deletion() {
             tally.put_bytes += record.bytes() + overhead;
+            tally.put_while_unread += record.bytes() + overhead;
         }
         let Some(old) = previous.as_ref().filter(|old| old.revision() <= self.revision) else { return };
         let bytes = old.bytes() + overhead;
@@ -86,19 +91,20 @@ impl Backup {
         }
     }
 
-    /// Charges its client for all that it keeps, and returns what it has made the node grow by.
+    /// Charges its client for all that it keeps, and returns what it has made the node grow by since it was last read.
     fn charge(&self, most: u64) -> u64 {
         let mut tally = lock(&self.tally);
         tally.charge = None;
         let free = self.share.as_ref().map_or(u64::MAX, |share| share.free_bytes());
         let (growth, allowed) = (tally.bytes.min(tally.put_bytes), most.min(free).max(ASSURED_BYTES));
+        let unread_growth = growth.min(tally.put_while_unread);
         *lock(&self.burden) = match growth {
-            _ if growth > allowed => Burden::Unbearable,
+            _ if unread_growth > allowed => Burden::Unbearable,
             _ if growth > allowed / HEAVY_DIVISOR => Burden::Heavy,
             _ => Burden::Light,
         };
         tally.charge = self.share.clone().map(|share| share.hold_for_a_backup(tally.bytes));
-        growth
+        unread_growth
     }
 }
 
@@ -145,5 +151,20 @@ mod tests {
         chunks.by_ref().for_each(drop);
         backups.review(0);
         assert!(backups.under_way().iter().all(|it| lock(&it.tally).bytes == 0));
+    }
+
+    /// H980 and H1171.
+    #[test]
+    fn a_backup_is_bearable_for_as_long_as_it_is_read() {
+        let (mut store, backups) = (Store::default(), Backups::default());
+        put(&mut store, &backups, 1..40);
+        let (mut chunks, burden) = backups.begin(&store, 1024, None);
+        let burdens = [10..15, 15..20, 20..25, 25..40].map(|keys| {
+            chunks.next().unwrap();
+            put(&mut store, &backups, keys);
+            backups.review(0);
+            *lock(&burden)
+        });
+        assert_eq!(burdens, [Burden::Heavy, Burden::Heavy, Burden::Heavy, Burden::Unbearable]);
     }
 }

@@ -16,8 +16,10 @@ use std::time::Duration;
 const LONGEST_TICK: Duration = Duration::from_secs(30);
 /// So many syncs may pass until a tick is committed: it waits behind other batches, on the leader's disk and on a follower's.
 const SYNCS_PER_ROUND: u32 = 8;
-/// An outage may take that time from a lease. So it is at most an election timeout, or this part of what any lease has left.
+/// An outage may take that time from a lease. So it is at most this part of what any lease can spare.
 const SLOW_ROUND_DIVISOR: u32 = 8;
+/// A lease cannot spare so many slacks: any outage may take two, and its holder needs the others to renew it.
+const RESERVED_SLACKS: u32 = 4;
 
 #[derive(Clone)]
 pub(super) struct LeaseClock {
@@ -92,8 +94,8 @@ impl LeaseClock {
         // The time that has passed goes by the limit that held then. A commit that ends a stall says nothing of the stall.
         let passed = now.saturating_sub(self.read_at);
         self.reading = self.limit.min(self.reading + passed.saturating_sub(self.owed));
-        let longest = (self.time_left(committed) / SLOW_ROUND_DIVISOR).max(2 * self.slack);
-        self.slow_round = longest.min(SYNCS_PER_ROUND * self.congestion);
+        let spare = self.time_left(committed).saturating_sub(RESERVED_SLACKS * self.slack);
+        self.slow_round = (spare / SLOW_ROUND_DIVISOR).min(SYNCS_PER_ROUND * self.congestion);
         self.limit = self.reading.max(tick + self.slack + self.slow_round);
         self.owed = self.owed.saturating_sub(passed);
         if missed_a_member_at >= self.read_at {
@@ -185,4 +187,17 @@ fn the_commit_that_ends_a_stall_adds_none_of_the_stall_to_the_clock() {
     clock.advance(&store, 0, at(0), at(6000));
     clock.advance(&store, 0, at(0), at(6100));
     assert_eq!(clock.reading, stalled + at(100));
+}
+
+/// H1170.
+#[test]
+fn a_stall_takes_no_more_from_the_shortest_lease_because_syncs_are_slow() {
+    let (mut store, at) = (Store::default(), Duration::from_millis);
+    let context = caulk_kv::ExecContext { offset: 0, lease_clock: at(0), salt: 0 };
+    store.execute(&caulk_kv::Command::Grant { lease: LeaseId(1), ttl_seconds: 2 }, &[], context).unwrap();
+    let mut clock =
+        LeaseClock::resume(&store, &Config::new("n1".into(), "N1".into(), Vec::new()), at(0), at(0));
+    clock.allow_for(at(0), at(200));
+    [0, 4000].into_iter().for_each(|now| clock.advance(&store, 0, at(0), at(now)));
+    assert_eq!(clock.reading, at(1000));
 }

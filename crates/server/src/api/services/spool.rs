@@ -1,7 +1,8 @@
 //! Moves the rest of a backup to the disk, once it keeps too much memory alive.
 //!
 //! A backup is made from a snapshot, and its reader may be as slow as it likes. So what it has yet to send goes into a file without
-//! a name in the data directory. That file has only room that the node can spare. Without any, the backup may have to be given up.
+//! a name in the data directory. That file has only room that the node can spare. Without any, a backup that is being read
+//! goes on from memory, and one that is not may have to be given up.
 
 use super::Answer;
 use caulk_node::Burden;
@@ -27,6 +28,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 const MOST_UNSYNCED_BYTES: u64 = 4 << 20;
 /// For the log to grow, beside room for a checkpoint.
 const LOG_ROOM_BYTES: u64 = 256 << 20;
+/// The file grows while what the node may soon need is free so many times over. The backup ends if that room is needed back, so
+/// one that could go on from memory leaves enough for all the node's checkpoints, and the log between them.
+const AMPLE_ROOM: u64 = 6;
+const LEAST_ROOM: u64 = 2;
 
 /// A piece of a backup, and the length of the next. That is zero only for the last.
 pub(super) type Part = (Vec<u8>, u64);
@@ -107,7 +112,10 @@ fn relay(
     out: &mpsc::Sender<Part>,
 ) -> io::Result<()> {
     let (mut spool, mut has_all) = (disk.new_file().ok().map(Spool::new), false);
+    let mut must_leave = false;
     loop {
+        must_leave |= burden() == Burden::Unbearable;
+        let room = if must_leave { LEAST_ROOM } else { AMPLE_ROOM };
         let mut is_idle = false;
         match out.try_reserve() {
             Ok(permit) => {
@@ -118,12 +126,12 @@ fn relay(
             Err(TrySendError::Full(())) => is_idle = true,
             Err(TrySendError::Closed(())) => return Ok(()),
         }
-        if let Some(spool) = spool.as_mut().filter(|_| !has_all && disk.has_free(2)) {
+        if let Some(spool) = spool.as_mut().filter(|_| !has_all && disk.has_free(room)) {
             match parts.next() {
                 Some(part) => spool.push(part)?,
                 None => has_all = true,
             }
-        } else if !has_all && burden() == Burden::Unbearable
+        } else if !has_all && must_leave
             || spool.as_ref().is_some_and(|spool| spool.end > 0) && !disk.has_free(1)
         {
             return Err(io::Error::other("the data directory has no room to spare for it"));
@@ -230,12 +238,19 @@ mod tests {
         }
     }
 
+    /// H1171.
+    #[tokio::test]
+    async fn a_bearable_backup_takes_no_room_that_checkpoints_may_need_back() {
+        let sent = read(Burden::Heavy, 5, 1, |stage| stage.free.store(0, SeqCst)).await;
+        assert_eq!(sent, Some(all_parts().collect()));
+    }
+
     #[tokio::test]
     async fn a_backup_ends_with_an_error_if_the_disk_has_no_room_needs_it_back_or_damages_it() {
         assert_eq!(read(Burden::Unbearable, 1, 20, |_| ()).await, None);
-        assert_eq!(read(Burden::Heavy, 2, 20, |stage| stage.free.store(0, SeqCst)).await, None);
+        assert_eq!(read(Burden::Heavy, AMPLE_ROOM, 20, |stage| stage.free.store(0, SeqCst)).await, None);
         assert_eq!(
-            read(Burden::Heavy, 2, 20, |stage| stage.file.write_all_at(b"x", 500).unwrap()).await,
+            read(Burden::Heavy, AMPLE_ROOM, 20, |stage| stage.file.write_all_at(b"x", 500).unwrap()).await,
             None
         );
     }
