@@ -6,7 +6,7 @@
 
 **Cause.** The lease clock stops half an election timeout after the last tick that was committed or confirmed, so it loses time in each slow round.
 
-**Fix.** A tick may be later by eight of the leader's syncs. An outage may take that time from a live holder, so it is at most an election timeout, or an eighth of what any lease has left.
+**Fix.** A tick may be later by eight of the leader's syncs. An outage may take that time from a live holder, so it is at most an eighth of what any lease can spare ([H1170](h1170-a-pause-ended-short-leases-on-slow-disks.md)).
 The lease lasted so long in the simulator, with fixed limits:
 
 | Each call to a disk takes | No allowance | 4 syncs, up to 1 s | 8, up to 2 s | 12, up to 10 s |

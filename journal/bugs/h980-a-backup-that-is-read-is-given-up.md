@@ -9,6 +9,6 @@
 **Fix.** A backup answers for no more than has been put since its reader last took a chunk. So a deletion alone ends none, and nor do writes while it is read. Its address is still charged for all that it keeps.
 A time allowed for each chunk was weighed, and not built: two unread backups can keep two states within seconds, and an honest reader can pause for that long.
 
-**Cost.** [S983](s983-slowly-read-backups-keep-old-states.md), whose fix has replaced this rule for all but deletions.
+**Cost.** [S983](s983-slowly-read-backups-keep-old-states.md).
 
 **Tests.** [`h980_a_backup_that_is_read_is_given_up`](../../bug-tests/fixed/h980_a_backup_that_is_read_is_given_up.py).

@@ -5,10 +5,10 @@
 **How it shows.** One connection stays alive, but leaves 400 watches and a list of 250 MB unread. Watchers on other connections from that address get no more events and no error,
 for 110 s and more. A backup from there waits too. Nothing is lost.
 
-**Cause.** Waiting events counted in the address's share, and with the list they filled it. All its streams then have one window together (`Room::cramp`), which the unread ones hold.
+**Cause.** Waiting events counted in the address's share, and with the list they filled it. All its streams then have one window together, which the unread ones hold.
 They also hold the 2 MiB of stream messages that a full account is left.
 
-**Fix.** A full account has a window for each connection, and its events stop short of the room that readers need: see S49. Leaving it two more windows in all was tried first. The watchers then
+**Fix.** Waiting events no longer count, so S49 is open. Leaving it two more windows in all was tried first. The watchers then
 went on only until the backup began.
 
 **Test.**

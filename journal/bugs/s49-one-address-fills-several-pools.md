@@ -1,6 +1,6 @@
 # S49: one address's shares of several pools add up to over 512 MB
 
-**Status: fixed.** Who found it was not recorded.
+**Status: open.** All but the waiting events is fixed. Who found it was not recorded.
 
 **How it showed.** One address opened 16,000 watch streams and 1,900 connections, and read 180 MB at an old revision. The node grew by 620 MB, where the
 threat model allows 512. That now takes under 400 MB, also inside a transaction that writes. Other clients' shares are not affected.
@@ -36,16 +36,11 @@ its data. Overwritten in order, and with no watcher, the same puts take 40 MB.
 loopback addresses of different members are one source to the leader, as far as these views go. Each call, and each message of a stream, needs one more allocation. 32,000 open
 calls take 165 MB in place of 160.
 
-**Waiting events.** Beside a full account they made a node grow by 540 MB, and now by 450. They count, once if watchers share them. A first attempt gave a full account one window for all
-its streams, and stalled honest watchers and backups ([H985](h985-watchers-stall-beside-a-client-that-reads-nothing.md)). So there are three steps.
+**What is left.** Waiting events do not count. Beside a full account they make a node grow by 540 to 560 MB.
 
-| The address holds | Not counting this much of its events | Then |
-|---|---|---|
-| 384 MiB | 32 MiB | It is full. Each connection may have one window of events, so those that read go on |
-| 416 MiB | 48 MiB | No connection gets further events |
-| 416 MiB | 64 MiB | Not even a connection that reads may overdraw. Events have stopped before that, so they do not block their own way out |
-
-That costs an address with 128 MiB of different events unread 96 MiB of its share. Eight or more connections that read nothing can still stall the watchers at their own address, once that is full.
+**Tried.** Counting them brought that to 450 MB, but events cannot be refused, only held back. One window for all of a full account's streams stalled honest watchers and backups
+([H985](h985-watchers-stall-beside-a-client-that-reads-nothing.md)). One for each connection stalled a watch beside unread ones on its connection
+([H1174](h1174-a-watch-stalled-beside-unread-ones-on-its-connection.md)). Both were undone.
 Ending the streams that are not read was weighed: it would silence etcd3gw after a pause that 0.2 allowed.
 
 **What is not refused.** Views of under 4 MiB are counted, up to 128 MiB. What a hostile connection holds beyond 48 KiB is not counted, since HTTP/2 and TLS do not say.
@@ -55,5 +50,5 @@ Ending the streams that are not read was weighed: it would silence etcd3gw after
 `a_view_is_allowed_no_more_than_is_free_in_its_clients_share` and `a_job_is_charged_for_what_it_has_taken_and_stops_if_its_client_has_taken_the_rest`
 in `service/views.rs`, `a_header_that_grows_without_end_closes_its_connection` in `api/frames.rs`, and the script
 `a_forwarded_write_is_charged_for_its_view`. On a real process:
-[`s49_streams_connections_and_events_take_too_much_memory`](../../bug-tests/fixed/s49_streams_connections_and_events_take_too_much_memory.py) and
-[`s49_one_address_fills_several_pools`](../../bug-tests/fixed/s49_one_address_fills_several_pools.py).
+[`s49_streams_connections_and_events_take_too_much_memory`](../../bug-tests/fixed/s49_streams_connections_and_events_take_too_much_memory.py). Expected to fail:
+[`s49_one_address_fills_several_pools`](../../bug-tests/open/s49_one_address_fills_several_pools.py).

@@ -6,7 +6,7 @@
 
 **Cause.** An entry is read whole, and a watcher is given a revision whole. [The largest](s48-a-watch-of-one-past-deletion.md) takes 450 MB.
 
-**Tried.** Counting the events in the address's share, as S49's fix does, left 535 MB. They are not the cause. A watch that passes the deletion and wants none of its keys takes 533 MB, and the deletion with
+**Tried.** Counting the events in the address's share, as was tried for S49, left 535 MB. They are not the cause. A watch that passes the deletion and wants none of its keys takes 533 MB, and the deletion with
 an empty account takes 267: the entry, and its decoded keys. To wait for that much room would stall honest watchers beside a client that reads nothing, as in [H985](h985-watchers-stall-beside-a-client-that-reads-nothing.md), and keep an address with a few thousand streams from ever passing such a
 revision.
 

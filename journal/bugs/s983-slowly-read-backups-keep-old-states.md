@@ -12,6 +12,6 @@
 It no longer matters whether the reader is slow or pauses. So this also ends the cost of S698's fix, which gave up a backup after a pause that 0.2 allowed.
 
 **Cost.** Up to the state's size in disk space and writes for each such backup, outside the I/O budget. The file grows only while twice the state and 512 MiB are free, and is dropped if half of that is not.
-Without that room, a backup that keeps too much ends with an error even while it is read. Writes are not held back for the file, so what they replace while it is being written is kept for that long.
+A backup that is being read needs three times that room, and otherwise stays in memory ([S1172](s1172-slow-backups-keep-old-states-on-a-small-disk.md)). Writes are not held back for the file, so what they replace while it is being written is kept for that long.
 
 **Tests.** [`s983_slowly_read_backups_keep_old_states`](../../bug-tests/fixed/s983_slowly_read_backups_keep_old_states.py), and those in `services/spool.rs`.

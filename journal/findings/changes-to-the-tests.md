@@ -704,3 +704,8 @@ The oracle ceased to count a commit as resting on keepers once a fourth voter ha
 ## With the fix of L1109
 
 `drops/a_clean_stop_or_a_person_clears_a_disk_that_was_caught` mended a cache after the outage, and expected no report. That was the bug. It now mends it before, and a new script demands the report otherwise.
+
+## With the fixes of H1171 and H1174
+
+`s49_one_address_fills_several_pools` is expected to fail again, with the same load and limit. The three unit tests of counting and holding back waiting events went with that code.
+Two cases in `services/spool.rs` begin with more free room, which a bearable backup now needs to reach the disk. They expect the same errors.

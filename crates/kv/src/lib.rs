@@ -65,5 +65,5 @@ pub use search::Search;
 pub use store::Store;
 pub use trim_units::{CheckpointInterval, TrimUnit};
 pub use view::{HistoricalView, Rewind};
-pub use watch::{CatchUp, Cramp, Delivery, LeftInLog, WatchNews, WatchResponse, Watchers, position};
+pub use watch::{CatchUp, Delivery, LeftInLog, WatchNews, WatchResponse, Watchers, position};
 pub use write_id::{WriteId, WriteTag};

@@ -164,13 +164,6 @@ impl Node {
         }
     }
 
-    /// Asks of each `Watch::client` with many events unsent whether it is short of memory. If so, it gets fewer until that changes.
-    pub fn cramp_watches(&mut self, cramp_of: impl Fn(u64) -> Option<caulk_kv::Cramp>) {
-        if let Kind::Full(_, service) = &mut self.0 {
-            service.cramp_watches(cramp_of);
-        }
-    }
-
     /// Each `Watch::client` whose unread streams keep its other streams waiting.
     pub fn starved_clients(&mut self) -> Vec<u64> {
         if let Kind::Full(_, service) = &mut self.0 { service.starved_clients() } else { Vec::new() }

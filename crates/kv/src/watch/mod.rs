@@ -19,7 +19,6 @@ mod twins;
 pub use catch_up::CatchUp;
 pub use left_in_log::LeftInLog;
 pub use news::{WatchNews, WatchResponse, position};
-pub use room::Cramp;
 
 use crate::api::{AuthError, Revision, Watch, WatchId, WatchRequest};
 use crate::auth::{Auth, Readable};
@@ -227,11 +226,6 @@ impl Watchers {
             }
             WatchRequest::Progress => _ = self.asking.insert(stream),
         }
-    }
-
-    /// Asks of each client with a window unsent whether it is short of memory. Call `advance` afterwards.
-    pub fn cramp(&mut self, cramp_of: impl Fn(u64) -> Option<Cramp>) {
-        self.room.cramp(cramp_of);
     }
 
     /// The clients whose unread streams keep their other streams waiting.

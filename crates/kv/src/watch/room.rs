@@ -6,8 +6,6 @@
 //!
 //! Several programs may count as one client, and one that has stopped reading may hold all its room. So connections that have little
 //! unsent may overdraw that by one window in all. If streams wait even so, the caller is [told](Room::starved).
-//!
-//! A client that holds much other memory gets less: see [`Cramp`].
 
 use super::Stream;
 use std::collections::BTreeMap;
@@ -17,15 +15,6 @@ const WINDOWS_IN_POOL: u64 = 64;
 const STREAM_DIVISOR: u64 = 16;
 /// A connection with no more than this part of a window unsent is taken to be reading.
 const READING_DIVISOR: u64 = 64;
-
-/// What a client may have unsent while it is short of memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cramp {
-    /// A window for each connection. Several programs may count as one client, and those that read must go on.
-    EachConnection,
-    /// One window in all.
-    WholeClient,
-}
 
 pub(super) struct Room {
     window: u64,
@@ -45,22 +34,17 @@ struct Client {
     connections: BTreeMap<u64, u64>,
     /// What it has taken while it had no room, less what has been sent since.
     overdrawn: u64,
-    cramp: Option<Cramp>,
     /// By the connection whose room they wait for, or `None` for the client's. None is empty.
     lines: BTreeMap<Option<u64>, Line>,
 }
 
 impl Client {
-    fn cramps(&self, connection: u64, window: u64) -> bool {
-        self.cramp.is_some() && self.connections.get(&connection).is_some_and(|&unsent| unsent >= window)
-    }
-
     fn is_reading(&self, connection: u64, window: u64) -> bool {
         self.connections.get(&connection).is_none_or(|&unsent| unsent <= window / READING_DIVISOR)
     }
 
     fn may_overdraw(&self, window: u64) -> bool {
-        self.overdrawn < window && self.cramp != Some(Cramp::WholeClient)
+        self.overdrawn < window
     }
 }
 
@@ -80,7 +64,7 @@ impl Room {
     fn has_room(&self, client: &Client, connection: u64, unsent: u64) -> bool {
         match self.window_of(client) {
             0 => client.may_overdraw(self.window) && client.is_reading(connection, self.window),
-            window => unsent < window && !client.cramps(connection, self.window),
+            window => unsent < window,
         }
     }
 
@@ -91,20 +75,9 @@ impl Room {
     }
 
     /// However full the pool, a client may have one window.
-    fn window_of(&self, &Client { unsent: own, cramp, .. }: &Client) -> u64 {
-        let left = match cramp {
-            Some(Cramp::WholeClient) => 0,
-            _ => (WINDOWS_IN_POOL * self.window).saturating_sub(own + self.unsent),
-        };
+    fn window_of(&self, &Client { unsent: own, .. }: &Client) -> u64 {
+        let left = (WINDOWS_IN_POOL * self.window).saturating_sub(own + self.unsent);
         if own < self.window { self.window } else { self.window.min(left / STREAM_DIVISOR) }
-    }
-
-    pub fn cramp(&mut self, cramp_of: impl Fn(u64) -> Option<Cramp>) {
-        if self.unsent >= self.window {
-            for (&number, client) in &mut self.clients {
-                client.cramp = (client.unsent >= self.window).then(|| cramp_of(number)).flatten();
-            }
-        }
     }
 
     pub fn take(&mut self, stream: &mut Stream, weight: u64) {

@@ -363,41 +363,6 @@ fn a_clients_unread_streams_share_a_limit_and_lose_nothing() {
     assert!(events.len() == 2001 && events.values().all(|&count| count == 8));
 }
 
-/// S49 and H985.
-#[test]
-fn a_cramped_clients_connection_that_reads_goes_on_beside_one_that_does_not_and_neither_loses_anything() {
-    const WINDOW: u64 = 1 << 20;
-    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(WINDOW));
-    watchers.advance(&cluster.follower, &cluster.recent);
-    for stream in 0..100 {
-        let watch = Watch { keys: keys("a", ""), connection: stream % 2, ..Watch::default() };
-        watchers.handle_request(stream, WatchRequest::Create(watch));
-    }
-    let (mut unread, mut events) = (Vec::new(), [0; 2]);
-    let mut read = |cluster: &Cluster, connection| {
-        for _ in 0..100 {
-            watchers.cramp(|_| Some(Cramp::EachConnection));
-            watchers.advance(&cluster.follower, &cluster.recent);
-            unread.extend(std::iter::from_fn(|| watchers.poll()));
-            for Delivery { stream, response, weight } in
-                unread.extract_if(.., |it| it.stream % 2 == connection)
-            {
-                if let WatchNews::Events { events: some, .. } = response.news {
-                    events[connection as usize] += some.len();
-                }
-                watchers.handle_sent(stream, weight);
-            }
-        }
-        assert!(!watchers.has_more_to_do() && unread.iter().map(|it| it.weight).sum::<u64>() < 5 * WINDOW);
-        events
-    };
-    for puts in 1..=8 {
-        cluster.op(put("a", vec![0; 100_000])).unwrap();
-        assert_eq!(read(&cluster, 0), [50 * puts, 0]);
-    }
-    assert_eq!(read(&cluster, 1), [400, 400]);
-}
-
 /// Seventy clients stop reading, and so do some `paused` connections of one more. Returns how many events of 100 another connection of
 /// that one gets, and whether its client is starved.
 fn events_beside(paused: u64) -> (usize, bool) {

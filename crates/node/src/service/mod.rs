@@ -187,10 +187,6 @@ impl Service {
         self.watches.handle_sent(stream, weight);
     }
 
-    pub fn cramp_watches(&mut self, cramp_of: impl Fn(u64) -> Option<caulk_kv::Cramp>) {
-        self.watches.cramp(cramp_of);
-    }
-
     pub fn starved_clients(&mut self) -> Vec<u64> {
         self.watches.starved_clients()
     }

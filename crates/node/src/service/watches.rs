@@ -129,12 +129,6 @@ impl Watches {
         self.watchers.handle_sent(stream.0, weight);
     }
 
-    pub fn cramp(&mut self, cramp_of: impl Fn(u64) -> Option<caulk_kv::Cramp>) {
-        if let Some(watchers) = self.watchers.here() {
-            watchers.cramp(cramp_of);
-        }
-    }
-
     pub fn starved_clients(&mut self) -> Vec<u64> {
         self.watchers.here().map(|watchers| watchers.starved_clients().collect()).unwrap_or_default()
     }

@@ -24,7 +24,6 @@ mod source;
 mod time_slicer;
 
 pub(crate) use connections::{Allowance, Slot};
-pub(crate) use events::WaitingEvents;
 pub(crate) use files::ConnectionLimits;
 pub(crate) use node_room::{Admitted, Ageing};
 #[cfg(test)]

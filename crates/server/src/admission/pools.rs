@@ -14,7 +14,6 @@ use super::line::{LastRelease, Line, until_released};
 use super::node_room::{Admitted, Ageing, Crowd, NodeRoom};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
-use caulk_node::kv::Cramp;
 use caulk_node::{ClientAddress, MemoryShare, OverloadCause};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -35,12 +34,6 @@ const RESERVE_REQUEST_BYTES: usize = 2 << 10;
 const SOURCE_BYTES: usize = 384 << 20;
 /// And so much more with claims that [deserve it](Account::may_overdraw).
 const OVERDRAFT_BYTES: usize = 32 << 20;
-/// Events cannot be refused, and only sending them frees them. So some go uncounted: so many in any claim,
-const UNCOUNTED_EVENT_BYTES: usize = 32 << 20;
-/// more before a connection that reads is given no further events,
-const UNCOUNTED_FOR_READERS: usize = 48 << 20;
-/// and more again in an overdraft, by which that connection sends them.
-const UNCOUNTED_IN_OVERDRAFT: usize = 64 << 20;
 /// One list, view of an old revision or backup may be of any size, and must not stop its source's writes. So
 /// each of these kinds counts for no more than this.
 const MOST_COUNTED_BYTES: usize = 192 << 20;
@@ -69,8 +62,6 @@ pub(crate) enum Resource {
     WaitingReads,
     /// Of streams' messages that have not been read.
     StreamedBytes,
-    /// Of the events that wait in the node for its streams. The node has a pool of its own for them.
-    EventBytes,
     /// Backups that are being sent.
     Backups,
     /// Of what has been overwritten since they began, and they have yet to send. The node limits that too.
@@ -112,7 +103,7 @@ impl Resource {
             Resource::Calls => 65_536,
             Resource::Streams => 32_768,
             Resource::WaitingReads => 4096,
-            Resource::AnswerBytes | Resource::EventBytes => 256 << 20,
+            Resource::AnswerBytes => 256 << 20,
             Resource::LargeAnswerBytes => 384 << 20,
             Resource::StreamedBytes | Resource::KeptBytes => 128 << 20,
             Resource::Backups => 4,
@@ -123,7 +114,7 @@ impl Resource {
         }
     }
 
-    /// Those that take up memory worth counting, apart from events, and about how much for each unit.
+    /// Those that take up memory worth counting, and about how much for each unit.
     const BYTES_EACH: [(Resource, usize); 15] = [
         (Resource::RequestBytes, 1),
         (Resource::ReserveBytes, 1),
@@ -152,8 +143,6 @@ impl Resource {
     fn most_counted(self) -> usize {
         match self {
             Resource::LargeAnswerBytes | Resource::ViewBytes | Resource::BackupBytes => MOST_COUNTED_BYTES,
-            // The node gives a source more only as one huge revision.
-            Resource::EventBytes => self.limit() / 2,
             // An operator who allows one source more has chosen to pay for them.
             Resource::Connections => self.limit(),
             _ => usize::MAX,
@@ -175,7 +164,6 @@ impl Resource {
             | Resource::LargeAnswerBytes
             | Resource::WaitingReads
             | Resource::StreamedBytes
-            | Resource::EventBytes
             | Resource::BackupBytes
             | Resource::Backups => OverloadCause::UnreadAnswers,
         }
@@ -215,8 +203,6 @@ pub(crate) struct Account {
     pub hashing_turns: Semaphore,
     /// All that is done for the source is spawned through this.
     pub slicer: TimeSlicer,
-    /// Which events it was last charged for, and that charge.
-    pub(super) last_events: Mutex<((usize, u64), Weak<Claim>)>,
     pub(super) starved_at: Mutex<Option<Instant>>,
 }
 
@@ -266,7 +252,6 @@ impl Pools {
                 in_node,
                 hashing_turns,
                 slicer,
-                last_events: Mutex::default(),
                 starved_at: Mutex::default(),
             });
             accounts.insert(source, Arc::downgrade(&account));
@@ -308,30 +293,6 @@ impl Account {
     }
 
     fn memory_bytes_with(&self, added: Resource, amount: usize) -> usize {
-        self.claimed_bytes_with(added, amount) + self.event_bytes_beyond(UNCOUNTED_EVENT_BYTES)
-    }
-
-    fn event_bytes_beyond(&self, uncounted: usize) -> usize {
-        let held = self.held[Resource::EventBytes as usize].load(Relaxed);
-        held.min(Resource::EventBytes.most_counted()).saturating_sub(uncounted)
-    }
-
-    /// Whether it holds `limit`, if so many bytes of its events are left out.
-    fn reaches(&self, limit: usize, uncounted: usize) -> bool {
-        self.claimed_bytes_with(Resource::Calls, 0) + self.event_bytes_beyond(uncounted) >= limit
-    }
-
-    /// How the node must hold back its further events.
-    pub fn cramp(&self) -> Option<Cramp> {
-        let is_over =
-            |limit, uncounted| self.event_bytes_beyond(uncounted) > 0 && self.reaches(limit, uncounted);
-        if is_over(SOURCE_BYTES + OVERDRAFT_BYTES, UNCOUNTED_FOR_READERS) {
-            return Some(Cramp::WholeClient);
-        }
-        is_over(SOURCE_BYTES, UNCOUNTED_EVENT_BYTES).then_some(Cramp::EachConnection)
-    }
-
-    fn claimed_bytes_with(&self, added: Resource, amount: usize) -> usize {
         let bytes = Resource::BYTES_EACH.iter().map(|&(resource, bytes_each)| {
             let held =
                 self.held[resource as usize].load(Relaxed) + if resource == added { amount } else { 0 };
@@ -365,7 +326,7 @@ impl Account {
         let (limit, index) = (resource.limit(), resource as usize);
         self.held[index].load(Relaxed) < limit / 4 * 3
             && self.pools.pools[index].used.load(Relaxed) < limit
-            && !self.reaches(SOURCE_BYTES + OVERDRAFT_BYTES, UNCOUNTED_IN_OVERDRAFT)
+            && self.memory_bytes() < SOURCE_BYTES + OVERDRAFT_BYTES
     }
 
     /// If the source holds as much as the whole pool, which takes charges that cannot be refused, one of those who wait to be

@@ -4,7 +4,7 @@
 use super::unread::{Unread, Weighed};
 use super::waking::{Audience, Waking};
 use super::{Handle, Input};
-use crate::admission::{Account, WaitingEvents};
+use crate::admission::Account;
 use caulk_node::kv::{WatchRequest, WatchResponse};
 use caulk_node::{Error, StreamId};
 use parking_lot::Mutex;
@@ -21,8 +21,7 @@ const QUIET_WEIGHT: u64 = 32 << 10;
 #[derive(Default)]
 struct Channel {
     unread: Unread,
-    /// What those count for in their client's account.
-    charges: Option<WaitingEvents>,
+    account: Option<Arc<Account>>,
     /// The stream's task, while it waits and is not in line to be woken.
     waiting: Option<Waker>,
     has_ended: bool,
@@ -39,14 +38,11 @@ struct NodesEnd {
 
 impl Watcher {
     pub fn account(&self) -> Option<Arc<Account>> {
-        self.0.channel.lock().charges.as_ref().map(|charges| charges.account().clone())
+        self.0.channel.lock().account.clone()
     }
 
     pub(super) fn queue(&self, response: Weighed, waking: &mut Waking) {
         let mut channel = self.0.channel.lock();
-        if let (Some(charges), (Ok(news), weight)) = (&mut channel.charges, &response) {
-            charges.note_queued(news, *weight);
-        }
         channel.unread.push(response);
         if let Some(task) = channel.waiting.take() {
             waking.push(self.0.audience, task);
@@ -75,15 +71,14 @@ impl Handle {
         self.watch_for(audience, None)
     }
 
-    /// The same, and its events count in `account` while they wait.
+    /// The same, and `account` is told if its streams wait for room.
     pub(crate) fn watch_for(
         &self,
         audience: Audience,
         account: Option<Arc<Account>>,
     ) -> (WatchSender, WatchReceiver) {
         let stream = StreamId(self.0.streams.fetch_add(1, Relaxed));
-        let channel =
-            Arc::new(Mutex::new(Channel { charges: account.map(WaitingEvents::new), ..Channel::default() }));
+        let channel = Arc::new(Mutex::new(Channel { account, ..Channel::default() }));
         let hung = Some(Box::pin(self.0.hung.clone().notified_owned()));
         // Nothing empties a hung node's inbox, and its clients may try again for ever.
         let is_opened = !self.0.published.lock().is_hung;
@@ -92,16 +87,8 @@ impl Handle {
             true => self.0.inbox.post_quietly(Input::WatchOpened(stream, watcher)),
             false => channel.lock().unread.push((Err(Error::TimedOut), 0)),
         }
-        let receiver = WatchReceiver {
-            handle: self.clone(),
-            stream,
-            is_opened,
-            channel,
-            hung,
-            yielded: 0,
-            last_weight: 0,
-            quiet: 0,
-        };
+        let receiver =
+            WatchReceiver { handle: self.clone(), stream, is_opened, channel, hung, yielded: 0, quiet: 0 };
         (WatchSender { handle: self.clone(), stream }, receiver)
     }
 }
@@ -145,8 +132,6 @@ pub struct WatchReceiver {
     hung: Option<Pin<Box<OwnedNotified>>>,
     /// The weight of the last responses, not yet reported.
     yielded: u64,
-    /// That of the very last, which is still charged for.
-    last_weight: u64,
     /// Reported since the node was last woken for it.
     quiet: u64,
 }
@@ -164,11 +149,8 @@ impl WatchReceiver {
         let mut channel = self.channel.lock();
         let (next, has_ended) = (channel.unread.pop(), channel.has_ended);
         channel.waiting = next.is_none().then(|| context.waker().clone());
-        let reports = next.is_none() || self.yielded >= QUIET_WEIGHT;
-        channel.charges.iter_mut().for_each(|charges| charges.note_sent(self.last_weight));
-        self.last_weight = next.as_ref().map_or(0, |(_, weight)| *weight);
         drop(channel);
-        if reports {
+        if next.is_none() || self.yielded >= QUIET_WEIGHT {
             self.report();
         }
         if let Some((response, weight)) = next {

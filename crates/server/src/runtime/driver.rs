@@ -181,7 +181,6 @@ impl Driver {
         self.inputs = inputs;
         // Jobs are started before the step, so that a large batch is built on another thread while this one syncs.
         let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
-        self.node.cramp_watches(|client| self.watching.get(&client)?.upgrade()?.cramp());
         self.node.set_crowding(|| self.crowding.level(began));
         self.node.step();
         has_sent |= self.carry_out_all();

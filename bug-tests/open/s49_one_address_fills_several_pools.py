@@ -1,7 +1,8 @@
 """One address writes 300 MB that it overwrites at once, and reads none of the events. It also fills its account with
 connections, and with answers that it does not read. It does that in both orders.
 
-What should happen: the node grows by at most 512 MB.
+What happens: the events that wait in the node do not count in its share.
+What should: the node grows by at most 512 MB.
 """
 
 from plumbing import Cluster, judge, until

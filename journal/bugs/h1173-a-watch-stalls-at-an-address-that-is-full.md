@@ -1,0 +1,14 @@
+# H1173: a watch stalls beside paused connections at an address that is full
+
+**Status: open.** A test of the fix of [S49](s49-one-address-fills-several-pools.md) found it. 0.2 has it too.
+
+**How it shows.** An address has 16,000 idle watches. Four of its connections leave hundreds more and a list of 100 MB unread. A watcher with a connection of its own there gets no event and no error.
+With 10,000 idle watches and a list of 200 MB, one such connection stalls a watch that shares it.
+
+**Likely cause.** The streams and the list fill the address's share. The messages that were made for the paused connections then take its overdraft, so none can be made for the one that reads.
+
+**Tried.** It shows both with a window of events for each connection and [without](h1174-a-watch-stalled-beside-unread-ones-on-its-connection.md).
+
+**Lead.** Keep a part of the overdraft for connections that have nothing unread.
+
+**Test,** expected to fail: [`h1173_a_watch_stalls_at_an_address_that_is_full`](../../bug-tests/open/h1173_a_watch_stalls_at_an_address_that_is_full.py).
