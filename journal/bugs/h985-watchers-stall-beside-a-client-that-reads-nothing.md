@@ -14,5 +14,5 @@ went on only until the backup began.
 **Test.**
 [`h985_watchers_stall_beside_a_client_that_reads_nothing.py`](../../bug-tests/fixed/h985_watchers_stall_beside_a_client_that_reads_nothing.py).
 
-**What is left.** Eight or more connections that read nothing can still stall the watchers at their own address, once its share is full. S49 has what was weighed. That has no test:
+**What is left.** Several connections that read nothing can still stall the watchers at their own address, once its share is full. That is [H1173](h1173-a-watch-stalls-at-an-address-that-is-full.md), which has a test. Without its idle streams,
 the same 400 watches, spread over 8, 16, 64 or 400 connections, stalled nobody.
