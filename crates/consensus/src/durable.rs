@@ -153,6 +153,8 @@ pub struct Found {
     pub moved: bool,
     /// The metadata has shown that, and was not merely unreadable.
     pub surely_moved: bool,
+    /// A cluster is being founded on a directory that had tried to join it. Peers remember the incarnations of that time.
+    pub is_refounded: bool,
     /// See [`Metadata::term_may_be_old`].
     pub term_may_be_old: bool,
     /// A copy of the metadata that was not read may be newer than those that were. A power loss could bring it back readable.
@@ -211,7 +213,14 @@ impl Found {
             is_revoked: false,
             is_superseded: false,
         };
-        Found { metadata: Some(metadata), memo: Some(memo), moved: false, copied: false, ..self }
+        Found {
+            is_refounded: self.metadata.is_some(),
+            metadata: Some(metadata),
+            memo: Some(memo),
+            moved: false,
+            copied: false,
+            ..self
+        }
     }
 }
 

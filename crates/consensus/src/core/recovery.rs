@@ -113,7 +113,7 @@ impl Consensus {
                 is_last: false,
             },
             is_proven_by_memo: start.proven.is_some(),
-            owes_incarnation: start.proven.is_none(),
+            owes_incarnation: start.proven.is_none() || found.is_refounded,
             stamps: found.stamps,
             testimony: Testimony { is_torn: found.is_torn, left_first: cx.is_led, ..Testimony::default() },
             newest_at_boot: found.newest,

@@ -24,6 +24,7 @@ fn disk_of(size: usize) -> Found {
         copied: false,
         moved: false,
         surely_moved: false,
+        is_refounded: false,
         term_may_be_old: false,
         may_hide_a_copy: false,
         has_unread_metadata: false,

@@ -30,9 +30,14 @@ impl Oracle {
         Ok(())
     }
 
+    pub fn on_mended(&mut self, member: NodeId) {
+        self.nodes[member].was_mended = true;
+    }
+
     pub(super) fn why_drops_refuse(&self, voters: NodeSet) -> Vec<Excuse> {
         let known = self.in_doubt().filter(|voter| self.nodes[voter].is_known_to_drop);
-        let is_known = !self.setup.mends_caches && self.is_blackout(voters, voters.except(known));
+        let known = known.filter(|voter| !self.setup.mends_caches || self.nodes[voter].was_mended);
+        let is_known = self.is_blackout(voters, voters.except(known));
         let excuses =
             [(Excuse::OneHonestDisk, self.leaves_one_honest_disk(voters)), (Excuse::KnownToDrop, is_known)];
         excuses.into_iter().filter_map(|(excuse, applies)| applies.then_some(excuse)).collect()

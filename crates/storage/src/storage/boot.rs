@@ -245,6 +245,7 @@ impl Storage {
             copied: newest.is_some_and(|copy| copy.copied),
             moved,
             surely_moved: metadata::names_another_machine(&copies, memory.machine()),
+            is_refounded: false,
             term_may_be_old,
             may_hide_a_copy: copies.len() == 1,
             has_unread_metadata: false,
