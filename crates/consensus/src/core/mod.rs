@@ -456,7 +456,7 @@ impl Consensus {
     /// Whether this node is serving, and the leader counts it in quorums.
     pub fn counts(&self) -> bool {
         let is_counted = self.follower.is_counted() && !self.cx.hard.records().may_show_a_stop_on_keepers();
-        self.takes_writes() || self.is_serving() && self.cx.is_voter() && is_counted
+        self.takes_writes() || self.is_serving() && self.cx.is_voter() && is_counted && !self.cx.sits_out()
     }
 
     /// R9: whether another member may now be stopped or wiped. This node must count, and be one more copy of all the log. Only it knows the

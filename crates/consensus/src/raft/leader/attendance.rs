@@ -32,11 +32,8 @@ impl Leader {
         let is_asked_for = |trio| self.attendance.roster.trio == Some(trio);
         let is_one_rack = wanted.is_some_and(|trio| cx.voters().share_a_rack(trio) && !is_asked_for(trio));
         cx.rack_stalls.observe(is_one_rack && cx.is_commit_overdue(), now);
-        let trio = wanted.filter(|&trio| {
-            is_asked_for(trio)
-                || self.has_left_the_rest_behind(trio, cx)
-                || cx.may_ask_for(trio, self.lack_only_gates(trio, cx))
-        });
+        let trio =
+            wanted.filter(|&trio| is_asked_for(trio) || cx.may_ask_for(trio, self.lack_only_gates(trio, cx)));
 
         let prompt = self.keeping_up(cx).filter(|voter| !self.followers[voter].is_stalled());
         // If two are absent, one is enough, for any four that lack a member of the trio include both. The other then counts as soon as it is back.

@@ -4,9 +4,8 @@
 
 use super::Leader;
 use crate::context::Context;
-use crate::quorum::RACK_PATIENCE;
 use crate::records::Conditions;
-use crate::{Member, Members, Offset, Run, Runs, Time};
+use crate::{Member, Members, Run, Runs, Time};
 use std::time::Duration;
 
 /// For how many election timeouts a keeper that has kept commits waiting must answer promptly, before they depend on it again.
@@ -19,8 +18,6 @@ const GATES_OPEN_AFTER: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy)]
 pub struct Shortage {
     since: Time,
-    /// Where the log ended then.
-    end: Offset,
     /// The keeper that is left out, and until when.
     laggard: Option<(Member, Time)>,
     /// The runs that have been taken back. One that is left out is sent no entries, so its prompt answers may have proved nothing.
@@ -59,14 +56,6 @@ impl Leader {
     /// Whether the keepers will help these voters once their gates have opened. A rack that is cut off waits for that, and names no trio.
     pub(super) fn lack_only_gates(&self, voters: Members, cx: &Context) -> bool {
         cx.shuts_gates() && !self.are_gates_open() && self.could_use(voters, |_| true, cx)
-    }
-
-    /// R13: whether `trio` has gone on with keepers, and the other two have been silent for a rack's patience. They lack those commits, so
-    /// they could not vouch for it, however long it waited to be named.
-    pub(super) fn has_left_the_rest_behind(&self, trio: Members, cx: &Context) -> bool {
-        let is_long_gone = |peer| !self.followers[peer].was_heard_within(RACK_PATIENCE, cx.now);
-        self.shortage.is_some_and(|it| it.end < cx.log.commit().end)
-            && cx.voters().all().except(trio).iter().all(is_long_gone)
     }
 
     /// Whether these voters would have a quorum with the keepers that work, and pass `test`.
@@ -141,12 +130,7 @@ impl Leader {
         let is_short = voters.wide_quorum_among(prompt, |voter| self.conditions_of(voter, cx)).is_none()
             || cx.rules.exposure(voters, prompt).is_some();
         self.shortage = is_short.then(|| {
-            self.shortage.unwrap_or(Shortage {
-                since: cx.now,
-                end: cx.log.end().end,
-                laggard: None,
-                retried: Runs::default(),
-            })
+            self.shortage.unwrap_or(Shortage { since: cx.now, laggard: None, retried: Runs::default() })
         });
         let (shortage, feed) = (self.shortage.as_mut()?, &mut self.feed);
         let stalls_at = |keeper| Some((feed.silent_since(keeper, cx)? + cx.suspicion_time(), keeper));
