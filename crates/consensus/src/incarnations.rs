@@ -4,7 +4,7 @@
 //! which the peers that it surveys remember. A node gives its nonce (R4) only together with the incarnations that it knows, and takes
 //! none from a process whose own is not the newest. So no round counts both such a peer and the earlier process.
 
-use crate::{DirectoryId, Member, Members, PerMember, Time};
+use crate::{Configuration, DirectoryId, Member, Members, PerMember, Time};
 use serde::{Deserialize, Serialize};
 
 /// A member that starts without its mount must not make its peers forget its own directory.
@@ -91,8 +91,8 @@ impl IncarnationsWriter {
         self.known.of(other.member, other.directory) > other
     }
 
-    /// Returns whether it is news. Only what concerns these `members` is kept.
-    pub fn learn(&mut self, news: Incarnation, members: Members) -> bool {
+    /// Returns whether it is news. Only what concerns these `members` is kept, and always the directory that is `named`.
+    pub fn learn(&mut self, news: Incarnation, members: Members, named: &Configuration) -> bool {
         let old = self.known.of(news.member, news.directory);
         if news <= old {
             return false;
@@ -100,7 +100,7 @@ impl IncarnationsWriter {
         let (list, mut kept) = (&mut self.known.0, PerMember::<usize>::default());
         list.retain(|&it| it != old);
         list.push(news);
-        list.sort_by_key(|it| std::cmp::Reverse(it.began_at));
+        list.sort_by_key(|it| std::cmp::Reverse((named.names(it.member, it.directory), it.began_at)));
         list.retain(|it| {
             kept[it.member] += 1;
             members.contains(it.member) && kept[it.member] <= DIRECTORIES_PER_MEMBER

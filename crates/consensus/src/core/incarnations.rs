@@ -67,7 +67,8 @@ impl Consensus {
     /// Returns whether it is news. Writes may be waiting for a recovery, so that waits for no save that a disk could drop anyway.
     fn note_incarnation(&mut self, news: Incarnation) -> bool {
         let cx = &mut self.cx;
-        let is_news = cx.hard.incarnations.learn(news, cx.book.members().with(cx.config.me));
+        let is_news =
+            cx.hard.incarnations.learn(news, cx.book.members().with(cx.config.me), cx.log.configuration());
         if is_news && (news.is_a_move() || !cx.rules.waits_to_age()) {
             cx.out.save();
         } else if is_news && self.health.is_proven() {

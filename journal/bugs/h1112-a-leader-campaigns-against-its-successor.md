@@ -1,0 +1,13 @@
+# H1112: a leader campaigns against its successor
+
+**Status: fixed.** A fixed seed of the simulator found it.
+
+**How it showed.** A transfer of the leadership cost two elections, and the old leader won the second.
+
+**Cause.** A reply told it of its successor's term before the request for its vote came. A leader that is deposed by a reply campaigns at
+once.
+
+**Fix.** One that is handing over waits like any follower.
+
+**Test.** Seed 1163 showed it at 9996b66c. It has no script yet. The seeds' check that a recovery forces no election guards it only by
+chance.
