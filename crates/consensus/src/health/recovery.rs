@@ -85,11 +85,7 @@ impl Survey {
         let Verdict::Target { chain, .. } = verdict else { return None };
         let has_moved = cx.is_moving && cx.incarnation().is_a_move();
         let configurations = has_moved.then(|| answers::configurations(&self.answers))?;
-        let configuration = &configurations.at_end_of(chain)?.configuration;
-        // A member that runs without its disk takes no news to that disk.
-        let named = answers::on_named_directories(configuration, &self.answers);
-        let aware = aware.filter(|member| named.contains(member));
-        configuration.voter_sets().into_iter().find_map(|voters| {
+        configurations.at_end_of(chain)?.configuration.voter_sets().into_iter().find_map(|voters| {
             let unaware = voters.except(aware).without(cx.config.me);
             (!unaware.is_empty() && unaware.with(cx.config.me).has_majority_of(voters)).then_some(unaware)
         })
