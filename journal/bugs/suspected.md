@@ -74,3 +74,8 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 - **Four leases of 5 s ended 3.7 s after the Go client had seen their last answers,** once, in a half-upgraded cluster on an overloaded machine. The three on record lasted over 7.6 s from their requests, and the client may have stalled. By the kernel's times of arrival, none of 7,600 leases ended early.
 - **`to_the_next_release::a_backup_keeps_its_version_and_one_from_before_is_the_way_back`** failed once, after 4 s, in `cargo xtask dist-test` at 91402f91. Its output was lost. The machine's disk was found full about a minute later, which may be the cause. It passed 24 further runs of the same programs.
 - **Harsh seed 51200232** fails at 91402f91. A lone voter whose syncs fail reports a possible loss of entries that were never committed, and the oracle calls that needless. It is untraced.
+
+**Tests beside a stalled disk.** Six tests on real processes failed in one minute, on a machine whose disk stalled for up to 5 s under other
+work. Five lost their leader or their disk while they were being set up. In `members_that_were_down_already_leave_no_cluster_waiting`, the
+stall delayed an election, so the outage struck 1 s after three members had recorded another as away. They then waited for the absent two.
+That is probably [K2](k02-the-absent-node-may-have-the-only-copy.md), since the record had not aged, but it was not confirmed.
