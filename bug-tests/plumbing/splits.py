@@ -26,7 +26,20 @@ def _mount_image(c: Racks, n: int) -> None:
     c.own_flags[n] = ["--name=n3", f"--data-dir={_disk(n)}/data"]
 
 
-def _routed(to: dict[int, int]) -> list[str]:
+def put_n3_on_an_image(c: Racks) -> None:
+    mkfs = need(shutil.which("mkfs.ext4") or shutil.which("/usr/sbin/mkfs.ext4"), "mkfs.ext4")
+    need(launch(mkfs, "-q", _image(3), "400M").wait() == 0, "a file system")
+    _mount_image(c, 3)
+
+
+def copy_the_image(c: Racks, twin: int) -> None:
+    need(launch("umount", _disk(3)).wait() == 0, "a disk at rest")
+    shutil.copy(_image(3), _image(twin))
+    for n in 3, twin:
+        _mount_image(c, n)
+
+
+def routed(to: dict[int, int]) -> list[str]:
     return [str(CAULK), "serve", *(f"--peer-route={peer_url(n)}={peer_url(instead)}" for n, instead in to.items())]
 
 
@@ -34,16 +47,11 @@ def run_a_member_beside_its_image(window: str, is_clone: bool, rejoins_first: bo
     """A second machine runs as n3, on an image of its disk. It joins while the first is paused. Then that goes on,
     and a partition leaves n1 with it, and n2 with the second. A clone has the first's machine id and paths too."""
     c = Racks("---", flags=f"--fsync-window={window}")
-    mkfs = need(shutil.which("mkfs.ext4") or shutil.which("/usr/sbin/mkfs.ext4"), "mkfs.ext4")
-    need(launch(mkfs, "-q", _image(3), "400M").wait() == 0, "a file system")
-    _mount_image(c, 3)
+    put_n3_on_an_image(c)
     with needing("a cluster"):
         c.found()
     c.shut_down(*([3] if rejoins_first else c.all))
-    need(launch("umount", _disk(3)).wait() == 0, "a disk at rest")
-    shutil.copy(_image(3), _image(TWIN))
-    for n in 3, TWIN:
-        _mount_image(c, n)
+    copy_the_image(c, TWIN)
     second_machine = []
     if is_clone:
         c.own_flags[TWIN] = [*c.own_flags[3], f"--run-dir={c.run_dir(3)}"]
@@ -54,17 +62,17 @@ def run_a_member_beside_its_image(window: str, is_clone: bool, rejoins_first: bo
         c.start(3)
         need(until(lambda: c.state(3) == "serving"), "the first machine")
         c.kill(1, 2, 3)
-    c.start(3, program=_routed({2: NOBODY}))
+    c.start(3, program=routed({2: NOBODY}))
     need(until(lambda: c.state(3)), "a first machine that cannot call n2")
     c.send_signal(signal.SIGSTOP, 3)
-    c.start(1, 2, program=_routed({3: TWIN}))
-    c.start(TWIN, program=second_machine + _routed({}))
+    c.start(1, 2, program=routed({3: TWIN}))
+    c.start(TWIN, program=second_machine + routed({}))
     need(until(lambda: c.is_ready(TWIN)), "the second machine")
     c.kill(1, 2, TWIN)
     c.send_signal(signal.SIGCONT, 3)
-    c.start(1, program=_routed({2: NOBODY}))
-    c.start(2, program=_routed({1: NOBODY, 3: TWIN}))
-    c.start(TWIN, program=second_machine + _routed({1: NOBODY}))
+    c.start(1, program=routed({2: NOBODY}))
+    c.start(2, program=routed({1: NOBODY, 3: TWIN}))
+    c.start(TWIN, program=second_machine + routed({1: NOBODY}))
     revision = c.write(2, "other side")
     answers: list[int | None] = []
 
