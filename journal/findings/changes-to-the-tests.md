@@ -710,4 +710,5 @@ The oracle ceased to count a commit as resting on keepers once a fourth voter ha
 `s49_one_address_fills_several_pools` is expected to fail again, with the same load and limit. The three unit tests of counting and holding back waiting events went with that code.
 Two cases in `services/spool.rs` begin with more free room, which a bearable backup now needs to reach the disk. They expect the same errors.
 
-Most seeds delete `drops-syncs` before each start, which now comes too late for that outage. So the oracle excuses a refusal there too, if the disks had the file. That is looser, for refusals only. No ceiling changed.
+Most seeds delete `drops-syncs` before each start, which now comes too late for that outage. So the oracle excuses a refusal there too, if the disks have ever had the file. That is looser, for refusals only. No ceiling changed.
+A second reader found both scripts right, and noted that only the ceiling and one script would now catch a node that never left the record.

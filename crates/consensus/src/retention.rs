@@ -57,7 +57,7 @@ impl Retention {
 
     /// R9: a node with no base deletes nothing until it has fetched a checkpoint, for which it may then have no room. So if room is
     /// short, it gives up what lies below both the trim point and a checkpoint that it is fetching. It does so only on an `offer` of
-    /// that checkpoint, which shows that a peer has it whole just now.
+    /// that checkpoint, which shows that a peer has it, and knows of no damage.
     pub fn make_way(&mut self, offer: &Offer, evidence: Option<Evidence>, cx: &mut Context) {
         let log = &cx.log;
         // A peer that does not know the size says the most.
@@ -76,6 +76,10 @@ impl Retention {
         }
         // The newest whole one stays. It has chunks to give, and `caulk recover` could go back to it.
         let older = log.checkpoints().iter().filter(|held| held.at.end < start.end);
+        // One that has yet to be read back may turn out to be a base.
+        if older.clone().any(|held| held.stage == Stage::Written) {
+            return;
+        }
         let kept = older.clone().rfind(|held| held.is_whole()).map(|held| held.at);
         let needless = Vec::from_iter(older.map(|held| held.at).filter(|&at| Some(at) != kept));
         needless.into_iter().for_each(|at| cx.delete_checkpoint(at, evidence));
