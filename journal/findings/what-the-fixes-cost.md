@@ -17,13 +17,13 @@ The outages that now need a person are in [stamps](../stamps.md). Each bug's fil
 
 ## The keepers' gate
 
-[The gate](../the-keepers-gate.md) ends the quick failover with keepers. These are single runs on a busy machine, beside the results of 0.2.
+[The gate](../the-keepers-gate.md) ends the quick failover with keepers. The last column has the medians of [three runs](measuring-the-fixes.md#failover) on a quiet machine.
 
 | With keepers | 0.2 | Simulator | Real processes |
 |---|---|---|---|
-| Two followers fall silent: the pause | 15 ms | Under 3.3 s | 3.0 and 3.5 s |
-| The leader and a follower do: the slowest write | 0.17 s | 5.3 s | 5.4 s |
-| A rack of three loses power, and one returns: the first write | 0.08 s | Under 2.4 s, or 5.2 s with an election | |
-| Three voters are restarted in turn: the slowest write | 70 ms | Under 40 ms | 77 ms |
+| Two followers fall silent: the pause | 15 ms | Under 3.3 s | 3.1 s |
+| The leader and a follower do: the pause | 0.17 s | | 3.2 s |
+| A rack of three loses power, and one returns: the first write | 0.08 s | Under 2.4 s, or 5.2 s with an election | 2.2 s |
+| Three voters are restarted in turn: the slowest write | 70 ms | Under 40 ms | 25 ms |
 
 Each of those restarts takes W longer.
