@@ -17,6 +17,8 @@ const SHOWS_THE_BUG: i32 = 10;
 /// That of `need`, in `bug-tests/plumbing/power.py`.
 const NOT_STAGED: i32 = 11;
 const TIME_LIMIT: Duration = Duration::from_secs(180);
+/// Enough for a traceback.
+const LAST_LINES: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -101,13 +103,17 @@ pub fn run_all(args: &Args) -> Result<()> {
 
     let surprises = surprises.into_inner().unwrap();
     println!("\n{} of {} did as expected", tests.len() - surprises.len(), tests.len());
-    for (test, _, surprise) in &surprises {
+    let (by_chance, failures): (Vec<_>, Vec<_>) = surprises.into_iter().partition(|&(test, outcome, _)| {
+        !args.strict && (outcome == Outcome::NotStaged || test.is_open && outcome == Outcome::Passes)
+    });
+    for (test, _, surprise) in by_chance.iter().chain(&failures) {
         println!("{} {surprise}. Its logs are in {}", test.name, test.folder().display());
     }
-    let is_chance = |test: &Test, outcome| {
-        !args.strict && (outcome == Outcome::NotStaged || test.is_open && outcome == Outcome::Passes)
-    };
-    ensure!(surprises.iter().all(|&(test, outcome, _)| is_chance(test, outcome)), "not all did as they must");
+    // Last, since the end of this output may be all that is kept of a run.
+    for (test, ..) in &failures {
+        test.print_last_words()?;
+    }
+    ensure!(failures.is_empty(), "not all did as they must");
     Ok(())
 }
 
@@ -168,7 +174,7 @@ impl Test {
             thread::sleep(Duration::from_millis(100));
         }
         child.kill()?;
-        let said = String::from_utf8_lossy(&fs::read(folder.join("output"))?).into_owned();
+        let said = self.output()?;
         let last_line = said.lines().last().unwrap_or_default();
         let (outcome, label, evidence) = match child.wait()?.code() {
             Some(SHOWS_THE_BUG) => (Outcome::ShowsTheBug, "shows its bug", last_line),
@@ -179,6 +185,19 @@ impl Test {
         };
         println!("{} {label} ({} s): {evidence:.300}", self.name, began.elapsed().as_secs());
         Ok(outcome)
+    }
+
+    fn output(&self) -> Result<String> {
+        Ok(String::from_utf8_lossy(&fs::read(self.folder().join("output"))?).into_owned())
+    }
+
+    pub fn print_last_words(&self) -> Result<()> {
+        let said = self.output()?;
+        println!("\n{} ended with:", self.name);
+        for line in said.lines().skip(said.lines().count().saturating_sub(LAST_LINES)) {
+            println!("    {line:.300}");
+        }
+        Ok(())
     }
 
     fn surprise(&self, outcome: Outcome) -> Option<&'static str> {

@@ -2,7 +2,7 @@
 
 use crate::bug_tests::{Outcome, Setting, Test};
 use crate::{root, tools};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use std::path::Path;
 use std::time::Duration;
 
@@ -19,6 +19,9 @@ pub fn run(programs: &Path) -> Result<()> {
     tools::namespaces()?;
     let test = Test::new(root().join("bug-tests/under_kubernetes.py"), false)?;
     let outcome = test.run(&Setting { python, programs, args: &[&kubernetes], time_limit: TIME_LIMIT })?;
-    ensure!(outcome == Outcome::Passes, "it failed. Its logs are in {}", test.folder().display());
+    if outcome != Outcome::Passes {
+        test.print_last_words()?;
+        bail!("it failed. Its logs are in {}", test.folder().display());
+    }
     Ok(())
 }
