@@ -198,6 +198,7 @@ class Cluster:
         self.samples, self.facts, self.notes, self.windows, self.recoveries = [], [], [], [], []
         self.vanishing = "P1"  # the promise that is broken if an acknowledged write vanishes
         self.may_be_lost, self.slowest, self.costs, self.measured, self.certificates = False, 0, [], [], None
+        self.has_forgotten = False  # some disk may be on record for dropping syncs
         self.board.hold, self.board.flood, self.board.flood_keys = True, 3000, 5000
         callers = {"j": 64, "w": 0, "g": 16}
         self.children = [self.fork(clients.record, name, self.board, n, root / f"{name}.record") for name, n in callers.items()]
@@ -382,7 +383,8 @@ class Cluster:
             keeps = {node: random.choice([0, 0, 0.5, 0.99]) if tear is True else tear or 0 for node in forget}
             for node in forget:
                 node.put_back(images[node], keeps[node])
-        for node in nodes:  # each outage chooses afresh which disks forget, so none may stay on record for that
+            self.has_forgotten = True
+        for node in nodes:  # each outage chooses afresh which disks forget. This clears the record once the node has recovered
             (node.data / "drops-syncs").unlink(missing_ok=True)
         self.note(f"power off {nodes}" + (f"; the share of the last {dead - moment:.1f} s that stays: {keeps}" if forgot else ""))
         return forgot
@@ -437,14 +439,14 @@ class Cluster:
             sleep(0.2)
         raise NotStaged(f"{path}: {op.error}")
 
-    def writes_resume(self, seconds):
-        """How long it took until a write that was sent from now on was acknowledged, or None."""
-        began = now()
-        return now() - began if until(lambda: self.board.acked > began, seconds) else None
+    def writes_resume(self, seconds, since=None):
+        """How long it took until a write that was sent from now on, or `since`, was acknowledged, or None."""
+        began = since or now()
+        return now() - began if until(lambda: self.board.acked > began, began + seconds - now()) else None
 
-    def due(self, why, promises="P5"):
-        """A majority is healthy, or can be repaired, from now on."""
-        took = self.writes_resume(30)
+    def due(self, why, promises="P5", since=None):
+        """A majority is healthy, or can be repaired, from now on, or `since`."""
+        took = self.writes_resume(30, since)
         self.slowest = max(self.slowest, took or 30)
         self.note(f"writes resumed after {took:.2f} s" if took else "writes did not resume")
         return self.expect(promises, took, f"no write in 30 s {why}. {'' if took else self.details()}")
@@ -470,6 +472,48 @@ class Cluster:
         self.board.hold, last = True, None
         while last != (last := self.board.acked):
             sleep(0.5)
+
+    # Blackouts
+
+    def mend_caches(self) -> None:
+        """Each round chooses afresh which disks forget. Once enough are on record for that, every blackout must be reported (L850).
+        So this does as the manual says, and beforehand: during the outage it would be too late (L1109)."""
+        if self.has_forgotten and self.whole():
+            if len(caught := [n for n in self.nodes if n.files("drops-syncs")]) > len(self.nodes) / 2:
+                self.kill(caught)
+                for node in caught:
+                    (node.data / "drops-syncs").unlink()
+                self.start(caught)
+                self.whole()
+            self.has_forgotten = False
+
+    def reports_torn_tail(self, hurt: list[Node]) -> bool:
+        """K3: a minority has torn entries that its metadata names, and that had reached nobody else. The disks would look the same
+        if the others had acknowledged and dropped them, so P2 demands a report."""
+        statuses = {n: n.status() for n in self.nodes}
+        if not all(s.get("state") == "lost" and s.get("loss") for s in statuses.values()):
+            return False
+        end = max(statuses[n]["last_index"] for n in self.others(hurt))
+        return all(not loss["certain"] and loss["first"] > end and "finished writing further" in loss["reason"]
+                   and {*re.findall(r"\bn\d\b", loss["reason"])} <= {n.name for n in hurt}
+                   for loss in (s["loss"] for s in statuses.values()))
+
+    def end_blackout(self, hurt: list[Node], may_stage_k3: bool) -> bool:
+        """Starts all. Writes are due, and none may report a loss. Returns False if it was K3, from which every write must be recovered."""
+        was_allowed, self.may_be_lost, dark = self.may_be_lost, True, now()  # reports are judged here, and not by the monitor
+        self.start(self.nodes)
+        back = now()
+        until(lambda: self.board.acked > back or self.reports_torn_tail(hurt), 30)
+        if is_k3 := may_stage_k3 and self.board.acked < dark and self.reports_torn_tail(hurt):
+            self.costs.append(("P6", f"{hurt} tore entries that nobody else had, which needed a person (K3)"))
+            self.recover(all_survive=True)
+            self.whole()
+        else:
+            self.due("after all lost power and returned damaged", "P5 P6", since=back)
+        self.may_be_lost = was_allowed
+        reporters = sorted({f"n{s.node + 1}" for s in self.samples if s.time > dark and s.state == "lost"})
+        self.expect("P6", was_allowed or is_k3 or not reporters, f"{reporters} reported a loss, and there is none")
+        return not is_k3
 
     # Members, and the way out of a refusal
 

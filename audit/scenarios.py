@@ -108,6 +108,7 @@ def bad_links(c):
 
 def flurry(c):
     """Kills and power cuts that overlap each other's recoveries, on disks that forget nothing."""
+    c.mend_caches()
     for _ in range(random.randint(3, 6)):
         random.choice([c.kill, c.power_off])(down := random.sample(c.nodes, random.randint(1, 3)))
         sleep(random.uniform(0, 0.3))
@@ -139,13 +140,15 @@ def aftershocks(c):
         sleep(random.choice([0.02, 0.1, 0.5]))
 
 
-def blackout(c):
+def blackout(c, repeats=2):
+    """One that happens to stage K3 must lose no write, and is then dealt again. The last has no such way out."""
+    c.mend_caches()
     calm(c)
     c.power_off(c.nodes, forget=(hurt := some(c, minority(c))), seconds=random.uniform(0.1, 1.4), tear=True)
     harm(c, hurt)
     harm(c, c.others(hurt), ("flip",))
-    c.start(c.nodes)
-    c.due("after all lost power and returned damaged", "P5 P6")
+    if not c.end_blackout(hurt, may_stage_k3=repeats > 0):
+        blackout(c, repeats - 1)
 
 
 def all_forget(c):
