@@ -196,6 +196,7 @@ These are diaries, not decisions.
 - [What a fresh reader found in the latest changes](findings/reading-the-latest-changes.md)
 - [Looking for a way round a permission](findings/ways-round-a-permission.md)
 - [What following the runbook found](findings/following-the-runbook.md), and [the fine print that the manual leaves out](findings/fine-print.md)
+- [Tests that failed by chance](findings/tests-that-failed-by-chance.md), and how their races were found
 - [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict, [a review of those since 0785927](findings/reviewing-the-changed-tests.md), and [one of those since 0d3632f8](findings/reading-the-tests-of-the-last-fixes.md)
 - [Gaps in the hour's soak](findings/gaps-in-the-soak.md)
 - [Every run behind the results of 0.2](findings/measuring-0-2.md)

@@ -15,7 +15,7 @@ c.cut_power(1, 2, 3, 4)
 c.wipe(1, 2, 3)
 c.start(*c.all)
 everyone = endpoints(*c.all)
-assert until(lambda: caulk("recover", everyone)[0])
+assert until(lambda: c.state(4) == c.state(5) == "lost" and caulk("recover", everyone)[0])
 
 c.kill(4)
 if caulk("recover", everyone, "--accept-loss")[0]:

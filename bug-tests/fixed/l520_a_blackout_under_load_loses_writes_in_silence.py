@@ -24,7 +24,7 @@ c.cut_power(*c.all)
 for moment in moments:
     moment.drop_later_writes()
 c.start(*c.all)
-until(lambda: c.state(1) in ("lost", "serving"), 30)
+until(lambda: c.state(1) == "serving" or set(c.states().values()) == {"lost"}, 30)
 if c.state(1) == "lost":
     dry_run = [str(PROGRAMS / "caulk"), "recover", "--json", endpoints(*c.all)]
     plan = json.loads(subprocess.run(dry_run, capture_output=True, check=False).stdout)["plan"]

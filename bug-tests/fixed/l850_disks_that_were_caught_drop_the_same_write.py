@@ -5,6 +5,7 @@ What should: `caulk status` names those disks, the blackout is reported, and `ca
 """
 
 import json
+import signal
 import subprocess
 import time
 
@@ -25,8 +26,12 @@ for rack in (1, 2), (3, 4):
     move_leader(c, 5)
     c.write_for(5, 5)
     moment = Moment(c, *rack)
-    for _ in range(4):
-        c.write(5, "early")
+    for paused in rack:
+        # A commit names only the four that were first to acknowledge it, and a later write carries that stamp.
+        c.send_signal(signal.SIGSTOP, paused)
+        for _ in range(4):
+            c.write(5, "early")
+        c.send_signal(signal.SIGCONT, paused)
     c.cut_power(*rack)
     moment.drop_later_writes()
     c.start(*rack)
@@ -39,6 +44,6 @@ c.write(1, "precious")
 c.cut_power(*c.all)
 moment.drop_later_writes()
 c.start(*c.all)
-until(lambda: c.state(1) in ("lost", "serving"), 30)
+until(lambda: c.state(1) == "serving" or set(c.states().values()) == {"lost"}, 30)
 is_reported = c.state(1) == "lost" and ask("recover")["plan"]["may_give_up_writes"]
 judge(not is_reported or named != [["n1", "n2", "n3", "n4"]], f"status named {named}, and the members are {c.states()}")

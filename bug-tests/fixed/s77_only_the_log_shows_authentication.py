@@ -17,6 +17,6 @@ for n in c.all:
     for file in [*c.dir(n).glob("authentication*"), *c.dir(n).glob("meta-*"), *c.dir(n).glob("checkpoint-*"), min(c.dir(n).glob("log-*"))]:
         file.unlink()
 c.start(*c.all)
-assert until(lambda: "lost" in c.states().values())
+assert until(lambda: set(c.states().values()) == {"lost"})
 said = caulk("recover", endpoints(*c.all))[1]
 judge("needs https" not in said, f"a stranger is told: {said[-200:]}")

@@ -34,6 +34,7 @@ tail.send_signal(signal.SIGSTOP)
 c.cut_power(1, 2)
 c.wipe(1, 2)
 c.start(*c.all)
+assert until(lambda: set(c.states().values()) == {"lost"})
 assert until(lambda: caulk("recover", endpoints(*c.all))[0]) and caulk("recover", endpoints(*c.all), "--accept-loss")[0]
 assert until(c.is_healthy) and until(lambda: append("second"))
 tail.send_signal(signal.SIGCONT)

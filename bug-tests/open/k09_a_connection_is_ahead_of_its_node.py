@@ -6,7 +6,6 @@ What should: serializable reads need no leader.
 
 import http.client
 import json
-import shutil
 
 from plumbing import Cluster, b64, client_port, judge, mount, until
 
@@ -20,7 +19,7 @@ c = Cluster(3, "--segment-bytes=1MiB --fsync-window=100ms")
 mount(c.dir(3), megabytes=32)
 c.found()
 assert until(lambda: c.put(3, "key", "old")) and until(lambda: c.get(3, "key") == ["old"])
-(c.dir(3) / "something-else").write_bytes(bytes(shutil.disk_usage(c.dir(3)).free - 500_000))
+c.fill_disk(3, but=500_000)
 c.write_megabytes(1, 8)
 link = http.client.HTTPConnection("127.0.0.1", client_port(3), timeout=60)
 assert until(lambda: "header" in call("/v3/kv/put", {"key": b64("key"), "value": b64("new")}))

@@ -3,6 +3,7 @@
 import base64
 import http.client
 import json
+import os
 import shutil
 import signal
 import time
@@ -64,6 +65,12 @@ class Cluster:
         segment = self.segment_with(n, marker)
         overwrite(segment, segment.read_bytes().index(marker), b"#")
 
+    def fill_disk(self, n: int, but: int) -> None:
+        """Leaves at most so many bytes free. It goes by steps, since the node may be taking room too."""
+        with (self.dir(n) / "something-else").open("ab", buffering=0) as file:
+            while (excess := shutil.disk_usage(self.dir(n)).free - but) > 0:
+                file.write(bytes(min(excess, 1 << 16)))
+
     def wipe(self, *nodes):
         for n in nodes:
             shutil.rmtree(self.dir(n))
@@ -91,7 +98,8 @@ class Cluster:
     def init(self):
         assert until(lambda: all(self.state(n) for n in self.all)), "the nodes did not start"
         assert caulk("init", endpoints(*self.all))[0]
-        assert until(self.is_healthy)
+        # A member is `serving` even before it has heard of the leader.
+        assert until(lambda: self.is_healthy() and self.all_count()), self.states()
         return self
 
     def restore(self, n, backup, *flags):
@@ -109,6 +117,10 @@ class Cluster:
     def send_signal(self, number, *nodes):
         for n in nodes:
             self.running[n].send_signal(number)
+        if number == signal.SIGSTOP:
+            # Its other threads run on until one has had a core to take the signal.
+            for n in nodes:
+                os.waitid(os.P_PID, self.running[n].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def kill(self, *nodes, how=signal.SIGKILL):
         self.send_signal(how, *nodes)

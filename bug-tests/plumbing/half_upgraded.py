@@ -12,6 +12,14 @@ from .racks import Racks
 
 
 def after_a_blackout(upgraded: tuple[int, ...] = (3, 4, 5), spared: tuple[int, ...] = ()) -> Racks:
+    """Each returns with the program that it ran."""
+    c = in_a_blackout(upgraded, spared)
+    c.start(*(n for n in c.all if n not in upgraded), program=(release_0_1(), "serve"))
+    c.start(*upgraded)
+    return c
+
+
+def in_a_blackout(upgraded: tuple[int, ...], spared: tuple[int, ...] = ()) -> Racks:
     """The others run 0.1. Only n5's disk has the key `precious`, and is not mounted. Those that are `spared` keep
     their power, but have crashed before that write."""
     old = release_0_1()
@@ -34,6 +42,4 @@ def after_a_blackout(upgraded: tuple[int, ...] = (3, 4, 5), spared: tuple[int, .
     c.cut_power(*struck)
     moment.drop_later_writes()
     c.dir(5).rename(SCRATCH / "unmounted")
-    c.start(*(n for n in c.all if n not in upgraded), program=(old, "serve"))
-    c.start(*upgraded)
     return c

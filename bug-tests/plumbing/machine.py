@@ -77,6 +77,9 @@ def _prepare():
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     mount(SCRATCH, megabytes=4000)
+    # libfaketime keeps a lock here under its process's id, and the programs that run beside this one have the same ids.
+    if not any(path.resolve().is_relative_to("/dev/shm") for path in (DISK, PROGRAMS, Path(__file__))):
+        subprocess.run(["mount", "-t", "tmpfs", "shm", "/dev/shm"], check=True)
 
 
 _prepare()

@@ -12,14 +12,15 @@ def judge_a_member_that_left_at_a_recovery(c: Certified) -> None:
     c.start(1, 2)
     assert until(lambda: c.state(3) == "lost")
     launch(CAULK, "recover", "--accept-loss", endpoints(*c.all))
-    assert until(lambda: c.status(3).get("leader"))
+    # Two suffice for an election. If the third were killed before it is proven, it would rightly wait for n3.
+    assert until(lambda: c.status(3).get("leader") and c.state(1) == c.state(2) == "serving")
     c.kill(3)
     c.kill(1, 2)
     c.flags = ["--fsync-window=0"]
     c.start(1, 2)
 
     def join(n: int) -> None:
-        assert until(lambda: c.add(1, n))
+        assert until(lambda: c.add(1, n) or len(c.status(1).get("members", [])) == n), c.states()
         c.start(n, members=range(1, n + 1))
         assert until(lambda: c.status(n).get("counts") and not c.status(n).get("change"))
 

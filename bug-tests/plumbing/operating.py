@@ -44,10 +44,14 @@ def move_leader(cluster: Cluster, to: int) -> None:
     need(until(leads), f"n{to} as the leader")
 
 
-def release_0_1() -> Path:
-    program = PROGRAMS / "caulk-0.1"
-    need(program.exists(), "release 0.1")
+def release(version: str) -> Path:
+    program = PROGRAMS / f"caulk-{version}"
+    need(program.exists(), f"release {version}")
     return program
+
+
+def release_0_1() -> Path:
+    return release("0.1")
 
 
 def old_cluster(size: int, flags: str = "") -> Cluster:

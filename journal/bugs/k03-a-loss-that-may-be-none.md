@@ -12,7 +12,7 @@ And it goes for a node that has cut an entry which was never committed, if the o
 ([H22](h22-a-cut-outlives-its-metadata.md)). Its disk looks as if it had lost that entry.
 
 So can a blackout in which only the leader's disk tears, if it tears entries that its metadata names and that nobody else has
-([seen once](../findings/results-of-0-1-promises.md)).
+([seen](../findings/tests-that-failed-by-chance.md) in the audit's storms, on a busy machine).
 
 **Cause.** The three may have run alone, and acknowledged writes that the two never saw.
 

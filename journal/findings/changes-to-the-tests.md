@@ -712,3 +712,17 @@ Two cases in `services/spool.rs` begin with more free room, which a bearable bac
 
 Most seeds delete `drops-syncs` before each start, which now comes too late for that outage. So the oracle excuses a refusal there too, if the disks have ever had the file. That is looser, for refusals only. No ceiling changed.
 A second reader found both scripts right, and noted that only the ceiling and one script would now catch a node that never left the record.
+
+## Against failures by chance
+
+[Their causes](tests-that-failed-by-chance.md) have a page.
+
+| Change | How strict |
+|---|---|
+| H55's programs kill nobody until n1 and n2 are proven, and accept an addition whose answer was lost | The verdicts are the same. The open one still shows its bug, so n3 still leaves before a leader logs a secret |
+| L850's program pauses each member of a rack in turn for four writes, so that the other must acknowledge them | The verdict is the same |
+| L734's program has a new story | Stricter. It is staged, fails on any write without the disk, and demands the key once the disk is back |
+| A new cluster is used once all its members count. SIGSTOP waits for the stop. A disk is filled by steps. Each program has its own `/dev/shm`, where libfaketime names a lock by process id | Only the stage is set. None of these races was seen to fail |
+| The programs of L42, L520, L850, S77 and W62 run `caulk recover` once the members that it needs report the loss, and not just one | The same |
+| Before a blackout or a flurry, the audit deletes `drops-syncs` and restarts those members, if a majority has it | The demands are the same. This restores what deleting the file did before L1109 |
+| The audit's blackout accepts K3's report: on every member, not certain, naming only disks that forgot, and beyond the log of every other | **Looser** by that refusal, which P2 demands and `chaos` already accepts. `caulk recover` must keep every write, and the blackout is dealt again. So a storm still passes only if a blackout ends without a person |

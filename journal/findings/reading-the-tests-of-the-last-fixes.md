@@ -59,3 +59,4 @@ The program with a clone was not staged in two runs of four, because its partiti
 then told of the other, and both waited. The first now restarts without a route to n2. Eight runs of eight then passed, and all three programs still fail without the fix.
 
 **L734's program is no longer staged,** and so shows nothing. It needs two members of 0.1 to reach a verdict, which the fix of L969 prevents.
+It has since been [staged again](tests-that-failed-by-chance.md).
