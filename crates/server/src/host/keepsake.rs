@@ -4,13 +4,12 @@
 //! its disk. So a *keepsake* has the two facts that a founding could not find out: the members that it would not ask, and the
 //! mount that the data was on. With neither there is none, so people who empty every directory can begin anew as ever.
 
+use super::mounts::is_mounted;
 use super::private_dir::PrivateDir;
 use caulk_node::Member;
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -28,7 +27,7 @@ pub(crate) struct Keepsake {
 struct Facts {
     /// Addresses.
     unlisted: Vec<String>,
-    /// All that the directory is on. The innermost may be one that systemd makes, wherever it is.
+    /// All that the directory is on.
     mounts: Vec<PathBuf>,
 }
 
@@ -106,14 +105,6 @@ impl Keepsake {
         members.retain(|address| self.listed.iter().all(|listed| Member::at(listed) != Member::at(address)));
         members
     }
-}
-
-/// Whether this is a mount, or a link to another file system. A bind mount has its parent's device, so the kernel is asked.
-fn is_mounted(path: &Path) -> bool {
-    let device = |path: &Path| path.metadata().ok().map(|found| found.dev());
-    let found = statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
-    path.parent().is_some() && found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-        || device(path).zip(path.parent().and_then(device)).is_some_and(|(own, parents)| own != parents)
 }
 
 #[cfg(test)]

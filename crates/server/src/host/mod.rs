@@ -8,6 +8,7 @@ mod homes;
 mod jobs;
 mod keepsake;
 mod metered;
+mod mounts;
 mod nap;
 mod no_memo;
 mod private_dir;
