@@ -202,7 +202,11 @@ pub struct Found {
 impl Found {
     /// An empty disk, as a member of a cluster that is being founded. It is proven, since it has never promised anything.
     pub fn founding(self, configuration: Configuration) -> Found {
-        let metadata = Metadata::founding(configuration);
+        let mut metadata = Metadata::founding(configuration);
+        // R12: the founder's incarnation must outrank those that the directory began while it tried to join, whatever the clock says.
+        if let Some(joiner) = &self.metadata {
+            metadata.hard_state.incarnations = joiner.hard_state.incarnations.clone();
+        }
         let Metadata { hard_state, synced_to: chain, configurations, trim, .. } = metadata.clone();
         let file =
             MemoFile { memo: Some(Memo { hard_state, chain, configurations, trim }), ..MemoFile::default() };

@@ -50,7 +50,8 @@ impl World {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::Rng;
+    use crate::disk::{Remains, Rng};
+    use crate::fault_kinds::Kill;
     use crate::setup::Setup;
     use crate::trace::Detail;
     use std::time::Duration;
@@ -80,5 +81,37 @@ mod tests {
             );
             assert_eq!(world.those(|status| status.takes_writes).len(), 1);
         }
+    }
+
+    /// H1291. n1 remembers the incarnations that n2 and n3 began while they tried to join it.
+    #[test]
+    fn init_ends_although_those_it_left_out_have_moved_or_had_their_clocks_set_back() {
+        let (seconds, everyone) = (Duration::from_secs, Setup::plain(3).everyone());
+        let mut failed = Vec::new();
+        for (moves, pause) in [(true, 0), (true, 6), (false, 0), (false, 6)] {
+            let mut world = World::new(Setup::plain(3), Rng::with_seed(0), Detail::Story);
+            world.clients.wind_down(false);
+            world.start_all(everyone).unwrap();
+            world.begin_judging_by_era();
+            assert!(world.init(world.oracle.cluster(), Fate::KilledAfter(4)).unwrap().is_none());
+            world.run_for(seconds(6)).unwrap();
+            for joiner in everyone.iter().skip(1) {
+                let cut = Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::Nothing };
+                world.kill(joiner, cut).unwrap();
+                if moves {
+                    world.move_disk(joiner);
+                } else {
+                    world[joiner].host.state().clock_behind = seconds(600);
+                }
+            }
+            world.start_all(everyone).unwrap();
+            world.run_for(seconds(pause)).unwrap();
+            let ending = world.init(world.oracle.cluster(), Fate::Finishes).unwrap().unwrap();
+            world.run_for(seconds(20)).unwrap();
+            if ending.is_err() || world.those(|status| status.counts) != everyone {
+                failed.push((moves, pause));
+            }
+        }
+        assert_eq!(failed, []);
     }
 }
