@@ -17,6 +17,17 @@ power cut on an honest disk could then tear every copy that has the newest recor
 After the fixes of H1120 to H1124, `unruly` seed 51302140 still failed, with syncs of 200 ms and the default window. A rack's three lost two terms, and elected a slow leader with a
 fourth voter's help. That committed nothing for 7 s, and then made way, which cost two terms more. H1123's rule did not apply, since it had no trio. It has no script of its own.
 
+A test of real processes met the same. Three of five voters shared a rack, their syncs took 250, 0 and 450 ms, and the other two fell silent.
+These are the seconds until a write, measured on a busy machine, with a load of about 94 on 32 cores.
+
+| Window | Slow disks | Quick disks |
+|---|---|---|
+| 5 s | 31.9, 28.6, 32.3 | 20.6 |
+| 2 s | 30.3 | Not run |
+| 2 s, and a fourth wakes after 9 s with a disk that hangs | 25.3, 25.4, 33.7 | 23.6 |
+
+After the rack's 10 s, two members campaigned within 150 ms of each other, and split the vote for two or three terms running. Why was not traced, and no fix was tried.
+
 **Lead.** Fewer syncs in a row for a save, or replies that need not wait for the save that drops an old roster. Both bear on what a power cut can tear.
 
 **Test,** expected to fail: [`h647_three_very_slow_disks_need_over_30_s`](../../crates/sim/open-bugs/h647_three_very_slow_disks_need_over_30_s).
