@@ -1,13 +1,19 @@
 # W1113: a restore brings back a keeper's hold
 
-**Status: open.** A test of the fix of [W966](w966-a-restore-brings-back-a-hold.md) found it.
+**Status: open.** It is fixed for keepers, and for members that are added later. A test of the fix of [W966](w966-a-restore-brings-back-a-hold.md) found it.
 
-**How it shows.** A backup that was taken while a keeper was held is restored. A keeper that is then added at the same address is held
+**How it showed.** A backup that was taken while a keeper was held was restored. A keeper that was then added at the same address was held
 again.
 
 **Cause.** A hold's id is a hash of an address, and a restore knows only the addresses of the new members.
 
-**Lead.** An addition could end the newcomer's holds, as it does with users on. That has not been tried.
+**Fix.** An addition ends the newcomer's holds first, as it already did [with users](s800-any-user-holds-a-member-that-is-yet-to-be-added.md). Without users, it spares
+those of an address that this cluster has removed, since a member may be removed and added again within one hold.
 
-**Test,** expected to fail:
-[`w1113_a_restore_brings_back_a_keepers_hold.py`](../../bug-tests/open/w1113_a_restore_brings_back_a_keepers_hold.py).
+**Cost.** Without users, an addition now lists the members and all leases. A hold that 0.2's command took before the addition ends with it.
+
+**What is left.** A backup from before format version 3 keeps the holds of the restored members too. An older program would keep them, and every
+member must begin with the same state.
+
+**Tests.** Of the fix: [`w1113_a_restore_brings_back_a_keepers_hold`](../../bug-tests/fixed/w1113_a_restore_brings_back_a_keepers_hold.py). Expected to fail:
+[`w1113_an_older_backup_brings_back_a_members_hold`](../../bug-tests/open/w1113_an_older_backup_brings_back_a_members_hold.py).

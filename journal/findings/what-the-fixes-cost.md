@@ -27,3 +27,9 @@ The outages that now need a person are in [stamps](../stamps.md). Each bug's fil
 | Three voters are restarted in turn: the slowest write | 70 ms | Under 40 ms | 25 ms |
 
 Each of those restarts takes W longer.
+
+## Commands and sign-ins
+
+| Fix | Cost |
+|---|---|
+| [W1113](../bugs/w1113-a-restore-brings-back-a-keepers-hold.md) | Without users, adding a member or a keeper takes two more reads, of which one lists all leases |

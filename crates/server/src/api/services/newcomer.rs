@@ -1,9 +1,18 @@
-//! Adds a member or a keeper without the holds that any user could take for it until then.
+//! Adds a member or a keeper without the holds that any user could take for it until then, or that came with a backup.
 
 use super::Backend;
 use caulk_node::kv::{self, AuthOutcome, AuthQuery, Command, LeaseId, Outcome, Response};
 use caulk_node::{Change, ChangeError, Error, Member, Reply, Request, hold_leases};
 use futures_util::future::try_join_all;
+
+/// Where a newcomer's holds may have come from.
+#[derive(PartialEq)]
+enum Source {
+    Administrator,
+    /// A restore knows only the ids of its own members' holds, and keeps the others.
+    Backup,
+    AnyUser,
+}
 
 impl Backend {
     /// It goes on if the caller leaves, since the addition may.
@@ -11,13 +20,13 @@ impl Backend {
         let (backend, address) = (self.clone(), address.to_owned());
         let added = tokio::spawn(async move {
             let node = backend.as_node();
-            if !node.is_open_to_users(&address).await? {
-                return backend.ask(Request::ChangeMembers(change)).await;
+            let source = node.source_of_holds(Member::at(&address)).await?;
+            if source != Source::Administrator {
+                // Beforehand, in case this process does not live to see the addition.
+                node.end_committed_holds(&address).await?;
             }
-            // Also beforehand, in case this process does not live to see the addition.
-            node.end_committed_holds(&address).await?;
             let result = backend.ask(Request::ChangeMembers(change)).await;
-            if matches!(result, Err(Error::Members(ChangeError::Exists))) {
+            if source != Source::AnyUser || matches!(result, Err(Error::Members(ChangeError::Exists))) {
                 return result;
             }
             let ended = match result {
@@ -31,18 +40,18 @@ impl Backend {
         added.await.unwrap_or(Err(Error::TimedOut))
     }
 
-    /// Whether somebody without the root role may have taken its holds.
-    async fn is_open_to_users(&self, address: &str) -> Result<bool, Error> {
-        let status = self.ask_of_store(Command::AuthQuery(AuthQuery::Status)).await?;
-        if let Reply::Kv(Response {
-            outcome: Outcome::Auth(AuthOutcome::Status { enabled: false, .. }),
-            ..
-        }) = status
-        {
-            return Ok(false);
-        }
-        let members = self.ask(Request::ListMembers).await?;
-        Ok(matches!(members, Reply::Members(known) if !known.lists(Member::at(address))))
+    async fn source_of_holds(&self, member: Member) -> Result<Source, Error> {
+        let is_auth_off = matches!(
+            self.ask_of_store(Command::AuthQuery(AuthQuery::Status)).await?,
+            Reply::Kv(Response { outcome: Outcome::Auth(AuthOutcome::Status { enabled: false, .. }), .. })
+        );
+        Ok(match self.ask(Request::ListMembers).await? {
+            Reply::Members(known) if known.lists(member) => Source::Administrator,
+            _ if !is_auth_off => Source::AnyUser,
+            // A member may be removed and added again within one hold.
+            Reply::Members(known) if known.was_removed(member) => Source::Administrator,
+            _ => Source::Backup,
+        })
     }
 
     /// A read finds them. Even a revocation that finds nothing waits for a commit, which may take W.

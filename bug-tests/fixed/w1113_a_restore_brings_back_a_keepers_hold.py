@@ -1,6 +1,6 @@
 """A backup is taken while a keeper is held. The hold is released, the backup is restored, and a keeper is added at the same address.
 
-What happens: the keeper is held again, which silences its alerts.
+Without the fix: the keeper is held again, which silences its alerts.
 What should: a restored cluster has no holds.
 """
 
