@@ -1,4 +1,5 @@
 """400 clients sign in at once and then renew leases of 5 s, as etcd's Go client does when its member has stopped.
+Each has its own password. To add 400 users would take minutes, so theirs differ only past the 72 bytes that bcrypt reads.
 
 What happens: the member verifies two passwords at a time, and the later clients' leases end meanwhile.
 What should: all are renewed.
@@ -8,9 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 from plumbing import Cluster, judge
 
-LEASES = range(1, 401)
+LEASES, PASSWORD = range(1, 401), "p" * 72
 c = Cluster(1, "--fsync-window=0").found()
 token = c.turn_authentication_on()
+assert "header" in c.call(1, "/v3/auth/user/add", {"name": "many", "password": PASSWORD}, token=token)
 
 
 def grant(lease: int) -> bool:
@@ -18,7 +20,8 @@ def grant(lease: int) -> bool:
 
 
 def renew(lease: int) -> bool:
-    own = c.call(1, "/v3/auth/authenticate", {"name": "root", "password": "root"}, timeout=10).get("token")
+    user = {"name": "many", "password": f"{PASSWORD}{lease}"}
+    own = c.call(1, "/v3/auth/authenticate", user, timeout=10).get("token")
     return bool(own) and "TTL" in c.call(1, "/v3/lease/keepalive", {"ID": lease}, token=own).get("result", {})
 
 

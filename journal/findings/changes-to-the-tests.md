@@ -701,6 +701,11 @@ The oracle ceased to count a commit as resting on keepers once a fourth voter ha
 
 `keepers/a_keeper_counts_only_when_no_disk_can_show_its_gate_shut` now names put b as the first that is lost, and not c. A keeper's extra save redrew how much each disk drops. The loss must still be reported.
 
+## With the fix of H1146
+
+The clients of `h1146_leases_end_in_a_storm_of_sign_ins` now bring different passwords, which is the case that stays open. As it was, it passes, but
+depends on timing. A unit test counts the runs of bcrypt in its place.
+
 ## With the fix of L1109
 
 `drops/a_clean_stop_or_a_person_clears_a_disk_that_was_caught` mended a cache after the outage, and expected no report. That was the bug. It now mends it before, and a new script demands the report otherwise.

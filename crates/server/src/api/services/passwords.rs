@@ -10,7 +10,10 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use caulk_node::Error;
 use caulk_node::kv::PasswordHash;
-use std::sync::Arc;
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 use tokio::sync::Semaphore;
 use tonic::Status;
 
@@ -18,15 +21,41 @@ use tonic::Status;
 const MAX_PASSWORD_BYTES: usize = 72;
 /// A hash that a client brings may cost this much, about a second, even if the node's own cost less.
 const MAX_FOREIGN_COST: u32 = 14;
+const MAX_MATCHES: usize = 256;
+
+/// Digests of passwords together with the hashes that they have just matched, oldest first. When a member stops, hundreds of
+/// clients may bring the same one. These are quick hashes, so they are kept only until no password waits any more.
+#[derive(Default)]
+struct Matches(Mutex<VecDeque<[u8; 32]>>);
+
+impl Matches {
+    fn verify(&self, password: &[u8], hash: &str) -> bcrypt::BcryptResult<bool> {
+        let digest = Sha256::new_with_prefix(Sha256::digest(hash)).chain_update(password).finalize().into();
+        if self.0.lock().contains(&digest) {
+            return Ok(true);
+        }
+        let is_right = bcrypt::verify(password, hash)?;
+        if is_right {
+            let mut digests = self.0.lock();
+            if digests.len() == MAX_MATCHES {
+                digests.pop_front();
+            }
+            digests.push_back(digest);
+        }
+        Ok(is_right)
+    }
+}
 
 pub struct Hasher {
     cost: u32,
     threads: Arc<Semaphore>,
+    /// The calls that are under way own it.
+    matches: Mutex<Weak<Matches>>,
 }
 
 impl Hasher {
     pub fn new(cost: u32) -> Hasher {
-        Hasher { cost, threads: Arc::new(Semaphore::new(HASHING_THREADS)) }
+        Hasher { cost, threads: Arc::new(Semaphore::new(HASHING_THREADS)), matches: Mutex::default() }
     }
 
     pub async fn hash(&self, account: &Arc<Account>, password: Bytes) -> Answer<PasswordHash> {
@@ -40,13 +69,22 @@ impl Hasher {
     /// Takes as long when there is no hash to match, so that the time does not tell which users exist.
     pub async fn verify(&self, account: &Arc<Account>, password: Bytes, hash: &PasswordHash) -> Answer<bool> {
         let (hash, cost) = (String::from_utf8_lossy(&hash.0).into_owned(), self.cost);
+        let matches = self.matches();
+        // A known password waits for a thread too. Otherwise the wait alone would show a guess to be wrong, at no cost.
         self.run(account, move || {
-            bcrypt::verify(&password, &hash).unwrap_or_else(|_| {
+            matches.verify(&password, &hash).unwrap_or_else(|_| {
                 std::hint::black_box(hash_password(&password, cost));
                 false
             })
         })
         .await
+    }
+
+    fn matches(&self) -> Arc<Matches> {
+        let mut current = self.matches.lock();
+        let matches = current.upgrade().unwrap_or_default();
+        *current = Arc::downgrade(&matches);
+        matches
     }
 
     /// A hash that the client has made itself, in base64. An empty one leaves the user with no password that works.
@@ -96,6 +134,24 @@ mod tests {
         assert!(hasher.verify(&account, "secret".into(), &hash).await.unwrap());
         assert!(!hasher.verify(&account, "Secret".into(), &hash).await.unwrap());
         assert!(!hasher.verify(&account, Bytes::new(), &PasswordHash::default()).await.unwrap());
+    }
+
+    #[tokio::test]
+    async fn a_crowd_with_one_password_takes_each_thread_once_and_opens_nothing_else() {
+        let (hasher, [account, _]) = (Hasher::new(4), two_sources());
+        let (hash, another) = (hash_password("secret", 4), hash_password("another", 4));
+        let of_a_waiting_call = hasher.matches();
+        let crowd = join_all((0..100).map(|_| hasher.verify(&account, "secret".into(), &hash))).await;
+        assert!(crowd.into_iter().all(Result::unwrap));
+        // Each run of bcrypt has left one.
+        assert!((1..=HASHING_THREADS).contains(&of_a_waiting_call.0.lock().len()));
+        for (password, hash) in [("wrong", &hash), ("wrong", &hash), ("secret", &another)] {
+            assert!(!hasher.verify(&account, password.into(), hash).await.unwrap());
+        }
+        let busy = hasher.threads.acquire_many(HASHING_THREADS as u32).await;
+        assert!(hasher.verify(&account, "secret".into(), &hash).now_or_never().is_none());
+        drop((busy, of_a_waiting_call));
+        assert!(hasher.matches().0.lock().is_empty());
     }
 
     #[test]
