@@ -1,12 +1,14 @@
-# W933: `finalize` counts a member that has just hung
+# W933: `finalize` counted a member that had just hung
 
-**Status: open.** Found by a test of upgrades.
+**Status: fixed.** Found by a test of upgrades.
 
-**How it shows.** `caulk finalize` succeeds 0.6 s after a member has hung, and is refused after 1.5 s. That member supports the version, so
-the outcome is that of a hang just after the command.
+**How it showed.** `caulk finalize` succeeded 0.6 s after a member had hung, and was refused after 1.5 s. That member supported the version, so
+the outcome was that of a hang just after the command.
 
-**Cause.** The leader goes by what it has heard lately, and does not ask afresh.
+**Cause.** The leader went by what it had heard lately, and did not ask afresh. For a keeper, that meant the last 11 s.
 
-**Lead.** Demand a word from each member since the call arrived. Quiet keepers would have to be called for that. It has not been tried.
+**Fix.** It waits for a word from each since the call arrived. Members answer the next heartbeat, and keepers are called.
 
-**Test,** expected to fail: `open-bugs/w933_finalize_counts_a_member_that_has_just_hung`.
+**Cost.** The call waits for a heartbeat, which an idle leader sends every 300 ms.
+
+**Tests.** Scripts `upgrades/a_member_that_has_just_hung_holds_it_up` and `upgrades/a_keeper_that_has_just_hung_holds_it_up`.

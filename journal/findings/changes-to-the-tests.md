@@ -706,6 +706,11 @@ The oracle ceased to count a commit as resting on keepers once a fourth voter ha
 The clients of `h1146_leases_end_in_a_storm_of_sign_ins` now bring different passwords, which is the case that stays open. As it was, it passes, but
 depends on timing. A unit test counts the runs of bcrypt in its place.
 
+## With the fix of W933
+
+A leader no longer appends the new version while somebody is cut off. So `a_version_that_is_not_committed_does_not_count` cuts it off just after the append, and no longer
+before the call. For the same reason, seeds that crash a member during `finalize` first wait for that append. Both would otherwise pass without reaching their case.
+
 ## With the fix of L1109
 
 `drops/a_clean_stop_or_a_person_clears_a_disk_that_was_caught` mended a cache after the outage, and expected no report. That was the bug. It now mends it before, and a new script demands the report otherwise.

@@ -46,6 +46,10 @@ impl World {
         // One has just said that it supports the version, and never hears of it. It may return with the old program.
         let laggard = self.rng.one_of(self.running().without(member));
         if let Some(laggard) = laggard.filter(|_| self.rng.percent(50)) {
+            let until = self.now + self.patience() / 2;
+            while self.now < until && !self.running().iter().any(|it| self.has_logged_the_version(it)) {
+                self.run_for(self.setup.config.heartbeat_interval / 500)?;
+            }
             self.network.isolate(NodeSet::default().with(laggard), self.setup.everyone());
             self.kill(laggard, Kill::Crash)?;
         }
@@ -104,6 +108,12 @@ impl World {
         let (id, input) = (self.clients.next_id(), self.clients.send(through, request, self.now));
         self.submit(through, input);
         id
+    }
+
+    /// It need not be committed.
+    pub fn has_logged_the_version(&self, member: NodeId) -> bool {
+        let configuration = self[member].process.as_ref().and_then(|process| process.node.configuration());
+        configuration.is_some_and(|it| it.version() == NEXT)
     }
 
     /// When the faults end. An operator who has asked to finalize installs the new program everywhere.

@@ -38,10 +38,10 @@ impl Consensus {
     }
 
     /// Begins a change. It is done when the committed configuration shows it and is not changing. It may also be given up,
-    /// or be lost with its leader.
-    pub fn change_members(&mut self, now: Time, change: Change) -> Result<(), ChangeError> {
+    /// or be lost with its leader. `asked_at` is the same for every try of one call.
+    pub fn change_members(&mut self, now: Time, change: Change, asked_at: Time) -> Result<(), ChangeError> {
         self.cx.now = now;
-        self.health.leader_mut().ok_or(ChangeError::NotLeader)?.change_members(change, &self.cx)
+        self.health.leader_mut().ok_or(ChangeError::NotLeader)?.change_members(change, asked_at, &self.cx)
     }
 
     /// R15: the disk is at `version`, and so is every message that is sent from now on. Call it after a boot too.

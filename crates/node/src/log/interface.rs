@@ -78,9 +78,9 @@ impl Replica {
     }
 
     /// On the leader: begins a change of members. It may yet be given up, so watch the committed configuration.
-    pub fn change_members(&mut self, change: Change) -> Result<(), ChangeError> {
+    pub fn change_members(&mut self, change: Change, asked_at: Time) -> Result<(), ChangeError> {
         let now = self.now();
-        self.consensus_mut().ok_or(ChangeError::NotLeader)?.change_members(now, change)
+        self.consensus_mut().ok_or(ChangeError::NotLeader)?.change_members(now, change, asked_at)
     }
 
     /// Sends opaque bytes to a peer's service, after any news of commits. They may be lost, late or repeated.

@@ -115,7 +115,8 @@ impl Story {
         Ok(self.world.oracle.find(value).ok_or("that was never written")?)
     }
 
-    /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`, or it `trims` or `holds` the entry `at`.
+    /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`, or it `trims` or `holds` the entry `at`,
+    /// or it `logs-version` for `finalize`.
     pub fn until(&mut self, args: &Args) -> Result<()> {
         let index = if args.has("trims") { self.entry(args)?.0.id.index.0 } else { 0 };
         let value = args.get("at").and_then(|key| self.values.get(key));
@@ -131,6 +132,7 @@ impl Story {
                 None if args.has("held") => {
                     world[member].held.as_ref().is_some_and(|(_, jobs)| !jobs.is_empty())
                 }
+                None if args.has("logs-version") => world.has_logged_the_version(member),
                 None if args.has("trims") => {
                     world.status(member).is_some_and(|status| status.first_index > index)
                 }

@@ -10,7 +10,8 @@ use crate::context::Context;
 use crate::message::{Learn, Request};
 use crate::quorum::Voters;
 use crate::{
-    Change, ChangeError, Configuration, Introduction, MAX_VOTERS, Member, MemberInfo, Members, Step, Version,
+    Change, ChangeError, Configuration, Introduction, MAX_VOTERS, Member, MemberInfo, Members, Step, Time,
+    Version,
 };
 use std::sync::Arc;
 
@@ -31,7 +32,12 @@ impl Leader {
         }
     }
 
-    pub fn change_members(&mut self, change: Change, cx: &Context) -> Result<(), ChangeError> {
+    pub fn change_members(
+        &mut self,
+        change: Change,
+        asked_at: Time,
+        cx: &Context,
+    ) -> Result<(), ChangeError> {
         let current = cx.log.configuration();
         if !self.may_reconfigure(cx) || current.is_changing() {
             return Err(ChangeError::Busy);
@@ -62,7 +68,7 @@ impl Leader {
                 }
                 next
             }
-            Change::Finalize(version) => self.finalization(version, cx)?,
+            Change::Finalize(version) => self.finalization(version, asked_at, cx)?,
             Change::AddKeeper { name, address } => current.with_keeper(name, address)?,
             Change::RemoveKeeper(keeper) => self.keeper_leaving(keeper, cx)?,
         };
@@ -262,11 +268,25 @@ impl Leader {
     }
 
     /// R15: a member that cannot read the new version would stop. So every one must have said that it can, learners too.
-    fn finalization(&self, version: Version, cx: &Context) -> Result<Configuration, ChangeError> {
+    /// It must have spoken since the call came, or it may not be running.
+    fn finalization(
+        &mut self,
+        version: Version,
+        asked_at: Time,
+        cx: &Context,
+    ) -> Result<Configuration, ChangeError> {
         let supports = |member| cx.versions_of(member).is_some_and(|its| its.contains(version));
-        let others = cx.log.configuration().everyone_with_keepers().filter(|member| !supports(member));
+        let everyone = cx.log.configuration().everyone_with_keepers();
+        let silent = everyone.without(cx.config.me).filter(|peer| cx.peers.heard_at(peer) <= Some(asked_at));
+        // Members answer the next heartbeat. A keeper is left in peace for much longer.
+        let keepers = cx.log.configuration().keeper_set().filter(|keeper| silent.contains(keeper));
+        self.feed.ask_again(keepers.filter(|keeper| self.feed.silent_since(keeper, cx).is_none()), cx);
+        let gone =
+            keepers.filter(|keeper| asked_at + cx.patience() <= cx.now && self.feed.is_gone(keeper, cx));
+        let others = everyone.filter(|member| !supports(member)).union(gone);
         match () {
-            () if others.is_empty() => Ok(cx.log.configuration().at_least_at(version)),
+            () if others.is_empty() && silent.is_empty() => Ok(cx.log.configuration().at_least_at(version)),
+            () if others.is_empty() => Err(ChangeError::Busy),
             // A new leader has yet to hear from everyone.
             () if cx.now < self.since + cx.config.election_timeout => Err(ChangeError::Busy),
             () => Err(ChangeError::HeldUp(others)),

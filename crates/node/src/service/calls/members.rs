@@ -180,7 +180,7 @@ impl Calls {
             Some(at) => at + cx.config.election_timeout,
             None => call.arrived + cx.config.election_timeout / 2,
         };
-        match cx.replica.change_members(change) {
+        match cx.replica.change_members(change, call.arrived) {
             Ok(()) => {
                 self.progress_of(number).expect("it is being routed as a change").is_begun = true;
                 // This change may undo theirs before they next look.
