@@ -711,6 +711,10 @@ depends on timing. A unit test counts the runs of bcrypt in its place.
 A leader no longer appends the new version while somebody is cut off. So `a_version_that_is_not_committed_does_not_count` cuts it off just after the append, and no longer
 before the call. For the same reason, seeds that crash a member during `finalize` first wait for that append. Both would otherwise pass without reaching their case.
 
+## With the fix of H1261
+
+The node of `a_call_that_requires_a_leader_fails_at_once_without_one` had only just started, so the test demanded the bug. It has now heard no leader for 2 s.
+
 ## With the fix of L1109
 
 `drops/a_clean_stop_or_a_person_clears_a_disk_that_was_caught` mended a cache after the outage, and expected no report. That was the bug. It now mends it before, and a new script demands the report otherwise.

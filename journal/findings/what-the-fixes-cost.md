@@ -35,3 +35,4 @@ Each of those restarts takes W longer.
 | [W1113](../bugs/w1113-a-restore-brings-back-a-keepers-hold.md) | Without users, adding a member or a keeper takes two more reads, of which one lists all leases |
 | [H1146](../bugs/h1146-leases-end-in-a-storm-of-sign-ins.md) | While sign-ins wait, a member's memory has quick hashes of up to 256 passwords |
 | [W933](../bugs/w933-finalize-counts-a-member-that-has-just-hung.md) | `caulk finalize` waits for one more heartbeat |
+| [H1261](../bugs/h1261-a-restarted-member-said-no-leader-at-once.md) | A member that starts without a leader refuses calls that require one 1.5 s later |

@@ -30,7 +30,7 @@ use tokio::sync::oneshot;
 
 /// How long each step of a clean stop may take. Giving up is safe: it is no worse than a crash.
 const STOP_STEP: Duration = Duration::from_secs(1);
-/// How long a clean stop allows for calls to arrive, and then for answers to leave. A client with a watch uses it all.
+/// How long a clean stop allows for calls to arrive, and then for answers to leave.
 const STOP_STEP_FOR_CLIENTS: Duration = Duration::from_millis(250);
 /// How long a clean stop waits for a state that its disk lacks, unless a loss is reported. The shipped units allow 90 s for it all.
 const STOP_STEP_TO_SAVE: Duration = Duration::from_secs(60);
@@ -357,6 +357,7 @@ async fn drain(handle: &Handle, listener: &Listener) {
         !(listener.is_sending() || listener.has_calls() && status.leader.is_some())
     })
     .await;
+    handle.0.ends_streams.send_replace(true);
     // The last bytes may not have arrived yet.
     let _ = let_clients_leave().await;
     if handle.status().await.awaits_gates {
@@ -474,6 +475,35 @@ mod tests {
         client.write_all(window_update).await.unwrap();
         drop(client);
         listener.deserted().await;
+    }
+
+    /// W1260. Its clock moves only when nothing else can.
+    #[tokio::test(start_paused = true)]
+    async fn a_clean_stop_ends_each_stream_with_a_code_that_sends_its_client_elsewhere() {
+        let (handle, listener) = idle_node();
+        let (serving, (near, far)) = (listener.clone(), tokio::io::duplex(1 << 16));
+        tokio::spawn(async move { serving.serve_stream(far).await });
+        let (mut client, connection) = h2::client::handshake(near).await.unwrap();
+        tokio::spawn(connection);
+        let mut streams = Vec::new();
+        for call in ["Watch/Watch", "Lease/LeaseKeepAlive"] {
+            let request = http::Request::post(format!("http://127.0.0.1/etcdserverpb.{call}"));
+            let request = request.header("content-type", "application/grpc").body(()).unwrap();
+            client = client.ready().await.unwrap();
+            let (response, open) = client.send_request(request, false).unwrap();
+            streams.push((response.await.unwrap().into_body(), open));
+        }
+
+        tokio::spawn(async move { drain(&handle, &listener).await });
+        for (body, _) in &mut streams {
+            let trailers =
+                tokio::time::timeout(STOP_FOR_CALLS, body.trailers()).await.unwrap().unwrap().unwrap();
+            let status = tonic::Status::from_header_map(&trailers).unwrap();
+            assert_eq!(
+                (status.code(), status.message()),
+                (tonic::Code::Unavailable, "etcdserver: server stopped")
+            );
+        }
     }
 
     /// H310. The client reads nothing more, so it has not heard, and may yet send a call.

@@ -96,3 +96,13 @@ async fn a_call_ends_at_its_clients_deadline() {
     let json = http::Request::post("/v3/kv/put").header("grpc-timeout", "20m");
     assert_eq!(service.call(json.body(Full::from(r#"{"key":"YQ=="}"#)).unwrap()).await.status(), 504);
 }
+
+/// H1261.
+#[tokio::test]
+async fn a_stream_that_requires_a_leader_may_begin_just_after_a_start() {
+    let service =
+        port(Settings { election_timeout: std::time::Duration::from_secs(3600), ..Settings::default() });
+    let mut request = grpc("Lease/LeaseKeepAlive", vec![]);
+    request.headers_mut().insert("hasleader", "true".parse().unwrap());
+    assert_eq!(refusal(&service, request).await.0, Code::Ok);
+}

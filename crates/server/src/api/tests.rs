@@ -134,7 +134,9 @@ async fn a_call_that_requires_a_leader_fails_at_once_without_one() {
         let mut request = grpc(call, put(1));
         request.headers_mut().insert("hasleader", "true".parse().unwrap());
         let expected = (Code::Unavailable, "etcdserver: no leader".to_owned());
-        assert_eq!(refusal(&port(Settings::default()), request).await, expected);
+        let service = port(Settings::default());
+        [Some(Duration::from_secs(2)), None].into_iter().for_each(|silence| step(&service, silence));
+        assert_eq!(refusal(&service, request).await, expected);
     }
 }
 

@@ -86,6 +86,8 @@ pub(crate) struct Shared {
     hung: Arc<Notify>,
     /// Set as a clean stop begins. Each call that has a key in the queue of a lock holds a receiver.
     pub stopping: tokio::sync::watch::Sender<bool>,
+    /// Set later in a clean stop, once the calls that end by themselves have had their time.
+    pub ends_streams: tokio::sync::watch::Sender<bool>,
     pub is_removed: tokio::sync::watch::Sender<bool>,
     pub has_listened: tokio::sync::watch::Sender<bool>,
     me: Member,
@@ -107,7 +109,7 @@ struct Published {
     at: Instant,
     /// The total of the node's waits for the disk, at that time.
     disk_wait: Duration,
-    /// When the node last heard from a leader, or as the leader from a majority.
+    /// When the node last heard from a leader, or as the leader from a majority. Until it has, when it started.
     led_at: Option<Instant>,
     /// It has been silent for as long as a call may wait. Its own timeouts cannot fire, since they are part of a step.
     is_hung: bool,
@@ -209,12 +211,13 @@ impl Handle {
                 header_info,
                 at: Instant::now(),
                 disk_wait: Duration::ZERO,
-                led_at: None,
+                led_at: Some(Instant::now()),
                 is_hung: false,
             }),
             status_renewed: Notify::new(),
             hung: Arc::default(),
             stopping: Default::default(),
+            ends_streams: Default::default(),
             is_removed: Default::default(),
             has_listened: Default::default(),
             me,
@@ -391,7 +394,7 @@ impl Handle {
         answer.await.unwrap_or(Err(RecoverError::NotFenced))
     }
 
-    /// Whether the node has heard from a leader within the last `while_ago`.
+    /// Whether the node has heard from a leader, or has started, within the last `while_ago`.
     pub(crate) fn was_led_within(&self, while_ago: Duration) -> bool {
         let published = self.0.published.lock();
         // A lone voter has nobody to hear from, and so may not have stepped for a while.
@@ -413,6 +416,8 @@ impl Handle {
         let mut published = self.0.published.lock();
         if let Some(silence) = headline.leader_silence {
             published.led_at = now.checked_sub(silence);
+        } else if !published.header_info.has_started {
+            published.led_at = Some(now);
         }
         let before = published.header_info;
         let known = before.revision.filter(|_| before.cluster_id == headline.cluster_id);

@@ -33,6 +33,10 @@ pub fn status(error: Error) -> Status {
     etcd(code, error)
 }
 
+pub fn stopped() -> Status {
+    etcd(Code::Unavailable, "server stopped")
+}
+
 /// A keeper's answer to any call. The code sends a client on to its next endpoint.
 pub fn keeper() -> Status {
     Status::unavailable("caulk: this node is a keeper, and serves no keys; call a voter")

@@ -71,7 +71,7 @@ impl Queue {
             let result = self.join_and_wait(lease, value, &mut caller).await;
             drop(caller.send(result));
         });
-        answer.await.unwrap_or_else(|_| Err(stopped()))
+        answer.await.unwrap_or_else(|_| Err(errors::stopped()))
     }
 
     async fn join_and_wait(
@@ -83,7 +83,7 @@ impl Queue {
         // A clean stop waits for as long as this is held.
         let mut stopping = self.backend.handle.0.stopping.subscribe();
         if *stopping.borrow() {
-            return Err(stopped());
+            return Err(errors::stopped());
         }
         // Only now can it be refused without a trace.
         drop(self.backend.begin_lasting(false)?);
@@ -97,7 +97,7 @@ impl Queue {
         let result = tokio::select! {
             result = self.wait(&place) => result,
             () = caller.closed() => Err(cancelled()),
-            _ = stopping.changed() => Err(stopped()),
+            _ = stopping.changed() => Err(errors::stopped()),
         };
         let failure = match result {
             Ok(revision) => return Ok((place, revision)),
@@ -316,10 +316,6 @@ impl Changes {
         }
         Ok(self.events.pop_front().map(|change| change.to_event()))
     }
-}
-
-fn stopped() -> Status {
-    errors::etcd(Code::Unavailable, "server stopped")
 }
 
 fn cancelled() -> Status {

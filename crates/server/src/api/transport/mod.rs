@@ -231,6 +231,9 @@ impl Transports {
             Some(deadline) => cut_short(responses, deadline.passed()),
             None => responses,
         };
+        // HTTP/1.1 has no GOAWAY, and its clients watch again after a broken connection.
+        let responses =
+            if framing == Framing::Pieces { cut_short(responses, self.stopped()) } else { responses };
         let outgoing = Outgoing { pieces: responses, client, pool, framing, translate };
         stream::unfold(Some((outgoing, record, open)), |state| async {
             let (mut outgoing, record, open) = state?;
@@ -267,6 +270,15 @@ impl Transports {
                 return Ok(());
             }
             Box::pin(tokio::time::sleep(ELECTION_POLL)).await;
+        }
+    }
+
+    /// If a connection breaks after GOAWAY, etcd's Go client of 3.5.1 takes that for UNKNOWN, and gives its watches up for good.
+    fn stopped(&self) -> impl Future<Output = Status> + use<> {
+        let mut ends_streams = self.backend.handle.0.ends_streams.subscribe();
+        async move {
+            let _ = ends_streams.wait_for(|&ends| ends).await;
+            errors::stopped()
         }
     }
 
