@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from http.client import HTTPConnection, HTTPException
 from typing import Any
@@ -99,6 +100,29 @@ class Fleet:
     def leader(self) -> str:
         leaders = until(lambda: [it for it in self.machines() if self.call(it, "/status").get("role") == "leader"])
         return need(leaders, "a leader")[0]
+
+    def move_half_way(self, stays: str, new: str) -> None:
+        """What an `apply` leaves that is killed after its promotion: one more voter."""
+        voters = len(self.call(stays, "/status").get("members", [])) + 1
+        self.call(stays, "/v3/cluster/member/add", {"peerURLs": [f"http://{new}:{self.machines()[new]['peer_port']}"]})
+
+        def knows(machine: str) -> bool:
+            status = self.call(machine, "/status")
+            return status.get("counts", False) and [it["kind"] for it in status["members"]] == ["voter"] * voters
+
+        need(until(lambda: all(map(knows, self.machines()))), "a promotion")
+
+    def recover(self) -> str:
+        """Returns what the review said, if it found too few members. Any other failure is a missed step."""
+        for _ in range(3):
+            time.sleep(8)
+            said = caulk("fleet", "recover", "--out=plan.json")[1]
+            if "1 cluster can be recovered" in said:
+                caulk("fleet", "recover", "--plan=plan.json", "--accept-loss", "--only=cluster=billing")
+                need(self.takes_writes(), "a write after the recovery")
+                return ""
+        need("members must answer" in said, f"a count of the members: {said}")
+        return said
 
     def hold(self, machine: str) -> bool:
         return caulk("fleet", "hold", machine, "--for=30m", "--wait=10s")[0]

@@ -255,6 +255,7 @@ impl<'a, D: Driver> Inquiry<'a, D> {
 fn under_its_voters_name(mut reply: RecoverReply, stand_ins: &StandIns) -> RecoverReply {
     if let Some(name) = stand_ins.get(&reply.own.address) {
         reply.own.name.clone_from(name);
+        reply.is_stand_in = true;
     }
     reply
 }

@@ -155,8 +155,8 @@ impl Options {
             keepers.is_empty(),
             Reason::TooFew.because(format!(
                 "{keepers} may have the only copy of some writes, and a keeper answers no voter at a new address. Nothing was \
-                 changed. Restart each on its own directory, with the new --initial-cluster. If each is gone for good, or this \
-                 is a rehearsal on copies, add --gone {keepers}"
+                 changed. Restart each on its own directory, with the new --initial-cluster. The voters know it only by its old \
+                 peer URL, so it must keep that. If each is gone for good, or this is a rehearsal on copies, add --gone {keepers}"
             ))
         );
         Ok(())

@@ -10,7 +10,7 @@ use crate::status::Condition;
 use anyhow::{Context, Result, anyhow};
 use caulk_admin::recover::{Consent, Failure, Options, Outcome, Reason, Summary};
 use caulk_fleet::{Founding, Lock, Member, Retirement, Selector};
-use caulk_node::{State, Status};
+use caulk_node::{MemberKind, State, Status};
 use caulk_server::admin::Remote;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -139,13 +139,19 @@ fn has_stopped(seen: &&Seen) -> bool {
 /// If the machines that are retired as dead leave no majority, each blank newcomer stands for the member that it is to replace.
 fn stand_ins(seen: &Seen) -> BTreeMap<String, String> {
     let Seen { lock, cluster, .. } = *seen;
-    let is_on_record = |it: &Member| {
-        seen.heard()
-            .flat_map(|(_, status)| &status.members)
-            .any(|on| on.address == lock.peer_url(it) && on.directory.is_some())
+    let records_of = |it: &Member| {
+        let (all, address) = (seen.heard().flat_map(|(_, status)| &status.members), lock.peer_url(it));
+        all.filter(move |on| on.address == address && on.directory.is_some())
     };
-    let is_dead = |it: &Member| lock.machine_of(it).retired == Some(Retirement::Dead);
-    let (dead, alive): (Vec<_>, Vec<_>) = cluster.settled().partition(|it| is_dead(it));
+    let is_on_record = |it: &Member| records_of(it).next().is_some();
+    let is_dead = |it: &&Member| lock.machine_of(it).retired == Some(Retirement::Dead);
+    // The lock does not say how far a move has come.
+    let voting = cluster.members.iter().filter(|it| records_of(it).any(|on| on.kind != MemberKind::Learner));
+    let too_many_dead = |voters: Vec<_>| {
+        let dead = Vec::from_iter(voters.iter().copied().filter(is_dead));
+        if 2 * dead.len() >= voters.len() { dead } else { Vec::new() }
+    };
+    let dead = [cluster.settled().collect(), voting.collect()].map(too_many_dead).concat();
     // One that an unfinished run has halted says that it is lost.
     let is_blank = |it: &Status| it.state == State::Blank || (it.state == State::Lost && it.last_index == 0);
     let blank = seen.heard().filter(|(new, status)| is_blank(status) && !is_on_record(new));
@@ -153,7 +159,7 @@ fn stand_ins(seen: &Seen) -> BTreeMap<String, String> {
         let old = cluster.predecessors(new).find(|old| dead.contains(old))?;
         cluster.planned().any(|it| it == new).then(|| (lock.peer_url(new), old.name.clone()))
     };
-    blank.filter(|_| alive.len() <= dead.len()).filter_map(stand_in).collect()
+    blank.filter_map(stand_in).collect()
 }
 
 fn read_review(path: &Path) -> Result<Review> {

@@ -107,16 +107,18 @@ pub fn next_era<'a>(reports: impl IntoIterator<Item = &'a MemberReport>, time: u
 }
 
 /// Keeps as much as can be rebuilt from the reports of those who are `present`. A blank node has none. `seeds` has each
-/// node's `--initial-cluster`. It is of the branch that ends at `keep`, or failing that of the first.
+/// node's `--initial-cluster`. It is of the branch that ends at `keep`, or failing that of the first. The caller knows the
+/// `stand_ins` to be new machines for the voters whose names they bear.
 pub fn plan_recovery(
     present: &[(Introduction, Option<MemberReport>)],
+    stand_ins: Members,
     seeds: &[&[(String, String)]],
     era: LeaderId,
     keep: Option<EntryId>,
 ) -> RecoveryPlan {
     let all = || present.iter().flat_map(|(_, report)| report);
     let everything = Remains::new(all().collect());
-    let mut call = call_roll(present, &everything.reports, seeds);
+    let mut call = call_roll(present, stand_ins, &everything.reports, seeds);
     let (held, branches) = (&everything.ranges, everything.branches());
     let choices = Vec::from_iter(branches.iter().map(|branch| everything.along(branch)));
     let mut ends = Vec::new();

@@ -38,6 +38,7 @@ pub struct RollCall {
 /// `seeds` has each node's `--initial-cluster`, as names and addresses, for when the disks cannot say who the members are.
 pub fn call_roll(
     present: &[(Introduction, Option<MemberReport>)],
+    stand_ins: Members,
     reports: &[&MemberReport],
     seeds: &[&[(String, String)]],
 ) -> RollCall {
@@ -69,7 +70,8 @@ pub fn call_roll(
         match known.get(own.member()) {
             Some(it) => it.name == own.name || known.learners().contains(own.member()),
             None => {
-                known.was_removed(own.member())
+                // A fleet gives a cluster its former addresses again.
+                known.was_removed(own.member()) && !stand_ins.contains(own.member())
                     || once.any(|it| it.configuration.names(own.member(), own.directory))
             }
         }

@@ -5,7 +5,7 @@ use super::{chain, e, logged, members, node};
 use crate::answer::Answer;
 use crate::{
     AckBound, Chain, Configuration, Configurations, EntryId, EntryRange, ForcedRecovery, Holdings,
-    Introduction, LeaderId, MemberReport, RecoveryPlan, Secret, Term, Version, Versions, plan_recovery,
+    Introduction, LeaderId, MemberReport, RecoveryPlan, Secret, Term, Version, Versions,
 };
 
 pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
@@ -27,6 +27,15 @@ pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
 /// The reports are n1's, n2's and so on.
 pub fn plan<const N: usize>(reports: [Option<MemberReport>; N], era: LeaderId) -> RecoveryPlan {
     plan_recovery(&Vec::from_iter((1..).map(node).zip(reports)), &[], era, None)
+}
+
+fn plan_recovery(
+    present: &[(Introduction, Option<MemberReport>)],
+    seeds: &[&[(String, String)]],
+    era: LeaderId,
+    keep: Option<crate::EntryId>,
+) -> RecoveryPlan {
+    crate::plan_recovery(present, Default::default(), seeds, era, keep)
 }
 
 #[test]

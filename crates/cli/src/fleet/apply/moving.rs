@@ -147,7 +147,14 @@ async fn replace(work: &Work<'_>, seen: &Seen<'_>, old: &Member, new: &Member) -
 fn check<'a>(seen: &Seen<'a>, new: &'a Member) -> Result<&'a Member, Hindrance> {
     seen.leader().filter(|_| seen.identity() == Identity::AsRecorded).ok_or_else(Hindrance::no_writes)?;
     let votes = |member: &Member| seen.record_of(member).is_some_and(|it| it.kind != MemberKind::Learner);
-    let voters = seen.cluster.members.iter().filter(|member| votes(member)).count();
+    // A move that was interrupted after its promotion cannot end beside a dead voter, so that one is replaced first.
+    let is_dead = |old: &Member| seen.lock.machine_of(old).retired == Some(Retirement::Dead);
+    let is_put_off = |member: &Member| {
+        let mut promoted = seen.cluster.arriving().filter(|it| votes(it));
+        seen.cluster.predecessors(new).all(is_dead)
+            && promoted.any(|it| seen.cluster.predecessors(it).any(|old| old == member))
+    };
+    let voters = seen.cluster.members.iter().filter(|member| votes(member) && !is_put_off(member)).count();
     if !seen.lock_knows_every_member() || voters > seen.cluster.planned().count() && !votes(new) {
         return Err(Hindrance::other_members());
     }

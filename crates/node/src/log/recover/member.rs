@@ -81,6 +81,7 @@ impl Replica {
         // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
         let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
         Ok(RecoverReply {
+            is_stand_in: false,
             own: self.introduction(),
             version: self.version(),
             seeds: self.lists_of_members(),

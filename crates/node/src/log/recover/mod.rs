@@ -86,6 +86,9 @@ pub enum RecoverStep {
 pub struct RecoverReply {
     /// Who answers.
     pub own: Introduction,
+    /// The caller knows it to be the new machine for the voter of that name.
+    #[serde(skip)]
+    pub is_stand_in: bool,
     /// The version that it knows the cluster to be at.
     version: Version,
     /// Lists of names and addresses, for when the disks cannot say who the members are. See `Replica::lists_of_members`.
@@ -498,8 +501,9 @@ impl Plan {
             (reply.own.clone(), report)
         };
         let seeds = Vec::from_iter(replies.iter().flat_map(|reply| &reply.seeds).map(Vec::as_slice));
-        let mut recovery =
-            consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), &seeds, era, wishes.keep);
+        let stand_ins = replies.iter().filter(|it| it.is_stand_in).map(|it| it.own.member()).collect();
+        let present = Vec::from_iter(replies.iter().map(report));
+        let mut recovery = consensus::plan_recovery(&present, stand_ins, &seeds, era, wishes.keep);
         if seeds.is_empty() && recovery.forced_recovery.configuration.members().is_empty() {
             return Err(cluster.map_or(RecoverError::AllBlank, |_| RecoverError::UnknownMembers));
         }

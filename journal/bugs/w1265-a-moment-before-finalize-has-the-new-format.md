@@ -1,0 +1,9 @@
+# W1265: a moment before `finalize` can have the new format
+
+**Status: open.** A test of the operator's tools found it.
+
+**How it shows.** `backup follow` is stopped, and runs again only after `caulk finalize`. A moment between the two is extracted at version 3, which 0.2 refuses. This release restores it.
+
+**Cause.** A page of changes has the version that the cluster had when it was fetched. Its entries do not say which of them raised that.
+
+**Test,** expected to fail: [`w1265_a_moment_before_finalize_has_the_new_format`](../../bug-tests/open/w1265_a_moment_before_finalize_has_the_new_format.py).
