@@ -12,7 +12,7 @@ A file's name begins with the bug's id, which is a letter and a number.
 | W | Disks, commands or services lose writes, or answer wrongly |
 | S | Security |
 | H | Hangs, and service that does not resume |
-| K | Limits that no fix can close, because two histories leave the same evidence, or two promises collide |
+| K | Limits with no known cure under the default settings, because two histories leave the same evidence, or two promises collide |
 
 What is only [suspected](suspected.md) has no id. Earlier bugs are among [the findings](../README.md#findings).
 

@@ -8,8 +8,8 @@ if each disk shows a write that it no longer has, or has lost its latest metadat
 After a clean shutdown and a reboot four are enough, but three wait for a fourth, and a cluster of fewer than five voters waits as after a power loss
 ([H7](h07-a-clean-shutdown.md)).
 
-With keepers, the first to return of a rack of three can also wait for a second. A voter rewrites all four copies of its metadata whenever it goes on or off keepers, as when two others
-stall for 0.3 s. A power cut in the next W can then tear them all ([the check](../findings/checking-the-release.md#what-broke)). That case has no test, and another layout of the copies might avoid it.
+With keepers, the first to return of a rack of three can also wait for a second. A voter rewrites all four copies of its metadata whenever it goes on or off keepers. Before version 3,
+[a short stall](h536-a-stall-and-a-power-cut-tear-all-metadata.md) of two others is enough for that. A power cut in the next W can then tear them all ([the check](../findings/checking-the-release.md#what-broke)). That case has no test, and another layout of the copies might avoid it.
 
 **Cause.** The disks that returned may have dropped their last syncs, and the absent node may have the only copy of a write.
 
