@@ -1,6 +1,6 @@
 # H100: a follower loaded its state slowly if the clients used most of the budget
 
-**Status: fixed.** This was left of [H71](h71-a-replay-never-caught-up.md). The audit's `storm-laggards` showed it to a tester of the core.
+**Status: fixed.** This was left of [H71](h71-a-replay-never-caught-up.md). The audit's `storm-laggards` showed it to a test of the core.
 
 **How it showed.** With `--recovery-budget 4MB`, a member that had restarted lacked nothing and voted, but was not ready 60 s later. Its watches timed out. The others took writes, and nothing was lost.
 

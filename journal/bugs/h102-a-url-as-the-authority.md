@@ -1,6 +1,6 @@
 # H102: calls with a URL as their `:authority` were reset
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** With etcdctl 3.4.23 and an endpoint that has a scheme, or with `--cluster`, `endpoint status`, `endpoint hashkv` and `defrag` always ended with
 `RST_STREAM with error code: PROTOCOL_ERROR`. etcd answers them.

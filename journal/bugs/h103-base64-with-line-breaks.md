@@ -1,6 +1,6 @@
 # H103: the JSON gateway refused base64 with line breaks
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** A put whose key or value came from Python's `encodebytes` got 400, `invalid base64`. etcd stores it.
 

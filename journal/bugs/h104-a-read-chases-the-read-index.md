@@ -1,6 +1,6 @@
 # H104: a read that could not be forwarded never caught up with its read index
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** On a healthy learner, with five small writes a second, every HashKV, snapshot and authenticated watch timed out after 13 s.
 

@@ -1,6 +1,6 @@
 # H105: a survey that could get no verdict made a member wait for the state again
 
-**Status: fixed.** Found by a tester of the fix of [H94](h94-a-moment-without-peers.md), of which this was left.
+**Status: fixed.** Found by a test of the fix of [H94](h94-a-moment-without-peers.md), of which this was left.
 
 **How it showed.** Of three members one was dead, and one was voting before it had the state. The third restarted. The two then took no write for up to 146 s, until 200 MB had been fetched.
 Five members did the same under `--strict-recovery`.

@@ -1,6 +1,6 @@
 # H106: after a blackout, one full disk kept four whole members waiting
 
-**Status: fixed.** Found by a tester of the core.
+**Status: fixed.** Found by a test of the core.
 
 **How it showed.** All five lost power, and returned. One had lost a copy of its metadata, or had 300 flipped bits, and something else had filled its
 disk. The other four waited for it until a person made room. With the same disk mounted read-only, they went on in 2 s.

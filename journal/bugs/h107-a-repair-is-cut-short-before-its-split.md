@@ -1,6 +1,6 @@
 # H107: a full disk does not open again if a repair is interrupted just before its split
 
-**Status: fixed.** This is what was left of [H99](h99-a-full-disk-cannot-mend-a-short-segment.md). Found by a tester of that fix.
+**Status: fixed.** This is what was left of [H99](h99-a-full-disk-cannot-mend-a-short-segment.md). Found by a test of that fix.
 
 **How it shows.** A full disk has a segment that was cut short. Its node is killed, or a rename fails, in the moment between journalling its first repair and splitting that segment.
 It then cannot use its disk until a person makes room. If three are like that, no write is taken. Nothing is lost.

@@ -13,6 +13,6 @@ counts the stalls in which only its rack kept up, and does not wait in the third
 
 **Cost.** A slow outsider stalls writes twice, where it was once, before the rack goes on without it. A switch that fails for the third time in 20 s
 cannot be told from such an outsider. If the rack then loses power, it is three that ran alone, and one of them waits for a second ([K2](k02-the-absent-node-may-have-the-only-copy.md)).
-A tester of this fix showed that, and also that one long outage counted as several stalls, which it no longer does.
+A test of this fix showed that, and also that one long outage counted as several stalls, which it no longer does.
 
 **Tests.** Scripts `racks/an_earlier_stall_does_not_hurry_a_rack` and `racks/one_long_outage_does_not_hurry_a_rack`.

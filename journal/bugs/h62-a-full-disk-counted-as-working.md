@@ -1,6 +1,6 @@
 # H62: a removal counted a full disk as a working voter
 
-**Status: fixed.** Found by a tester of the core.
+**Status: fixed.** Found by a test of the core.
 
 **How it showed.** Of five voters, one was dead and one had a full disk. The removal of a third was accepted. From then on no write and no
 further change could be committed.

@@ -1,6 +1,6 @@
 # H63: the wait for a dead learner began again in every round
 
-**Status: fixed.** Found by a tester of the core.
+**Status: fixed.** Found by a test of the core.
 
 **How it showed.** A learner was dead, and one voter's messages took 400 ms. After a blackout all five voters came back whole, and waited for the
 learner for ever.

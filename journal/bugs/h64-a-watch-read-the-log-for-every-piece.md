@@ -1,6 +1,6 @@
 # H64: a watch of a large past deletion read the whole log for every piece
 
-**Status: fixed.** A tester of the fix of [S48](s48-a-watch-of-one-past-deletion.md), which brought it, found it.
+**Status: fixed.** A test of the fix of [S48](s48-a-watch-of-one-past-deletion.md), which brought it, found it.
 
 **How it showed.** 500,000 keys with random names were deleted by one request. A watch with `prev_kv` that read this from the log took 59 s, and
 read 38 GB. With a million it took 94 s. The other watches of its stream waited meanwhile.

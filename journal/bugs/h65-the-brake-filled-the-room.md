@@ -1,6 +1,6 @@
 # H65: the brake still made writes fail, outside the leader's queue
 
-**Status: fixed.** Found by a tester of the fix of H56.
+**Status: fixed.** Found by a test of the fix of H56.
 
 **How it showed.** One address wrote 300 values of 64 kB a second. The leader slowed writes for a member that trimming had overtaken, and thousands
 failed with `too many requests`, although four members were healthy. That breaks promise 5.

@@ -1,6 +1,6 @@
 # H66: one answer stopped all of a node's serializable reads
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** A follower was 150 MB behind, and passed on the answer to one put. Then the other members died. It refused every
 client's serializable reads until a leader returned.

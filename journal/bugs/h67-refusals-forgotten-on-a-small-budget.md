@@ -1,6 +1,6 @@
 # H67: on a small budget, repair never saw that nobody had what it asked for
 
-**Status: fixed.** Found by a tester of the fix of H26.
+**Status: fixed.** Found by a test of the fix of H26.
 
 **How it showed.** With under about 5 MB/s for repair, a member that trimming had overtaken asked for deleted log for ever, even with no load.
 And with the same log deleted on all five nodes, they stayed `repairing` and reported no loss. That breaks promises 2 and 5.

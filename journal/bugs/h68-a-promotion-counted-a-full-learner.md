@@ -1,6 +1,6 @@
 # H68: a promotion counted a full learner as a working voter
 
-**Status: fixed.** Found by a tester of the fix of [H62](h62-a-full-disk-counted-as-working.md).
+**Status: fixed.** Found by a test of the fix of [H62](h62-a-full-disk-counted-as-working.md).
 
 **How it showed.** One of three voters was dead. A learner whose disk was full was promoted, and from then on no write was taken.
 

@@ -1,6 +1,6 @@
 # H70: `recover` could not go on from checkpoints alone
 
-**Status: fixed.** Found by a tester of the operator's tools, with [L43](l43-init-deleted-checkpoints.md).
+**Status: fixed.** Found by a test of the operator's tools, with [L43](l43-init-deleted-checkpoints.md).
 
 **How it showed.** Every member had lost all its segments and all its metadata, and had rebooted. Their checkpoints were intact. The nodes said `blank`, and not
 `lost`. `caulk recover` found nothing to keep, and `caulk init` refused. Nothing was deleted, but only a backup brought the cluster back.

@@ -1,6 +1,6 @@
 # H71: a follower's replay never caught up
 
-**Status: fixed.** Found by a tester of the core, in the audit's `storm-laggards`.
+**Status: fixed.** Found by a test of the core, in the audit's `storm-laggards`.
 
 **How it showed.** With `--recovery-budget 4MB` and 2.5 MB/s of writes, a restarted follower acknowledged everything, and never loaded its keys. It was
 never ready, and its watches and locks timed out.

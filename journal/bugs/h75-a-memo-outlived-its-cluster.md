@@ -1,6 +1,6 @@
 # H75: a member that was added after a restore never joined
 
-**Status: fixed.** A tester of the operator's tools found it.
+**Status: fixed.** A test of the operator's tools found it.
 
 **How it showed.** Three of five were restored. A fourth was added, and started on its emptied directory. It and the others refused each other
 as of another cluster, until its machine rebooted. `caulk status` pointed at `--data-dir`.

@@ -1,6 +1,6 @@
 # H755: a new token takes a window while writes are slow
 
-**Status: open.** This is what is left of [H754](h754-signing-in-again-waited-for-a-slow-write.md), whose fixer found it.
+**Status: open.** This is what is left of [H754](h754-signing-in-again-waited-for-a-slow-write.md), as the author of that fix found.
 
 **How it showed.** The leader of three was stopped cleanly. Of 90 Go clients of etcd 3.4.23, 9 to 22 gave up a lease of 5 s, and none without authentication.
 With the cheapest hashes 1 to 11 did. Leases of 15 s outlasted a failover to three of five.

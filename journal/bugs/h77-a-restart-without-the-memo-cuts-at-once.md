@@ -1,6 +1,6 @@
 # H77: a restart without the memo ended the wait before a cut
 
-**Status: fixed.** This is what was left of [H52](h52-a-restart-cut-the-wait-short.md), whose fixer noted it.
+**Status: fixed.** This is what was left of [H52](h52-a-restart-cut-the-wait-short.md), as the author of that fix noted.
 
 **How it showed.** A node waited for its lowered `synced_to` to age, before it cut an entry that was never committed. It was restarted, and found no memo, though its
 disk had kept its power. It cut at once. In an outage within W, its disk kept the cut and forgot the metadata. The cluster reported a loss that was none, and waited for

@@ -1,6 +1,6 @@
 # H78: a member that was frozen briefly through a forced recovery halted needlessly
 
-**Status: fixed.** This is what was left of [H47](h47-a-frozen-member-halts-after-a-recovery.md), whose fixer noted it.
+**Status: fixed.** This is what was left of [H47](h47-a-frozen-member-halts-after-a-recovery.md), as the author of that fix noted.
 
 **How it showed.** A member was frozen while writes went on, `caulk recover` gave up entries that it held or that waited in its sockets, and it was thawed, all within
 ten election timeouts. It halted, and needed an empty directory. Nothing was lost beyond what `caulk recover` gave up.

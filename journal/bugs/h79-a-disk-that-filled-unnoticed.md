@@ -1,6 +1,6 @@
 # H79: a disk that filled unnoticed counted as working
 
-**Status: fixed.** This is what was left of [H68](h68-a-promotion-counted-a-full-learner.md). Found by a tester of the fix of H62.
+**Status: fixed.** This is what was left of [H68](h68-a-promotion-counted-a-full-learner.md). Found by a test of the fix of H62.
 
 **How it showed.** One of three voters' disks filled while the cluster was quiet. A healthy voter was removed, and that was allowed. Once the full one had used up the segments
 that it had prepared, no write was taken until a person made room. Nothing was lost.

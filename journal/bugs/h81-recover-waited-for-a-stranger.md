@@ -1,6 +1,6 @@
 # H81: `recover` waited for a node that was no member
 
-**Status: fixed.** Found by a tester of the operator's tools.
+**Status: fixed.** Found by a test of the operator's tools.
 
 **How it showed.** One of its endpoints was a blank node that was no member. The cluster recovered and took writes, but `caulk recover` returned only after its `--timeout`.
 

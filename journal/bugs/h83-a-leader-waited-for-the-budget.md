@@ -1,6 +1,6 @@
 # H83: a leader's replay waited for the budget
 
-**Status: fixed.** A tester saw it once, and it was then staged.
+**Status: fixed.** A test saw it once, and it was then staged.
 
 **How it showed.** On a `--recovery-budget` of 12 MB, a node that had just restarted was elected, and took no write for 26 s. Staged with 125 MB of log, that took 13 s.
 It grows with the log after the checkpoint, which is usually up to 600 MB, so it could break promise 5. In another run the leader read nothing at all for 4 s,

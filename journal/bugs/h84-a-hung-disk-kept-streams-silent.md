@@ -1,6 +1,6 @@
 # H84: a member whose disk hung kept its calls and streams open and silent
 
-**Status: fixed.** Found by a tester of the clients.
+**Status: fixed.** Found by a test of the clients.
 
 **How it showed.** One follower's file system was frozen, and the other four took writes. After 60 s a watch, a waiting Lock, a put and `caulk log tail` on that
 node had had no event and no error. Keep-alives did not help, because the standby thread answered them.

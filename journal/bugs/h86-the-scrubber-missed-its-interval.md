@@ -1,6 +1,6 @@
 # H86: the scrubber found damage in new entries late
 
-**Status: fixed.** Found by a tester of the core.
+**Status: fixed.** Found by a test of the core.
 
 **How it showed.** With `--scrub-interval 30s`, an entry was written just after a pass had begun, and then damaged. That was found after 39 s, and `scrub_overdue` was never set.
 

@@ -1,6 +1,6 @@
 # H87: after a failover, committed transactions of two keys got no answer
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** Two followers died, and 0.2 s later the leader, with 2,000 transactions of two keys under way in a store of 100,000 keys. The next leader committed them all.
 Over half the calls waited 13 s and timed out. With one key each, all were answered.

@@ -1,6 +1,6 @@
 # H88: a restored cluster waited for ever for a member whose disk was replaced during the unpacking
 
-**Status: fixed.** A tester of the operator's tools found it. It is what was left of [H75](h75-a-memo-outlived-its-cluster.md).
+**Status: fixed.** A test of the operator's tools found it. It is what was left of [H75](h75-a-memo-outlived-its-cluster.md).
 
 **How it showed.** While five members unpacked their backup, one lost its disk and was started on an empty directory. All five then waited for each other.
 

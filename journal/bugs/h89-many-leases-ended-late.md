@@ -1,6 +1,6 @@
 # H89: many leases that ran out together ended late
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** Two of five died, and the election restarted 100,000 leases of 30 s at once. The last ended after 45 s, where 36 s is promised.
 

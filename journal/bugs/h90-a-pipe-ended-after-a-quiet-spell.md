@@ -1,6 +1,6 @@
 # H90: `caulk log append --user` ended after a quiet spell
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** Its input was quiet for longer than `--auth-token-ttl`. At the next line it exited with "invalid auth token", though it had the password.
 

@@ -1,6 +1,6 @@
 # H91: recovery took the square of the number of leaderships
 
-**Status: fixed.** Found by a tester of the core, who saw it once.
+**Status: fixed.** Found by a test of the core, who saw it once.
 
 **How it showed.** An idle cluster changed its leader 26,000 times, all within the retained log. After a blackout it took no write for 63 s, against 8 s after 11,000 changes. Nothing was lost.
 

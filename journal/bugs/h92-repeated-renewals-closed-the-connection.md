@@ -1,6 +1,6 @@
 # H92: with two members down, a client's repeated renewals closed its connection, and it lost its leases
 
-**Status: fixed.** A tester of the fixes found it.
+**Status: fixed.** A test of the fixes found it.
 
 **How it showed.** One of etcd's Go clients had 5,000 leases of 30 s, and two followers were killed. The node closed its connection ten times, other calls on it failed, and
 4,990 leases expired.

@@ -1,6 +1,6 @@
 # H93: each of thousands of flipped bits cost its own syncs
 
-**Status: fixed.** Found by a tester of the core.
+**Status: fixed.** Found by a test of the core.
 
 **How it showed.** Three nodes lost power. One returned with 6,000 flipped bits in 1 GB of log, and could not vote until it had repaired them. On a busy machine whose
 syncs took 3 ms, writes stopped for about a minute.

@@ -1,6 +1,6 @@
 # H94: a moment without peers made a member wait for the state again
 
-**Status: fixed.** Found by a tester of the fix of [H60](h60-a-vote-waits-for-a-large-checkpoint.md), which had brought it.
+**Status: fixed.** Found by a test of the fix of [H60](h60-a-vote-waits-for-a-large-checkpoint.md), which had brought it.
 
 **How it showed.** A member was voting before it had the state, and its two peers restarted together. The three then took no write for 81 s, until it had fetched 200 MB at 3 MB/s.
 

@@ -1,6 +1,6 @@
 # H945: a watch of etcd3gw goes silent after an outage
 
-**Status: open.** This is the cost of [H8](h08-silent-watches.md), whose fixer found it.
+**Status: open.** This is the cost of [H8](h08-silent-watches.md), as the author of that fix found.
 
 **How it shows.** A member that has not been current for 13 s ends its streams. etcd3gw passes on neither the error nor the end, so its caller waits for ever.
 It does the same after a response of over 128 MiB, which takes several chunks.

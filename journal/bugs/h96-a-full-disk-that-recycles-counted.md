@@ -1,6 +1,6 @@
 # H96: a full disk counted as working if it had a segment to recycle
 
-**Status: fixed.** Found by a tester of the fix of [H79](h79-a-disk-that-filled-unnoticed.md).
+**Status: fixed.** Found by a test of the fix of [H79](h79-a-disk-that-filled-unnoticed.md).
 
 **How it showed.** As H79 did, once the log had been trimmed. A healthy voter was removed beside a full one, and writes soon stopped. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # H97: a second bout of read errors deleted the metadata that was kept
 
-**Status: fixed.** Found by a tester of the fix of [H32](h32-long-read-errors-in-some-files-count-as-damage.md).
+**Status: fixed.** Found by a test of the fix of [H32](h32-long-read-errors-in-some-files-count-as-damage.md).
 
 **How it showed.** Three nodes lost power. One returned, could not read its metadata, and kept the files under other names. It was restarted, and could not read the new
 files either. It deleted the intact ones, so it waited for the other two even after the errors had passed. Nothing was lost.

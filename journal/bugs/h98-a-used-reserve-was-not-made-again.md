@@ -1,6 +1,6 @@
 # H98: a quiet node did not make its reserve again
 
-**Status: fixed.** Found by a tester of the fix of [H54](h54-a-full-disk-cannot-replace-a-segment.md).
+**Status: fixed.** Found by a test of the fix of [H54](h54-a-full-disk-cannot-replace-a-segment.md).
 
 **How it showed.** A full disk used `segment-reserve`, and then had room again. If little was written, it stayed without one, even after a restart, and H54 could recur.
 

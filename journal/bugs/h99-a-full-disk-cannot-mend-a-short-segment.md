@@ -1,6 +1,6 @@
 # H99: a full disk could not mend a segment that was cut short
 
-**Status: fixed.** Found by a tester of the fix of [H54](h54-a-full-disk-cannot-replace-a-segment.md).
+**Status: fixed.** Found by a test of the fix of [H54](h54-a-full-disk-cannot-replace-a-segment.md).
 
 **How it showed.** Three full disks returned with one segment cut short each, and the other two nodes had every write. No write was taken until a person made room. Nothing was lost.
 
@@ -12,7 +12,7 @@ A disk that drops syncs may forget the rename and keep the new file. The next st
 No byte is moved, and no block is given up. To copy the short file into the reserve would put intact entries at the mercy of a disk that drops a sync. To remove the reserve and write again
 would let whatever filled the disk take those blocks first.
 
-A tester of this fix cut off only a seal's padding. A start restores padding before it may split, so such a disk never opened. Padding that has no room is now left until the log's end is known.
+A test of this fix cut off only a seal's padding. A start restores padding before it may split, so such a disk never opened. Padding that has no room is now left until the log's end is known.
 What was left is [H107](h107-a-repair-is-cut-short-before-its-split.md).
 
 **Cost.** That segment stays two files until it is trimmed, and neither is recycled. The one reserve mends one segment, short or missing: more is [K11](k11-no-room-for-a-repair.md).

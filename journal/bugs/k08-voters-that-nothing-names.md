@@ -1,6 +1,6 @@
 # K8: `recover` cannot know of voters that nothing names
 
-**Status: open.** It is what is left of [L41](l41-recover-went-on-with-two-of-five.md), which a tester of the operator's tools found.
+**Status: open.** It is what is left of [L41](l41-recover-went-on-with-two-of-five.md), which a test of the operator's tools found.
 
 **How it shows.** One member has missed a change of voters. `recover --accept-loss` is run on it and on a blank node. Neither their
 `--initial-cluster` nor `--endpoints` has the newcomers, or the newcomers are too few of those. Or members that missed their own removal

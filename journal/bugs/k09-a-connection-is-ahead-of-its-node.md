@@ -1,6 +1,6 @@
 # K9: a connection that is ahead of its node gets no serializable read without a leader
 
-**Status: open.** A tester of the clients found it. It is what the fix of [H66](h66-one-answer-stopped-all-serializable-reads.md) leaves.
+**Status: open.** A test of the clients found it. It is what the fix of [H66](h66-one-answer-stopped-all-serializable-reads.md) leaves.
 
 **How it shows.** A node that is behind passes on an answer from the leader, and then loses its leader. Serializable reads on that
 connection end in "no leader". Those on a new connection are answered.

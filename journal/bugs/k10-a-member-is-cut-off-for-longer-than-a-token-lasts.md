@@ -1,6 +1,6 @@
 # K10: a member that is cut off for long accepts a token that the others end
 
-**Status: open.** It is what the fix of [W60](w60-a-use-of-a-token-goes-uncounted.md) leaves, whose fixer noted it.
+**Status: open.** It is what the fix of [W60](w60-a-use-of-a-token-goes-uncounted.md) leaves, as the author of that fix noted.
 
 **How it shows.** A member has no leader, while the others have one. It answers serializable reads with a token. If the log has heard of no use of that token for over
 `--auth-token-ttl` by then, the token can end less than that time after such a read. The same goes for a use that a member takes with it when it stops, if the token is

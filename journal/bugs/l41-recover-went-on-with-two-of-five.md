@@ -1,6 +1,6 @@
 # L41: `caulk recover` went on with two of five
 
-**Status: fixed.** Found by a tester of the operator's tools.
+**Status: fixed.** Found by a test of the operator's tools.
 
 **How it showed.** n1 was down while the cluster grew from three to five. Later n2 lost its disk, and the other three were out of reach.
 `recover --accept-loss` was given all five endpoints, and went on with n1 and a blank n2. So did the other three, by themselves. Both sides

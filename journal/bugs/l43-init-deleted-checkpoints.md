@@ -1,6 +1,6 @@
 # L43: `caulk init` founded a cluster over intact checkpoints
 
-**Status: fixed.** Found by a tester of the operator's tools.
+**Status: fixed.** Found by a test of the operator's tools.
 
 **How it showed.** Every member lost its log and its metadata, and rebooted. The nodes said `blank`, `caulk recover` advised `caulk init`, and that
 founded an empty cluster, which deleted the checkpoints.

@@ -1,6 +1,6 @@
 # L44: `recover` dropped the intact records before a lost entry
 
-**Status: fixed.** Found by a tester of the operator's tools.
+**Status: fixed.** Found by a test of the operator's tools.
 
 **How it showed.** One entry was lost on every disk, and `caulk recover` went on from a state in memory or a checkpoint that was past it. Keys and leases
 lost nothing. But the log was trimmed up to that entry, so the log service's records before it could no longer be read, and their receipts were `trimmed`.

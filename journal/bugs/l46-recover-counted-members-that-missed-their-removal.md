@@ -1,6 +1,6 @@
 # L46: `caulk recover` counted members that had missed their own removal
 
-**Status: fixed.** Found by a tester of the fix of [L41](l41-recover-went-on-with-two-of-five.md).
+**Status: fixed.** Found by a test of the fix of [L41](l41-recover-went-on-with-two-of-five.md).
 
 **How it showed.** n1 and n2 were down, and were removed. Later n3 lost its disk, and was started with the present `--initial-cluster`, of n3, n4 and n5.
 n4 and n5 were out of reach. `recover --accept-loss` went on with n1, n2 and n3, as three of five. So did n4 and n5, as two of three. Both sides acknowledged writes.

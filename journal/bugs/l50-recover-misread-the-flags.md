@@ -1,6 +1,6 @@
 # L50: `caulk recover` misread a list that had newcomers under old names or addresses
 
-**Status: fixed.** Found by a tester of the fix of L46.
+**Status: fixed.** Found by a test of the fix of L46.
 
 **How it showed.** As [L41](l41-recover-went-on-with-two-of-five.md): both sides acknowledged writes, although a flag named the present voters. Once, two new machines
 had taken the names of two that had missed their own removal. Once, two members had been removed and added again, and the disk that answered knew only of the removal.
@@ -10,7 +10,7 @@ had taken the names of two that had missed their own removal. Once, two members 
 **Fix.** A namesake stands in only for a member's address, and every listed address counts. A process that has kept up with a leader offers no list that names a removed member and
 nobody unknown, since it knows better.
 
-Testers broke three earlier forms of this fix. The first had an operator restart the only node whose memory had the writes, and took a namesake for a successor at an address that was
+Tests broke three earlier forms of this fix. The first had an operator restart the only node whose memory had the writes, and took a namesake for a successor at an address that was
 once removed. The second withheld the list of any process that had heard a leader, although a flag can be given ahead of a change. The third still withheld one that was given ahead of a shrink.
 
 **Cost.** Where the voters' own disks are too few, a node that was started in the outage with a flag that still lists removed members can make it refuse. Correct the flag.

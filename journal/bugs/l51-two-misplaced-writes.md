@@ -1,6 +1,6 @@
 # L51: two disks that had misplaced a write denied that it was committed
 
-**Status: fixed.** Found by a tester of the core, on real processes. It came with the fix of [H15](h15-needless-waits-from-permits.md).
+**Status: fixed.** Found by a test of the core, on real processes. It came with the fix of [H15](h15-needless-waits-from-permits.md).
 
 **How it showed.** Three nodes ran alone and acknowledged a write. On two of their disks it had gone astray, so that its block was still blank. All three
 lost power. Those two returned, went on with the other two voters, and used its revision again. The third came back with an intact copy and set it aside. Nothing was reported.

@@ -1,6 +1,6 @@
 # L52: `caulk recover` counted a removed machine for its namesake in a flag
 
-**Status: fixed.** Found by a tester of the fix of [L50](l50-recover-misread-the-flags.md).
+**Status: fixed.** Found by a test of the fix of [L50](l50-recover-misread-the-flags.md).
 
 **How it showed.** A member was replaced by a machine of the same name, and the old one was left running. Later two members missed their own removal. `caulk recover` went on
 with those two and a blank voter, and both sides acknowledged writes, although a flag named exactly the present voters.

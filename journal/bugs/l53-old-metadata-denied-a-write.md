@@ -1,6 +1,6 @@
 # L53: a disk that had lost its latest metadata denied a misplaced write
 
-**Status: fixed.** Found by a tester of the fix of [L51](l51-two-misplaced-writes.md).
+**Status: fixed.** Found by a test of the fix of [L51](l51-two-misplaced-writes.md).
 
 **How it showed.** As L51, but on one of the two disks a bit was flipped in the copy of the metadata that takes the lazy saves. The four went on without the acknowledged write, and nothing was reported.
 

@@ -1,6 +1,6 @@
 # L55: old metadata that was taken back denied a misplaced write
 
-**Status: fixed.** Found by a tester of the fix of [L53](l53-old-metadata-denied-a-write.md).
+**Status: fixed.** Found by a test of the fix of [L53](l53-old-metadata-denied-a-write.md).
 
 **How it showed.** As L53, but the node could read none of its metadata for over 10 s, and took back the three older copies when the errors had passed. Four members went on without an
 acknowledged write that the fifth held, and nothing was reported.

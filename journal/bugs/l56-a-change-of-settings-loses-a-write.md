@@ -1,6 +1,6 @@
 # L56: a recovery went by the present settings, and not by those of the writes
 
-**Status: fixed.** Found by a tester of the core.
+**Status: fixed.** Found by a test of the core.
 
 **How it showed.** Five members were going from `--survive-power-loss-of rack` to `three`, one at a time. Three that still had `rack` committed a write at once. Two of them lost power, dropped it,
 and started with `three`. Their logs showed that the write had not aged, which under `three` means that it was not committed. Four members went on without it, although the fifth had it.

@@ -17,7 +17,7 @@ job that makes a view is allowed only what is free there. And no single claim, s
 A forwarded request that names a revision also names its client's address, and the leader counts its views in that address's share there. With the read inside
 a transaction that writes, sent through a follower, the leader grew by 551 MB, and now by under 400.
 
-At first a job was charged its whole allowance, up to 192 MiB, however little it took. A tester pointed that out. An honest address with 11,000 streams
+At first a job was charged its whole allowance, up to 192 MiB, however little it took. A review pointed that out. An honest address with 11,000 streams
 that read old revisions was refused 48 of 2,480 new streams. A job is now charged as it grows, in steps of 4 MiB, and stops if the room has gone. None of 2,846 was refused.
 
 HTTP/2 kept 112 KiB of a header that never ended, on each connection. With the streams that came to 615 MB, and now to 335. A connection is closed once an unfinished header

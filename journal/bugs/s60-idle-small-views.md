@@ -1,6 +1,6 @@
 # S60: small views that no call held were in no pool
 
-**Status: fixed.** A tester of the fixes of [S39](s39-a-read-at-an-old-revision.md) and [S51](s51-waiting-transactions-held-small-views.md) found it.
+**Status: fixed.** A test of the fixes of [S39](s39-a-read-at-an-old-revision.md) and [S51](s51-waiting-transactions-held-small-views.md) found it.
 
 **How it showed.** In a store of 500 MB, one client counted the same 4 MB of keys at 127 old revisions, again and again. The node grew by 560 MB,
 and by 760 MB with one large read besides.

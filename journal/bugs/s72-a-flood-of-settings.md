@@ -1,6 +1,6 @@
 # S72: a flood of SETTINGS frames deposed the leader
 
-**Status: fixed.** Found by a tester of earlier fixes, in an attack on that of [S70](s70-a-burst-of-calls-deposed-the-leader.md).
+**Status: fixed.** Found by a test of earlier fixes, in an attack on that of [S70](s70-a-burst-of-calls-deposed-the-leader.md).
 
 **How it showed.** One connection with no user opened 4,000 streams, and then sent SETTINGS frames that moved the initial window by one byte, to and fro. The leader
 was deposed in five runs of five, and another address's puts took up to 1.5 s.

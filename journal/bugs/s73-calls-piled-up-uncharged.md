@@ -1,6 +1,6 @@
 # S73: calls piled up before they were charged
 
-**Status: fixed.** Found by a tester of earlier fixes, in an attack on that of [S70](s70-a-burst-of-calls-deposed-the-leader.md).
+**Status: fixed.** Found by a test of earlier fixes, in an attack on that of [S70](s70-a-burst-of-calls-deposed-the-leader.md).
 
 **How it showed.** One address with no user sent 2,000 small calls at once on each of 150 connections. The node grew by 1.2 to 1.6 GB, and with 400 connections by 3.8.
 

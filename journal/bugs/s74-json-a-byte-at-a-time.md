@@ -1,6 +1,6 @@
 # S74: a JSON object that arrived a byte at a time deposed the leader
 
-**Status: fixed.** Found by a tester of earlier fixes.
+**Status: fixed.** Found by a test of earlier fixes.
 
 **How it showed.** A stranger opened a watch on the gateway over HTTP/2, sent 48 kB of an unfinished object, and then 16,000 frames of one byte. The leader
 stopped for seconds, and was deposed in every run.

@@ -1,6 +1,6 @@
 # S75: requests under `/admin/` were not charged
 
-**Status: fixed.** Suspected by a tester who read the code, and then reproduced.
+**Status: fixed.** Suspected from a reading of the code, and then reproduced.
 
 **How it showed.** Twenty unfinished bodies of 60 MB for `/admin/recover` grew a node by 1.2 GB. Twenty finished ones did too, and deposed the leader.
 It takes an administrator. But until authentication is turned on, that is every client on loopback of a node that checks no certificates, and with `--allow-plain-text` anybody.
@@ -9,7 +9,7 @@ It takes an administrator. But until authentication is turned on, that is every 
 
 **Fix.** A body is charged to its source as it arrives, and refused with 429 beyond that share. One is decoded at a time, on another thread.
 A request has at most 65,536 chunks of a checkpoint, since an empty one takes twenty times its text.
-At most 64 KiB of it may be escapes, or other than printable ASCII. A tester of the fixes had grown a node by 760 MB with one string of DEL bytes, which the decoder's error quoted with six bytes for each.
+At most 64 KiB of it may be escapes, or other than printable ASCII. A test of the fixes had grown a node by 760 MB with one string of DEL bytes, which the decoder's error quoted with six bytes for each.
 
 **Cost.** `caulk recover` is refused while other requests from its address fill that address's share. An administrator is still trusted, and can halt a member with one small request.
 

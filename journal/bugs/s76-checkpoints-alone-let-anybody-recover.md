@@ -1,6 +1,6 @@
 # S76: with only checkpoints left, anybody could run `recover`
 
-**Status: fixed.** A tester of the fixes found it. The fix of [H70](h70-only-checkpoints-are-left.md) caused it.
+**Status: fixed.** A test of the fixes found it. The fix of [H70](h70-only-checkpoints-are-left.md) caused it.
 
 **How it showed.** Every member had rebooted, and lost all but its checkpoints. Anybody on loopback could run `caulk recover`. If the checkpoint was from before
 `auth enable`, authentication was then off, and there had been no warning.

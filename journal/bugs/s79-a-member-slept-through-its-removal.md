@@ -1,6 +1,6 @@
 # S79: a member that slept through its removal and 16 more served a deleted user
 
-**Status: fixed.** Found by a tester of the fix of [S46](s46-a-removed-member-serves-a-deleted-user.md).
+**Status: fixed.** Found by a test of the fix of [S46](s46-a-removed-member-serves-a-deleted-user.md).
 
 **How it showed.** A member was paused. It was removed, a user was deleted, and 16 more members came and went. Once it ran again it reached its peers, and yet answered that user's serializable reads.
 

@@ -14,7 +14,7 @@ and a file of its own.
 - The gaps of up to 3 s [on a busy machine](../findings/results-of-0-1-failover.md#a-busy-machine) were never traced. They are far within promise 5.
 - In the story of [H65](h65-the-brake-filled-the-room.md), at 3 of 19 other timings, a write in the long queue did not go ahead at once. The cause is unknown. No write failed.
 - If the only member that has the state is itself far behind, it must fetch the log from peers that vote without it. On a budget of 500 kB/s, writes once stopped for over 70 s. On budgets of 700 kB/s or less, a
-  member that was behind twice took over 30 s to vote. Each was seen by a tester of the fix of [H60](h60-a-vote-waits-for-a-large-checkpoint.md), and was not repeated.
+  member that was behind twice took over 30 s to vote. Each was seen by a test of the fix of [H60](h60-a-vote-waits-for-a-large-checkpoint.md), and was not repeated.
 - With 3,000 [gaps](l44-recover-drops-earlier-records.md) in the log, `caulk recover` once took 110 s, and the refill of a wiped member 35 s.
 - With an entry lost and a lagging member's disk full, `caulk recover` said for over a minute that nothing need be given up. `caulk status` did ask for room.
 - Three full disks that had each lost some padding and a copy of the metadata did not [answer their peers](h106-one-full-disk-keeps-four-waiting.md) within 2.5 s of a start. That was seen once.

@@ -1,6 +1,6 @@
 # W40: a put that created its key had a previous value
 
-**Status: fixed.** A tester of the clients found it, and so did a tester of the fix of [S48](s48-a-watch-of-one-past-deletion.md), which brought it.
+**Status: fixed.** A test of the clients found it, and so did a test of the fix of [S48](s48-a-watch-of-one-past-deletion.md), which brought it.
 
 **How it showed.** One transaction deleted over 32 MiB of values, up to the end of the keys, and put one of those keys again. A watch with
 `prev_kv` that read this from the log got the deleted value with the put. A watch that saw it happen got none, as in etcd.

@@ -1,6 +1,6 @@
 # W41: a write took effect, and its error said that it had not
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** One client listed a store of 40 MB from eight threads. Another on the same machine deleted 5 MB of keys with `prev_kv`.
 They were deleted, but it got `UNAVAILABLE`, with a text of caulk's own. Only "request timed out" tells a client not to send a write again.

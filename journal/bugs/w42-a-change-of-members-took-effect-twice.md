@@ -1,6 +1,6 @@
 # W42: a change of members took effect twice
 
-**Status: fixed.** A tester of the core found it.
+**Status: fixed.** A test of the core found it.
 
 **How it showed.** A follower took the removal of n5, and its link to the leader was held up for 8 s. The removal was answered, and n5 was
 added again. Then the link caught up, and n5 was removed a second time. An addition could bring a removed member back in the same way.

@@ -1,6 +1,6 @@
 # W43: a leader that had been paused promised time that a lease did not have
 
-**Status: fixed.** Found by a tester of the clients.
+**Status: fixed.** Found by a test of the clients.
 
 **How it showed.** A leader proposed a renewal of 3 s, and was stopped before the acknowledgements came. The others elected another. Resumed
 after 5 s, it answered "3 s" for a lease that had ended. After 2 s it said the same, and the lease ended within 2 s. Grants did likewise. So did a

@@ -1,6 +1,6 @@
 # W44: a misspelt guard in JSON became another guard
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** A transaction with `"result":"NOT_EQUALS"` or `"target":"mod"` was run as if it had said `EQUAL` or `VERSION`, and
 overwrote a key although its guard was false.

@@ -1,6 +1,6 @@
 # W45: an append followed a record that a forced recovery had given up
 
-**Status: fixed.** Found by a tester of the operator's tools.
+**Status: fixed.** Found by a test of the operator's tools.
 
 **How it showed.** `caulk recover` gave a record up, and `append --after` its receipt was refused. Once the log had been trimmed past that index,
 it was accepted. A script then showed a second way: a member checked the receipt, had no leader to send the append to, heard of a recovery that gave

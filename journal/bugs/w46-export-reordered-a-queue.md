@@ -1,6 +1,6 @@
 # W46: `caulk export` changed who leads an election
 
-**Status: fixed.** Found by a tester of the operator's tools.
+**Status: fixed.** Found by a test of the operator's tools.
 
 **How it showed.** Six candidates campaigned with npm's `etcd3`. After an export that said "verified", all six keys had the same create revision
 in etcd, so that each was first, and the client named another leader.

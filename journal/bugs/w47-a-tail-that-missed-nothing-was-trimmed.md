@@ -1,6 +1,6 @@
 # W47: a tail that had missed nothing was told that its records were trimmed
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** `caulk log tail` had printed every record. More than `--retain-bytes` of keys were written, and its node was restarted.
 It reconnected, said that records had been trimmed, and ended. Nobody could tell that from a real loss of records.

@@ -1,6 +1,6 @@
 # W48: a token ended early after a restart
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** With a time to live of 20 s, a token was used on a follower, and again 4 s later. The follower was restarted. The token
 was refused 17.5 s after its last use.

@@ -1,6 +1,6 @@
 # W55: one new machine replaced two members
 
-**Status: fixed.** A tester of the operator's tools found it.
+**Status: fixed.** A test of the operator's tools found it.
 
 **How it showed.** Two runs of `replace`, for different members, were given the same new address. Each removed its member and said "Replaced", so
 five voters became four. Also, a run after a killed one could end with "member not found", if the first one's removal finished meanwhile.

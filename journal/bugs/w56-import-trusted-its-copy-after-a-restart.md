@@ -1,6 +1,6 @@
 # W56: `import --follow` trusted its copy after etcd had restarted
 
-**Status: fixed.** A tester of the operator's tools found it.
+**Status: fixed.** A test of the operator's tools found it.
 
 **How it showed.** etcd 3.5.1 was killed under load, and used some revisions again. `import` wrote a file that differed from etcd, and said nothing.
 In another run a lease had the wrong time to live.

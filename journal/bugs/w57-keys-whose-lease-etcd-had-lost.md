@@ -1,6 +1,6 @@
 # W57: `import` dropped keys whose lease etcd had lost, or never finished
 
-**Status: fixed.** A tester of the operator's tools found it.
+**Status: fixed.** A test of the operator's tools found it.
 
 **How it showed.** After a restart of etcd, `import --follow` said at each order that etcd was still being written to, although it was not.
 

@@ -1,6 +1,6 @@
 # W59: a member that is far from the leader promised time that a lease did not have
 
-**Status: fixed.** This is what was left of [W43](w43-a-paused-leader-promises-time-that-is-gone.md), whose fixer noted it.
+**Status: fixed.** This is what was left of [W43](w43-a-paused-leader-promises-time-that-is-gone.md), as the author of that fix noted.
 
 **How it showed.** The leader's answers always took longer to reach a member than a lease's grace, which is a quarter of `--election-timeout`, or 250 ms.
 A lease that was granted or renewed through that member was short by the difference. In the simulator, one of 10 s lasted 9.95 s from the reply if each way took 300 ms,

@@ -1,6 +1,6 @@
 # W60: a use of a token went uncounted if its member stopped
 
-**Status: fixed.** This is what was left of [W48](w48-a-token-ended-early-after-a-restart.md), whose fixer noted it.
+**Status: fixed.** This is what was left of [W48](w48-a-token-ended-early-after-a-restart.md), as the author of that fix noted.
 
 **How it showed.** A token with a time to live of 12 s had been idle for 10 s. It was used for a serializable read while there was no leader, and that member was
 restarted before one was back. The token was refused 10 s after that use.

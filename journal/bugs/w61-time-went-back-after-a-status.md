@@ -1,6 +1,6 @@
 # W61: the revision went backwards on one connection after a status
 
-**Status: fixed.** A tester of the fix of [H66](h66-one-answer-stopped-all-serializable-reads.md) found it. That fix caused it.
+**Status: fixed.** A test of the fix of [H66](h66-one-answer-stopped-all-serializable-reads.md) found it. That fix caused it.
 
 **How it showed.** A follower that was behind answered `Status` at revision 11. The other members died, and a serializable read on the same
 connection was answered at revision 3. `Alarm` did the same.

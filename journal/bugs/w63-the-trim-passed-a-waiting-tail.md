@@ -1,6 +1,6 @@
 # W63: the trim passed a tail that was waiting for a record
 
-**Status: fixed.** A tester of the fix of [W47](w47-a-tail-that-missed-nothing-was-trimmed.md) found it.
+**Status: fixed.** A test of the fix of [W47](w47-a-tail-that-missed-nothing-was-trimmed.md) found it.
 
 **How it showed.** With `--retain-bytes=8MiB`, a connected tail had had every record. Keys were written quickly, and it was told that its
 records had been trimmed.

@@ -1,6 +1,6 @@
 # W64: a Lock or Campaign call was carried out seconds after it had been given up
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** A follower was cut off for 4 s. A client's Lock call there passed its deadline, so it called another member, got the lock, and unlocked. Then
 the follower returned, and put the key at the front of the queue. Nobody else got the lock while that client renewed its lease.

@@ -1,6 +1,6 @@
 # W65: a Campaign or Lock call that was refused kept its place, and won
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** A user's password was changed while its Campaign call waited. The call failed with `invalid auth token`, which says that it had no effect. When the
 leader resigned, the refused candidate led, and the next waited for its lease to end.

@@ -1,6 +1,6 @@
 # W66: `export` let live leases run out in etcd
 
-**Status: fixed.** Found by a tester of the operator's tools.
+**Status: fixed.** Found by a test of the operator's tools.
 
 **How it showed.** The member that `caulk export` read from was paused for 12 s while etcd was being filled. The command said "Exported and verified", but a lease
 of 10 s had run out in etcd, and its key was gone. In caulk its holder still had it.

@@ -1,6 +1,6 @@
 # W69: a slow sync held up the answer to a renewal, which then promised time that was gone
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** A follower's disk stalled once while clients renewed leases of 5 s through it. After a stall of 2.5 s an answer said "5 s", and a rival had the lock 2.7 s
 later. After one of 7 s, the rival had it already. A pause of the process did the same.

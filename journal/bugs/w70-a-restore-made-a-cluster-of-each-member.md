@@ -1,6 +1,6 @@
 # W70: a restore made a cluster of each member
 
-**Status: fixed.** A tester of the operator's tools found it. It is what was left of [W2](w02-restore-forgets-its-members.md).
+**Status: fixed.** A test of the operator's tools found it. It is what was left of [W2](w02-restore-forgets-its-members.md).
 
 **How it showed.** Three members ran without `--initial-cluster`, as restored ones may. At the next restore, `caulk restore` was not given the flag either.
 Each member began a cluster of one, and three acknowledged puts of one key read back as three values. And when a cluster that had grown from three

@@ -1,6 +1,6 @@
 # W72: a checkpoint alone made a member the only voter
 
-**Status: fixed.** A tester of the fixes found it. The fix of [H70](h70-only-checkpoints-are-left.md) caused it.
+**Status: fixed.** A test of the fixes found it. The fix of [H70](h70-only-checkpoints-are-left.md) caused it.
 
 **How it showed.** One of five ran without `--initial-cluster`. It lost its log and its metadata, kept a checkpoint, and rebooted before its peers were back. It said `lost`,
 and `caulk recover` on it alone split the cluster, as in [W71](w71-one-replaced-disk-reported-a-loss.md).

@@ -1,6 +1,6 @@
 # W73: where no disk named the members, `recover` went by old or default flags
 
-**Status: fixed.** Testers of the fixes and of the operator's tools found both cases, which the fixes of [W71](w71-one-replaced-disk-reported-a-loss.md) and [W72](w72-a-checkpoint-alone-made-a-lone-voter.md) had missed.
+**Status: fixed.** Tests of the fixes and of the operator's tools found both cases, which the fixes of [W71](w71-one-replaced-disk-reported-a-loss.md) and [W72](w72-a-checkpoint-alone-made-a-lone-voter.md) had missed.
 
 **How it showed.** In each, `caulk recover --accept-loss` made an empty cluster, which took writes beside a healthy majority that was out of reach.
 
@@ -9,7 +9,7 @@
 
 **Cause.** The memo's voters were used only if the flags listed one node. And the default list was doubted only if a checkpoint alone named the cluster.
 
-**Fix.** A node whose disk has no configuration, or another one, gives `recover` the voters in its memo as a second list, if they are not those of its flags. At first that was only if the flags lacked one, and a tester
+**Fix.** A node whose disk has no configuration, or another one, gives `recover` the voters in its memo as a second list, if they are not those of its flags. At first that was only if the flags lacked one, and a test
 of the fix recovered one of three voters together with two removed machines. Another did so with an old copy of that voter's directory. Most of each list must answer.
 A list of the node alone counts only if its memo bears that out, or with `--initial-cluster-state existing`. If no list is left, and no disk names the members, `recover` refuses, and asks for those flags.
 

@@ -1,6 +1,6 @@
 # W74: `caulk inspect` called a healthy learner's files damaged
 
-**Status: fixed.** A tester of the promises found it.
+**Status: fixed.** A test of the promises found it.
 
 **How it showed.** A learner had caught up with a log that had been trimmed, and was stopped. `caulk inspect` failed, and said that unexpected bytes lay in its log.
 

@@ -1,6 +1,6 @@
 # W75: a node forgot damage that it had found, if the save failed
 
-**Status: fixed.** Found by a tester of the core.
+**Status: fixed.** Found by a test of the core.
 
 **How it showed.** A follower's disk was full, and its scrubber found 300 flipped bits in old log. From then on it was in service and out of it three times a second, and it voted, unrepaired. With the same entries ruined
 on every disk, no loss was reported.

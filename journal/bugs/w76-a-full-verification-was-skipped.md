@@ -1,6 +1,6 @@
 # W76: `--verify-on-start full` skipped the checkpoints if the first opening of the disk failed
 
-**Status: fixed.** Found by a tester of the core.
+**Status: fixed.** Found by a test of the core.
 
 **How it showed.** A member had a flipped bit in a checkpoint, and its file system was read-only for the first 2 s. It then voted at once, and found the damage under 2 s later. No write was lost.
 

@@ -1,6 +1,6 @@
 # W77: a watch on a member that lags was cancelled for a revocation that was already undone
 
-**Status: fixed.** A tester of the clients found it.
+**Status: fixed.** A test of the clients found it.
 
 **How it showed.** A follower is cut off for a moment. A user's role is revoked, 12 MB are written, and the role is granted again. Only then does the user open a watch on that follower. It is created,
 and when the links return it is cancelled with `permission denied`. The client is told, and is shown nothing that it may not see. But the reason is false, and clients do not watch again after it.

@@ -1,6 +1,6 @@
 # W78: `caulk replace` said "Replaced" of a member that never was
 
-**Status: fixed.** Found by a tester of the fix of [W67](w67-two-repeated-runs-of-replace-took-one-newcomer.md).
+**Status: fixed.** Found by a test of the fix of [W67](w67-two-repeated-runs-of-replace-took-one-newcomer.md).
 
 **How it showed.** The old member's name was mistyped, and the new address was that of a learner that somebody else had added. The command promoted that learner, and reported success. Nobody was removed.
 

@@ -1,6 +1,6 @@
 # W79: `caulk inspect` called the second half of a split segment missing
 
-**Status: fixed.** Found by a tester of the fix of [H99](h99-a-full-disk-cannot-mend-a-short-segment.md), which had brought it.
+**Status: fixed.** Found by a test of the fix of [H99](h99-a-full-disk-cannot-mend-a-short-segment.md), which had brought it.
 
 **How it showed.** A disk forgot that a short file had been renamed, and kept the file for the rest of its segment. `inspect` called the entries there damaged or missing. A start found them all.
 

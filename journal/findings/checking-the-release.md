@@ -76,7 +76,7 @@ No disk dropped anything in these, and `caulk recover` kept every write.
 | H300 | A wiped member was frozen four times as it refilled, on 7942c920 | It had the oldest write after 45 s |
 | H301 | Six partial partitions, on 7942c920 | 1.3 s where the leader's last follower can win, and at most 5.1 s. With keepers, 0.2 s |
 | Points in time | 120 restores under faults, on fe53f1ca | Each equalled the store as it was |
-| Earlier testers' programs | 19 that showed wrong answers or stops, on 3f8d5e5c and 7942c920 | All pass |
+| Earlier test programs | 19 that showed wrong answers or stops, on 3f8d5e5c and 7942c920 | All pass |
 
 [The changed tests](changes-to-the-tests.md#with-the-fix-of-l170) were read too.
 

@@ -37,7 +37,7 @@ worded](#what-a-fix-cost).** P1 and P3 held in it. P9, P21, P43, P45 and P46 wer
 | `failover` | P36 | A silent leader cost 1.04 s, against a limit of 1 s, while nodes waited up to 1 s for the disk. With the data in memory it cost 0.25 s |
 | `power-cut-after-recover` | P1, P32 | Nothing was lost. [The checker was wrong](changes-to-the-tests.md), and is mended |
 
-Testers' own programs found more at that commit, and each has [its file](../bugs). The worst were [L55](../bugs/l55-metadata-that-is-taken-back-denied-a-write.md),
+Separate test programs found more at that commit, and each has [its file](../bugs). The worst were [L55](../bugs/l55-metadata-that-is-taken-back-denied-a-write.md),
 [L56](../bugs/l56-a-change-of-settings-loses-a-write.md) and [W73](../bugs/w73-recover-went-by-flags-that-showed-nothing.md), which broke P1 and P3, and are fixed.
 
 ## At 33ce3834
@@ -63,7 +63,7 @@ worded](#what-a-fix-cost).** P1 and P3 held in it. P9, P21, P43, P45 and P46 wer
 | `long-log-flips` | P5 | [H93](../bugs/h93-each-flipped-bit-cost-its-own-syncs.md): with 3,000 flipped bits, the node that returned voted after 58 s |
 | `storm-laggards` | P6 | [H100](../bugs/h100-a-follower-loads-slowly.md). Two more runs held |
 
-Staged by hand, K1 and K5 still break P1 to P3. Testers' own programs found more at that commit, and each has [its file](../bugs). The worst was [L51](../bugs/l51-two-misplaced-writes.md), which broke P1 to P3.
+Staged by hand, K1 and K5 still break P1 to P3. Separate test programs found more at that commit, and each has [its file](../bugs). The worst was [L51](../bugs/l51-two-misplaced-writes.md), which broke P1 to P3.
 
 ## At cf1e0644
 

@@ -10,7 +10,7 @@ Except for the promises, these were measured before [the fixes](../bugs) that ma
 | Claim | Result | Commit | Missed |
 |---|---|---|---|
 | [The protocol survives simulated faults](results-of-0-1-simulation.md) | 30.3 million crashes in 1,052,144 seeds, of which 16 failed and 13.5% were excused. After the fixes, none failed in 2.2 million more. All 123 planted bugs are caught | 52771b4; the page has the others | The aim was none: 7 violations and 9 needless refusals. Six were caulk's, of which three are fixed, two are only mitigated and one remains. Three were lost writes that the limits excuse, and seven were the oracle's errors. One later seed, in which `caulk recover` keeps the wrong branch and warns, is not fixed |
-| [The promises, seen from outside](results-of-0-1-promises.md) | In the audit's 86 scenarios and 2.2 million answers, no acknowledged write was lost while a copy was left, and no answer contradicted the history. Testers' own programs found three ways to lose a write, which are fixed | ffe4582b | Promises 1 and 3 are broken by old images, which the audit does not stage. Promises 2 and 4 are broken by damage that nobody has read. Promise 5 is broken after a blackout with a node missing, and by thousands of flipped bits on a busy disk. A silent labelled rack now costs 3.1 to 7.2 s |
+| [The promises, seen from outside](results-of-0-1-promises.md) | In the audit's 86 scenarios and 2.2 million answers, no acknowledged write was lost while a copy was left, and no answer contradicted the history. Separate test programs found three ways to lose a write, which are fixed | ffe4582b | Promises 1 and 3 are broken by old images, which the audit does not stage. Promises 2 and 4 are broken by damage that nobody has read. Promise 5 is broken after a blackout with a node missing, and by thousands of flipped bits on a busy disk. A silent labelled rack now costs 3.1 to 7.2 s |
 | [A fleet comes back from a rack outage](results-of-0-1-fleet.md) | Of 600 clusters, six were right to refuse. The median of the rest took a write 0.7 s after its nodes were started, and the slowest after 2.8 s | 27f5a7c, 9879570 | Three limits, narrowly: a first write after 1.75 s, not 1.5, for one cluster that had all its members; the full rate after 5.5 s, not 5; and 2.03 s, not 2, for four busy clusters on one disk |
 | [Clients barely notice a failure](results-of-0-1-failover.md) | A silent leader costs 165 ms, with no failed call. Two silent nodes [now cost 3.5 s, or 7.4 s with the leader, and then 2 s for each write](results-of-0-1-promises.md#what-a-fix-cost). In half an hour on a busy machine, only starved leaders were replaced | 9879570, 92ae161 | One partition of 162 took 4.3 s, against 4, at 508de9b. Four of seven aims. Clients of a starved node do notice: many of their calls fail |
 | [One bad client does not hurt the others](results-of-0-1-hostile.md) | 33 attacks, with no error for the others and no election | 92ae161 | Deleting a million keys at once stops writes for 324 ms, against 250 |
