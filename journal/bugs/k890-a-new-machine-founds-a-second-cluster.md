@@ -7,6 +7,9 @@
 the others are silent. `--init-if-blank` or `caulk init` founds an empty cluster, which denies an acknowledged key. Without client
 certificates, a stranger can run that `init` ([S50](s50-a-stranger-takes-one-node.md)).
 
+A check of the promises on real processes showed it on the same machines too. Three voters, whose flags list them all, reboot with their
+data directories deleted. `caulk init` then founds an empty cluster. Without the reboot it refuses.
+
 **Cause.** The keepsake has gone with the machine's own files, or could not be written. There is none either if the flags list every member, and
 all their directories were emptied in place.
 
