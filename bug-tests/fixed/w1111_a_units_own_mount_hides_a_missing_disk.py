@@ -5,6 +5,7 @@ Without the fix: an empty cluster is founded, and denies an acknowledged key.
 What should: the member refuses.
 """
 
+import shutil
 import subprocess
 
 from plumbing import CAULK, SCRATCH, Cluster, judge, mount, until
@@ -18,6 +19,7 @@ unit = ("unshare", "--mount", "sh", "-c", bind, c.dir(1), CAULK, "serve")
 c.start(1, program=unit, flags=[f"--run-dir={SCRATCH}/run"])
 need(until(lambda: c.put(1, "precious")), "a write")
 c.kill(1)
+shutil.rmtree(SCRATCH / "run")
 subprocess.run(["umount", disk], check=True)
 c.start(1, program=unit, flags=[f"--run-dir={SCRATCH}/run/"])
 need(until(lambda: c.get(1, "precious") == [] or "is not mounted" in c.log(1).read_text()), "a founding or a refusal")

@@ -19,7 +19,7 @@ The script now passes with eight lengths of the wait, each with and without the 
 **Cost.** Such a member gives up trimmed history sooner, and heeds no peer's pin on it. That history would matter only if the newer checkpoints were then lost on every
 other member, as with the log from before a jump. It may also fetch again the chunks of a checkpoint that it gave up.
 
-A second reader saw that a checkpoint which had not been read back since a start could be deleted too. The node now waits for that reading. No test shows this.
+A second reader saw that a checkpoint which had not been read back since a start could be deleted too. The node now waits for that reading.
 
 **Tests.** `catching_up/h1041_the_log_leaves_room_for_a_fetched_checkpoint`, `catching_up/h1041_new_log_crowds_out_a_fetched_checkpoint`, the unit tests
-`a_node_makes_way_*`, and the planted bug `makes-way-without-an-offer`.
+`a_node_makes_way_*`, and the planted bugs `makes-way-without-an-offer` and `makes-way-before-reading-back`.

@@ -14,4 +14,5 @@ the dead voter. The approved stop left two of four.
 A test of the fix showed that a hold barred the removal after all, if the newcomer voted already, since each round begins by trying to
 promote. That try is now let through.
 
-**Test.** [`h1104_apply_promotes_a_held_learner.py`](../../bug-tests/fixed/h1104_apply_promotes_a_held_learner.py).
+**Tests.** [`h1104_apply_promotes_a_held_learner.py`](../../bug-tests/fixed/h1104_apply_promotes_a_held_learner.py) and
+[`h1104_a_hold_keeps_a_dead_voter_beside_its_successor.py`](../../bug-tests/fixed/h1104_a_hold_keeps_a_dead_voter_beside_its_successor.py).

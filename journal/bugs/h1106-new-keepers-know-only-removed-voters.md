@@ -10,4 +10,5 @@ new ones never counted.
 **Fix.** Its `--initial-cluster` also has up to two of the arriving members. A test of the fix showed that the last voter to move
 needs them too, if its predecessor dies.
 
-**Test.** [`h1106_new_keepers_know_only_removed_voters.py`](../../bug-tests/fixed/h1106_new_keepers_know_only_removed_voters.py).
+**Tests.** [`h1106_new_keepers_know_only_removed_voters.py`](../../bug-tests/fixed/h1106_new_keepers_know_only_removed_voters.py) and
+`each_newcomer_is_told_of_two_other_arriving_voters`.

@@ -10,4 +10,5 @@
 
 A test of the fix showed that a full disk for its output ended the command too. That no longer does.
 
-**Test.** [`h1107_a_full_disk_for_metrics_stops_all_backups.py`](../../bug-tests/fixed/h1107_a_full_disk_for_metrics_stops_all_backups.py).
+**Tests.** [`h1107_a_full_disk_for_metrics_stops_all_backups.py`](../../bug-tests/fixed/h1107_a_full_disk_for_metrics_stops_all_backups.py) and
+[`h1107_a_full_disk_for_the_output_stops_all_backups.py`](../../bug-tests/fixed/h1107_a_full_disk_for_the_output_stops_all_backups.py).

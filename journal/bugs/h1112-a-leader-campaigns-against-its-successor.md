@@ -9,5 +9,5 @@ once.
 
 **Fix.** One that is handing over waits like any follower.
 
-**Test.** Seed 1163 showed it at 9996b66c. It has no script yet. The seeds' check that a recovery forces no election guards it only by
-chance.
+**Test.** `a_deposed_leader_campaigns_at_once_unless_it_was_handing_over`, and the planted bug `campaigns-against-its-successor`. Seed 1163
+showed it at 9996b66c.

@@ -20,7 +20,15 @@ fn only_an_aged_checkpoint_allows_a_trim() {
 /// A node has whole checkpoints at 1 and 2, lacks entry 3, and is fetching checkpoints at 4 and 6. A peer has the one `offered`.
 /// Returns where the node's log then starts, and its checkpoints.
 fn after_an_offer(offered: u64, trim: u64, free_bytes: u64) -> (EntryId, Vec<EntryId>) {
-    let stage = |at| if at <= 2 { Stage::Aged } else { Stage::Lacking(ChunkSet::all()) };
+    after_an_offer_beside(Stage::Lacking(ChunkSet::all()), offered, trim, free_bytes)
+}
+
+fn after_an_offer_beside(at_4: Stage, offered: u64, trim: u64, free_bytes: u64) -> (EntryId, Vec<EntryId>) {
+    let stage = |at| match at {
+        ..=2 => Stage::Aged,
+        4 => at_4.clone(),
+        _ => Stage::Lacking(ChunkSet::all()),
+    };
     let checkpoints = [1, 2, 4, 6].map(|at| Checkpoint { at: e(at), stage: stage(at) }).to_vec();
     let held = holdings(&[1, 2, 4, 5, 6, 7, 8]);
     let mut log = Log::new(chain(8), held, Default::default(), e(trim), e(8), checkpoints, founded(3));
@@ -45,4 +53,10 @@ fn a_node_makes_way_only_if_room_is_short_and_a_peer_has_the_checkpoint() {
     let all = (e(0), [1, 2, 4, 6].map(e).to_vec());
     assert_eq!(after_an_offer(6, 5, 1 << 30), all);
     assert_eq!(after_an_offer(3, 5, 0), all);
+}
+
+/// The one at 4 lies past the hole. If it is whole, the node needs no other.
+#[test]
+fn a_node_makes_way_only_once_it_has_read_its_older_checkpoints_back() {
+    assert_eq!(after_an_offer_beside(Stage::Written, 6, 5, 0), (e(0), [1, 2, 4, 6].map(e).to_vec()));
 }

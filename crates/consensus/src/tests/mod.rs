@@ -15,6 +15,7 @@ mod revision;
 mod rosters;
 mod saves;
 mod survey;
+mod transfers;
 mod version_1;
 mod version_2;
 

@@ -307,3 +307,24 @@ fn a_wrong_file_gets_its_line_and_its_cause() {
         assert!(refusal.contains(expected), "{wrong}: {refusal}");
     }
 }
+
+/// H1106. When a newcomer's turn comes, all the voters from before the plan may be gone.
+#[test]
+fn each_newcomer_is_told_of_two_other_arriving_voters() {
+    let text = "racks: {a: 'a[1-6]', b: 'b[1-6]', c: 'c[1-6]', d: 'd[1-6]'}\n\
+                settings: {allow-plain-text: true}\nclusters: {c: {}}\n";
+    let old = founded(text);
+    let drained = Vec::from_iter(old.clusters["c"].members.iter().chain(&old.clusters["c"].keepers));
+    let drained = Vec::from_iter(drained.iter().map(|it| format!("{}: drain", it.machine)));
+    let lock = plan(&format!("{text}retire: {{{}}}", drained.join(", ")), &old).unwrap().lock;
+    let cluster = &lock.clusters["c"];
+    assert_eq!((cluster.arriving().count(), cluster.planned_keepers().count()), (5, 2));
+    for newcomer in cluster.arriving().chain(cluster.planned_keepers()) {
+        let flags = lock.flags("c", newcomer);
+        let seeds = Vec::from_iter(flags["initial-cluster"].split(','));
+        let others = cluster.arriving().filter(|&it| it != newcomer);
+        let named = others.filter(|it| seeds.contains(&&*format!("{}={}", it.name, lock.peer_url(it))));
+        // A voter refuses to start with more than eight.
+        assert_eq!((named.count(), seeds.len()), (2, 8), "{seeds:?}");
+    }
+}
