@@ -11,4 +11,6 @@
 
 **Lead.** One view for all such calls, moved forward entry by entry.
 
+**Tried.** Making eight such views at a time. Of 7,000 transactions, 1,169 were then answered, against 1,142 without, in one run each on a busy machine.
+
 **Tests.** `an_answer_is_rebuilt_from_the_past_of_just_the_keys_that_were_read`. Expected to fail: [`h1067_committed_transactions_of_two_ranges_time_out`](../../bug-tests/open/h1067_committed_transactions_of_two_ranges_time_out.py).

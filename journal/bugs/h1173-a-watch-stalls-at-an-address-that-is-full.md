@@ -9,6 +9,9 @@ With 10,000 idle watches and a list of 200 MB, one such connection stalls a watc
 
 **Tried.** It shows both with a window of events for each connection and [without](h1174-a-watch-stalled-beside-unread-ones-on-its-connection.md).
 
-**Lead.** Keep a part of the overdraft for connections that have nothing unread.
+A connection with at most 4 KiB unread was then always given room. The test passed. With 900 paused connections that each had an event of 1 MB, the node grew by 344 MB, against 322, and S49's test was
+unchanged at about 550. It was not kept: no share bounds that room, the hostile trials were not run with it, and it does nothing for a watch that shares a paused connection.
+
+**Lead.** The same, from a bounded part of the overdraft.
 
 **Test,** expected to fail: [`h1173_a_watch_stalls_at_an_address_that_is_full`](../../bug-tests/open/h1173_a_watch_stalls_at_an_address_that_is_full.py).

@@ -18,6 +18,9 @@ a plan previews. That cannot misjudge a cluster that never had users, and needs 
 lose that marker and its metadata, in one power cut. Its node would then tell its peers that authentication has been on, and a cluster that never had users would need an administrator for good.
 So the doubt would have to stay on that node, and end once it has caught up.
 
+**Tried.** Counting a disk with a log, but no metadata, as guarded. The test passed. But a cluster that never had users, with the same damage, then refused `caulk recover`
+without a certificate or the node's secret. Today it gets its plan.
+
 **Tests.** Expected to fail: [`s77_the_marker_and_the_metadata_are_deleted`](../../bug-tests/open/s77_the_marker_and_the_metadata_are_deleted.py). Of the fixes:
 [`s77_only_the_log_shows_authentication`](../../bug-tests/fixed/s77_only_the_log_shows_authentication.py),
 [`s77_the_marker_of_authentication_is_deleted`](../../bug-tests/fixed/s77_the_marker_of_authentication_is_deleted.py), and `the_metadata_says_that_authentication_has_been_on_if_the_marker_is_deleted`.

@@ -10,9 +10,11 @@ serializable reads.
 **Why no fix can exist.** Take the same story without the deletion. n3 has the same disk, memory and messages in both, so it answers alike. In the second it must answer,
 since a serializable read needs no leader. The user sees only what it was allowed to read before, and nothing that was written after its deletion.
 
-| Weighed, and not built | Against |
+| Option | Against |
 |---|---|
 | Refuse such reads some time after the leader falls silent | It ends them for every user in every longer outage, which breaks that promise, and only shortens the case |
 | Answer a revocation only once every member has it | No user could be shut out while a member is down |
+
+**Tried.** The first, after 3 s. The test passed. But with two of three members down for 5 s, the third refused root's serializable read, which it answers today.
 
 **Test,** expected to fail: [`s802_a_member_that_is_cut_off_serves_a_deleted_user`](../../bug-tests/open/s802_a_member_that_is_cut_off_serves_a_deleted_user.py).

@@ -6,9 +6,12 @@
 
 **Cause.** The era's first leader chooses the revision, and 0.1 never goes below the era's time in microseconds.
 
-**What was considered.** Neither was built.
+**Options.** Only the second was built.
 
 - The era could be given a lower time. But that time also tells which of two histories is the later, so members that were merely absent would halt.
 - The command could refuse until that member is upgraded. But that takes a restart during the outage, and its memory may hold the last copy of the state.
+
+**Tried.** With that refusal, three members of 0.1 were restarted on this release and then recovered, at a revision of 13 digits. It was not kept. It leaves no way to recover from memory,
+and so trades a long revision for lost writes.
 
 **Test,** expected to fail: [`w1025_a_member_of_0_1_makes_the_revision_long`](../../bug-tests/open/w1025_a_member_of_0_1_makes_the_revision_long.py).

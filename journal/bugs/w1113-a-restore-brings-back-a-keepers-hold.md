@@ -15,5 +15,9 @@ those of an address that this cluster has removed, since a member may be removed
 **What is left.** A backup from before format version 3 keeps the holds of the restored members too. An older program would keep them, and every
 member must begin with the same state.
 
+**Tried.** Leaving them out of every backup. The test passed. But with one of three restored members on 0.2, that one had a lease which the other two lacked.
+
+**Lead.** Revoke them through the log once the cluster has begun. Nothing yet tells them from holds that were taken since.
+
 **Tests.** Of the fix: [`w1113_a_restore_brings_back_a_keepers_hold`](../../bug-tests/fixed/w1113_a_restore_brings_back_a_keepers_hold.py). Expected to fail:
 [`w1113_an_older_backup_brings_back_a_members_hold`](../../bug-tests/open/w1113_an_older_backup_brings_back_a_members_hold.py).

@@ -6,4 +6,9 @@
 
 **Cause.** A page of changes has the version that the cluster had when it was fetched. Its entries do not say which of them raised that.
 
+**Tried.** Taking the version of the full backup that the moment starts from. The test passed. But a moment after `finalize` then came out in the old format too, so its
+restore would silently lack the fixes that need version 3.
+
+**Lead.** End a page at the entry that raises the version. A member would have to know the version at any retained entry.
+
 **Test,** expected to fail: [`w1265_a_moment_before_finalize_has_the_new_format`](../../bug-tests/open/w1265_a_moment_before_finalize_has_the_new_format.py).

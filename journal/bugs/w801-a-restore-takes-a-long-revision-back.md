@@ -10,4 +10,6 @@ The revision falls to 13 digits.
 **Why no fix is known.** The backup is the same file whether or not 0.1 has restored it since. To take 16 digits for every backup of 0.1
 would give wrong answers to clients that round them.
 
+**Tried.** Just that: 16 digits for every backup of version 1. The test passed. But it breaks the promise of at most 14 digits for each such backup, including all that 0.1 never restored.
+
 **Test,** expected to fail: [`w801_a_restore_takes_a_long_revision_back`](../../bug-tests/open/w801_a_restore_takes_a_long_revision_back.py).

@@ -16,4 +16,7 @@ judged apart.
 **What is left.** A look-up shows only what the operator's name servers say, and misses a machine with two addresses. The nodes could report their
 machines' ids, but the new one runs only after the check.
 
+**Tried.** Asking the new host for `/status` at a member's client port, by a script. That recognised a member that listens on `0.0.0.0`. One that listens on its own address
+refused the connection, as another machine would. So it was not put into the command, which would then call ports that nobody has named.
+
 **Test,** expected to fail: [`w965_replace_misses_a_machines_second_address`](../../bug-tests/open/w965_replace_misses_a_machines_second_address.py).

@@ -710,6 +710,7 @@ depends on timing. A unit test counts the runs of bcrypt in its place.
 
 A leader no longer appends the new version while somebody is cut off. So `a_version_that_is_not_committed_does_not_count` cuts it off just after the append, and no longer
 before the call. For the same reason, seeds that crash a member during `finalize` first wait for that append. Both would otherwise pass without reaching their case.
+The script still catches the planted bug `uncommitted-version-counts`.
 
 ## With the fix of H1261
 
