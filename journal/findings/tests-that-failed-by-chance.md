@@ -18,3 +18,10 @@ if they were. With the followers killed 0.5 s before the leader, K3 came in two 
 
 **L734's program** had shown nothing since the fix of L969, which keeps members of 0.1 from their verdict. Now their peers run 0.2 until then, two of them on read-only disks, so
 that nobody is elected. Without L734's fix it lost the key in three runs of three.
+
+**H185's program** failed once, and there caulk was at fault: [S1200](../bugs/s1200-lists-in-json-had-a-third-copy.md).
+
+**`chaos` deletes `drops-syncs` too late as well.** A step that mended disks between rounds was built, and then dropped: in 335 rounds it never found enough on record.
+
+**W62's program** failed once, with pauses, because the command that it had stopped ran on. That was at the end of the shell that had started the loop. The
+kernel then continues the stopped processes of a group, so this is put down to the loop. It did not recur.

@@ -96,3 +96,4 @@ Each of those restarts takes W longer.
 | [H1146](../bugs/h1146-leases-end-in-a-storm-of-sign-ins.md) | While sign-ins wait, a member's memory has quick hashes of up to 256 passwords |
 | [W933](../bugs/w933-finalize-counts-a-member-that-has-just-hung.md) | `caulk finalize` waits for one more heartbeat |
 | [H1261](../bugs/h1261-a-restarted-member-said-no-leader-at-once.md) | A member that starts without a leader refuses calls that require one 1.5 s later |
+| [S1200](../bugs/s1200-lists-in-json-had-a-third-copy.md) | An answer of 4 MiB or more is read once more before it becomes JSON |

@@ -282,10 +282,9 @@ async fn translate(
     [before, after]: [&'static str; 2],
 ) -> Answer<Bytes> {
     let work = move |bytes: Bytes| {
-        // Enough as a rule, so that a large one is not copied as it grows.
-        let mut json = Vec::with_capacity(4 * bytes.len());
         let is_first = matches!(piece, Piece::Whole | Piece::First(_));
         let (before, message) = if is_first { (before, &bytes[PREFIX_BYTES..]) } else { ("", &bytes[..]) };
+        let mut json = Vec::with_capacity(to_json::room_for(&kind, message));
         json.extend(before.as_bytes());
         to_json::write_piece(&kind, message, piece, &mut json)
             .map_err(|error| Status::internal(error.to_string()))?;

@@ -24,6 +24,37 @@ pub(super) static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
+/// Room that is enough, as a rule, for the JSON of `message`, so that it is not copied as it grows.
+///
+/// A large one is measured. With far too much room it would be copied to shrink it, and nothing has been claimed for that copy.
+pub(super) fn room_for(kind: &MessageDescriptor, message: &[u8]) -> usize {
+    let measured = if message.len() < HUGE_BYTES { None } else { measure(kind, message).ok() };
+    measured.map_or(4 * message.len(), |bytes| bytes + LARGE_BYTES)
+}
+
+/// A little more than its JSON takes, but for escapes in strings.
+fn measure(kind: &MessageDescriptor, mut message: &[u8]) -> Result<usize> {
+    let mut bytes = 0;
+    while !message.is_empty() {
+        let (number, wire_type) = encoding::decode_key(&mut message)?;
+        let start = message;
+        encoding::skip_field(wire_type, number, &mut message, DecodeContext::default())?;
+        let mut value = &start[..start.len() - message.len()];
+        let field = kind.get_field(number).ok_or("an unknown field")?;
+        bytes += field.name().len() + r#""":"","#.len();
+        bytes += match field.kind() {
+            Kind::Message(inner) => {
+                encoding::decode_varint(&mut value)?;
+                measure(&inner, value)?
+            }
+            Kind::Bytes | Kind::String => value.len().div_ceil(3) * 4,
+            Kind::Enum(names) => names.values().map(|it| it.name().len()).max().unwrap_or_default(),
+            _ => 3 * value.len(),
+        };
+    }
+    Ok(bytes)
+}
+
 /// Adds to `json`. Each piece is translated as if it were a message, and then trimmed so that they join up.
 pub(super) fn write_piece(
     kind: &MessageDescriptor,
@@ -148,5 +179,22 @@ fn a_large_answer_is_decoded_in_small_parts_and_comes_out_the_same() {
         let [whole, in_parts] =
             [whole, in_parts].map(|json| serde_json::from_slice::<serde_json::Value>(&json).unwrap());
         assert!(whole == in_parts, "{name}");
+    }
+}
+
+#[test]
+fn a_large_list_gets_room_that_it_nearly_fills() {
+    use crate::proto::{etcdserverpb::RangeResponse, mvccpb::KeyValue};
+    use prost::Message;
+
+    let kind = DESCRIPTORS.get_message_by_name("etcdserverpb.RangeResponse").unwrap();
+    for (count, value_bytes) in [(50, 100_000), (200_000, 1)] {
+        let (key, value) = ("/pods/000000".into(), vec![0; value_bytes].into());
+        let kv =
+            KeyValue { key, value, create_revision: 1 << 41, mod_revision: 1 << 41, version: 1, lease: 0 };
+        let message = RangeResponse { kvs: vec![kv; count], ..Default::default() }.encode_to_vec();
+        let (room, mut json) = (room_for(&kind, &message), Vec::new());
+        write(&kind, &message, &mut json).unwrap();
+        assert!((json.len()..json.len() / 4 * 5).contains(&room), "{room} for {}", json.len());
     }
 }
