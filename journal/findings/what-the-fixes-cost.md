@@ -57,6 +57,11 @@ A *report* is one of a possible loss, which takes `caulk recover`. A *wait* last
 | JSON requests, and writes to a recycled segment | Each request is parsed into a tree, and each write gets one more pass. Neither was measured | [W508](../bugs/w508-a-request-was-read-otherwise-than-by-etcd.md), [W893](../bugs/w893-a-value-imitates-an-old-header.md) |
 | An authority without `CA:TRUE`, and a list with another cluster's endpoint | They are refused | [S503](../bugs/s503-a-listed-certificate-signed-anything.md), [W460](../bugs/w460-replace-turned-to-another-cluster.md) |
 | A fleet's ports | None goes to another cluster, so a range can run out | [W482](../bugs/w482-a-port-passed-to-another-cluster.md) |
+| A change of members | Without users, adding a member or a keeper takes two more reads, of which one lists all leases | [W1113](../bugs/w1113-a-restore-brings-back-a-keepers-hold.md) |
+| A storm of sign-ins | While sign-ins wait, a member's memory has quick hashes of up to 256 passwords | [H1146](../bugs/h1146-leases-end-in-a-storm-of-sign-ins.md) |
+| An upgrade | `caulk finalize` waits for one more heartbeat | [W933](../bugs/w933-finalize-counts-a-member-that-has-just-hung.md) |
+| RequireLeader | A member that starts without a leader refuses calls that require one 1.5 s later | [H1261](../bugs/h1261-a-restarted-member-said-no-leader-at-once.md) |
+| Large lists in JSON | An answer of 4 MiB or more is read once more before it becomes JSON | [S1200](../bugs/s1200-lists-in-json-had-a-third-copy.md) |
 
 ## The drill
 
@@ -87,13 +92,3 @@ The outages that now need a person are in [stamps](../stamps.md). Each bug's fil
 | Three voters are restarted in turn: the slowest write | 70 ms | Under 40 ms | 25 ms |
 
 Each of those restarts takes W longer.
-
-## Commands and sign-ins
-
-| Fix | Cost |
-|---|---|
-| [W1113](../bugs/w1113-a-restore-brings-back-a-keepers-hold.md) | Without users, adding a member or a keeper takes two more reads, of which one lists all leases |
-| [H1146](../bugs/h1146-leases-end-in-a-storm-of-sign-ins.md) | While sign-ins wait, a member's memory has quick hashes of up to 256 passwords |
-| [W933](../bugs/w933-finalize-counts-a-member-that-has-just-hung.md) | `caulk finalize` waits for one more heartbeat |
-| [H1261](../bugs/h1261-a-restarted-member-said-no-leader-at-once.md) | A member that starts without a leader refuses calls that require one 1.5 s later |
-| [S1200](../bugs/s1200-lists-in-json-had-a-third-copy.md) | An answer of 4 MiB or more is read once more before it becomes JSON |
