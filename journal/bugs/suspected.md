@@ -79,3 +79,12 @@ It resembles the stop of 54 s under **Hangs** above. [H642](h642-two-failing-mem
 work. Five lost their leader or their disk while they were being set up. In `members_that_were_down_already_leave_no_cluster_waiting`, the
 stall delayed an election, so the outage struck 1 s after three members had recorded another as away. They then waited for the absent two.
 That is probably [K2](k02-the-absent-node-may-have-the-only-copy.md), since the record had not aged, but it was not confirmed.
+
+**Seen in random runs of the fleet's commands** at c6b479e7. None has a program of its own.
+
+- After a blackout just as a learner was added, `fleet recover` says to bring back that learner, which is running. `--without` gets past it.
+- After a lost lock and `--adopt`, the serial numbers begin again. So a newcomer refuses to start beside an old directory that was not deleted.
+- After a restore and `--adopt`, keepers get new directories on the same ports. So `apply` exits with 3 while the old processes run.
+
+**Seen once each** at that commit. A member of a cluster with the default token was started with a wrong one, and stayed refused after the flag was removed.
+And the elections of npm's etcd3 stalled. That did not come back in 123 kills of the leader, and it happened twice on etcd.
