@@ -25,3 +25,6 @@ that nobody is elected. Without L734's fix it lost the key in three runs of thre
 
 **W62's program** failed once, with pauses, because the command that it had stopped ran on. That was at the end of the shell that had started the loop. The
 kernel then continues the stopped processes of a group, so this is put down to the loop. It did not recur.
+
+**After the changes,** H55's programs did as expected in 66 runs, and L850's in 15. The audit's share held in 20 runs, and `storm-outages` alone in 71 more, of which one
+staged K3. The Kubernetes test passed all its 30 runs. Each other program ran only about nine times, so one that fails once in a hundred runs may have been missed.
