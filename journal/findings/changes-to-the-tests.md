@@ -715,6 +715,12 @@ The script still catches the planted bug `uncommitted-version-counts`.
 ## With the fix of H1261
 
 The node of `a_call_that_requires_a_leader_fails_at_once_without_one` had only just started, so the test demanded the bug. It has now heard no leader for 2 s.
+## With the fixes of W1190 and L969
+
+- The oracle has a new excuse for a refusal, `MoveUnheard`, which is [H1242](../bugs/h1242-a-moved-disk-waits-beside-a-wiped-one.md). It excuses no lost write, and `caulk recover` must then keep every commit.
+- `memos/a_disk_that_recovered_elsewhere_outdates_its_memo` now ends in that wait, and a recovery. A copy at version 2, which has no moves, demands the old ending.
+- `l969_only_members_of_0_1_lose_power` is stricter: no write may be taken, the disk must be named, and the key must come back.
+- The planted bug `aged-logs-go-with-the-memo` now saves empty aged logs, since the fix of L1240 removed the branch that it took.
 
 ## With the fix of L1109
 

@@ -22,6 +22,8 @@ A *report* is one of a possible loss, which takes `caulk recover`. A *wait* last
 | The evidence of a reported loss is destroyed | The report stays | [L405](../bugs/l405-a-report-ended-with-its-evidence.md) |
 | A half-upgraded cluster has a blackout | It waits and reports by the new rules. A member that restarts meanwhile is no witness ([H1115](../bugs/h1115-restarted-members-are-no-witnesses-before-finalize.md)) | [L521](../bugs/l521-a-half-upgraded-cluster-does-not-wait-for-a-disk.md), [L734](../bugs/l734-an-upgrade-carries-on-the-verdict-of-0-1.md), [L969](../bugs/l969-an-older-majority-recovers-by-its-own-rules.md) |
 | A disk has a new machine, container, path or run directory, while two of five voters are down | A wait ([H1192](../bugs/h1192-a-moved-disk-waits-beside-two-healthy-members.md)), also with a window of 0 ([H982](../bugs/h982-moved-honest-disks-wait-for-absent-members.md)) | [W796](../bugs/w796-a-member-and-its-image-both-count.md), [W892](../bugs/w892-a-moved-image-is-trusted-at-once.md) |
+| A disk moves like that beside one wiped voter of three, or two of five | A person ([H1242](../bugs/h1242-a-moved-disk-waits-beside-a-wiped-one.md)) | [W1190](../bugs/w1190-a-member-without-its-disk-hears-of-a-move.md) |
+| Older members lose power, and an upgraded voter cannot hear them all | A wait | [L969](../bugs/l969-an-older-majority-recovers-by-its-own-rules.md) |
 | Both survivors crash just as a rack of three fails | A wait for a second of the three | [K5](../bugs/k05-an-image-looks-like-a-power-loss.md), in part |
 | A rack's switch fails three times in 20 s before its power does | That wait, now also if the leader is outside the rack | [H643](../bugs/h643-a-leader-that-kept-freezing-held-up-a-rack.md) |
 | A member missed a recovery, and its clock stood still | It can halt, and needs an empty disk ([H981](../bugs/h981-an-absent-member-whose-clock-stood-still-halts.md)) | [K7](../bugs/k07-slow-clocks-hide-an-old-era.md), in part |

@@ -39,9 +39,9 @@ impl Incarnation {
 pub struct Incarnations(Vec<Incarnation>);
 
 impl Incarnations {
-    /// The room that they may take in a file.
-    pub fn most_bytes(&self) -> u64 {
-        size_of_val(&*self.0) as u64
+    /// Whether the newest incarnation of `directory` began on another machine than the one before.
+    pub fn has_moved(&self, directory: DirectoryId) -> bool {
+        self.iter().any(|it| it.directory == directory && it.is_a_move())
     }
 
     pub(crate) fn of(&self, member: Member, directory: DirectoryId) -> Incarnation {
@@ -92,6 +92,7 @@ impl IncarnationsWriter {
     }
 
     /// Returns whether it is news. Only what concerns these `members` is kept, and always the directory that is `named`.
+    /// This node may have missed the admission of another, so the one that has moved last comes next.
     pub fn learn(&mut self, news: Incarnation, members: Members, named: &Configuration) -> bool {
         let old = self.known.of(news.member, news.directory);
         if news <= old {
@@ -100,7 +101,9 @@ impl IncarnationsWriter {
         let (list, mut kept) = (&mut self.known.0, PerMember::<usize>::default());
         list.retain(|&it| it != old);
         list.push(news);
-        list.sort_by_key(|it| std::cmp::Reverse((named.names(it.member, it.directory), it.began_at)));
+        list.sort_by_key(|it| {
+            std::cmp::Reverse((named.names(it.member, it.directory), it.moved_at, it.began_at))
+        });
         list.retain(|it| {
             kept[it.member] += 1;
             members.contains(it.member) && kept[it.member] <= DIRECTORIES_PER_MEMBER

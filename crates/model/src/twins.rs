@@ -19,6 +19,8 @@ enum Rule {
     ReturnIsNoMove,
     /// Nor does it, once it has restarted.
     RestartEndsMove,
+    /// A peer that runs without its disk counts as having heard of a move.
+    AnyDirectoryHears,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd, Eq, Ord)]
@@ -107,6 +109,20 @@ impl World {
         {
             own.heard |= 1 << (peer % self.voters);
         }
+        self.end_survey(asker);
+    }
+
+    /// Member 1 answers from an empty directory, and its own hears nothing. It is no witness, so that only widens the survey of a move.
+    fn survey_unmounted(&mut self, asker: usize) {
+        let own = &mut self.processes[asker];
+        if self.rule == Rule::AnyDirectoryHears && own.disk.is_moving {
+            own.heard |= 1 << 1;
+        }
+        self.end_survey(asker);
+    }
+
+    fn end_survey(&mut self, asker: usize) {
+        let own = &mut self.processes[asker];
         let is_wide = own.disk.is_moving && self.rule != Rule::NarrowSurvey;
         if own.heard.count_ones() as usize >= if is_wide { self.voters / 2 + 1 } else { 2 } {
             (own.is_proven, own.disk.is_moving) = (true, false);
@@ -138,7 +154,7 @@ fn splits(rule: Rule, voters: usize, seed: u64) -> bool {
             // Some schedules keep the original out of touch for long.
             _ if process.min(peer) == 0 && rng.percent(seed as usize % 100) => {}
             _ if process % voters != peer % voters => world.survey(process, peer),
-            _ => {}
+            _ => world.survey_unmounted(voters),
         }
         if world.is_split() {
             return true;
@@ -164,7 +180,7 @@ fn twins_never_both_count() {
 #[test]
 fn they_do_without_any_part_of_the_rule() {
     use Rule::*;
-    for rule in [Forgetful, NarrowSurvey, NoAgeing, ReturnIsNoMove, RestartEndsMove] {
+    for rule in [Forgetful, NarrowSurvey, NoAgeing, ReturnIsNoMove, RestartEndsMove, AnyDirectoryHears] {
         assert!((0..50_000).any(|seed| splits(rule, 5, seed)), "{rule:?}");
     }
 }

@@ -334,11 +334,14 @@ impl World {
             let verdict = self.oracle.judge_refusal(loss, &nodes);
             return Err(verdict.unwrap_or_else(|| self.oracle.deny_loss(loss, &nodes)));
         }
-        let awaits_disks = !self.those(|status| status.detail.contains("the disks on record")).is_empty()
-            && self.oracle.may_await_disks(self.those(|status| status.proven));
+        let awaiting = self.those(|status| status.detail.contains("the disks on record"));
+        let awaits_disks =
+            !awaiting.is_empty() && self.oracle.may_await_disks(self.those(|status| status.proven));
+        let is_a_move_unheard = awaiting.iter().any(|member| self.oracle.cannot_tell_of_its_move(member));
         match self.oracle.why_refuse() {
             Some(reason) if awaits_disks => Err(reason),
             None if awaits_disks => Err(Stop::Excused(Excuse::DiskMayComeBack)),
+            None if is_a_move_unheard => Err(Stop::Excused(Excuse::MoveUnheard)),
             Some(reason) => {
                 Err(Stop::Violation(format!("no loss is reported, though due ({reason}): {nodes}")))
             }

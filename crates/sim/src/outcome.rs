@@ -44,6 +44,8 @@ pub enum Excuse {
     LoneVoterUnproven,
     /// Waited: after a blackout, a voter is on another directory. Only a person can say that its own is gone.
     DiskMayComeBack,
+    /// Waited: a disk has moved, and would be a majority with the voters that are on other directories. Its original may be one with their own.
+    MoveUnheard,
     /// Refused: a majority cannot tell where their logs ended, one of them because its disk has gone back by more than W.
     OldImages,
     /// Refused: a majority lost power and may have run on keepers, none of which has outlived that.
@@ -89,6 +91,9 @@ impl Excuse {
             }
             Excuse::KnownToDrop => "refused after a blackout of disks that had all dropped writes before",
             Excuse::DiskMayComeBack => "waited after a blackout for a disk that is wiped or not mounted",
+            Excuse::MoveUnheard => {
+                "waited for a disk that is wiped or not mounted to hear that another has moved"
+            }
             Excuse::MembersUnknown => {
                 "refused because no disk says who the members are, and nothing was committed"
             }

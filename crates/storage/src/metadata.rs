@@ -379,18 +379,20 @@ impl Writer {
         order
     }
 
-    /// The fields that version 1 has no place for follow the record, if that makes the file no longer.
-    fn seal(&self, copy: usize, length: u64) -> Vec<u8> {
-        let (purpose, metadata) = (Purpose::MetadataFile { copy }, &self.stored.metadata);
-        let whole = (&self.stored, &metadata.hard_state.aged_logs, metadata.passed_on, metadata.reported);
-        let since_third = (whole, metadata.outlived, metadata.is_blamed, &metadata.hard_state.incarnations);
-        if self.version >= Version::THIRD && envelope::unpadded_length(&since_third) <= length {
-            envelope::seal_at(self.version, purpose, &since_third, length)
-        } else if envelope::unpadded_length(&whole) <= length {
-            envelope::seal_at(self.version, purpose, &whole, length)
-        } else {
-            envelope::seal_at(self.version, purpose, &self.stored, length)
+    /// The record, and then the fields that version 1 has no place for.
+    fn content(&self) -> impl Serialize {
+        #[derive(Serialize)]
+        #[serde(untagged)]
+        enum Later<T> {
+            Nothing,
+            SinceThird(T),
         }
+        let Metadata { hard_state, passed_on, reported, outlived, is_blamed, .. } = &self.stored.metadata;
+        let later = match self.version >= Version::THIRD {
+            true => Later::SinceThird((outlived, is_blamed, &hard_state.incarnations)),
+            false => Later::Nothing,
+        };
+        (&self.stored, &hard_state.aged_logs, passed_on, reported, later)
     }
 
     fn write(&mut self, disk: &dyn Disk, copy: usize) -> Result<(), Failure> {
@@ -403,11 +405,11 @@ impl Writer {
             opened => opened,
         }?;
         self.stored.origin = file.origin()?;
-        let sealed = |length| self.seal(copy, length);
+        let sealed =
+            |length| envelope::seal_at(self.version, Purpose::MetadataFile { copy }, &self.content(), length);
         // The file is half a block longer than it need be, so that the metadata can still grow when the disk is full.
-        let (needed, block) = (envelope::unpadded_length(&self.stored), disk.block_bytes());
-        let incarnations = self.stored.metadata.hard_state.incarnations.most_bytes();
-        let mut length = (needed + incarnations + block / 2).next_multiple_of(block);
+        let (needed, block) = (envelope::unpadded_length(&self.content()), disk.block_bytes());
+        let mut length = (needed + block / 2).next_multiple_of(block);
         if let Err(failure) = file.write(0, &sealed(length)).map_err(Failure::Write) {
             let fits = |&old: &u64| failure.is_disk_full() && (needed..length).contains(&old);
             length = before.filter(fits).ok_or(failure)?;

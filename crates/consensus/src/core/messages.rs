@@ -75,8 +75,8 @@ impl Consensus {
             }
             Body::Stale(nonce) if self.cx.nonces.learn(from, nonce) => self.begin_round(),
             Body::Reply { round, reply } if round == self.cx.nonces.round() => {
-                if lineage.is_some_and(|it| it.has_aged(self.cx.incarnation())) {
-                    self.recovery.iter_mut().for_each(|recovery| recovery.on_incarnation_aged(from));
+                if let Some(aged) = lineage.filter(|it| it.has_aged(self.cx.incarnation())) {
+                    self.recovery.iter_mut().for_each(|it| it.on_incarnation_aged(from, aged.directory));
                 }
                 self.on_reply(from, message.term, reply)
             }
@@ -126,10 +126,7 @@ impl Consensus {
                 if self.is_proven_by_memo && self.cx.formats < Version::THIRD {
                     answer.discount_an_older_verdict(self.cx.term());
                 }
-                if matches!(self.health, Health::Unproven(_))
-                    && self.cx.runs_an_older_program(from)
-                    && self.recovery.as_ref().is_some_and(Recovery::holds_older_members_back)
-                {
+                if self.cx.runs_an_older_program(from) && self.holds_older_members_back(&answer) {
                     answer.searched_to = 0;
                 }
                 Some(answer.into())
@@ -169,6 +166,23 @@ impl Consensus {
                     cx.asked_to_lead_in = Some(cx.term());
                 }
                 None
+            }
+        }
+    }
+
+    /// R15: whether a member with an older program must not yet end a survey of everyone. `own` is this node's true answer.
+    fn holds_older_members_back(&mut self, own: &Answer) -> bool {
+        match (&self.health, &self.recovery) {
+            (Health::Unproven(_), Some(recovery)) if !recovery.has_target() => {
+                recovery.holds_older_members_back()
+            }
+            _ if self.cx.is_halted() || !self.cx.is_voter() => false,
+            _ => {
+                let holds_back = self.onlooker.holds_back(own.clone(), &mut self.cx);
+                if !self.is_surveying() {
+                    self.onlooker.ask(&mut self.cx);
+                }
+                holds_back
             }
         }
     }
@@ -280,6 +294,10 @@ impl Consensus {
             answer.discount_an_older_verdict(term);
         }
         let is_current = round == self.cx.nonces.round() && !self.cx.is_halted();
+        if is_current {
+            answer.term = term;
+            self.onlooker.on_answer(from, &answer, &self.cx);
+        }
         if is_current && self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, term, answer))
         {
             self.decide();

@@ -96,6 +96,7 @@ impl Consensus {
             follower: Follower::stopped(),
             recovery: start.proven.is_none().then(|| Recovery::begin(&mut cx)),
             repair: Repair::new(&cx.config, now, found.unnamed),
+            onlooker: Default::default(),
             source: Default::default(),
             checker: Default::default(),
             retention: Default::default(),

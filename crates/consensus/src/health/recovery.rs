@@ -17,8 +17,8 @@ use crate::evidence::kept_of;
 use crate::message::Request;
 use crate::nonces::RecoveryId;
 use crate::{
-    Chain, Configurations, EntryId, Event, Grounds, LoggedConfiguration, Loss, LossCause, Member, Members,
-    Spans, Term, Time,
+    Chain, Configurations, DirectoryId, EntryId, Event, Grounds, LoggedConfiguration, Loss, LossCause,
+    Member, Members, PerMember, Spans, Term, Time,
 };
 use std::time::Duration;
 
@@ -55,8 +55,8 @@ struct Survey {
     /// Of the current round only (R4).
     answers: Answers,
     highest_term: Term,
-    /// Those who can no longer forget this node's incarnation (R12).
-    aged_on: Members,
+    /// The directories that can no longer forget this node's incarnation (R12).
+    aged_on: PerMember<Option<DirectoryId>>,
     ask_at: Time,
     /// When this round's first request went out. A round is renewed now and then, so that a peer that has gone away
     /// since it answered is waited for.
@@ -80,15 +80,32 @@ impl Survey {
     }
 
     /// R12: a disk that has moved may be an image, whose original still runs. Its own records say nothing of what that will do, so
-    /// some other member of every majority must know of the move. Returns the rest of a majority, if none of them is among the `aware`.
-    fn unaware_of_move(&self, verdict: &Verdict, aware: Members, cx: &Context) -> Option<Members> {
+    /// some other member of every majority must know of the move. Returns the rest of a majority, if none of them does.
+    ///
+    /// A member knows only if the directory on which it has `heard` is the named one. Any other takes no news to that disk.
+    fn unaware_of_move(
+        &self,
+        verdict: &Verdict,
+        heard: impl Fn(Member) -> Option<DirectoryId>,
+        cx: &Context,
+    ) -> Option<Members> {
         let Verdict::Target { chain, .. } = verdict else { return None };
         let has_moved = cx.is_moving && cx.incarnation().is_a_move();
         let configurations = has_moved.then(|| answers::configurations(&self.answers))?;
-        configurations.at_end_of(chain)?.configuration.voter_sets().into_iter().find_map(|voters| {
-            let unaware = voters.except(aware).without(cx.config.me);
+        let configuration = &configurations.at_end_of(chain)?.configuration;
+        let knows = |member| heard(member).is_some_and(|directory| configuration.names(member, directory));
+        configuration.voter_sets().into_iter().find_map(|voters| {
+            let unaware = voters.filter(|voter| !knows(voter)).without(cx.config.me);
             (!unaware.is_empty() && unaware.with(cx.config.me).has_majority_of(voters)).then_some(unaware)
         })
+    }
+
+    /// If all the unaware have answered, the rest are too few to admit their directories. So that wait needs a person.
+    fn await_news_of_move(&self, verdict: Verdict, cx: &Context) -> Verdict {
+        let answered_from = |member| self.answers[member].as_ref().map(|answer| answer.directory);
+        let Some(unaware) = self.unaware_of_move(&verdict, answered_from, cx) else { return verdict };
+        let silent = unaware.filter(|member| self.answers[member].is_none());
+        if silent.is_empty() { Verdict::Unmounted(unaware) } else { Verdict::Waiting(silent) }
     }
 
     /// A learner may have the only copy of a commit, if every voter's disk has gone back in time. But it was in no quorum,
@@ -309,8 +326,8 @@ impl Recovery {
         true
     }
 
-    pub fn on_incarnation_aged(&mut self, peer: Member) {
-        self.survey.iter_mut().for_each(|survey| survey.aged_on = survey.aged_on.with(peer));
+    pub fn on_incarnation_aged(&mut self, peer: Member, directory: DirectoryId) {
+        self.survey.iter_mut().for_each(|survey| survey.aged_on[peer] = Some(directory));
     }
 
     /// An answer to an earlier round has come.
@@ -345,9 +362,8 @@ impl Recovery {
         );
         let verdict = self.older.review(verdict, known, &survey.answers, cx);
         self.is_doubtful |= matches!(verdict, Verdict::Doubtful(_));
-        let silent = survey.unaware_of_move(&verdict, answers::who(&survey.answers, |_| true), cx);
-        let may_forget_move = survey.unaware_of_move(&verdict, survey.aged_on, cx).is_some();
-        let verdict = silent.map_or(verdict, Verdict::Waiting);
+        let may_forget_move = survey.unaware_of_move(&verdict, |member| survey.aged_on[member], cx).is_some();
+        let verdict = survey.await_news_of_move(verdict, cx);
         match survey.await_learners(verdict, cx) {
             Verdict::NotAdmitted => {
                 let manifests = answers::manifests_to_fetch(cx.config.me, &survey.answers);

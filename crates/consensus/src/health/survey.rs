@@ -41,7 +41,7 @@ pub enum Verdict {
     Doubtful(Members),
     /// For those who have not answered.
     Waiting(Members),
-    /// These voters or keepers answer without their own directories, which may have the only copy of a commit.
+    /// These voters or keepers answer without their own directories, which may have the only copy of a commit, or must hear of a move.
     Unmounted(Members),
 }
 

@@ -5,6 +5,7 @@ mod checkpoints;
 mod configuration;
 mod forced;
 mod history;
+mod incarnations;
 mod keepers;
 mod messages;
 mod names;

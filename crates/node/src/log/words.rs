@@ -181,8 +181,8 @@ pub fn waiting(contacts: &Contacts, silent: Members) -> String {
 
 pub fn unmounted(contacts: &Contacts, voters: Members) -> String {
     format!(
-        "waiting for the disks on record for {}, which may hold the only copy of a write; mount them, or see `caulk \
-         recover` if they are gone or their files were put back from a copy",
+        "waiting for the disks on record for {}, which may hold the only copy of a write, or must hear that this disk has \
+         moved; mount them, or see `caulk recover` if they are gone or their files were put back from a copy",
         contacts.list(voters)
     )
 }

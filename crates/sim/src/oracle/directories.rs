@@ -85,6 +85,17 @@ impl Oracle {
         self.unnamed_voters().iter().fold(self.setup.everyone(), |named, &(_, unnamed)| named.except(unnamed))
     }
 
+    /// Whether `member`'s disk is in the middle of a move, and would be a majority with voters whose named directories are not there to hear of it.
+    pub fn cannot_tell_of_its_move(&self, member: NodeId) -> bool {
+        let is_majority = |&(voters, unnamed): &(NodeSet, NodeSet)| {
+            let side = voters.filter(|voter| voter == member || unnamed.contains(voter));
+            !unnamed.is_empty() && !unnamed.contains(member) && side.len() > voters.len() / 2
+        };
+        self.nodes[member].ever_moved
+            && raw_disk::metadata(self.host(member)).is_moving
+            && self.unnamed_voters().iter().any(is_majority)
+    }
+
     /// Whether `member` is back on an earlier directory than it last served on, and no disk shows that that was ever replaced.
     /// Beyond `witnessed`, only an intact entry could.
     pub(super) fn passes_for_named(&self, member: NodeId, witnessed: TermIndex) -> bool {

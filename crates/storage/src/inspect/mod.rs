@@ -45,6 +45,9 @@ pub struct Inspection {
     /// The `acked_at_most` that a node in mid-recovery has saved.
     #[serde(skip)]
     pub saved_bound: Option<AckBound>,
+    /// That recovery is a move to another machine (R12).
+    #[serde(skip)]
+    pub is_moving: bool,
     /// The metadata says that its term may be out of date.
     #[serde(skip)]
     pub term_may_be_old: bool,
@@ -121,6 +124,7 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
     report.saved_bound = metadata.as_ref().and_then(|metadata| metadata.acked_at_most);
     report.term_may_be_old = metadata.as_ref().is_some_and(|metadata| metadata.term_may_be_old);
     if report.saved_bound.is_some() {
+        report.is_moving = metadata.iter().any(|it| it.hard_state.incarnations.has_moved(directory));
         report.notes.push("the node had not finished recovering".into());
     }
     metadata.iter().for_each(|metadata| report.notes.extend(describe_rosters(metadata)));

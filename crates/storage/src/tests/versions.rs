@@ -1,12 +1,12 @@
 //! A directory of a version that the program does not support is left alone. Damage that resembles one is repaired.
 
 use super::disk::TestDisk;
-use super::{BLOCK, CLUSTER, LEADER, Node, configuration, open, reopen, settings};
+use super::{BLOCK, CLUSTER, LEADER, Node, configuration, configuration_of, open, reopen, settings};
 use crate::envelope::{self, Purpose};
 use crate::metadata::{self, COPIES};
 use crate::writer::REPAIR_JOURNAL;
 use crate::{Disk, Settings, checkpoint, inspect};
-use caulk_consensus::{Version, Versions, Write};
+use caulk_consensus::{Metadata, Version, Versions, Write};
 use std::sync::Arc;
 
 const NEXT: Version = Version(2);
@@ -91,4 +91,35 @@ fn a_batch_that_was_begun_before_version_3_has_no_stamp() {
     let batch = draft.finish(stamped);
     let dates = Vec::from_iter(crate::entry::headers(0, &batch.bytes).map(|header| header.time));
     assert_eq!(dates, [caulk_consensus::AckStamp::split(stamped).1; 2]);
+}
+
+/// L1240. The record grows by a few bytes at a time, until its file has no room left.
+#[test]
+fn a_save_on_a_full_disk_leaves_nothing_out_or_fails() {
+    for version in [Version::FIRST, Version::SECOND, Version::THIRD] {
+        let (disk, newer) = (Node::new().disk, supporting(Version::FIRST, Version::THIRD));
+        let mut node = Node::found(disk.clone(), open(disk, newer).unwrap().storage);
+        node.storage.raise_version(version).unwrap();
+        let batch = node.append(&[1; 40]);
+        (node.metadata.reported, node.metadata.is_blamed) =
+            (batch.range.last.term_index(), version == Version::THIRD);
+        node.save();
+        node.disk.state().is_full = true;
+        let failure = (1..4 * BLOCK as usize).find_map(|length| {
+            let mut names = Vec::from_iter(["a", "b", "c", "d", "e"].map(String::from));
+            (0..length).for_each(|letter| names[letter % 5].push('x'));
+            let names = Vec::from_iter(names.iter().map(String::as_str));
+            node.metadata.configurations = Metadata::founding(configuration_of(&names)).configurations;
+            let failure = node.write(Write::Save(Box::new(node.metadata.clone()))).err();
+            if failure.is_none() {
+                let saved = metadata::read(&node.disk, metadata::BUSY).unwrap().stored.metadata;
+                assert_eq!(
+                    (saved.reported, saved.is_blamed),
+                    (node.metadata.reported, node.metadata.is_blamed)
+                );
+            }
+            failure
+        });
+        assert!(failure.expect("the file cannot grow").is_disk_full());
+    }
 }

@@ -255,8 +255,11 @@ impl Plan {
         let present = Members::from_iter(replies.iter().map(|reply| reply.own.member()));
         let waits_in_vain = replies.iter().filter(votes).any(|reply| !present.contains_all(reply.awaited));
         let lacks_someone = has_blank || !absent.is_empty() || !moved.is_empty() || waits_in_vain;
-        // A node that is no voter can be recovering for ever, since only a leader could admit it.
-        let gives_hope = |reply: &RecoverReply| reply.outlook == Outlook::Repairing && is_voter(reply);
+        // A node that is no voter can be recovering for ever, since only a leader could admit it. Nor can one on another
+        // directory end a wait for the absent.
+        let gives_hope = |reply: &RecoverReply| {
+            reply.outlook == Outlook::Repairing && is_voter(reply) && (votes(&reply) || !waits_in_vain)
+        };
         let stuck =
             count(Outlook::Lost) > 0 || lacks_someone && !can_elect && !replies.iter().any(gives_hope);
         if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Repairing) }

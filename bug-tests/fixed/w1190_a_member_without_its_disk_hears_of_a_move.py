@@ -1,7 +1,7 @@
 """Of five voters, n2 and n3 are cut off. An image of n3's disk starts on a second machine, beside n4, n5 and n1, which has
 booted without its mount. Then n1 boots with its mount, on the side of n2 and the first n3.
 
-What happens: n1 counts as having heard of the move, which its disk has not. Both sides take writes.
+What happened: n1 counted as having heard of the move, which its disk had not. Both sides took writes.
 What should: at most one side serves.
 """
 
