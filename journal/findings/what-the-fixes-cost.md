@@ -94,3 +94,8 @@ The outages that now need a person are in [stamps](../stamps.md). Each bug's fil
 | Three voters are restarted in turn: the slowest write | 70 ms | Under 40 ms | 25 ms |
 
 Each of those restarts takes W longer.
+
+## `caulk recover` after a jump
+
+A member that cannot rebuild the state reads its log from its newest checkpoint to the trim point before it answers, and the command may ask for `--keep`
+([W1280](../bugs/w1280-recover-gives-up-the-log-from-before-a-jump.md)). The time was not measured.

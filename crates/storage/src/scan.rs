@@ -157,20 +157,7 @@ pub fn scan(
     let short = short_parts(segments, files);
     let holdings = metadata.map(|metadata| metadata.holdings.clone()).unwrap_or_default();
     let listed_to = holdings.ranges().last().map_or(0, |range| range.last.end);
-    let mut scan = Scan {
-        holdings,
-        unchained: Unchained::default(),
-        findings: Findings::default(),
-        tail: Tail::default(),
-        dropped_after: None,
-        corrupt: AckBound::default(),
-        written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
-        searched_to: Offset::MAX,
-        checked_from: 0,
-        unread: None,
-        unlisted: Vec::new(),
-        configurations: Vec::new(),
-    };
+    let mut scan = Scan::new(holdings, short.iter().map(|span| span.end).fold(listed_to, Offset::max));
     let owed_from = metadata.map_or(0, |metadata| metadata.trim.end);
     scan.search(segments, listed_to.max(owed_from)..segments.end(), depth);
 
@@ -203,7 +190,34 @@ pub fn scan(
     scan
 }
 
+/// Every intact entry that begins in `span`, where none is `held`.
+pub fn unlisted_in(segments: &Segments, held: &Holdings, span: Range<Offset>) -> Unchained {
+    let mut scan = Scan::new(Holdings::default(), 0);
+    for gap in gaps(held.ranges().iter().map(EntryRange::span), span) {
+        scan.search(segments, gap, Depth::FULL);
+    }
+    scan.unlisted.into_iter().for_each(|range| scan.unchained.insert(range));
+    scan.unchained
+}
+
 impl Scan {
+    fn new(holdings: Holdings, written_to: Offset) -> Scan {
+        Scan {
+            holdings,
+            unchained: Unchained::default(),
+            findings: Findings::default(),
+            tail: Tail::default(),
+            dropped_after: None,
+            corrupt: AckBound::default(),
+            written_to,
+            searched_to: Offset::MAX,
+            checked_from: 0,
+            unread: None,
+            unlisted: Vec::new(),
+            configurations: Vec::new(),
+        }
+    }
+
     /// `entry`, and the ends of the holdings that follow it without a gap.
     fn run_from(&self, entry: EntryId) -> impl Iterator<Item = EntryId> {
         std::iter::successors(Some(entry), |&entry| Some(self.holdings.after(entry)?.last))

@@ -9,7 +9,8 @@ use crate::health::Recovery;
 use crate::message::Note;
 use crate::{
     AckBound, ChunkSet, Condition, Configurations, DatedEntry, EntryId, Event, ForcedRecovery, Index,
-    LeaderId, Manifest, Member, MemberReport, Members, Message, Stage, Term, Time, Version, Write,
+    LeaderId, Manifest, Member, MemberReport, Members, Message, Offset, Stage, Term, Time, Unchained,
+    Version, Write,
 };
 use bytes::Bytes;
 use std::time::Duration;
@@ -34,10 +35,12 @@ impl Consensus {
     pub fn report(&self, applied: Option<EntryId>) -> MemberReport {
         let mut inventory = self.fence.inventory().clone();
         inventory.searches += u32::from(self.tails.are_awaited(&self.cx));
+        let mut answer = self.tails.add_to(self.answer(), &self.cx);
+        self.cx.log.left_behind().iter().for_each(|&range| answer.unchained.insert(range));
         MemberReport {
             term: self.cx.term(),
             forced_recovery: self.forced_recovery().cloned(),
-            answer: self.tails.add_to(self.answer(), &self.cx),
+            answer,
             chain: self.cx.log.chain().clone(),
             ruined_next: self.search.ruined_next(),
             applied,
@@ -51,6 +54,16 @@ impl Consensus {
                 stopped: Members::default(),
             },
         }
+    }
+
+    /// These `entries` are intact, and not held, in what was [unsearched](crate::Log::unsearched) `from` this offset on.
+    pub fn handle_left_behind(&mut self, from: Offset, entries: Unchained) {
+        self.cx.log.set_left_behind(from, entries);
+    }
+
+    /// Whether `message` tells of a forced recovery that this node has missed.
+    pub fn is_news_of_an_era(&self, message: &Message) -> bool {
+        message.forced_recovery().is_some_and(|(forced, _)| forced.era > self.era())
     }
 
     /// Has the next reports say what the keepers hold, even if this node has no survey to make.

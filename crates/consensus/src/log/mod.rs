@@ -9,6 +9,7 @@ mod checkpoint;
 mod configurations;
 mod forced_recovery;
 mod holdings;
+mod left_behind;
 mod recent;
 mod skipped;
 mod spans;
@@ -29,6 +30,7 @@ use crate::quorum::Voters;
 use crate::{
     Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset, TermIndex,
 };
+use left_behind::LeftBehind;
 use std::ops::Range;
 use std::sync::Arc;
 use unreadable::Unreadable;
@@ -44,6 +46,7 @@ pub struct Log {
     anchored: bool,
     holdings: Holdings,
     unchained: Unchained,
+    left_behind: LeftBehind,
     /// See [`ForcedRecovery::gaps`]. None of them is in `holdings`.
     gaps: Holdings,
     /// None of it is in `holdings`.
@@ -91,6 +94,7 @@ impl Log {
             unread: None,
             holdings,
             unchained,
+            left_behind: LeftBehind::default(),
             gaps: Holdings::default(),
             skipped: Skipped::default(),
             is_excused: false,
@@ -389,6 +393,7 @@ impl Log {
     pub(crate) fn lose(&mut self, range: &EntryRange) {
         self.holdings.remove(range);
         self.unchained.remove(range);
+        self.left_behind.entries.remove(range);
         self.refresh();
     }
 
@@ -430,7 +435,7 @@ impl Log {
         self.skipped.spans.remove(chain.end().end..Offset::MAX);
         self.chain = chain;
         self.anchored = true;
-        self.unreadable = Unreadable::default();
+        (self.unreadable, self.left_behind) = Default::default();
         match theirs.committed().map(|logged| logged.at) {
             Some(at) if !self.chain.allows(at) => {
                 theirs.iter().for_each(|logged| self.configurations.insert(logged.clone()))
@@ -462,6 +467,7 @@ impl Log {
         let admitted =
             self.unchained.take().into_iter().filter_map(|range| forced_recovery.admitted_part(&range));
         admitted.for_each(|range| self.unchained.insert(range));
+        discarded.extend(self.take_back_left_behind(forced_recovery));
         self.gaps = forced_recovery.gaps.clone();
         for gap in self.gaps.ranges() {
             discarded.extend(
@@ -521,6 +527,7 @@ impl Log {
         self.chain = self.chain.starting_at(start);
         self.holdings.keep(|range| self.chain.overlap(range));
         self.skipped.spans.remove(0..start.end);
+        self.left_behind = LeftBehind::default();
         self.refresh();
     }
 

@@ -44,10 +44,20 @@ fn left_out<'a>(held: impl Iterator<Item = &'a EntryRange>, recovery: &ForcedRec
 }
 
 impl Open {
+    /// Makes sure that [`caulk_consensus::Log::left_behind`] has all that a forced recovery could keep or give up.
+    pub(super) fn find_what_was_left_behind(&mut self) {
+        let log = self.consensus.log();
+        if let Some(span) = log.unsearched() {
+            let found = self.storage.search(log.holdings(), span.clone());
+            self.consensus.handle_left_behind(span.start, found);
+        }
+    }
+
     /// Changes nothing. Entries that cannot be read are passed over.
     pub(super) fn preview(&self, context: &Context, recovery: &ForcedRecovery, from: Offset) -> Preview {
         let log = self.consensus.log();
-        let ranges = left_out(log.holdings().ranges().iter().chain(log.unchained().ranges()), recovery);
+        let held = log.holdings().ranges().iter().chain(log.unchained().ranges());
+        let ranges = left_out(held.chain(log.left_behind_for(recovery)), recovery);
         // The effects of earlier entries are in the checkpoint that the kept history starts from.
         let page = self.page_of(context, &ranges, from.max(recovery.unbroken_from().end));
         let unbroken = recovery.chain.starting_at(recovery.unbroken_from());
@@ -67,7 +77,7 @@ impl Open {
     /// The same, of the entries of `chain`.
     pub(super) fn keys_of(&self, context: &Context, chain: &Chain, from: Offset) -> Preview {
         let log = self.consensus.log();
-        let held = log.holdings().ranges().iter().chain(log.unchained().ranges());
+        let held = log.holdings().ranges().iter().chain(log.unchained().ranges()).chain(log.left_behind());
         self.page_of(context, &Vec::from_iter(held.filter_map(|range| chain.overlap(range))), from)
     }
 

@@ -83,6 +83,9 @@ impl Open {
         if let Some(at) = self.consensus.log().rebuild_from().filter(|_| message.seeks_a_checkpoint()) {
             self.consensus.set_checkpoint_bytes(self.storage.checkpoints().bytes(at));
         }
+        if self.consensus.is_news_of_an_era(&message) {
+            self.find_what_was_left_behind();
+        }
         self.consensus.handle_message(context.now(), from, message);
         Ok(())
     }

@@ -35,6 +35,11 @@ impl Storage {
         self.check(unchained.ranges(), span).holes
     }
 
+    /// Searches `span` for intact entries that are not `held`. What is about to be deleted is left out.
+    pub fn search(&self, held: &Holdings, span: Range<Offset>) -> Unchained {
+        scan::unlisted_in(&self.log.segments, held, span.start.max(self.deletable_to)..span.end)
+    }
+
     pub(super) fn check(&self, ranges: &[EntryRange], span: Range<Offset>) -> Findings {
         let mut findings = Findings::default();
         ranges.iter().for_each(|range| scan::check(&self.log.segments, range, span.clone(), &mut findings));

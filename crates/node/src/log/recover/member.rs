@@ -13,6 +13,10 @@ impl Replica {
         applied: Option<EntryId>,
     ) -> Result<RecoverReply, RecoverError> {
         let (mut preview, mut read) = (None, None);
+        // The disk may have been opened afresh since the last report.
+        if matches!(step, RecoverStep::Preview(..) | RecoverStep::Keys(..)) {
+            self.find_what_was_left_behind();
+        }
         let accepted = match step {
             RecoverStep::Ask => {
                 if let Life::Open(open) = &mut self.life {
@@ -78,6 +82,7 @@ impl Replica {
         if accepted != Some(true) {
             return Err(RecoverError::NotFenced);
         }
+        self.find_what_was_left_behind();
         // A plan that has been carried out, or overtaken by one that was, is nothing to go by.
         let began_at = self.consensus().map_or(0, |it| Era::of(it).leader_id.nonce);
         Ok(RecoverReply {
@@ -101,6 +106,15 @@ impl Replica {
             unvoided: self.consensus().map(|it| it.unvoided(self.now())).unwrap_or_default(),
             report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
         })
+    }
+
+    /// The search holds up the node, and nothing is recovered while there is a leader.
+    fn find_what_was_left_behind(&mut self) {
+        if let Life::Open(open) = &mut self.life
+            && open.consensus.leader().is_none()
+        {
+            open.find_what_was_left_behind();
+        }
     }
 
     /// A node without a leader may never load its state. Its log may be all that is left to say that the cluster has users.
