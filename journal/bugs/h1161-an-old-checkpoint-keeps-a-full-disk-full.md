@@ -12,3 +12,21 @@ Why the checkpoint's claim did not keep that room was not traced.
 
 **Test.** Expected to fail: [`h1161_an_old_checkpoint_keeps_a_full_disk_full`](../../crates/sim/open-bugs/h1161_an_old_checkpoint_keeps_a_full_disk_full).
 It takes the room away by shrinking the disk.
+
+## No room for a target
+
+[H1292](h1292-a-fetch-fills-the-disk-before-old-log-is-deleted.md) showed a second way there, on equal disks that are never shrunk. A recovering node deletes nothing
+until it has a target, and taking one needs a segment at the target's end. If it restarts again and again before its old log is deleted, it runs out of room for that segment, for good.
+
+**What was tried,** with 20 sizes of disk and two lengths of absence.
+
+| Change | Stuck of 40, after one power loss | After three, 3 s apart |
+|---|---|---|
+| None | 10 | 38 |
+| A full node deletes by the usual rule, with no target | 10 | Not run |
+| Fetches wait for the deletion, which is H1292's fix | 0 | 17 |
+| That, and new entries leave four segments free meanwhile | Not run | 17 |
+
+**Lead.** Let a node take a target without a segment for its end. That segment's fill is what proves where the log ends, so this bears on every boot.
+
+**Test.** Expected to fail: [`h1161_restarts_use_up_the_room_for_a_target`](../../crates/sim/open-bugs/h1161_restarts_use_up_the_room_for_a_target).

@@ -52,6 +52,7 @@ A *report* is one of a possible loss, which takes `caulk recover`. A *wait* last
 | A client whose machine has gone | It keeps its connection, watches and waiting lock for 15 minutes | [H943](../bugs/h943-a-long-cut-left-watches-silent.md) |
 | A keeper under load | Ten messages a second, and not two, with a sync for each | [L1000](../bugs/l1000-an-honest-keeper-showed-no-loss.md) |
 | A tight disk | It refuses writes while a checkpoint's room is still free, and gives up trimmed history sooner | [H622](../bugs/h622-very-short-keys-fill-the-stated-disk.md), [H1041](../bugs/h1041-new-log-crowds-out-a-fetched-checkpoint.md) |
+| A repair on a nearly full disk | Up to 11 s later | [H1292](../bugs/h1292-a-fetch-fills-the-disk-before-old-log-is-deleted.md) |
 | A backup that is read slowly | Up to the state's size in disk space and writes | [S983](../bugs/s983-slowly-read-backups-keep-old-states.md) |
 | One connection | 4,032 streams and waiting locks, and not 4,096 | [H664](../bugs/h664-waiters-kept-a-holder-from-unlocking.md) |
 | Many addresses after an overload | They get `too many requests` sooner | [H695](../bugs/h695-many-addresses-were-never-shed.md) |

@@ -5,7 +5,7 @@
 use crate::context::Context;
 use crate::evidence::Evidence;
 use crate::message::{Offer, Pin};
-use crate::{EntryId, Stage, Write};
+use crate::{EntryId, Log, Stage, Write};
 
 #[derive(Default)]
 pub struct Retention {
@@ -32,17 +32,26 @@ impl Retention {
         refresh
     }
 
-    /// Deletes below both the trim point and this node's own `aged` checkpoint. Returns whether some of that is kept.
-    fn delete_log(&mut self, aged: EntryId, pins: &[Pin], cx: &mut Context) -> bool {
-        let (chain, trim) = (cx.log.chain(), cx.log.trim());
-        let free = if aged.end < trim.end { aged } else { trim };
+    /// How far the log may be deleted once this node's `own` checkpoint has aged, pins apart.
+    fn deletable(&self, own: EntryId, log: &Log) -> Option<EntryId> {
+        let (chain, trim) = (log.chain(), log.trim());
+        let free = if own.end < trim.end { own } else { trim };
         // What a jump has left before the chain's start is of use only if all the newer checkpoints are lost. So it waits
         // for this node's own, unless the disk may have no room for the new log beside it.
         let has_room = self.free_bytes.is_some_and(|bytes| bytes / 2 > chain.end().end - chain.start().end);
-        if free.end < chain.start().end && has_room {
-            return true;
-        }
-        let free = if free.end < chain.start().end { chain.start() } else { free };
+        if free.end < chain.start().end { (!has_room).then(|| chain.start()) } else { Some(free) }
+    }
+
+    /// How far it will be deleted by waiting alone.
+    pub fn soon_deleted(&self, log: &Log) -> Option<EntryId> {
+        let written = log.checkpoints().iter().rfind(|held| held.lacking().is_none());
+        self.deletable(written.map_or(EntryId::GENESIS, |held| held.at), log).filter(|_| log.is_anchored())
+    }
+
+    /// Deletes below both the trim point and this node's own `aged` checkpoint. Returns whether some of that is kept.
+    fn delete_log(&mut self, aged: EntryId, pins: &[Pin], cx: &mut Context) -> bool {
+        let Some(free) = self.deletable(aged, &cx.log) else { return true };
+        let chain = cx.log.chain();
         // A peer may never finish, so its pin gets no more of the disk than is left for this node's own needs.
         let most = cx.config.pin_bytes.min(self.free_bytes.unwrap_or(u64::MAX));
         let is_within_bounds = |entry: EntryId| entry.end.saturating_add(most) >= free.end;

@@ -477,6 +477,11 @@ impl Consensus {
         repair::lacking_bytes(&self.cx)
     }
 
+    /// R9: how far the log will be deleted once the checkpoints that are written have aged, unless a peer pins it.
+    pub fn soon_deleted(&self) -> Option<EntryId> {
+        self.retention.soon_deleted(&self.cx.log)
+    }
+
     /// The shorter of this node's last two syncs.
     pub fn sync_time(&self) -> Duration {
         self.cx.schedule.sync_time()

@@ -401,6 +401,11 @@ impl Storage {
         first.is_some_and(|first| segments.unbroken_to(first.start) < self.deletable_to)
     }
 
+    /// Whether deleting the log up to `end` would free a segment.
+    pub fn has_segment_before(&self, end: Offset) -> bool {
+        self.log.segments.all().next().is_some_and(|first| first.end <= end)
+    }
+
     /// How many bytes of entries can be set aside, if the disk can tell. The rest is left for the node to run on.
     pub fn room_to_set_aside(&self) -> Option<u64> {
         let spare = self.free_bytes()?.saturating_sub(4 * self.settings.segment_bytes);

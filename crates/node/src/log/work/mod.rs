@@ -110,6 +110,7 @@ impl Open {
                 Outcome::Removed
             });
         }
+        self.time_deletion(context);
         self.room.take_held().into_iter().for_each(|task| self.start_task(context, task));
         self.prepare_segment(context);
         self.start_checkpoint(context);

@@ -23,6 +23,8 @@ const FULL_TIME_PER_PAUSE: u32 = 16;
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// About what the peers may be sending to a repair at one time, in I/O units.
 const UNITS_IN_FLIGHT: u64 = 8;
+/// A checkpoint ages, and each copy of the metadata stops naming the log below it, within so many W.
+const WINDOWS_TO_DELETE: u32 = 5;
 /// Index files have only what is free beyond so many segments.
 const SEGMENTS_BEFORE_AN_INDEX: u64 = 4;
 
@@ -43,6 +45,7 @@ pub struct Room {
     lacks_for_checkpoint: bool,
     /// Fetches that wait for room, or for the node to catch up. There is at most one for each peer.
     held_fetches: Vec<Task>,
+    deletion: Deletion,
     /// A job is finding out the disk's capacity.
     is_measuring: bool,
 }
@@ -61,6 +64,15 @@ enum NextSegment {
     },
 }
 
+/// Of trimmed log that is in a repair's way. A peer may pin that, and wait for this repair in turn, so the wait has an end.
+#[derive(Clone, Copy, Default)]
+enum Deletion {
+    #[default]
+    NotNeeded,
+    DueBy(Time),
+    Overdue,
+}
+
 impl Room {
     /// Whether the log can go on growing.
     pub fn is_left(&self) -> bool {
@@ -76,7 +88,9 @@ impl Room {
     }
 
     pub fn deadline(&self) -> Time {
-        if let NextSegment::Failed { retry_at, .. } = self.next { retry_at } else { Time::MAX }
+        let retry_at =
+            if let NextSegment::Failed { retry_at, .. } = self.next { retry_at } else { Time::MAX };
+        if let Deletion::DueBy(time) = self.deletion { retry_at.min(time) } else { retry_at }
     }
 
     /// A checkpoint, or chunks of one, were to be written.
@@ -202,16 +216,42 @@ impl Open {
         }
     }
 
-    /// Whether fetches must wait until the log from before a jump is gone. One that did not fit would close the disk, and
-    /// the deletion, which takes W, would begin again with each opening.
+    /// Whether fetches must wait until old log is gone. One that did not fit would close the disk, and the deletion, which takes W,
+    /// would begin again with each opening, if that had room for a target at all.
     pub(super) fn awaits_room(&self, context: &Context) -> bool {
-        let margin = UNITS_IN_FLIGHT * context.config.io_unit_bytes + 4 * context.config.segment_bytes;
         self.is_out_of_room(context)
-            || self.storage.is_deleting_old_log()
-                && self
-                    .storage
-                    .free_bytes()
-                    .is_some_and(|free| free < self.consensus.lacking_bytes() + margin)
+            || self.storage.is_deleting_old_log() && self.may_repair_not_fit(context)
+            || self.awaits_deletion(context)
+    }
+
+    fn may_repair_not_fit(&self, context: &Context) -> bool {
+        let margin = UNITS_IN_FLIGHT * context.config.io_unit_bytes + 4 * context.config.segment_bytes;
+        self.storage.free_bytes().is_some_and(|free| free < self.consensus.lacking_bytes() + margin)
+    }
+
+    /// Whether the repair needs new segments that may not fit, while trimmed log that is about to be deleted has the room.
+    fn is_trimmed_log_in_the_way(&self, context: &Context) -> bool {
+        let log = self.consensus.log();
+        !log.is_whole()
+            && self.consensus.soon_deleted().is_some_and(|to| self.storage.has_segment_before(to.end))
+            && self.may_repair_not_fit(context)
+            && log.damage().any(|hole| self.storage.bytes_without_segment(hole.span()) > 0)
+    }
+
+    fn awaits_deletion(&self, context: &Context) -> bool {
+        !matches!(self.room.deletion, Deletion::Overdue) && self.is_trimmed_log_in_the_way(context)
+    }
+
+    pub(super) fn time_deletion(&mut self, context: &Context) {
+        let (now, config) = (context.now(), &context.config);
+        self.room.deletion = match self.room.deletion {
+            _ if !self.is_trimmed_log_in_the_way(context) => Deletion::NotNeeded,
+            Deletion::NotNeeded => {
+                Deletion::DueBy(now + config.fsync_window * WINDOWS_TO_DELETE + config.election_timeout)
+            }
+            Deletion::DueBy(time) if time <= now => Deletion::Overdue,
+            unchanged => unchanged,
+        }
     }
 
     pub(super) fn prepare_segment(&mut self, context: &mut Context) {
