@@ -6,7 +6,7 @@
 
 **Cause.** The member sent GOAWAY, and exited with its streams open. That client takes a connection that breaks after GOAWAY for `UNKNOWN`, which it does not retry.
 
-**Fix.** Once the calls have had their time, a stop ends each stream with `UNAVAILABLE`, as it ends waiting locks. It then waits for those last bytes, as before.
+**Fix.** As [its last step](w1300-a-clean-stop-ended-streams-before-its-waits.md), a stop ends each stream with `UNAVAILABLE`, as it ends waiting locks. It then waits for those last bytes, as before.
 Streams of HTTP/1.1 still end with their connection, since that has no GOAWAY.
 
 **Cost.** Each stream waits for one more signal. A client that reads over 250 ms late still finds its connection broken, as in [H1063](h1063-a-late-client-loses-a-call-at-a-clean-stop.md).

@@ -357,9 +357,6 @@ async fn drain(handle: &Handle, listener: &Listener) {
         !(listener.is_sending() || listener.has_calls() && status.leader.is_some())
     })
     .await;
-    handle.0.ends_streams.send_replace(true);
-    // The last bytes may not have arrived yet.
-    let _ = let_clients_leave().await;
     if handle.status().await.awaits_gates {
         wait_until(handle, STOP_STEP_FOR_GATES, |status| !status.awaits_gates).await;
         // It may have been elected meanwhile.
@@ -370,6 +367,10 @@ async fn drain(handle: &Handle, listener: &Listener) {
         !status.is_outliving_its_log
     })
     .await;
+    // Last, since a client with no other endpoint renews its leases only over a stream that is open already.
+    handle.0.ends_streams.send_replace(true);
+    // The last bytes may not have arrived yet.
+    let _ = let_clients_leave().await;
 }
 
 async fn hand_over(handle: &Handle) {
@@ -503,6 +504,29 @@ mod tests {
                 (status.code(), status.message()),
                 (tonic::Code::Unavailable, "etcdserver: server stopped")
             );
+        }
+    }
+
+    /// W1300.
+    #[tokio::test(start_paused = true)]
+    async fn a_clean_stop_serves_its_streams_for_as_long_as_it_waits() {
+        for waiting in [
+            Status { awaits_gates: true, ..Status::default() },
+            Status { restart_is_safe: Some(false), ..Status::default() },
+            Status { is_outliving_its_log: true, ..Status::default() },
+        ] {
+            let ((handle, listener), began) = (idle_node(), std::time::Instant::now());
+            handle.publish_status(waiting);
+            let mut stop = std::pin::pin!(drain(&handle, &listener));
+            if tokio::time::timeout(2 * STOP_STEP, &mut stop).await.is_ok() {
+                // Its waits give up by the real clock.
+                assert!(began.elapsed() > STOP_TO_OUTLIVE);
+                continue;
+            }
+            assert!(!*handle.0.ends_streams.borrow());
+            handle.publish_status(Status::default());
+            stop.await;
+            assert!(*handle.0.ends_streams.borrow());
         }
     }
 

@@ -86,7 +86,7 @@ pub(crate) struct Shared {
     hung: Arc<Notify>,
     /// Set as a clean stop begins. Each call that has a key in the queue of a lock holds a receiver.
     pub stopping: tokio::sync::watch::Sender<bool>,
-    /// Set later in a clean stop, once the calls that end by themselves have had their time.
+    /// Set at the end of a clean stop, once it has nothing else to wait for.
     pub ends_streams: tokio::sync::watch::Sender<bool>,
     pub is_removed: tokio::sync::watch::Sender<bool>,
     pub has_listened: tokio::sync::watch::Sender<bool>,
