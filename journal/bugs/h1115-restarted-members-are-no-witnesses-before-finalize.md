@@ -1,6 +1,6 @@
 # H1115: restarted members are no witnesses before `finalize`
 
-**Status: open.** Usual seed 121091389640565 found it, and is marked as expected to fail.
+**Status: open.** Usual seed 121091389640565 found it at c6b479e7.
 
 **How it shows.** Before version 3, two members restart between a blackout's survey and the next entry. Two others lose power, and the fifth
 its disk. The cluster waits for that disk, although nothing is lost.

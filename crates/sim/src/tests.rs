@@ -7,8 +7,8 @@ fn simulate(climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
     simulate_with(WithKeepers::Never, climate, first_seed, seeds)
 }
 
-fn run_seeds(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
-    run(&Args {
+fn simulate_with(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
+    let report = run(&Args {
         keepers,
         climate,
         seeds,
@@ -17,11 +17,7 @@ fn run_seeds(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds: u64
         fail_fast: true,
         trace: Detail::Off,
         threads: None,
-    })
-}
-
-fn simulate_with(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
-    let report = run_seeds(keepers, climate, first_seed, seeds);
+    });
     assert!(report.held(), "{:?}\n{report}", report.failures);
     report
 }
@@ -197,24 +193,13 @@ fn ragged_outages_with_keepers_lose_no_write_that_has_a_copy_or_rested_on_them()
     assert!(needless * 8 <= report.tally["ragged shutdowns"], "{needless} clean shutdowns needed a person");
 }
 
-/// It is expected to fail, by an open bug that also has a script.
-const SEED_OF_H1115: u64 = 121_091_389_640_565;
-
 /// They are new with each change of the code that they run, and the same wherever it runs. One that fails becomes a script.
 #[test]
 fn fresh_seeds_keep_the_promises() {
     let first_seed = fastrand::Rng::with_seed(caulk_staging::fresh_seed()).u64(1 << 32..1 << 48);
     // Past the harness's capture, so that it shows even if the run is cut short.
     _ = writeln!(std::io::stderr(), "caulk-lab sim --first-seed {first_seed} --seeds 500");
-    let end = first_seed + 500;
-    if (first_seed..end).contains(&SEED_OF_H1115) {
-        simulate(Climate::Usual, first_seed, SEED_OF_H1115 - first_seed);
-        let failures = run_seeds(WithKeepers::Never, Climate::Usual, SEED_OF_H1115, 1).failures;
-        assert!(failures[0].what.starts_with("needless refusal: no write"), "{failures:?}");
-        simulate(Climate::Usual, SEED_OF_H1115 + 1, end - SEED_OF_H1115 - 1);
-    } else {
-        simulate(Climate::Usual, first_seed, 500);
-    }
+    simulate(Climate::Usual, first_seed, 500);
 }
 
 #[test]
