@@ -147,11 +147,17 @@ fn stand_ins(seen: &Seen) -> BTreeMap<String, String> {
     let is_dead = |it: &&Member| lock.machine_of(it).retired == Some(Retirement::Dead);
     // The lock does not say how far a move has come.
     let voting = cluster.members.iter().filter(|it| records_of(it).any(|on| on.kind != MemberKind::Learner));
+    // A member that has been removed may still list itself.
+    let furthest = seen.heard().map(|(_, status)| status).max_by_key(|status| status.last_index);
+    let still_voting = voting.clone().filter(|it| {
+        furthest.is_some_and(|status| status.members.iter().any(|on| on.address == lock.peer_url(it)))
+    });
     let too_many_dead = |voters: Vec<_>| {
         let dead = Vec::from_iter(voters.iter().copied().filter(is_dead));
         if 2 * dead.len() >= voters.len() { dead } else { Vec::new() }
     };
-    let dead = [cluster.settled().collect(), voting.collect()].map(too_many_dead).concat();
+    let dead =
+        [cluster.settled().collect(), voting.collect(), still_voting.collect()].map(too_many_dead).concat();
     // One that an unfinished run has halted says that it is lost.
     let is_blank = |it: &Status| it.state == State::Blank || (it.state == State::Lost && it.last_index == 0);
     let blank = seen.heard().filter(|(new, status)| is_blank(status) && !is_on_record(new));

@@ -9,6 +9,7 @@ use crate::replace;
 use caulk_admin::replace::Amendment;
 use caulk_fleet::{Lock, Member, Retirement};
 use caulk_node::MemberKind;
+use caulk_server::proto::etcdserverpb::{MemberRemoveRequest, cluster_client::ClusterClient};
 use std::collections::BTreeMap;
 use std::io::{Write, stderr};
 use std::time::{Duration, Instant};
@@ -45,9 +46,15 @@ pub async fn move_members<'a>(
 }
 
 async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) -> Result<(), Hindrance> {
-    let seen = see(&work.asker, lock, name).await;
+    let mut seen = see(&work.asker, lock, name).await;
     if seen.has_moved(new) {
         return Ok(());
+    }
+    if let Some(stray) = dead_newcomer(&seen, new) {
+        let remove =
+            async |session, id| ClusterClient::new(session).member_remove(MemberRemoveRequest { id }).await;
+        work.call_about(&seen, stray, remove).await?;
+        seen = see(&work.asker, lock, name).await;
     }
     let old = check(&seen, new)?;
     if seen.record_of(new).is_none() {
@@ -74,6 +81,14 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
         _ = hold.end(work, &seen).await;
     }
     result
+}
+
+/// The newcomer of an interrupted move, if it died beside the voter that it was to replace. `new` is to replace both.
+fn dead_newcomer<'a>(seen: &Seen<'a>, new: &'a Member) -> Option<&'a Member> {
+    let mut on_record = seen.cluster.predecessors(new).filter(|it| seen.record_of(it).is_some());
+    let (stray, _voter) = (on_record.next()?, on_record.next()?);
+    let is_dead = seen.lock.machine_of(stray).retired == Some(Retirement::Dead) && does_without(seen, stray);
+    (is_dead && seen.identity() == Identity::AsRecorded && seen.lock_knows_every_member()).then_some(stray)
 }
 
 /// A cluster loses nothing with a member that it already does without.
