@@ -40,7 +40,7 @@ const STOP_STEP_FOR_GATES: Duration = Duration::from_secs(15);
 const STOP_TO_OUTLIVE: Duration = Duration::from_secs(6);
 /// For waiting locks to leave their queues, which may take an election.
 const STOP_STEP_FOR_LOCKS: Duration = Duration::from_secs(5);
-/// Until when, from its signal, a clean stop waits for the port's calls. The units in deploy/ allow 10 s for it all.
+/// Until when, from its signal, a clean stop waits for the port's calls. A keeper's pod allows only 10 s for it all.
 const STOP_FOR_CALLS: Duration = Duration::from_secs(6);
 /// The most that clients' tasks are run before the sockets are looked at, and the node may step.
 const TASKS_PER_POLL: u32 = 256;
