@@ -6,7 +6,7 @@
 
 **Cause.** The next plan has one member replace both the newcomer and the old voter. A move removes only one, and none begins while there is a voter too many.
 
-**Fix.** `apply` first removes such a newcomer, if its machine is retired as dead, and it is silent or does not count. Any other half-done move to a retired
+**Fix.** `apply` first removes such a newcomer, or one that is still a learner, if its machine is retired as dead, and it is silent or does not count. Any other half-done move to a retired
 machine is still for a person to undo, with `etcdctl member remove`.
 
 **Cost.** None.

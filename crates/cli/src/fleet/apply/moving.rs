@@ -83,10 +83,11 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
     result
 }
 
-/// The newcomer of an interrupted move, if it died beside the voter that it was to replace. `new` is to replace both.
+/// The newcomer of an interrupted move, if it died as a learner, or beside the voter that it was to replace.
 fn dead_newcomer<'a>(seen: &Seen<'a>, new: &'a Member) -> Option<&'a Member> {
     let mut on_record = seen.cluster.predecessors(new).filter(|it| seen.record_of(it).is_some());
-    let (stray, _voter) = (on_record.next()?, on_record.next()?);
+    let learns = |it| seen.record_of(it).is_some_and(|record| record.kind == MemberKind::Learner);
+    let stray = on_record.next().filter(|&it| learns(it) || on_record.next().is_some())?;
     let is_dead = seen.lock.machine_of(stray).retired == Some(Retirement::Dead) && does_without(seen, stray);
     (is_dead && seen.identity() == Identity::AsRecorded && seen.lock_knows_every_member()).then_some(stray)
 }
