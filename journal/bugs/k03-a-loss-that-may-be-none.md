@@ -6,7 +6,7 @@
 `caulk recover`. It is the same if the three return on copies of their files, even copies that are a second old (the audit's `rack-returns-on-copies`).
 
 The same goes for three that ran alone, if one has recorded an entry of which no copy is left, and two are too damaged there to show that it had not aged
-([H15](h15-needless-waits-from-permits.md)).
+([H15](h15-needless-waits-from-permits.md)). If one disk is replaced, it is enough that each of the others has torn the last save of its metadata, or dropped an entry that it names.
 
 And it goes for a node that has cut an entry which was never committed, if the only copy of its metadata that is left still says that the entry was written
 ([H22](h22-a-cut-outlives-its-metadata.md)). Its disk looks as if it had lost that entry.

@@ -726,6 +726,22 @@ The node of `a_call_that_requires_a_leader_fails_at_once_without_one` had only j
 
 `drops/a_clean_stop_or_a_person_clears_a_disk_that_was_caught` mended a cache after the outage, and expected no report. That was the bug. It now mends it before, and a new script demands the report otherwise.
 
+## Three right reports that `chaos` called needless
+
+It failed 3 of 53 runs of eight clusters at c6b479e7, on an overloaded machine. Each time the cluster reported a possible loss as R5
+demands ([K3](../bugs/k03-a-loss-that-may-be-none.md)). The faults and seeds are as they were. Each change is **looser,** for refusals only:
+the loss must not be called certain, and `caulk recover` must then keep every acknowledged write.
+
+| Seed | What happened | Change |
+|---|---|---|
+| 3, without labels | A blackout wiped two disks, and left noise in an unfinished write on a third. The round meant to harm only a minority | A blackout that harms a majority may report an entry that no unharmed node has |
+| 19658357 | Of three that ran alone, one came back as a copy, one had dropped entries, and one had a torn write. A log without the last save of its metadata cannot rule out a misplaced write | That copy of the metadata, if it is torn, counts as damage to its disk. The round inspects the three disks before they return |
+| 32300971 | Two of three voters were unproven, and reported a loss that was excused. The test wiped the harmed disk, and demanded that the report end. Since L405 it must not | With fewer than five voters, an unproven majority may keep such a report |
+
+The first guess about the second seed was a tear that left no blank space in the log. The bounds that its disks gave disproved that.
+That round was then played 298 times with a copy and tears in each. 22 reports were excused, and lost no write. 19 were not, and showed two more cases, which are now excused too.
+Both remaining logs may have dropped entries that their metadata names. And a leader that was cut off may have other entries at those indexes. With both, 153 such rounds passed, 19 of them through `caulk recover`.
+
 ## With the fixes of H1171 and H1174
 
 `s49_one_address_fills_several_pools` is expected to fail again, with the same load and limit. The three unit tests of counting and holding back waiting events went with that code.

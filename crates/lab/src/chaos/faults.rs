@@ -144,6 +144,14 @@ impl Trial<'_> {
         Ok(())
     }
 
+    /// A tear ruins the copy of the metadata that names the newest writes. Without it, a log cannot show that none was misplaced.
+    pub fn note_torn_metadata(&mut self, nodes: &[usize]) {
+        let is_torn = |&&node: &&usize| {
+            self.cluster[node].inspect().is_err_and(|said| said.to_string().contains("meta-3 is damaged"))
+        };
+        self.round.ruined.extend(nodes.iter().filter(is_torn));
+    }
+
     pub fn back_up(&mut self, node: usize) -> Result<()> {
         // Disks that are declared honest are trusted not to be older images.
         if !self.window.is_zero() {

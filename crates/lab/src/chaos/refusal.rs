@@ -7,7 +7,7 @@
 use super::trial::{Failure, Trial};
 use crate::cluster::{PROMISED_RECOVERY, caulk, poll};
 use anyhow::{anyhow, ensure};
-use caulk_node::{ChangeStep, Loss};
+use caulk_node::{ChangeStep, Loss, Status};
 use std::time::{Duration, Instant};
 
 impl Trial<'_> {
@@ -24,6 +24,7 @@ impl Trial<'_> {
     pub fn excuse(&mut self, loss: &Loss) -> Result<(), Failure> {
         if self.round.excused.contains(&loss.first)
             || self.cannot_be_denied(loss)
+            || self.noise_leaves_a_doubt(loss)
             || self.is_the_price_of_keepers(loss)
         {
             return Ok(());
@@ -46,12 +47,31 @@ impl Trial<'_> {
     /// that they had dropped it. The report is counted. `caulk recover` must then keep every acknowledged write.
     pub fn cannot_be_denied(&self, loss: &Loss) -> bool {
         let unharmed = self.cluster.all_but(&Vec::from_iter(self.round.harmed.iter().copied()));
-        let lacks_it = |&node: &usize| self.cluster[node].status().is_ok_and(|at| at.last_index < loss.first);
+        let status = |node: usize| self.cluster[node].status().ok();
+        let trio = Vec::from_iter(self.round.harmed.iter().filter_map(|&node| Some((node, status(node)?))));
+        // A leader that was cut off has a branch of its own.
+        let is_deposed = |at: &Status| trio.iter().any(|(_, it)| it.term > at.term);
+        let lacks_it =
+            |&node: &usize| status(node).is_some_and(|at| at.last_index < loss.first || is_deposed(&at));
+        // R5: a dropped write looks like a misplaced one, so two such logs cannot speak for a disk that is gone.
+        let lacks_a_plain_log = trio.iter().any(|(_, it)| !self.round.directories.contains(&it.directory))
+            && trio.iter().all(|(node, it)| self.round.ruined.contains(node) || it.last_index >= loss.first);
         self.round.lone_trio_forgot
-            && self.round.harmed.len() == 3
-            && self.round.ruined.len() >= 2
+            && [self.round.harmed.len(), trio.len()] == [3, 3]
+            && (self.round.ruined.len() >= 2 || lacks_a_plain_log)
             && !loss.certain
             && loss.reason.contains("finished writing further")
+            && unharmed.iter().all(lacks_it)
+    }
+
+    /// K3: a blackout harms a minority, and leaves noise in the unfinished write of one more disk. The intact disks are then too few
+    /// to show that the entry was never committed. The report is counted. `caulk recover` must then keep every acknowledged write.
+    pub fn noise_leaves_a_doubt(&self, loss: &Loss) -> bool {
+        let unharmed = self.cluster.all_but(&Vec::from_iter(self.round.harmed.iter().copied()));
+        let lacks_it = |&node: &usize| self.cluster[node].status().is_ok_and(|at| at.last_index < loss.first);
+        self.round.all_went_dark
+            && self.round.harmed.len() > unharmed.len()
+            && !loss.certain
             && unharmed.iter().all(lacks_it)
     }
 
@@ -73,16 +93,19 @@ impl Trial<'_> {
         match poll(PROMISED_RECOVERY, wrote) {
             Some(true) => Ok(due.elapsed()),
             Some(false) => self.give_up_disks(),
-            None if self.is_still_reported_after_a_blackout() => self.force_recovery(),
+            None if self.is_rightly_still_reported() => self.force_recovery(),
             None => self.recover_two_voters(self.no_write()),
         }
     }
 
     /// A report outlasts the disk that caused it, unless proven voters can deny it. Without those, the wiped disk needs a person anyway.
-    fn is_still_reported_after_a_blackout(&self) -> bool {
+    fn is_rightly_still_reported(&self) -> bool {
         let is_unproven = |node: &usize| self.cluster[*node].status().is_ok_and(|status| !status.proven);
+        let voters = self.cluster.all().len();
+        let unproven = self.cluster.all().into_iter().filter(is_unproven).count();
+        // R5: among fewer than five, no majority can be denied.
         self.reported_loss().is_some_and(|loss| !loss.certain && self.round.excused.contains(&loss.first))
-            && self.could_commit_at_once(self.cluster.all().into_iter().filter(is_unproven).count())
+            && (self.could_commit_at_once(unproven) || voters < 5 && unproven > voters / 2)
     }
 
     fn could_commit_at_once(&self, nodes: usize) -> bool {

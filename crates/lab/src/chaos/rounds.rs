@@ -98,6 +98,7 @@ fn all_crash(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
 
 /// All lose power, and perhaps again while they recover.
 fn blackout(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
+    trial.round.all_went_dark = true;
     for _ in 0..trial.rng.usize(1..4) {
         trial.cut_power(order, minority_of(order))?;
         for &node in minority_of(order) {
@@ -146,6 +147,9 @@ fn laggards(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
     let forgetful = &order[..pick(&mut trial.rng, &[1, 3])];
     trial.cut_power(forgetful, forgetful)?;
     trial.round.lone_trio_forgot = forgetful.len() == 3;
+    if trial.round.lone_trio_forgot {
+        trial.note_torn_metadata(forgetful);
+    }
     if trial.rng.bool() {
         trial.harm(order[0], true)?;
     }

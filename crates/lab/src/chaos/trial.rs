@@ -55,6 +55,8 @@ pub struct Round {
     pub excused: Vec<u64>,
     /// Three that went on alone have all lost power, and may have forgotten.
     pub lone_trio_forgot: bool,
+    /// All have lost power, and only a minority may have forgotten.
+    pub all_went_dark: bool,
     /// A bare majority that committed with the keepers has lost power, and so have both of those.
     pub kept_majority_went_dark: bool,
     /// Whether one of them was ended with `caulk recover`.
@@ -105,6 +107,12 @@ impl Trial<'_> {
             Some(Answer::AwaitsDisks) => self.give_up_disks(),
             Some(Answer::Loss(loss)) if self.cannot_be_denied(&loss) => {
                 self.tally("three that ran alone cannot deny a loss");
+                self.round.excused.push(loss.first);
+                self.force_recovery()
+            }
+            Some(Answer::Loss(loss)) if self.noise_leaves_a_doubt(&loss) => {
+                self.tally("noise beside a harmed minority leaves a doubt");
+                self.report.lock().correct_refusals += 1;
                 self.round.excused.push(loss.first);
                 self.force_recovery()
             }
