@@ -763,3 +763,30 @@ A second reader found both scripts right, and noted that only the ceiling and on
 | The programs of L42, L520, L850, S77 and W62 run `caulk recover` once the members that it needs report the loss, and not just one | The same |
 | Before a blackout or a flurry, the audit deletes `drops-syncs` and restarts those members, if a majority has it | The demands are the same. This restores what deleting the file did before L1109 |
 | The audit's blackout accepts K3's report: on every member, not certain, naming only disks that forgot, and beyond the log of every other | **Looser** by that refusal, which P2 demands and `chaos` already accepts. `caulk recover` must keep every write, and the blackout is dealt again. So a storm still passes only if a blackout ends without a person |
+
+## A second reading of the changes from c6b479e7 to 10b26317
+
+Somebody who wrote none of them read each. **None can newly miss a lost write or a wrong answer.** Three accept more refusals: the audit, `chaos` and the oracle.
+Each then runs `caulk recover`, and still fails if an acknowledged write is gone. No ceiling changed. The reader ran programs of `bug-tests`, but not the
+simulator, the audit, `chaos` or the planted bugs.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The audit accepts K3's report (c258ba87) | Yes. It forbade a report that P2 demands | **Looser** by that report, twice in a row at most. Any other report still fails, and the 30 s still run from the start |
+| The audit mends caches beforehand (c258ba87) | Yes, since L1109 | Yes |
+| `chaos` accepts three more reports (10b26317) | Yes. Its faults could harm more disks than it allowed for | **Looser,** and wider than its cases: see below. A loss that is called certain still fails |
+| The excuse `MoveUnheard` (b3bf9ba7) | No. The product now waits where it served, which is H1242 | **Looser.** It needs a disk that really moved, whose metadata says so, and a majority with voters on other directories. It covers no report of loss, and at most three seeds of a run that has ceilings |
+| `a_disk_that_recovered_elsewhere_outdates_its_memo` (b3bf9ba7) | No, likewise | **Looser** at version 3, though a report of loss still fails it. The copy at version 2 is as strict as before |
+| The staging of `bug-tests` (b0e43a3d) | Yes. They raced, and L734's no longer reached its case | Yes. L734's is stricter. A fault just after `init` now needs a program that does not use `found()` |
+| L969's program (b3bf9ba7) | It was weak: a cluster that never served would have passed | Stricter. It also passes if n4 starts 5 s late |
+| W1111's program (94691db4) | Yes. The memo outlived the reboot, and hid the bug | Stricter. The other tests of that commit are new, or keep their inputs |
+| The cut during `finalize` (f2c578e6) | Yes, after the fix, since nothing would be appended | Yes. The script's results are unchanged. That step of the seeds no longer crashes a member between the call and the append |
+| A call that requires a leader (ad018669) | Yes. It demanded H1261 | Yes. It expects the same error, and a new test covers the start |
+| H1146's program (9ba27aa8) | No. Its case was fixed | Its load and verdict are the same, with harder passwords. The fixed case now has only a unit test |
+| The planted bugs `finalize-asks-only-voters`, `aged-logs-go-with-the-memo` and `short-disk-deletes-to-the-trim` | Their code had changed | They plant the same faults. The text that each planted bug replaces occurs exactly once |
+| The mark of H1115's seed is gone (de39de99) | No. It was out of reach | Stricter: no fresh seed may fail |
+
+Two conditions in `chaos/refusal.rs` could hide a needless report of a possible loss:
+
+- `is_deposed` takes any unharmed node with a lower term for a leader on a branch of its own. It does not check that its entries differ, so that node may hold the very entry.
+- `noise_leaves_a_doubt` accepts any reason for the report, and nothing limits how many rounds end in it.
