@@ -154,3 +154,54 @@ were run for 8 seeds each with five voters, and agree with the table above. Of t
 |---|---|---|---|---|---|
 | With keepers, from 91,000,000 | 1,500 | 1, which is [K1001](bugs/k1001-a-doubt-about-keepers-ends-beside-a-loss.md) | 59 | 175 | 171 |
 | Without, from 92,000,000 | 3,800 | 0 | 205 | 194 | |
+
+## Every row at c6b479e7
+
+Each cell is of 100 fresh seeds, from 6,200,000 for five voters and 6,300,000 for three: silent losses / reported losses / needless reports.
+The rows' names read as above. No commit that rested on keepers was lost in silence.
+
+| Blackout | Five voters | Three voters |
+|---|---|---|
+| all drop 0-1.9 s | 0 / 98 / 2 | 0 / 100 / 0 |
+| all drop 1-1.9 s | 2 / 98 / 0 | 0 / 100 / 0 |
+| all drop 0-200 ms | 9 / 85 / 6 | 4 / 92 / 4 |
+| all drop 0-20 ms | 55 / 14 / 8 | 35 / 42 / 15 |
+| all drop just 1 s | 100 / 0 / 0 | 100 / 0 / 0 |
+| all drop scattered blocks | 0 / 12 / 68 | 0 / 61 / 29 |
+| all drop, over 1 s | 3 / 48 / 32 | 2 / 61 / 30 |
+| all drop, one was dead | 2 / 96 / 2 | 0 / 0 / 0 |
+| all drop, 10 writes/s | 34 / 53 / 10 | 22 / 61 / 13 |
+| all drop, 1 write/s | 35 / 1 / 4 | 28 / 2 / 10 |
+| K13 | 3 / 97 / 0 | 2 / 89 / 8 |
+| K13, the leader is spared | 10 / 90 / 0 | 0 / 0 / 0 |
+| a follower is cut off and spared | 3 / 96 / 1 | 0 / 0 / 0 |
+| honest | 0 / 0 / 0 | 0 / 0 / 0 |
+| honest, over 1 s | 0 / 0 / 0 | 0 / 0 / 0 |
+| honest, three damaged | 0 / 0 / 0 | 0 / 0 / 5 |
+| honest, three damaged, over 1 s | 0 / 0 / 8 | 0 / 0 / 16 |
+| honest, three damaged, one was dead | 0 / 0 / 1 | 0 / 5 / 6 |
+| rack drops and is damaged | 0 / 0 / 0 | 0 / 0 / 0 |
+| three drop | 0 / 0 / 0 | 0 / 0 / 99 |
+| three drop, 10 writes/s | 0 / 0 / 0 | 0 / 0 / 74 |
+| three drop, over 1 s | 0 / 0 / 0 | 0 / 0 / 78 |
+| three drop, three damaged | 0 / 6 / 15 | 3 / 25 / 55 |
+| three drop, one was dead | 0 / 0 / 98 | 0 / 0 / 0 |
+| three drop, two were dead | 0 / 0 / 0 | 0 / 0 / 0 |
+| four drop | 0 / 0 / 100 | 0 / 100 / 0 |
+| keepers, all drop | 2 / 98 / 0 | 2 / 96 / 2 |
+| keepers, L170 | 5 / 95 / 0 | 1 / 99 / 0 |
+| keepers, L170, 1 write/s | 50 / 2 / 2 | 38 / 12 / 3 |
+| keepers, cut 0-5 s before, all drop | 0 / 8 / 30 | 0 / 17 / 31 |
+| keepers, honest | 0 / 0 / 0 | 0 / 0 / 0 |
+| keepers, honest, over 0.4 s | 0 / 0 / 0 | 0 / 0 / 0 |
+| keepers, honest, over 1 s | 0 / 0 / 0 | 0 / 0 / 0 |
+| keepers, honest, over 3 s | 0 / 0 / 0 | 0 / 0 / 0 |
+| keepers, honest, over 10 s | 0 / 0 / 2 | 0 / 0 / 1 |
+| four caught, all drop 0-1.9 s | 0 / 98 / 2 | 0 / 99 / 1 |
+| four caught, all drop 0-20 ms | 0 / 71 / 29 | 0 / 71 / 29 |
+| four caught, all drop just 1 s | 0 / 100 / 0 | 0 / 100 / 0 |
+| four caught, all drop, 1 write/s | 0 / 24 / 76 | 0 / 34 / 66 |
+| four caught, K13 | 0 / 100 / 0 | 0 / 81 / 19 |
+| four caught, none drops | 0 / 0 / 100 | 0 / 0 / 100 |
+| all caught, rack drops and is damaged | 0 / 0 / 0 | 0 / 0 / 1 |
+| three caught, three drop | 0 / 0 / 0 | 0 / 0 / 99 |

@@ -118,3 +118,8 @@ Of 330, 315 were caught as they stood, in shares on a very busy machine. None of
 
 We do not know whether random seeds still find those four.
 One share of the random seeds was ended before its run with no bug planted.
+
+## Those added since
+
+22 that were new or rewritten ran at c6b479e7, and 21 were caught, `recover-waits-for-no-keeper` among them. Random seeds did not find `lease-clock-runs-without-a-leader` in ten minutes
+on a very busy machine. It now names the scripts of leases, which catch it. Six more were caught at a03d5f35. The rest of the list was not run again.
