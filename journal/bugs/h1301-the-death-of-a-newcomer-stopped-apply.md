@@ -12,3 +12,5 @@ machine is still for a person to undo, with `etcdctl member remove`.
 **Cost.** None.
 
 **Test.** [`h1301_the_death_of_a_newcomer_stops_apply`](../../bug-tests/fixed/h1301_the_death_of_a_newcomer_stops_apply.py).
+
+**What is left.** A test of this fix found no wrong removal in 15 cases. But `apply` still asks whether the lock is the newest if a promoted newcomer's machine is drained, or is retired as dead while it runs.

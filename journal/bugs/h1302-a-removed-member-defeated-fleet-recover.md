@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** [`h1302_a_removed_member_defeats_fleet_recover`](../../bug-tests/fixed/h1302_a_removed_member_defeats_fleet_recover.py).
+
+**What is left.** A test of this fix found that a removed leader with an uncommitted tail has the log that goes furthest. Its list is then believed, and the command still refuses.
+To pass over members that say they are removed should cure that, but was not tried.

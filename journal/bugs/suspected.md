@@ -91,3 +91,8 @@ And the elections of npm's etcd3 stalled. That did not come back in 123 kills of
 
 **Blackouts with noise in every unfinished write.** `chaos` was altered to play only these, and failed one round of 297. It had wiped two disks to put an excused
 report to the test. The report then began four entries earlier, which it does not accept. Probably only the wiped disks had those four, but that was not confirmed.
+
+**From reading the fixes of L969 and W1190.** A voter that only holds older members back saves no report, so that may end with its evidence. The answers to its survey reach
+`consider_offer`, which might make a healthy leader resign. And `caulk recover` may now be let run while one voter is wiped and another is only rebooting.
+
+[The latest long runs](../findings/long-runs.md#after-the-fixes-since-02) list more failing seeds.

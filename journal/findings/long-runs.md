@@ -275,3 +275,31 @@ Five of the nine failures [were traced](../bugs/suspected.md), and showed no los
 | Unruly 4400406090 | `always` | The same |
 | Harsh 4400350059 | `always` | A loss is reported that the oracle does not see |
 | Usual 4400396014 | `always` | The same |
+
+## After the fixes since 0.2
+
+Two runs beside other work: at c6b479e7 from seed 6101000000, and at de39de99 from 6201000000. Together they reached half of the aim of two million crashes,
+and 7,000 of the 20,000 ragged seeds of each kind. In 784 of those with keepers, power failed while commits rested on them. Outside `ragged`, a third of the seeds have keepers.
+
+| Climate | Seeds at c6b479e7 | Crashes | Excused for a lost write | Failures | Seeds at de39de99 | Crashes | Excused for a lost write | Failures |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| `blackout` | 300 | 19,296 | 0 | 0 | 400 | 25,740 | 0 | 0 |
+| `drill` | 300 | 1,343 | 0 | 0 | 400 | 1,797 | 0 | 0 |
+| `harsh` | 900 | 15,604 | 4 | 1 | 1,200 | 20,008 | 5 | 0 |
+| `rack` | 600 | 11,900 | 0 | 0 | 800 | 15,828 | 0 | 2 |
+| `ragged`, with keepers | 3,000 | 28,713 | 87 | 2 | 4,000 | 38,466 | 125 | 4 |
+| `ragged`, without | 3,000 | 21,487 | 152 | 0 | 4,000 | 28,575 | 197 | 0 |
+| `unruly` | 3,000 | 319,767 | 0 | 2 | 4,000 | 413,175 | 0 | 3 |
+| `usual` | 600 | 39,681 | 2 | 0 | 800 | 43,568 | 5 | 1 |
+| All | 11,700 | 457,791 | 245 | 5 | 15,600 | 587,157 | 332 | 10 |
+
+The traces of these failures were read at most. None has become a script, and 6101003503 and 6201004122 are from batches that were cut short, and are not counted above.
+
+| Seeds | What they show |
+|---|---|
+| Ragged 6101001513, 6101002428, 6101003503, 6201001563, 6201002209, 6201003464, 6201003611, 6201004122 | The shape of [K1001](../bugs/k1001-a-doubt-about-keepers-ends-beside-a-loss.md): a majority of disks drop writes, and one is mounted late |
+| Unruly 6103000003, 6103000420, 6203002308, 6203003902 | Three healthy members took no write in 30 s. They may be [H647](../bugs/h647-very-slow-disks-outlast-promise-5.md) or [H1125](../bugs/h1125-a-restarting-voter-is-preferred-to-a-slow-one.md) |
+| Unruly 6203001544 | A lease of 2 s ended 4.7 s after its renewal. But the oracle does not count a stall in that time, and so finds it 0.34 s early. It fails at both commits |
+| Rack 6206000499, 6206000760 | Two proven voters and three that lost power wait for a disk that is gone, which the oracle calls needless. Both fail at both commits |
+| Harsh 6105000304 | Of three voters, one has lost power and one is an old copy, and they wait for that one's disk |
+| Usual 6204000587 | Writes on three voters and two keepers did not become quick |

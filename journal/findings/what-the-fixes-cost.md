@@ -77,10 +77,12 @@ Each row is `caulk-lab rack-outage --clusters 4` on 32 cores that ran nothing el
 | 7afc8f6d | 1 | 0.14 to 0.18 s | 0.18 to 0.23 s | 2.00 to 2.51 s | 2.01 s |
 | 04b48964 | 1 | Up to 0.20 s | Up to 0.21 s | Up to 2.51 s | Up to 3.51 s |
 | fac96d17 | 1 | Up to 0.33 s | Up to 0.24 s | Up to 3.03 s | Up to 2.51 s |
+| a03d5f35 | 1 | 0.16 to 0.35 s | 0.19 to 0.21 s | 2.01 s | 2.01 to 2.51 s |
 
 One run of 50120299 missed the limit on the lasting p99. The run of 7afc8f6d met it, with 15.2 ms, where 0.2 had 15.9.
 That of 04b48964 had 17.3 ms, against 27.3. One of its clusters later fell to 0.9 of its rate for a second, which was not traced.
 That of fac96d17 missed the limit, with 30.7 ms against a usual 13.1. 0.2 had 20.7 ms, against a usual 30.7. That was not traced either.
+That of a03d5f35 met it, with 16.3 ms, where 0.2 had 16.1.
 
 The outages that now need a person are in [stamps](../stamps.md). Each bug's file has its own fix's cost.
 
