@@ -9,7 +9,6 @@ mod incarnations;
 mod keepers;
 mod messages;
 mod names;
-mod permits;
 mod quorums;
 mod recovery;
 mod revision;

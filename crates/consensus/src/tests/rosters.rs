@@ -20,7 +20,7 @@ fn without(away: &[usize]) -> Roster {
 }
 
 pub fn of(roster: Roster) -> Records {
-    Records { rosters: Rosters::of([roster]), permits: None, ..Records::default() }
+    Records { rosters: Rosters::of([roster]), ..Records::default() }
 }
 
 pub fn naming(three: &[usize]) -> Records {

@@ -1,6 +1,6 @@
 //! When an entry has to wait for a save of the metadata.
 
-use super::permits::permit_for;
+use super::rosters::naming;
 use super::{chain, config, e, founded, holdings};
 use crate::context::Context;
 use crate::{Batch, EntryRange, HardState, Log, Records, Rng, Time, Write};
@@ -51,5 +51,5 @@ fn in_a_trio_an_entry_ages_only_with_metadata_that_names_it() {
         })
     };
     assert_eq!(aged_with(Records::default()), [e(1), e(1)]);
-    assert_eq!(aged_with(permit_for(&[1, 2, 3])), [e(0), e(1)]);
+    assert_eq!(aged_with(naming(&[1, 2, 3])), [e(0), e(1)]);
 }

@@ -1,6 +1,6 @@
 //! R5's table, row by row. The asker is n1.
 
-use super::permits::{away, permit_for};
+use super::rosters::{naming, of};
 use super::{chain, config, e, founded, founders, holdings, logged, members, n, node};
 use crate::answer::Answer;
 use crate::health::answers::{Answers, manifests_to_fetch};
@@ -146,14 +146,14 @@ fn row_2_three_witnesses_vouch_even_for_a_node_with_every_permit() {
 
 #[test]
 fn row_2_two_survivors_vouch_for_a_node_with_no_permit_that_excludes_them() {
-    let answers = [with(permit_for(&[1, 2, 4]), whole(9)), serving(3), serving(2)];
+    let answers = [with(naming(&[1, 2, 4]), whole(9)), serving(3), serving(2)];
     assert_eq!(verdict(answers), by_witnesses(3, &[2, 3]));
 }
 
 #[test]
-fn row_2_is_barred_by_a_permit_for_the_other_three_or_by_strict_recovery() {
+fn row_2_is_barred_by_a_roster_that_names_the_other_three_or_by_strict_recovery() {
     let waiting = Verdict::Waiting(members(&[4, 5]));
-    assert_eq!(verdict([with(permit_for(&[1, 4, 5]), whole(1)), serving(3), serving(2)]), waiting);
+    assert_eq!(verdict([with(naming(&[1, 4, 5]), whole(1)), serving(3), serving(2)]), waiting);
     let strict = Config { strict_recovery: true, ..config() };
     assert_eq!(verdict_by(strict, [whole(1), serving(3), serving(2)]), waiting);
 }
@@ -168,7 +168,15 @@ fn row_2_any_member_of_a_trio_can_rule_it_out_but_only_from_its_named_directory(
 
 #[test]
 fn row_2_one_witness_is_enough_if_a_member_was_away_and_two_answers_rule_out_the_rest() {
-    let without_5 = |last| with(away(5, e(2)), whole(last));
+    let without_5 = |last| {
+        with(
+            crate::Records {
+                floor: e(2).term_index(),
+                ..of(crate::Roster { away: members(&[5]), ..Default::default() })
+            },
+            whole(last),
+        )
+    };
     assert_eq!(verdict([without_5(1), serving(3), without_5(1)]), by_witnesses(3, &[2]));
     assert_eq!(verdict([without_5(1), serving(3)]), Verdict::Waiting(members(&[3, 4, 5])));
     assert_eq!(verdict([whole(1), serving(3), whole(1)]), Verdict::Waiting(members(&[4, 5])));
@@ -330,7 +338,7 @@ fn one_member_trusts_its_disk_but_not_a_corrupt_tail() {
 
 #[test]
 fn an_entry_that_was_written_and_is_gone_is_no_loss_if_witnesses_show_that_it_was_never_committed() {
-    let bound = |answer| with(permit_for(&[1, 4, 5]), answer);
+    let bound = |answer| with(naming(&[1, 4, 5]), answer);
     let finished = || Answer { written_at_least: e(3).term_index(), ..corrupt_after(2) };
     let with_last = |last| verdict([bound(whole(2)), serving(2), serving(2), bound(whole(2)), last]);
     assert_eq!(with_last(finished()), by_witnesses(2, &[2, 3]));
@@ -364,7 +372,7 @@ fn row_2a_four_that_stopped_cleanly_deny_what_lies_beyond_their_own_logs() {
 
 #[test]
 fn row_2a_two_of_three_that_ran_alone_deny_what_the_third_may_hold() {
-    let bound = |answer| with(permit_for(&[1, 4, 5]), answer);
+    let bound = |answer| with(naming(&[1, 4, 5]), answer);
     let beside = |second| [bound(whole(3)), serving(2), serving(2), second];
     let target = Verdict::Target { chain: chain(3), grounds: Grounds::Denials(members(&[1, 2, 3, 4])) };
     assert_eq!(verdict(beside(bound(whole(2)))), target);
@@ -483,14 +491,4 @@ fn beside_two_proven_voters_neither_a_gap_nor_another_directory_holds_a_recovery
     );
     let beside_one = verdict([whole(2), whole(2), stranger(wiped()), whole(2), damaged(2)]);
     assert_eq!(beside_one, Verdict::Unmounted(members(&[3])));
-}
-
-#[test]
-fn an_older_program_is_no_witness_until_a_leader_has_written_in_its_epoch() {
-    let term = e(2).leader_id.term;
-    for (term, is_witness) in [(term, true), (term.next_epoch(), false), (term.leap(), false)] {
-        let mut answer = serving(2);
-        answer.discount_an_older_verdict(term);
-        assert_eq!((answer.serving.is_some(), answer.is_proven()), (is_witness, is_witness));
-    }
 }

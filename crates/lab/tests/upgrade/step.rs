@@ -23,7 +23,7 @@ impl Step {
     pub const FROM_0_2: Step =
         Step { old: "caulk-0.2", new: "caulk", from: Version::SECOND, to: Version::THIRD };
     pub const TO_NEXT_RELEASE: Step =
-        Step { old: "caulk", new: "caulk-next", from: Version::THIRD, to: Version::MADE_UP };
+        Step { old: "caulk", new: "caulk-next", from: Version::FOURTH, to: Version::MADE_UP };
 
     /// What the old program says of the new version.
     pub fn refusal(self) -> String {
