@@ -5,7 +5,6 @@
 
 use super::fault_kinds::Kill;
 use super::outcome::{Check, Excuse, Stop};
-use super::setup::NEW_PROGRAM;
 use super::trace::note;
 use super::world::World;
 use crate::disk::Remains;
@@ -19,11 +18,6 @@ impl World {
             self.work()?;
             self.cut_power_within_a_batch()?;
             match self.everyone_resumes() {
-                // Before version 3 keepers have no gates, so none can deny that the last voters ran on them. No write may be given up for that.
-                Err(Stop::Excused(Excuse::NoKeeperVouches)) if self.setup.program != NEW_PROGRAM => {
-                    self.tally.add("blackouts after which no keeper could vouch", 1);
-                    return self.recover_from_false_loss();
-                }
                 // Of three voters, two tears that look like damage are a majority's. Keepers have no part in that.
                 Err(Stop::Excused(Excuse::FinishedEntryGone))
                     if self.setup.size() == 3 && !self.blames_a_keeper() =>

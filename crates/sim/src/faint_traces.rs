@@ -8,7 +8,7 @@ use super::process::Milestone;
 use super::trace::note;
 use super::world::World;
 use crate::disk::Remains;
-use caulk_consensus::{EntryId, Version};
+use caulk_consensus::EntryId;
 use std::time::Duration;
 
 impl World {
@@ -72,9 +72,6 @@ impl World {
     /// Three run alone and lose power. One returns on an image, which lacks what the other two know to have aged on it.
     fn put_back_a_recognisable_image(&mut self) -> Check {
         let everyone = self.setup.everyone();
-        if self.those(|status| status.cluster_version > Some(Version::FIRST)).len() != 5 {
-            return Ok(());
-        }
         // The image is made by undoing syncs. Any that a disk had honoured would leave files of different ages, which is K5.
         let shares = Vec::from_iter(everyone.iter().map(|member| (member, self.drop_syncs(member, 1.0))));
         self.run_quietly_for(self.patience() / 2)?;

@@ -1,7 +1,7 @@
 //! The keepers of a configuration. They are a list of their own, so that no rule for voters or learners can take one for either.
 
 use super::{ChangeError, Configuration, are_short};
-use crate::{Member, Members, Version};
+use crate::{Member, Members};
 use serde::{Deserialize, Serialize};
 
 /// The most keepers that a cluster can have.
@@ -104,7 +104,6 @@ impl Configuration {
         };
         match () {
             () if self.keepers.is_empty() => Ok(()),
-            () if self.version < Version::SECOND => Err(ChangeError::NotFinalized),
             () if self.keepers.len() > MAX_KEEPERS => Err(ChangeError::TooManyKeepers),
             () if !self.keepers.iter().all(is_well_formed) => Err(ChangeError::BadAddress),
             () if self.keeper_set().except(self.everyone()).len() < self.keepers.len() => {
@@ -122,7 +121,7 @@ impl Configuration {
 fn a_keeper_is_added_only_where_it_can_help_and_is_no_learner() {
     let founded = |size| (*crate::tests::founded(size).newest().unwrap().configuration).clone();
     let ready = |size| {
-        let mut configuration = founded(size).at_least_at(Version::SECOND);
+        let mut configuration = founded(size);
         configuration.members.iter_mut().for_each(|info| info.rack = Some("a".into()));
         configuration
     };
@@ -130,8 +129,7 @@ fn a_keeper_is_added_only_where_it_can_help_and_is_no_learner() {
     let one = add(&ready(3), "k1", "k1").unwrap();
     let two = add(&one, "k2", "k2").unwrap();
     let refusals = [
-        (add(&founded(3), "k1", "k1"), ChangeError::NotFinalized),
-        (add(&founded(3).at_least_at(Version::SECOND), "k1", "k1"), ChangeError::Unlabelled(one.voters)),
+        (add(&founded(3), "k1", "k1"), ChangeError::Unlabelled(one.voters)),
         (add(&ready(2), "k1", "k1"), ChangeError::TooFewVoters),
         (add(&two, "k3", "k3"), ChangeError::TooManyKeepers),
         (add(&two, "k2", "k3"), ChangeError::NameTaken),

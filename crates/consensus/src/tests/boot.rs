@@ -109,16 +109,16 @@ fn an_entry_written_just_before_a_crash_is_kept() {
 }
 
 #[test]
-fn metadata_that_is_not_this_nodes_last_word_means_all_permits() {
-    let permits = |found, remembered| saved(&mut boot(found, remembered)).hard_state.records;
-    assert_eq!(permits(disk(), None), Records::default());
-    assert_eq!(permits(Found { metadata: None, ..disk() }, None), Records::unreadable());
-    assert_eq!(permits(Found { copied: true, ..disk() }, None), Records::unreadable());
-    assert_eq!(permits(disk(), of_another_run(memo(3))), Records::unreadable());
+fn metadata_that_is_not_this_nodes_last_word_means_void_records() {
+    let records = |found, remembered| saved(&mut boot(found, remembered)).hard_state.records;
+    assert_eq!(records(disk(), None), Records::default());
+    assert_eq!(records(Found { metadata: None, ..disk() }, None), Records::unreadable());
+    assert_eq!(records(Found { copied: true, ..disk() }, None), Records::unreadable());
+    assert_eq!(records(disk(), of_another_run(memo(3))), Records::unreadable());
 }
 
 #[test]
-fn a_proven_node_with_other_settings_saves_that_it_has_every_permit() {
+fn a_proven_node_with_other_settings_saves_void_records() {
     let after = |earlier: Config| {
         let mut kept = memo(3);
         kept.file.memo.as_mut().unwrap().hard_state.assumptions = Some(earlier.assumptions());

@@ -142,26 +142,6 @@ fn only_the_named_directory_votes() {
     }
 }
 
-/// Version 1. The permit has aged, but a power loss could take back the vote together with its whole epoch.
-#[test]
-fn a_permit_is_not_used_in_an_epoch_that_has_not_aged() {
-    let (mut n1, trio) = (boot(disk(), Some(memo(3))), Some(super::members(&[1, 2, 3])));
-    let permit = |n1: &mut Consensus, now| {
-        let attendance = crate::records::Attendance {
-            roster: crate::Roster { trio, ..Default::default() },
-            ..Default::default()
-        };
-        let (directory, last, fitness) = (node(1).directory, e(9).term_index(), Default::default());
-        let request = Request::Vote(VoteRequest { pre_vote: false, directory, last, fitness, attendance });
-        let (now, term) = (Time::from_secs(now), if now < 5 { Term(2) } else { Term(2).next_epoch() });
-        match ask_in(term, n1, now, request) {
-            Some(Reply::Granted { conditions, .. }) => conditions.roster.trio,
-            other => panic!("{other:?} is no vote"),
-        }
-    };
-    assert_eq!([0, 2, 5, 7].map(|now| permit(&mut n1, now)), [None, trio, None, trio]);
-}
-
 /// R5. A leader of term 2 replaces entry 3, which n1 has recorded as synced.
 #[test]
 fn a_follower_cuts_only_once_that_cannot_look_like_a_loss() {

@@ -7,17 +7,17 @@ mod forced;
 mod history;
 mod incarnations;
 mod keepers;
+mod message_bytes;
 mod messages;
 mod names;
 mod quorums;
+mod record_bytes;
 mod recovery;
 mod revision;
 mod rosters;
 mod saves;
 mod survey;
 mod transfers;
-mod version_1;
-mod version_2;
 
 use crate::{
     Chain, Config, Configuration, Configurations, DirectoryId, EntryId, EntryRange, Holdings, Index,
@@ -58,7 +58,7 @@ fn node(number: usize) -> Introduction {
         name,
         rack: None,
         directory: DirectoryId(number as u64),
-        versions: Default::default(),
+        versions: crate::Versions { oldest: crate::Version::THIRD, newest: crate::Version::THIRD },
     }
 }
 

@@ -139,13 +139,13 @@ fn row_1_strangers_cannot_be_admitted_by_a_minority() {
 }
 
 #[test]
-fn row_2_three_witnesses_vouch_even_for_a_node_with_every_permit() {
+fn row_2_three_witnesses_vouch_even_for_a_node_with_void_records() {
     let answers = [with(Records::unreadable(), wiped()), serving(2), serving(4), serving(3)];
     assert_eq!(verdict(answers), by_witnesses(4, &[2, 3, 4]));
 }
 
 #[test]
-fn row_2_two_survivors_vouch_for_a_node_with_no_permit_that_excludes_them() {
+fn row_2_two_survivors_vouch_for_a_node_with_no_trio_that_excludes_them() {
     let answers = [with(naming(&[1, 2, 4]), whole(9)), serving(3), serving(2)];
     assert_eq!(verdict(answers), by_witnesses(3, &[2, 3]));
 }
@@ -169,13 +169,8 @@ fn row_2_any_member_of_a_trio_can_rule_it_out_but_only_from_its_named_directory(
 #[test]
 fn row_2_one_witness_is_enough_if_a_member_was_away_and_two_answers_rule_out_the_rest() {
     let without_5 = |last| {
-        with(
-            crate::Records {
-                floor: e(2).term_index(),
-                ..of(crate::Roster { away: members(&[5]), ..Default::default() })
-            },
-            whole(last),
-        )
+        let away = of(crate::Roster { away: members(&[5]), ..Default::default() });
+        with(crate::Records { floor: e(2).term_index(), ..away }, whole(last))
     };
     assert_eq!(verdict([without_5(1), serving(3), without_5(1)]), by_witnesses(3, &[2]));
     assert_eq!(verdict([without_5(1), serving(3)]), Verdict::Waiting(members(&[3, 4, 5])));

@@ -8,7 +8,6 @@ use crate::outcome::{Check, require};
 use crate::process::Process;
 use crate::trace::note;
 use crate::world::World;
-use caulk_consensus::Version;
 use std::time::Duration;
 
 /// As the manual says.
@@ -95,7 +94,6 @@ impl World {
         if gives_warning {
             self.announce_stops(self.setup.everyone().except(few))?;
         }
-        let has_gates = !self.those(|it| it.cluster_version >= Some(Version::THIRD)).is_empty();
         let keeps_leader = self.leader().is_some_and(|leader| few.contains(leader));
         note!(self, Story, "== only {few:?} and the keepers, who must be quick");
         self.tally.add("checks that a bare majority is quick with keepers", 1);
@@ -103,7 +101,7 @@ impl World {
             let kill = self.draw_kill();
             self.kill(member, kill)?;
         }
-        let awaits_gates = has_gates && !gives_warning;
+        let awaits_gates = !gives_warning;
         if awaits_gates {
             // The slowest clock takes a ninth longer.
             self.run_quietly_for(opening * 10 / 9 + if keeps_leader { election / 3 } else { election })?;

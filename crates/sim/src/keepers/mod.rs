@@ -21,16 +21,15 @@ use crate::liveness::RESUME_WITHIN;
 use crate::nodes::{NodeId, NodeSet};
 use crate::oracle::named_by;
 use crate::outcome::{Check, require};
-use crate::setup::OLD_PROGRAM;
 use crate::trace::note;
 use crate::world::World;
 use caulk_consensus::Change;
 use caulk_node::{Request, RequestId, State, Status};
 
 impl World {
-    /// Adds the setup's keepers to a cluster that has just been founded, unless that has yet to be upgraded.
+    /// Adds the setup's keepers to a cluster that has just been founded.
     pub fn add_first_keepers(&mut self) -> Check {
-        for keeper in self.setup.keepers.filter(|_| self.setup.program != OLD_PROGRAM).iter() {
+        for keeper in self.setup.keepers.iter() {
             self.start_keepers(NodeSet::default().with(keeper))?;
             self.insist_on(self.addition_of(keeper), |world| world.listed_keepers().contains(keeper))?;
         }

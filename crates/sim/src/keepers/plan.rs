@@ -3,8 +3,7 @@
 use crate::dice::Dice;
 use crate::disk::Rng;
 use crate::nodes::NodeSet;
-use crate::setup::{Climate, KeeperHazards, NEW_PROGRAM, Setup};
-use crate::upgrades::is_upgraded;
+use crate::setup::{Climate, KeeperHazards, Setup};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -42,7 +41,6 @@ impl Setup {
         if share == WithKeepers::Never || share == WithKeepers::Sometimes && !is_drawn {
             return;
         }
-        let is_mixed = matches!(climate, Climate::Usual | Climate::Harsh);
         let (size, (racks, keeper_racks), count) = match climate {
             Climate::Drill => (5, LAYOUTS_OF_FIVE[0], 2),
             _ if rng.percent(30) => (3, rng.pick(&LAYOUTS_OF_THREE), rng.pick(&[1, 2, 2, 2, 2, 2, 2, 2])),
@@ -52,9 +50,6 @@ impl Setup {
         self.racks = racks.into();
         self.keeper_racks = NodeSet::keepers().iter().zip(keeper_racks.chars()).collect();
         self.keepers = NodeSet::keepers().iter().take(count).collect();
-        if !(is_mixed && is_upgraded(seed)) {
-            self.program = NEW_PROGRAM;
-        }
         if climate == Climate::Rack && size == 3 {
             // Fetches are starved to the end in that climate, and two sources are then too few to refill a disk in time.
             self.hazards.starve = 0;

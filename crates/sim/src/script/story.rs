@@ -5,7 +5,7 @@ use crate::dice::millis;
 use crate::disk::Rng;
 use crate::nodes::{NodeId, NodeSet};
 use crate::oracle::Written;
-use crate::setup::{OLD_PROGRAM, SECOND_PROGRAM, Setup};
+use crate::setup::{OLD_PROGRAM, Setup};
 use crate::trace::Detail;
 use crate::world::World;
 use bytes::Bytes;
@@ -50,8 +50,6 @@ impl Story {
         setup.keepers = setup.keeper_racks.keys().copied().collect();
         if args.has("old-program") {
             setup.program = OLD_PROGRAM;
-        } else if args.has("second-program") {
-            setup.program = SECOND_PROGRAM;
         }
         setup.timing.message = args.time("latency")?.unwrap_or(setup.timing.message);
         setup.timing.drift_percent = args.number("drift")?.unwrap_or(0) as u32;
@@ -106,6 +104,9 @@ impl Story {
         config.strict_recovery = args.has("strict");
         config.survives = args.get("survives").map_or(Ok(config.survives), str::parse)?;
         config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
+        if let Some(bytes) = args.number("index")? {
+            config.index_bytes = Some(bytes).filter(|&bytes| bytes > 0);
+        }
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use super::network::{Network, Packet};
 use super::oracle::Oracle;
 use super::outcome::{Check, Tally};
 use super::process::{Input, Milestone, Process};
-use super::setup::{NEW_PROGRAM, Setup, address};
+use super::setup::{Setup, address};
 use super::trace::{Detail, Trace, note};
 use crate::disk::damage::Backup;
 use crate::disk::{Image, Rng};
@@ -125,9 +125,8 @@ impl World {
         // Keepers' machines have dice of their own, so that they change nothing in a run that has none.
         let mut apart = Rng::with_seed(!rng.get_seed());
         let site = |member: NodeId| {
-            let (dice, program) =
-                if member.is_keeper() { (apart.fork(), NEW_PROGRAM) } else { (rng.fork(), setup.program) };
-            Site::new(Host::new(&setup, dice), address(member), program)
+            let dice = if member.is_keeper() { apart.fork() } else { rng.fork() };
+            Site::new(Host::new(&setup, dice), address(member), setup.program)
         };
         let sites: Vec<_> = NodeSet::machines().iter().map(site).collect();
         let name = |node: NodeId| (format!("{:?}", Member::at(&address(node))), node.name());

@@ -84,7 +84,6 @@ impl World {
         let status = self.status(member).expect("it has just taken a step");
         let is_at_next = status.cluster_version == Some(NEXT);
         require!(!is_at_next || self.upgrade.is_asked, "{member:?} is at version {NEXT}, unasked");
-        let is_converted = seen.before.proven && seen.before.rosters.is_empty() && !status.rosters.is_empty();
         // With its disk open, it has found that the directory is not at the next version.
         let is_old = status.supported_versions != NEW_PROGRAM && seen.before.directory.is_some();
         require!(
@@ -95,10 +94,6 @@ impl World {
             let is_first = self.upgrade.newer_after.is_empty() && self.setup.program != NEW_PROGRAM;
             self.tally.add("upgrades finalized", is_first.into());
             self.upgrade.newer_after.entry(seen.end.leader_id).or_insert(seen.end.end);
-        }
-        if is_converted {
-            self.tally.add("permits converted to rosters", (!seen.before.permits.is_empty()).into());
-            self.tally.add("away records converted to rosters", seen.before.away.is_some().into());
         }
         Ok(())
     }

@@ -89,7 +89,7 @@ fn inspect_notices_a_change_to_any_byte_of_any_file() {
     let at = node.append(&[13, 200]).range.last;
     node.checkpoint(at, &["state"]);
     node.save();
-    assert_eq!(inspect(Arc::new(node.disk.clone()), Default::default()).unwrap().damage, [""; 0]);
+    assert_eq!(inspect(Arc::new(node.disk.clone()), super::RELEASED).unwrap().damage, [""; 0]);
     let mut files = node.disk.state().files.clone();
     // These only take up room, and are written before they are ever read.
     files.remove(crate::writer::REPAIR_RESERVE);
@@ -98,7 +98,7 @@ fn inspect_notices_a_change_to_any_byte_of_any_file() {
         let disk = node.disk.copy();
         disk.change(name, |file| file[byte] ^= 1);
         assert!(
-            !inspect(Arc::new(disk), Default::default()).unwrap().damage.is_empty(),
+            !inspect(Arc::new(disk), super::RELEASED).unwrap().damage.is_empty(),
             "byte {byte} of {name}"
         );
     }

@@ -12,12 +12,12 @@ mod index;
 mod keeper;
 mod many_holes;
 mod members;
+mod pinned;
 mod recycling;
 mod repair;
 mod second_start;
 mod tail;
 mod unreadable;
-mod version_1;
 mod versions;
 mod worn;
 
@@ -36,9 +36,10 @@ const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef_fedc_ba98_7654_3210);
 const LEADER: LeaderId = LeaderId { term: Term(1), nonce: 7 };
 const SEGMENT: u64 = 16 * BLOCK;
 
+const RELEASED: Versions = Versions { oldest: Version::THIRD, newest: Version::THIRD };
 const DIRECTORY: DirectoryId = DirectoryId(0xd1);
 const FALLBACK: Fallback = Fallback {
-    cluster: Some((CLUSTER, Version::FIRST)),
+    cluster: Some((CLUSTER, Version::THIRD)),
     directory: Some(DIRECTORY),
     goes_by_checkpoints: true,
 };
@@ -54,7 +55,7 @@ fn configuration() -> Configuration {
 fn configuration_of(names: &[&str]) -> Configuration {
     let introduce = |name: &&str| {
         let Owner { name, address } = owner(name);
-        Introduction { name, address, rack: None, directory: DIRECTORY, versions: Versions::default() }
+        Introduction { name, address, rack: None, directory: DIRECTORY, versions: RELEASED }
     };
     Configuration::founding(&Vec::from_iter(names.iter().map(introduce))).unwrap()
 }
@@ -62,7 +63,7 @@ fn configuration_of(names: &[&str]) -> Configuration {
 fn settings() -> Settings {
     Settings {
         owner: owner("n1"),
-        versions: Versions::default(),
+        versions: RELEASED,
         segment_bytes: SEGMENT,
         recyclable_bytes: 2 * SEGMENT,
         io_unit_bytes: 2 * BLOCK,

@@ -78,7 +78,7 @@ fn the_log_shows_its_end_in_every_block_of_a_recycled_segment() {
         let mut node = Node::recycling(earlier);
         for _ in 0..SEGMENT / BLOCK {
             assert_eq!(node.acked_at_most(), node.end());
-            assert_eq!(inspect(Arc::new(node.disk.clone()), Default::default()).unwrap().damage, [""; 0]);
+            assert_eq!(inspect(Arc::new(node.disk.clone()), super::RELEASED).unwrap().damage, [""; 0]);
             node.append(&[10]);
         }
     }
@@ -93,7 +93,7 @@ fn a_learners_trimmed_log_is_whole_although_it_does_not_follow_synced_to() {
     let last = node.append(&[10]).range.last;
     (node.metadata.synced_to, node.metadata.acked_at_most) = (unmoved, Some(AckBound::OPEN_ENDED));
     node.save();
-    let found = inspect(Arc::new(node.disk.clone()), Default::default()).unwrap();
+    let found = inspect(Arc::new(node.disk.clone()), super::RELEASED).unwrap();
     assert_eq!((found.damage, found.last_index), (Vec::<String>::new(), last.index.0));
 }
 

@@ -318,9 +318,8 @@ fn a_split_is_finished_if_the_disk_forgets_its_rename() {
     let front = node.segment(0);
     assert_ne!(front, whole);
     node.save();
-    let damage = |node: &Node| {
-        crate::inspect(std::sync::Arc::new(node.disk.clone()), Default::default()).unwrap().damage
-    };
+    let damage =
+        |node: &Node| crate::inspect(std::sync::Arc::new(node.disk.clone()), super::RELEASED).unwrap().damage;
     let before = damage(&node);
     node.disk.rename(&front, &whole).unwrap();
     assert_eq!((damage(&node), node.disk.open(&whole).is_ok()), (before, true));

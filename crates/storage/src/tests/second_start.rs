@@ -5,7 +5,7 @@ use super::disk::TestMemory;
 use super::{FALLBACK, Node, SEGMENT, configuration_of, owner, settings};
 use crate::metadata::{self, COPIES};
 use crate::{Disk, Owner, Storage};
-use caulk_consensus::{Config, Consensus, Introduction, Metadata, Time, Versions};
+use caulk_consensus::{Config, Consensus, Introduction, Metadata, Time};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 fn config(storage: &Storage) -> Config {
     let Owner { name, address } = owner("n1");
-    let (directory, versions) = (storage.directory(), Versions::default());
+    let (directory, versions) = (storage.directory(), super::RELEASED);
     let own = Introduction { name, address, rack: None, directory, versions };
     Config {
         me: own.member(),
@@ -86,7 +86,11 @@ proptest! {
         }
         harms.into_iter().for_each(|harm| do_harm(&node, harm));
         remove_metadata(&node, lost_copies);
-        let (first, second) = (start(&node), start(&node));
+        let (mut first, second) = (start(&node), start(&node));
+        // A lone member's first start is its whole recovery, which cuts a torn end.
+        if is_lone && !second.contains("is_torn: true") {
+            first = first.replace("is_torn: true", "is_torn: false");
+        }
         let difference = first.lines().zip(second.lines()).find(|(first, second)| first != second);
         prop_assert!(first == second, "{difference:?} in {first}");
     }

@@ -1,7 +1,7 @@
 //! A directory of a version that the program does not support is left alone. Damage that resembles one is repaired.
 
 use super::disk::TestDisk;
-use super::{BLOCK, CLUSTER, LEADER, Node, configuration, configuration_of, open, reopen, settings};
+use super::{BLOCK, CLUSTER, Node, configuration_of, open, reopen, settings};
 use crate::envelope::{self, Purpose};
 use crate::metadata::{self, COPIES};
 use crate::writer::REPAIR_JOURNAL;
@@ -9,7 +9,7 @@ use crate::{Disk, Settings, checkpoint, inspect};
 use caulk_consensus::{Metadata, Version, Versions, Write};
 use std::sync::Arc;
 
-const NEXT: Version = Version(2);
+const NEXT: Version = Version::FOURTH;
 
 fn supporting(oldest: Version, newest: Version) -> Settings {
     Settings { versions: Versions { oldest, newest }, ..settings() }
@@ -25,16 +25,16 @@ fn refusal(disk: &TestDisk, settings: Settings) -> String {
 
 #[test]
 fn the_marker_or_the_metadata_alone_keeps_an_older_program_out() {
-    let (disk, newer) = (Node::new().disk, supporting(Version::FIRST, NEXT));
+    let (disk, newer) = (Node::new().disk, supporting(Version::THIRD, NEXT));
     let mut node = Node::found(disk.clone(), open(disk, newer.clone()).unwrap().storage);
     reopen(&node.disk.copy());
     node.storage.raise_version(NEXT).unwrap();
-    for lost in [vec!["version-2".into()], Vec::from_iter((0..COPIES).map(metadata::name))] {
+    for lost in [vec!["version-4".into()], Vec::from_iter((0..COPIES).map(metadata::name))] {
         let disk = node.disk.copy();
         lost.iter().for_each(|name| disk.remove(name).unwrap());
-        assert!(refusal(&disk, settings()).contains("run a caulk that supports version 2"));
+        assert!(refusal(&disk, settings()).contains("run a caulk that supports version 4"));
         assert_eq!(open(disk.clone(), newer.clone()).unwrap().storage.version(), NEXT);
-        assert!(disk.state().files.contains_key("version-2"));
+        assert!(disk.state().files.contains_key("version-4"));
     }
 }
 
@@ -61,8 +61,8 @@ fn an_intact_file_of_a_later_version_is_refused_and_a_damaged_version_is_repaire
         disk.change(&name, |file| envelope::set_version_and_hash(purpose, NEXT, &mut file[offset..]));
         let before = disk.copy();
         let error = open(disk.clone(), settings()).err().expect("it is refused").to_string();
-        assert!(error.contains(&format!("{name} is at version 2")), "{error}");
-        assert_eq!(inspect(Arc::new(disk.clone()), Default::default()).unwrap_err().to_string(), error);
+        assert!(error.contains(&format!("{name} is at version 4")), "{error}");
+        assert_eq!(inspect(Arc::new(disk.clone()), super::RELEASED).unwrap_err().to_string(), error);
         assert!(disk.state().files == before.state().files);
 
         disk.change(&name, |file| file[offset] ^= 1);
@@ -74,35 +74,22 @@ fn an_intact_file_of_a_later_version_is_refused_and_a_damaged_version_is_repaire
 #[test]
 fn a_new_version_and_the_next_refresh_leave_a_copy_of_the_metadata_alone() {
     let disk = Node::new().disk;
-    let mut node = Node::found(disk.clone(), open(disk, supporting(Version::FIRST, NEXT)).unwrap().storage);
+    let mut node = Node::found(disk.clone(), open(disk, supporting(Version::THIRD, NEXT)).unwrap().storage);
     node.disk.state().synced.clear();
     node.storage.raise_version(NEXT).unwrap();
     node.write(Write::SaveOneCopy { metadata: Box::new(node.metadata.clone()), refresh: true }).unwrap();
     assert!((0..COPIES).any(|copy| !node.disk.state().synced.contains(&metadata::name(copy))));
 }
 
-/// H854. Each entry would count the stamp's distance from its own start, and so blame disks for entries that they never had.
-#[test]
-fn a_batch_that_was_begun_before_version_3_has_no_stamp() {
-    let (first, stamped) = (Version::FIRST, u64::MAX);
-    let mut draft =
-        crate::Draft::new(CLUSTER, 512, 4096, Default::default(), LEADER, configuration().into(), first);
-    draft.push(b"a");
-    let batch = draft.finish(stamped);
-    let dates = Vec::from_iter(crate::entry::headers(0, &batch.bytes).map(|header| header.time));
-    assert_eq!(dates, [caulk_consensus::AckStamp::split(stamped).1; 2]);
-}
-
 /// L1240. The record grows by a few bytes at a time, until its file has no room left.
 #[test]
 fn a_save_on_a_full_disk_leaves_nothing_out_or_fails() {
-    for version in [Version::FIRST, Version::SECOND, Version::THIRD] {
-        let (disk, newer) = (Node::new().disk, supporting(Version::FIRST, Version::THIRD));
+    for version in [Version::THIRD, NEXT] {
+        let (disk, newer) = (Node::new().disk, supporting(Version::THIRD, NEXT));
         let mut node = Node::found(disk.clone(), open(disk, newer).unwrap().storage);
         node.storage.raise_version(version).unwrap();
         let batch = node.append(&[1; 40]);
-        (node.metadata.reported, node.metadata.is_blamed) =
-            (batch.range.last.term_index(), version == Version::THIRD);
+        (node.metadata.reported, node.metadata.is_blamed) = (batch.range.last.term_index(), true);
         node.save();
         node.disk.state().is_full = true;
         let failure = (1..4 * BLOCK as usize).find_map(|length| {

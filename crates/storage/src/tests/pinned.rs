@@ -1,9 +1,11 @@
-//! The data directory of version 1: every later program must write and read the same bytes.
+//! A small data directory and its memo, byte for byte. The released version is written so, and every version is read.
 
 use super::disk::TestDisk;
-use super::{LEADER, Node, configuration, each, open, reopen, settings};
-use crate::{Content, Memory, entries};
-use caulk_consensus::{Checkpoint, EntryId, Memo, MemoFile, Metadata, Records, Stage, Write};
+use super::{LEADER, Node, configuration, each, open, settings};
+use crate::{Content, Memory, Settings, entries};
+use caulk_consensus::{
+    Checkpoint, EntryId, Memo, MemoFile, Metadata, Records, Stage, Version, Versions, Write,
+};
 use caulk_fixtures::{directory, pin, pin_directory};
 
 /// Every kind of entry, a checkpoint, and metadata that names them.
@@ -26,9 +28,26 @@ fn sample() -> Node {
 #[test]
 fn a_directory_is_written_and_read_as_ever() {
     let node = sample();
-    pin_directory("version-1/directory", &node.disk.state().files);
-    let (boot, metadata) = (reopen(&TestDisk::with(directory("version-1/directory"))), node.metadata);
-    assert_eq!((boot.found.metadata.as_ref(), boot.local_damage), (Some(&metadata), 0));
+    pin_directory("version-3/directory", &node.disk.state().files);
+    assert_eq!(read(3), node.metadata);
+}
+
+#[test]
+fn a_directory_of_version_1_is_read_as_ever() {
+    let (found, expected) = (read(1), sample().metadata);
+    assert_eq!(found.configurations.newest().unwrap().configuration.version(), Version::FIRST);
+    // The ids differ, since they hash the first entry, which states the version.
+    let ends = |it: &Metadata| [it.trim, it.commit, it.synced_to.end()].map(|id| (id.index, id.end));
+    assert_eq!((ends(&found), &found.hard_state), (ends(&expected), &expected.hard_state));
+}
+
+/// Checks the entries and the checkpoint of the sample as that version stored it, and returns its metadata.
+fn read(version: u8) -> Metadata {
+    let disk = TestDisk::with(directory(&format!("version-{version}/directory")));
+    let versions = Versions { oldest: Version::FIRST, ..super::RELEASED };
+    let boot = open(disk, Settings { versions, ..settings() }).unwrap();
+    assert_eq!(boot.local_damage, 0);
+    let metadata = boot.found.metadata.unwrap();
     let reader = boot.storage.reader(&boot.found.holdings);
     let log = reader.batch(EntryId::GENESIS, u64::MAX, u64::MAX).unwrap();
     let words = entries(&log).map(|entry| match entry.content {
@@ -37,9 +56,18 @@ fn a_directory_is_written_and_read_as_ever() {
     });
     assert_eq!(
         words.collect::<Vec<_>>(),
-        ["Opening(Version(1))", "3", "1500", "Seal", "400", "Trim(e2t1@240)", "Configuration"]
+        [
+            &format!("Opening(Version({version}))"),
+            "3",
+            "1500",
+            "Seal",
+            "400",
+            "Trim(e2t1@240)",
+            "Configuration"
+        ]
     );
     assert_eq!(reader.checkpoint(metadata.trim).map(Result::unwrap).collect::<Vec<_>>(), ["first", "second"]);
+    metadata
 }
 
 /// A program that is started in place of another reads that one's memo, and is spared a recovery.
@@ -49,7 +77,7 @@ fn a_memo_is_written_as_ever() {
     let Metadata { hard_state, synced_to: chain, configurations, trim, .. } = node.metadata.clone();
     let memo = Some(Memo { hard_state, chain, configurations, trim });
     node.write(Write::Memo(Box::new(MemoFile { memo, ..MemoFile::default() }))).unwrap();
-    pin("version-1/memo", &node.memory.load().unwrap());
+    pin("version-3/memo", &node.memory.load().unwrap());
 }
 
 /// Its envelopes say 1 too, but it had no directory ids, and no configurations in its log.

@@ -1,4 +1,4 @@
-//! Messages between peers in version 1. `caulk_fixtures` also pins the shape of every type, so these samples are for what
+//! The bytes of messages between peers. `caulk_fixtures` also pins the shape of every type, so these samples are for what
 //! that cannot see: postcard's own encoding, the types that encode themselves, and the hash that makes a `Member`.
 
 use super::{chain, e, founded, founders, holdings, logged, members, node};
@@ -61,5 +61,18 @@ fn messages_are_written_and_read_as_ever() {
         assert_eq!(format!("{:?}", postcard::from_bytes::<Message>(&bytes).unwrap()), format!("{message:?}"));
         (label, bytes)
     };
-    caulk_fixtures::pin_each("version-1/messages.txt", samples().into_iter().map(encode));
+    caulk_fixtures::pin_each("version-3/messages.txt", samples().into_iter().map(encode));
+}
+
+/// Release 0.3 sends records and attendances in these forms while a node's own are from its founding.
+#[test]
+fn messages_of_version_1_are_read_as_ever() {
+    let pinned = caulk_fixtures::each("version-1/messages.txt");
+    assert_eq!(pinned.len(), samples().len());
+    for ((label, bytes), (_, body)) in pinned.into_iter().zip(samples()) {
+        let (message, rest) = postcard::take_from_bytes::<Message>(&bytes).unwrap();
+        assert!(rest.is_empty(), "{label}");
+        let read = format!("{:?}", message.body).replace("Version(1)", "Version(3)");
+        assert_eq!(read, format!("{body:?}"), "{label}");
+    }
 }

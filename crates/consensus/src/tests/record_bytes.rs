@@ -40,3 +40,24 @@ fn rosters_are_written_and_read_as_ever() {
     ];
     caulk_fixtures::pin_each("version-2/rosters.txt", samples);
 }
+
+/// Whatever they denied, they deny nothing now. An away record still binds the node.
+#[test]
+fn records_of_version_1_are_read_as_void() {
+    let (trio, floor) = (members(&[1, 2, 3]), e(1).term_index());
+    let stored = postcard::to_stdvec(&(false, vec![trio], 2u8, super::n(5), 0u8, floor)).unwrap();
+    let rosters = Rosters::of([Roster::default(), Roster { away: members(&[5]), ..Roster::default() }]);
+    let expected = Records { rosters, floor, ..Records::unreadable() };
+    assert_eq!(postcard::from_bytes::<Records>(&stored).unwrap(), expected);
+
+    // So release 0.3 gives them to `caulk recover`.
+    let named = serde_json::json!({
+        "has_every_permit": false, "permits": [trio], "absence": { "Away": super::n(5) },
+        "mark": "None", "promised_at_most": floor,
+    });
+    assert_eq!(serde_json::from_value::<Records>(named).unwrap(), expected);
+    assert_eq!(
+        serde_json::from_value::<Records>(serde_json::to_value(&expected).unwrap()).unwrap(),
+        expected
+    );
+}
