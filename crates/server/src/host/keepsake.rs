@@ -4,7 +4,7 @@
 //! its disk. So a *keepsake* has the two facts that a founding could not find out: the members that it would not ask, and the
 //! mount that the data was on. With neither there is none, so people who empty every directory can begin anew as ever.
 
-use super::mounts::is_mounted;
+use super::mounts::{self, is_mounted};
 use super::private_dir::PrivateDir;
 use caulk_node::Member;
 use serde::{Deserialize, Serialize};
@@ -72,8 +72,7 @@ impl Keepsake {
 
     /// The directory is in use, in a cluster with these `members`. Blocks on a disk.
     pub fn record(&self, members: Vec<String>) -> io::Result<()> {
-        let mounts = self.data_dir.ancestors().filter(|path| is_mounted(path)).map(Path::to_owned).collect();
-        let facts = Facts { unlisted: self.unlisted(members), mounts };
+        let facts = Facts { unlisted: self.unlisted(members), mounts: mounts::on_the_way_to(&self.data_dir) };
         if facts == Facts::default() {
             return self.forget();
         }
@@ -132,6 +131,16 @@ mod tests {
         assert_eq!(keepsake(root.path(), &[N1, N2]).objection(), None);
         founder.record(vec![N1.into()]).unwrap();
         assert_eq!(founder.objection(), None);
+    }
+
+    /// W1406.
+    #[test]
+    fn the_mount_behind_a_link_is_noted_under_its_own_path() {
+        let root = tempfile::tempdir().unwrap();
+        let founder = keepsake(root.path(), &[N1]);
+        std::os::unix::fs::symlink("/proc/sys/kernel", root.path().join("disk")).unwrap();
+        founder.record(vec![N1.into()]).unwrap();
+        assert!(founder.read().unwrap().mounts.contains(&"/proc".into()));
     }
 
     #[test]

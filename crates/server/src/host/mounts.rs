@@ -4,8 +4,17 @@
 //! files that would be there without it, and so is none for this purpose.
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+/// All that `path` rests on, outermost first. A link is not enough to note: it may lead to another device than its own even while
+/// the disk at its far end is missing.
+pub(super) fn on_the_way_to(path: &Path) -> Vec<PathBuf> {
+    let spellings = Vec::from_iter(path.ancestors().flat_map(Path::canonicalize).chain([path.into()]));
+    let steps = BTreeSet::from_iter(spellings.iter().flat_map(|it| it.ancestors()));
+    steps.into_iter().filter(|step| is_mounted(step)).map(Path::to_owned).collect()
+}
 
 /// Whether this is a mount, or a link to another file system. A bind mount can have its parent's device, so the kernel is asked.
 pub(super) fn is_mounted(path: &Path) -> bool {
