@@ -54,6 +54,13 @@ impl Archive {
                      for the one, or name that file for the other",
                     run.cluster
                 );
+                ensure!(
+                    self.has_superseded(run.cluster, other),
+                    "its changes are of cluster {:x}, which did not begin as a restore of the earlier cluster {cluster:x}, and \
+                     so may lack all that {path} has. Name that file, or give a revision or a time. If the earlier cluster \
+                     is no longer wanted, move its backups away",
+                    run.cluster
+                );
                 continue;
             }
             // Leases and users change without a new revision.
@@ -70,6 +77,19 @@ impl Archive {
             }
         }
         Ok(way)
+    }
+
+    /// Whether an earlier backup of another cluster may be passed over. A restore begins above every revision of the cluster
+    /// that it replaces. One that was founded empty does not, however far it has come since.
+    fn has_superseded(&self, cluster: u64, other: &FullBackup) -> bool {
+        let heads = self.runs.iter().filter(|run| run.cluster == cluster).map(|run| run.files[0].head.after);
+        let pruned = self.saved.values().filter(|it| it.cluster == cluster).map(|it| it.from);
+        let Some(first) = heads.chain(pruned).min_by_key(Place::order) else { return false };
+        let names = self.backups.iter().filter_map(|it| it.name).filter(|name| name.cluster == cluster);
+        let began = names.map(|name| name.history).min().unwrap_or(first.revision);
+        let taken_at = other.name.map(|name| name.at).max(other.stamp.as_ref().map(|stamp| stamp.at));
+        let has_strayed = taken_at >= Some(first.read_at) && !other.cluster.is_some_and(|it| self.is_of(it));
+        has_strayed || other.revision <= Some(began.max(Revision(1)))
     }
 
     /// A backup of any other cluster has strayed here.

@@ -456,3 +456,34 @@ fn the_files_of_version_2_are_written_as_ever() {
     caulk_fixtures::pin("version-2/stamped-backup", &fs::read(followed.back_up()).unwrap());
     assert_eq!(followed.at(Moment::Latest), Ok(3));
 }
+
+/// W1460. The old cluster has only a full backup, or was followed too. The new one passes its revision.
+#[test]
+fn the_latest_is_that_of_a_restored_cluster_and_never_that_of_one_founded_in_its_place() {
+    for (was_followed, is_restored) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut followed = Followed::new();
+        fs::remove_file(followed.back_up()).unwrap();
+        followed.run_for(2);
+        let old = followed.take();
+        followed.writer = None;
+        if !was_followed {
+            [followed.changes(1), followed.extent()].iter().for_each(|it| fs::remove_file(it).unwrap());
+        }
+        followed.wait(60);
+        followed.cluster += 1;
+        match is_restored {
+            true => followed.go_back_to(followed.store.clone(), followed.place),
+            false => followed.store = Store::default(),
+        }
+        followed.run_for(3);
+        followed.begin_file(was_followed.then_some(Gap::AnotherCluster));
+        followed.take();
+        followed.run_for(1);
+        let latest = || followed.archive().state_at(Moment::Latest).map(|(store, ..)| store.revision());
+        if !is_restored {
+            assert!(latest().unwrap_err().to_string().contains("did not begin as a restore"));
+            fs::remove_file(old).unwrap();
+        }
+        assert_eq!(latest().unwrap(), followed.place.revision);
+    }
+}

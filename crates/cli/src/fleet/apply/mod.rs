@@ -9,6 +9,7 @@ mod founding;
 mod keepers;
 mod moving;
 
+use super::backup::objection_to_founding;
 use super::census::{Identity, Seen, census};
 use super::foundings::Foundings;
 use super::leading;
@@ -126,8 +127,11 @@ fn check_lock(seen: &Seen, foundings: &Foundings) -> Result<(), Hindrance> {
     if seen.is_of_another_lock() {
         return Err(Hindrance::other_directories());
     }
-    let missed = foundings.missed(seen.name, seen.cluster).filter(|_| seen.identity() == Identity::Unfounded);
-    missed
+    let has_a_past =
+        || foundings.missed(seen.name, seen.cluster).or_else(|| objection_to_founding(seen.lock, seen.name));
+    (seen.identity() == Identity::Unfounded)
+        .then(has_a_past)
+        .flatten()
         .or_else(|| foundings.clash(seen.lock, seen.name))
         .map_or(Ok(()), |words| Err(Hindrance::for_a_person(words)))
 }

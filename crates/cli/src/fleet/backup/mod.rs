@@ -5,7 +5,7 @@
 mod folders;
 mod following;
 
-pub use folders::age;
+pub use folders::{age, objection_to_founding};
 
 use super::census::{Identity, Reach, client_url, see};
 use super::files::{Misuse, write_whole};

@@ -2,8 +2,9 @@
 //!
 //! The scheduler places the pods, so the lock's machines, ports and record of foundings play no part.
 
+use crate::fleet::backup::objection_to_founding;
 use crate::fleet::files::Misuse;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use caulk_fleet::{Backups, Cluster, Lock, Needs, Selection, Settings};
 use serde_json::{Value, json};
 
@@ -40,6 +41,9 @@ impl Kubernetes {
                     "for Kubernetes, a name has up to {MAX_NAME_BYTES} small letters, digits and dashes, unlike {name}"
                 ))
             );
+            if let Some(objection) = self.found.then(|| objection_to_founding(lock, name)).flatten() {
+                bail!("{name} is not to be founded: {objection}");
+            }
             let one = Manifests { image: &self.image, backup_bytes: self.backup_bytes, lock, name, cluster };
             items.extend(one.set(&one.voters()).into_iter().chain([one.budget()]));
             items.extend(self.found.then(|| one.job("found", vec![vec!["init".into()]])));

@@ -2,6 +2,7 @@
 
 use super::cause::{Cause, Section};
 use super::outages::waits_for_the_silent;
+use crate::fleet::backup::objection_to_founding;
 use crate::fleet::census::{Identity, Seen};
 use crate::fleet::scope::some_of;
 use crate::fleet::work::{OTHER_DIRECTORIES, STRANDED};
@@ -10,10 +11,13 @@ use caulk_fleet::Stage;
 use caulk_node::State;
 use caulk_server::units::format_size;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Trouble {
     Emptied,
+    /// The lock has no founding, but a cluster of that name has left backups.
+    Unrestored,
     OtherCluster,
     OtherDirectories,
     /// With the kind of the first advice.
@@ -49,6 +53,9 @@ fn health(seen: &Seen) -> Option<Trouble> {
         (Identity::Emptied, _) => Trouble::Emptied,
         (Identity::Other, _) => Trouble::OtherCluster,
         (Identity::Unfounded, _) if seen.is_of_another_lock() => return None,
+        (Identity::Unfounded, _) if objection_to_founding(seen.lock, seen.name).is_some() => {
+            Trouble::Unrestored
+        }
         (Identity::Unfounded, _) => Trouble::Unfounded,
         _ if waits_for_the_silent(seen) => return None,
         _ if condition == Condition::Recovering => Trouble::Recovering,
@@ -103,6 +110,10 @@ fn cause(trouble: &Trouble, clusters: &[&Seen]) -> Cause {
     let cause = match trouble {
         Trouble::Emptied => new(Section::NeedsYou, "emptied", "founded, and yet blank wherever a member answers")
             .advise("You: look for a missing mount, or else restore from a backup. Do not found them again."),
+        Trouble::Unrestored => {
+            let objection = objection_to_founding(clusters[0].lock, &names[0]).unwrap_or_default();
+            new(Section::NeedsYou, "unrestored", "blank, and yet with backups").advise(format!("You: restore. {objection}."))
+        }
         Trouble::OtherCluster => new(Section::NeedsYou, "other_cluster", "with members of another cluster than the lock's")
             .advise("You: check each member's disk. After a restore, `caulk fleet plan --adopt` takes in the new cluster."),
         Trouble::OtherDirectories => new(Section::NeedsYou, "other_directories", "with members on other directories than the lock's")
@@ -133,7 +144,16 @@ fn cause(trouble: &Trouble, clusters: &[&Seen]) -> Cause {
         Trouble::ChangingKeepers => {
             new(Section::ToApply, "changing_keepers", "with keepers to add or remove").advise("You: caulk fleet apply")
         }
-        Trouble::Unfounded => new(Section::ToApply, "unfounded", "not founded").advise("You: caulk fleet apply --found"),
+        Trouble::Unfounded => {
+            let cause = new(Section::ToApply, "unfounded", "not founded").advise("You: caulk fleet apply --found");
+            match clusters[0].lock.backups.as_ref().filter(|it| !Path::new(&it.to).is_dir()) {
+                Some(backups) => cause.advise(format!(
+                    "That makes empty clusters. If they ran before, restore them instead: {} is not here to show it.",
+                    backups.to
+                )),
+                None => cause,
+            }
+        }
         Trouble::Unrecorded => {
             new(Section::ToApply, "unrecorded", "founded, which the lock does not say").advise("You: caulk fleet apply")
         }

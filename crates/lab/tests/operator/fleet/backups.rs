@@ -127,3 +127,21 @@ fn the_metrics_are_written_while_a_round_lasts() -> Result<()> {
     let _service = Running(trial.command("fleet backup --timeout 10m --metrics backup.prom")?.spawn()?);
     wait_for_words(&trial.path("backup.prom"), "caulk_backup_timestamp_seconds").map(drop)
 }
+
+/// W1460.
+#[test]
+fn a_fleet_that_is_planned_anew_founds_no_cluster_beside_its_backups() -> Result<()> {
+    let file = FILE.replace("  cell", "#") + "backups: {to: /mnt/backups}\n";
+    let (old, new) = (Trial::found(&file)?, Trial::start(&file)?);
+    old.comes_to_say(0, "fleet backup --once", "Backed up")?;
+    fs::rename(old.path("backups"), new.path("backups"))?;
+    drop(old);
+
+    let (status, found) =
+        (new.caulk(3, "fleet status")?, format!("fleet apply --found --timeout 30s {WAIT}"));
+    ensure!(status.contains("You: restore") && !status.contains("--found"), "{status}");
+    new.says(3, &found, "small has backups of it")?;
+    new.says(1, "fleet render kubernetes --found", "small has backups of it")?;
+    fs::rename(new.path("backups/small"), new.path("backups/former"))?;
+    new.says(0, &found, "Founded 1 cluster")
+}
