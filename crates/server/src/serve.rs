@@ -202,7 +202,7 @@ pub fn open_data_dir(path: &Path) -> Result<Arc<Directory>> {
          own, and copy the keys over with `caulk import`",
         path.display()
     );
-    match Directory::open(path) {
+    match Directory::open(path).and_then(|it| it.check_sectors().map(|()| it)) {
         Ok(directory) => Ok(Arc::new(directory)),
         Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => Err(anyhow!(
             "the data directory {} is in use by another process; nothing was changed",

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// At least the physical sector of any disk in use, and the page that buffered I/O writes.
+/// At least the physical sector of nearly every disk, and the page that buffered I/O writes. See [`Directory::check_sectors`].
 const BLOCK_BYTES: usize = 4096;
 /// A removed file's space is given back this much at a time, with a pause after each step.
 const RELEASE_BYTES: u64 = 1 << 20;
@@ -105,6 +105,26 @@ impl Directory {
             access: OFlags::RDWR,
             removals: AtomicU32::new(0),
         })
+    }
+
+    /// Fails if the disk cannot write one block by itself. Batches share larger sectors, so a torn append could ruin one that was
+    /// acknowledged, at the same place on every node.
+    ///
+    /// This tries a write, since some file systems state a larger alignment and yet take less. Any other failure is left to the node.
+    pub fn check_sectors(&self) -> io::Result<()> {
+        // A file system's block is never smaller than a sector.
+        let may_be_larger =
+            rustix::fs::fstatvfs(&self.place.handle).is_ok_and(|it| it.f_bsize > BLOCK_BYTES as u64);
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::DIRECT;
+        let Some(Ok(file)) = may_be_larger.then(|| self.place.open(".", flags)) else { return Ok(()) };
+        match (RealFile { file, direct: true, place: None }).write(0, &[0; BLOCK_BYTES]) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => Err(io::Error::new(
+                io::ErrorKind::Unsupported,
+                "its disk has sectors of more than 4 KiB, on which a torn write could ruin an acknowledged one. The disk is \
+                 not broken, and nothing was changed. Use another, or format it with sectors of 4 KiB or less",
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// The same directory, under the same lock, for a caller that only reads, and may not be allowed more.

@@ -142,3 +142,26 @@ fn a_full_xfs_repairs_an_entry_whose_blocks_a_copy_shares() -> Result<()> {
         Ok(())
     })
 }
+
+/// H1461.
+#[test]
+fn a_disk_with_large_sectors_is_refused_and_one_with_only_large_blocks_is_not() -> Result<()> {
+    Mounted::test("xfs", |mounted| {
+        for sector in [4096, 8192] {
+            let staged = mounted.run(&format!(
+                "umount disk; rm image; truncate -s 400M image; device=$(losetup --find --show --sector-size {sector} image)
+                 trap 'losetup --detach $device' EXIT; mkfs.xfs -q -s size={sector} -b size=8192 $device; mount $device disk"
+            ));
+            if let Err(error) = staged {
+                caulk_staging::not_staged(format!("it needs sectors that are larger than a page: {error}"));
+                return Ok(());
+            }
+            let verdict = Directory::open(&mounted.0.path().join("disk/data"))?.check_sectors();
+            assert_eq!(
+                verdict.is_err_and(|it| it.to_string().contains("sectors of more than 4 KiB")),
+                sector > 4096
+            );
+        }
+        Ok(())
+    })
+}
