@@ -146,11 +146,11 @@ impl<'a> Console<'a> {
 
     fn visit<T>(&self, at: NodeId, ask: impl FnOnce(&mut Node) -> T) -> Result<T> {
         let (mut world, mut answer) = (self.world(), None);
-        if world.running().contains(at) {
+        if world.status(at).is_some() {
             self.require(world.turn(at, |node| answer = Some(ask(node))).map(drop));
         }
         // One that died in the middle of it has not answered.
-        answer.filter(|_| world.running().contains(at)).with_context(|| format!("{at} does not answer"))
+        answer.filter(|_| world.status(at).is_some()).with_context(|| format!("{at} does not answer"))
     }
 
     /// Asks about the members, as a client does.

@@ -42,7 +42,7 @@ impl World {
     /// Some or all of the machines come back at other addresses. All restart, so that their flags name each other.
     fn change_addresses(&mut self) -> Check {
         let (everyone, count) = (self.setup.everyone(), self.rng.pick(&[1, 3, MAX_NODES]));
-        let moved = self.rng.subset(everyone, count);
+        let moved = self.rng.subset(everyone, count).union(self.setup.keepers.filter(|_| count > 1));
         note!(self, Story, "== {moved:?} get new addresses");
         self.tally.add("forced recoveries at new addresses", 1);
         self.begin_judging_by_era();
@@ -292,7 +292,8 @@ impl World {
     }
 
     pub fn recover_once(&mut self, present: NodeSet, fate: Fate, options: &Options) -> Check<Ending> {
-        let mut endpoints = Vec::from_iter(present.iter());
+        let has_moved = |keeper: NodeId| self[keeper].address != crate::setup::address(keeper);
+        let mut endpoints = Vec::from_iter(present.union(self.running_keepers().filter(has_moved)).iter());
         self.rng.shuffle(&mut endpoints);
         note!(self, Story, "== recover on {endpoints:?} with {options:?}; it {fate:?}");
         let ending = self.run_command(fate, async |console| {

@@ -6,7 +6,7 @@ use crate::{Driver, Forbidden};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use caulk_node::storage::{Failure, Refusal, Unsupported};
-use caulk_node::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, Secret, Status};
+use caulk_node::{MovedKeepers, Plan, Preview, RecoverError, RecoverReply, RecoverStep, Secret, Status};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,9 @@ const STEP_DOWN_TIME: Duration = Duration::from_secs(30);
 
 /// A member that starts on blocks that it cannot read tries them for ten seconds, and only then says what else it holds.
 const REREADING_TIME: Duration = Duration::from_secs(20);
+
+/// For the voters and a keeper at a new address to connect. Each has been refusing the other, and so calls seldom.
+const MEETING_TIME: Duration = Duration::from_secs(10);
 
 /// A preview stops reading once it has found this many keys.
 const MAX_KEYS_LISTED: usize = 1_000_000;
@@ -58,6 +61,7 @@ pub struct Inquiry<'a, D: Driver> {
     pub silences: Vec<anyhow::Error>,
     pub plan: Plan,
     stand_ins: &'a StandIns,
+    moved_keepers: MovedKeepers,
 }
 
 impl<'a, D: Driver> Inquiry<'a, D> {
@@ -92,21 +96,30 @@ impl<'a, D: Driver> Inquiry<'a, D> {
     }
 
     async fn look_twice(driver: &'a D, endpoints: &[D::Endpoint], stand_ins: &'a StandIns) -> Result<Self> {
-        let mut patience = Retry::within(driver, REREADING_TIME);
+        let (mut patience, mut meeting) =
+            (Retry::within(driver, REREADING_TIME), Retry::within(driver, MEETING_TIME));
         loop {
             let first = Inquiry::look(driver, endpoints, stand_ins).await?;
             driver.sleep(SECOND_LOOK.max(first.plan.too_early_by())).await;
             let second = Inquiry::look(driver, endpoints, stand_ins).await?;
-            if !first.silences.iter().chain(&second.silences).any(is_rereading) || !patience.again().await {
+            let is_rereading = first.silences.iter().chain(&second.silences).any(is_rereading);
+            if !(is_rereading && patience.again().await || second.misses_a_keeper() && meeting.again().await)
+            {
                 return Ok(second);
             }
         }
+    }
+
+    /// Whether the voters have yet to hear a keeper that is known to run at a new address.
+    fn misses_a_keeper(&self) -> bool {
+        self.plan.recovery.keepers_out_of_reach.iter().any(|name| self.moved_keepers.contains_key(name))
     }
 
     async fn look(driver: &'a D, endpoints: &[D::Endpoint], stand_ins: &'a StandIns) -> Result<Self> {
         let asked =
             endpoints.iter().map(|endpoint| take_step(driver, endpoint, &RecoverStep::Ask, ANSWER_TIME));
         let (mut present, mut replies, mut silences) = (Vec::new(), Vec::new(), Vec::new());
+        let mut keepers = Vec::new();
         for (endpoint, answer) in endpoints.iter().zip(join_all(asked).await) {
             match answer {
                 Ok(reply) => {
@@ -123,7 +136,7 @@ impl<'a, D: Driver> Inquiry<'a, D> {
                     "{endpoint} holds a backup from `caulk restore`, which a recovery would leave out. To go on from that \
                      backup, restore it on every other member too. To do without it, start that member on an empty directory"
                 ),
-                Err(error) if error.downcast_ref() == Some(&RecoverError::Keeper) => {}
+                Err(error) if error.downcast_ref() == Some(&RecoverError::Keeper) => keepers.push(endpoint),
                 Err(error) => silences.push(error),
             }
         }
@@ -135,7 +148,29 @@ impl<'a, D: Driver> Inquiry<'a, D> {
         }
         let plan = Plan::new(&replies, driver.wall_clock())?;
         Unsupported::check("the cluster", plan.version(), D::VERSIONS)?;
-        Ok(Inquiry { driver, present, silences, plan, stand_ins })
+        let moved_keepers = moved_keepers(driver, &keepers, plan.cluster().public()).await?;
+        let mut inquiry = Inquiry { driver, present, silences, plan, stand_ins, moved_keepers };
+        let replies = inquiry.introduce_keepers(replies, ANSWER_TIME).await?;
+        inquiry.plan = Plan::new(&replies, driver.wall_clock())?;
+        Ok(inquiry)
+    }
+
+    /// Returns the `replies`, or newer ones if some member had to be told where the keepers are.
+    async fn introduce_keepers(
+        &self,
+        replies: Vec<RecoverReply>,
+        timeout: Duration,
+    ) -> Result<Vec<RecoverReply>> {
+        if !replies.iter().any(|reply| reply.has_yet_to_meet(&self.moved_keepers)) {
+            return Ok(replies);
+        }
+        let met = self.tell_all(&RecoverStep::Meet(self.moved_keepers.clone()), timeout).await;
+        met.context("cannot tell the members of the keepers' new addresses, which release 0.3 does not take")
+    }
+
+    /// How many endpoints were given, without those that turned out to be keepers.
+    pub fn members_asked(&self) -> usize {
+        self.present.len() + self.silences.len()
     }
 
     /// Asks the members what `plan` would take from them. Changes nothing.
@@ -204,6 +239,7 @@ impl<'a, D: Driver> Inquiry<'a, D> {
         let mut replies = self.tell_all(&self.plan.fence(), timeout).await?;
         let (mut retry, mut least) = (Retry::within(self.driver, timeout), u64::MAX);
         loop {
+            replies = self.introduce_keepers(replies, timeout).await?;
             self.plan = self.plan.revise(&replies, true)?;
             let Some(step) = self.plan.next_step() else { return Ok(true) };
             // Copying takes as long as it takes.
@@ -249,6 +285,23 @@ impl<'a, D: Driver> Inquiry<'a, D> {
             .map(|reply| Ok(under_its_voters_name(reply?, self.stand_ins)))
             .collect()
     }
+}
+
+/// Those of `keepers` whose directories are of this `cluster`, and list them at other addresses than they have.
+async fn moved_keepers<D: Driver>(
+    driver: &D,
+    keepers: &[&D::Endpoint],
+    cluster: u64,
+) -> Result<MovedKeepers> {
+    let mut moved = MovedKeepers::new();
+    for status in join_all(keepers.iter().map(|endpoint| driver.status(endpoint, ANSWER_TIME))).await {
+        let Status { name, address, cluster_id, keepers, .. } = status?;
+        if cluster_id == cluster && keepers.iter().all(|known| known.address != address) {
+            let other = moved.insert(name, address.clone());
+            ensure!(other.is_none_or(|other| other == address), RecoverError::Mixed);
+        }
+    }
+    Ok(moved)
 }
 
 /// A plan knows a voter's new machine by its name.

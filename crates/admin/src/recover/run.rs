@@ -103,7 +103,7 @@ pub async fn recover<D: Driver>(
     let mut inquiry =
         Inquiry::open(driver, endpoints, &options.stand_ins).await.map_err(Failure::without_a_plan)?;
     inquiry.silences.iter().try_for_each(|silence| tell(News::Silent(silence)))?;
-    check_silent(&inquiry.plan, inquiry.silences.len(), endpoints.len())?;
+    check_silent(&inquiry.plan, inquiry.silences.len(), inquiry.members_asked())?;
     options.check_out_of_reach(&inquiry.plan)?;
     inquiry.plan = options.shape(inquiry.plan);
     match inquiry.plan.recovery.branches.iter().find(|&&branch| Some(name_of(branch)) == options.keep) {
@@ -154,9 +154,9 @@ impl Options {
         ensure!(
             keepers.is_empty(),
             Reason::TooFew.because(format!(
-                "{keepers} may have the only copy of some writes, and a keeper answers no voter at a new address. Nothing was \
-                 changed. Restart each on its own directory, with the new --initial-cluster. The voters know it only by its old \
-                 peer URL, so it must keep that. If each is gone for good, or this is a rehearsal on copies, add --gone {keepers}"
+                "{keepers} may have the only copy of some writes, and no voter hears it. Nothing was \
+                 changed. Restart each on its own directory, under its own name, with the new --initial-cluster. If it has a new \
+                 address too, give its client URL in --endpoints. If each is gone for good, or this is a rehearsal on copies, add --gone {keepers}"
             ))
         );
         Ok(())

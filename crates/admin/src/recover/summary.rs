@@ -46,6 +46,9 @@ pub struct Summary {
     /// The keepers with whom a majority may have committed more, and that cannot rule it out.
     #[serde(default)]
     pub keepers_relied_on: Vec<String>,
+    /// The keepers that are given new addresses.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub moved_keepers: Vec<String>,
     /// The keepers that may have the last copy of a write, on a disk that the voters have not wholly heard.
     #[serde(default)]
     pub unheard_keepers: BTreeMap<String, KeeperHeard>,
@@ -91,6 +94,7 @@ impl Summary {
             absent: sorted(&recovery.absent),
             absent_learners: sorted(&recovery.absent_learners),
             keepers_relied_on: sorted(&recovery.keepers_relied_on),
+            moved_keepers: sorted(&recovery.moved_keepers),
             unheard_keepers: recovery.unheard_keepers.clone(),
             moved: sorted(&recovery.moved),
             strangers: sorted(&recovery.strangers),

@@ -192,6 +192,9 @@ fn describe(plan: &Summary) -> String {
         let text = "no member that knows of this recovery counts the old machine or directory again.";
         say("Moved", format!("{}: {text}", list(&plan.moved)));
     }
+    if !plan.moved_keepers.is_empty() {
+        say("Moved", format!("{}: each stays a keeper, at its new address.", list(&plan.moved_keepers)));
+    }
     if !plan.strangers.is_empty() {
         say("No voters", format!("{} answered too, but will not vote.", list(&plan.strangers)));
     }

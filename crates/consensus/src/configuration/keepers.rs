@@ -1,7 +1,7 @@
 //! The keepers of a configuration. They are a list of their own, so that no rule for voters or learners can take one for either.
 
 use super::{ChangeError, Configuration, are_short};
-use crate::{Member, Members};
+use crate::{Member, Members, MovedKeepers};
 use serde::{Deserialize, Serialize};
 
 /// The most keepers that a cluster can have.
@@ -89,6 +89,17 @@ impl Configuration {
         let mut next = self.clone();
         edit(next.keepers.iter_mut().find(|info| info.member() == keeper)?);
         next.checked().ok()
+    }
+
+    /// R10: the same with these keepers at their new addresses. One may be a voter's old address, so this is fit only to be replaced.
+    pub(crate) fn with_keepers_at(&self, moved: &MovedKeepers) -> Configuration {
+        let mut next = self.clone();
+        for info in &mut next.keepers {
+            if let Some(address) = moved.get(&info.name) {
+                (info.address, info.member) = (address.clone(), Member::at(address));
+            }
+        }
+        next
     }
 
     /// The same with the keepers of `old`, if these members can have them.

@@ -14,6 +14,8 @@ pub struct AddressBook {
     hearsay: Configurations,
     /// What a survey goes by, if that is older than the hearsay: whoever told of the newer ones has lost them since.
     surveyed: Configurations,
+    /// R10: the new addresses of keepers, which a person has given to `caulk recover`.
+    guests: Vec<String>,
     /// Without this node.
     entries: Vec<(Member, String)>,
     members: Members,
@@ -56,8 +58,12 @@ impl AddressBook {
         self.surveyed = theirs;
     }
 
+    pub fn set_guests(&mut self, guests: Vec<String>) {
+        self.guests = guests;
+    }
+
     pub fn forget_hearsay(&mut self) {
-        (self.hearsay, self.surveyed) = Default::default();
+        (self.hearsay, self.surveyed, self.guests) = Default::default();
     }
 
     /// Works the book out again, from this node's `own` configurations. Returns whether it has changed.
@@ -78,7 +84,8 @@ impl AddressBook {
             own.committed().is_some_and(|it| it.configuration.may_have_removed(Member::at(address)))
         };
         let mut entries = Vec::<(Member, String)>::new();
-        for address in on_record.chain(config.seeds.iter().filter(|address| !is_removed(address))) {
+        let listed = config.seeds.iter().filter(|address| !is_removed(address));
+        for address in on_record.chain(&self.guests).chain(listed) {
             let member = Member::at(address);
             if member != config.me
                 && entries.len() + 1 < MAX_PEERS

@@ -45,8 +45,12 @@ pub struct RecoveryPlan {
     pub keepers_relied_on: Vec<String>,
     /// The keepers that may have the last copy of a write, on a disk that the voters have not wholly heard.
     pub unheard_keepers: BTreeMap<String, KeeperHeard>,
-    /// Those of them that may be silent only because every voter has a new address.
+    /// Those of them that may be silent only because they, or all the voters, have new addresses.
     pub keepers_out_of_reach: Vec<String>,
+    /// The keepers that are given new addresses.
+    pub moved_keepers: Vec<String>,
+    /// Those of them that also answer at their old ones. The new era could fetch from only one of the two, so the plan must not be applied.
+    pub doubled_keepers: Vec<String>,
     /// Absent voters that may be running, and may know of newer voters than those who answered do.
     pub voters_out_of_reach: Vec<String>,
     /// The voters that answered from another address or another directory than the one on record.
@@ -176,7 +180,14 @@ pub fn plan_recovery(
         .filter_map(|it| Some((it.name.clone(), heard_of(it.member(), all())?)))
         .filter(|&(_, heard)| heard != KeeperHeard::Whole)
         .collect();
-    let refusing = unheard_keepers.iter().filter(|it| call.have_all_moved && *it.1 == KeeperHeard::Silent);
+    let moved_keepers = Vec::from_iter(call.moved_keepers.iter().map(|info| info.name.clone()));
+    let refusing = unheard_keepers.iter().filter(|&(name, &heard)| {
+        heard == KeeperHeard::Silent && (call.have_all_moved || moved_keepers.contains(name))
+    });
+    let is_doubled = |old: &&KeeperInfo| {
+        call.configuration.keeper(old.member()).is_none()
+            && heard_of(old.member(), all()) > Some(KeeperHeard::Silent)
+    };
     let may_run_apart = |it: &&MemberInfo| {
         call.may_be_outdated
             && call.absent.contains(&it.name)
@@ -190,6 +201,8 @@ pub fn plan_recovery(
         known_commit: commits.fold(base, |a, b| std::cmp::max_by_key(a, b, |it| it.end)),
         keepers_relied_on: keepers().filter(is_relied_on).map(|info| info.name.clone()).collect(),
         keepers_out_of_reach: refusing.map(|(name, _)| name.clone()).collect(),
+        doubled_keepers: call.moved_keepers.iter().filter(is_doubled).map(|info| info.name.clone()).collect(),
+        moved_keepers,
         voters_out_of_reach: apart.map(|info| info.name.clone()).collect(),
         unheard_keepers,
         discarded_to,

@@ -1,7 +1,7 @@
 //! What one member tells `caulk recover`.
 
-use super::KeeperHeard;
 use super::fence::Inventory;
+use super::{KeeperHeard, MovedKeepers};
 use crate::answer::Answer;
 use crate::{
     Chain, EntryId, EntryRange, ForcedRecovery, Index, LeaderId, Manifest, Member, Members, Term, TermIndex,
@@ -37,6 +37,8 @@ pub(crate) struct Added {
     pub stamps: crate::AckStamps,
     /// The keepers that answer this member.
     pub keepers: Option<Vec<(Member, KeeperHeard)>>,
+    /// Where else it has been told to ask them.
+    pub moved_keepers: MovedKeepers,
     /// The members whose machines have told it that no process listens there.
     pub stopped: Members,
     /// See [`crate::testimony::Testimony::drops_syncs`].
@@ -47,6 +49,11 @@ impl MemberReport {
     /// The machines of these `peers` say that no process listens there.
     pub fn note_stopped(&mut self, peers: Members) {
         self.added.stopped = peers;
+    }
+
+    /// See [`crate::Consensus::meet_keepers`].
+    pub fn moved_keepers(&self) -> &MovedKeepers {
+        &self.added.moved_keepers
     }
 
     /// Whether it has entries or a checkpoint that a trim at this index makes useless.

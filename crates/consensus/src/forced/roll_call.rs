@@ -3,9 +3,12 @@
 //! The log cannot admit a new directory or a new address without a quorum, and a forced recovery is for when there is none.
 //! So each voter is taken to be the node that answered for it, wherever that is and whatever directory it has.
 
-use super::MemberReport;
+use super::{MemberReport, MovedKeepers};
 use crate::configuration::Donor;
-use crate::{AckBound, Configuration, Configurations, Introduction, MAX_VOTERS, Member, MemberInfo, Members};
+use crate::{
+    AckBound, Configuration, Configurations, Introduction, KeeperInfo, MAX_VOTERS, Member, MemberInfo,
+    Members,
+};
 
 /// Who answered `caulk recover`, against the voters. The lists are of names.
 #[derive(Clone, Debug, Default)]
@@ -22,6 +25,8 @@ pub struct RollCall {
     pub on_other_directories: Members,
     /// No node that knows the members is at an address on record, so a keeper may admit none of them.
     pub have_all_moved: bool,
+    /// The keepers that have new addresses in the new era, each with what it was until now.
+    pub moved_keepers: Vec<KeeperInfo>,
     /// Nodes that answered, and are no voters.
     pub strangers: Vec<String>,
     /// The same. One may have the name of a voter.
@@ -155,10 +160,14 @@ pub fn call_roll(
     };
     let old_voters = known.members().iter().filter(|info| known.voters().contains(info.member()));
     let donors = old_voters.filter_map(donor).collect();
+    let moved = MovedKeepers::from_iter(reports.iter().flat_map(|report| report.moved_keepers().clone()));
+    let has_moved = |info: &&KeeperInfo| moved.get(&info.name).is_some_and(|new| *new != info.address);
+    call.moved_keepers = known.keepers().iter().filter(has_moved).cloned().collect();
     // That fails if a node has moved to the address of one that is absent.
     match Configuration::of_voters(voters) {
         Ok(configuration) => {
-            RollCall { configuration: configuration.replacing(&known).succeeding(&known, donors), ..call }
+            let configuration = configuration.replacing(&known.with_keepers_at(&moved));
+            RollCall { configuration: configuration.succeeding(&known, donors), ..call }
         }
         Err(_) => RollCall { answered: 0, ..call },
     }

@@ -4,13 +4,20 @@ use crate::answer::Answer;
 use crate::context::{Context, LONG_SILENCE};
 use crate::keeping::Tail;
 use crate::message::Request;
-use crate::{EntryId, Member, PerMember, Time};
+use crate::{EntryId, KeeperInfo, Member, Members, PerMember, Time};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// In election timeouts. A plan that counted on a keeper that has gone could not be carried out.
 const BELIEVED_FOR: u32 = 3;
 /// A survey waits ten seconds for a keeper that it can do without.
 const FIRST_SURVEY: Time = Time::from_secs(15);
+
+/// The names of keepers that are not at their addresses on record, each with its new one.
+///
+/// Nothing shows that the node there has that keeper's disk, and no copy of it. But an entry's hash proves it wherever it comes from, so
+/// the node is as good a source. It vouches for nothing, because rosters name a keeper by its address.
+pub type MovedKeepers = BTreeMap<String, String>;
 
 /// How much of a keeper's disk the voters have heard, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,6 +48,7 @@ impl KeeperHeard {
 pub struct Tails {
     /// Each keeper's last answer to a survey of this era, and when it came.
     heard: PerMember<Option<(Tail, Time)>>,
+    moved: MovedKeepers,
     first_asked_at: Option<Time>,
     ask_at: Time,
     /// Until then `caulk recover` may ask again.
@@ -56,9 +64,22 @@ impl Tails {
 
     /// `caulk recover` has asked what this node holds.
     pub fn want(&mut self, cx: &Context) {
-        if keepers(cx).next().is_some() {
+        if !on_record(cx).is_empty() {
             self.wanted_until = cx.now + cx.patience() * (LONG_SILENCE + BELIEVED_FOR);
         }
+    }
+
+    /// Talks to these keepers at their new addresses too, and no longer to any that it was told of before.
+    pub fn meet(&mut self, moved: MovedKeepers, cx: &mut Context) {
+        if moved != self.moved {
+            (self.moved, self.first_asked_at) = (moved, None);
+            cx.set_guests(self.guests(cx).cloned().collect());
+            self.heard.retain(cx.book.members());
+        }
+    }
+
+    pub fn moved(&self) -> &MovedKeepers {
+        &self.moved
     }
 
     /// When to ask next on its behalf.
@@ -72,14 +93,14 @@ impl Tails {
             self.first_asked_at.get_or_insert(cx.now);
             self.ask_at = cx.now + cx.retry_interval();
             let survey = Request::Survey { recovery: Default::default(), loss: None };
-            keepers(cx).for_each(|keeper| cx.request(keeper, survey.clone()));
+            self.keepers(cx).iter().for_each(|keeper| cx.request(keeper, survey.clone()));
         }
     }
 
     /// Whether a halted node has yet to hear from a keeper that may well answer. It forgets them whenever it opens its disk afresh.
     pub fn are_awaited(&self, cx: &Context) -> bool {
         let is_early = self.first_asked_at.is_none_or(|at| cx.now < at + cx.patience());
-        cx.is_halted() && is_early && keepers(cx).any(|keeper| self.heard[keeper].is_none())
+        cx.is_halted() && is_early && self.keepers(cx).iter().any(|keeper| self.heard[keeper].is_none())
     }
 
     pub fn note(&mut self, keeper: Member, tail: &Tail, cx: &Context) {
@@ -115,14 +136,18 @@ impl Tails {
         }
         answer
     }
+
+    fn guests(&self, cx: &Context) -> impl Iterator<Item = &String> {
+        on_record(cx).iter().filter_map(|info| self.moved.get(&info.name))
+    }
+
+    fn keepers(&self, cx: &Context) -> Members {
+        let guests = self.guests(cx).map(|address| Member::at(address));
+        on_record(cx).iter().map(KeeperInfo::member).chain(guests).collect()
+    }
 }
 
 /// A node with no target has no configuration in force, so this goes by the newest.
-fn keepers(cx: &Context) -> impl Iterator<Item = Member> + use<> {
-    cx.log
-        .configurations()
-        .newest()
-        .map(|logged| logged.configuration.keeper_set())
-        .unwrap_or_default()
-        .iter()
+fn on_record(cx: &Context) -> &[KeeperInfo] {
+    cx.log.configurations().newest().map_or(&[], |logged| logged.configuration.keepers())
 }

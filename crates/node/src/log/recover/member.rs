@@ -18,8 +18,11 @@ impl Replica {
             self.find_what_was_left_behind();
         }
         let accepted = match step {
-            RecoverStep::Ask => {
+            RecoverStep::Ask | RecoverStep::Meet(_) => {
                 if let Life::Open(open) = &mut self.life {
+                    if let RecoverStep::Meet(moved) = step {
+                        open.consensus.meet_keepers(self.context.now(), moved);
+                    }
                     open.consensus.ask_keepers(self.context.now());
                 }
                 Some(true)

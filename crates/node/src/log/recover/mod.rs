@@ -11,7 +11,7 @@ use super::shown::Shown;
 use super::work::{ChunkRun, Copies, CopyStep, next_copy};
 use caulk_consensus::{
     self as consensus, Chain, Consensus, EntryId, ForcedRecovery, Index, Introduction, LeaderId, MAX_PEERS,
-    Manifest, MemberReport, Members, Offset, RecoveryPlan, Secret, Version,
+    Manifest, MemberReport, Members, MovedKeepers, Offset, RecoveryPlan, Secret, Version,
 };
 use caulk_kv::{Revision, Store};
 use caulk_storage::{ClusterId, Guard, Unsupported};
@@ -56,6 +56,8 @@ impl Era {
 pub enum RecoverStep {
     /// Asks what the member holds. Changes nothing.
     Ask,
+    /// The same, and has it ask these keepers at their new addresses from now on. It saves nothing of that.
+    Meet(MovedKeepers),
     /// Asks what the member would give up, from this offset of its log on. Changes nothing.
     Preview(ForcedRecovery, Offset),
     /// Asks which keys these entries touch, from this offset on. Changes nothing.
@@ -112,6 +114,11 @@ pub struct RecoverReply {
 }
 
 impl RecoverReply {
+    /// Whether it would ask the keepers elsewhere than `moved` says. A member forgets that whenever it opens its disk afresh.
+    pub fn has_yet_to_meet(&self, moved: &MovedKeepers) -> bool {
+        self.report.as_ref().is_some_and(|(_, report)| report.moved_keepers() != moved)
+    }
+
     /// Adds what only the links know: the peers whose machines say that no process listens there.
     pub fn with_stopped(mut self, peers: Members) -> RecoverReply {
         self.report.iter_mut().for_each(|(_, report)| report.note_stopped(peers));
@@ -196,8 +203,14 @@ pub enum RecoverError {
          certificate named in --admin-cert-allowed-cn, or else an --admin-secret-file that is the same as `admin-secret` in the node's --run-dir"
     )]
     Guarded,
+    /// A keeper has been given a new address, and another node answers at its old one.
+    #[error(
+        "the keeper {0} answers at its old address as well as at a new one, and only one of the two can be kept. Stop the one that \
+         lacks its disk, or has a copy of it"
+    )]
+    DoubledKeeper(String),
     /// The node was started with `--keeper`.
-    #[error("this node is a keeper, which the voters ask by themselves; leave it out of --endpoints")]
+    #[error("this node is a keeper, which the voters ask by themselves")]
     Keeper,
 }
 
@@ -509,6 +522,9 @@ impl Plan {
         let mut recovery = consensus::plan_recovery(&present, stand_ins, &seeds, era, wishes.keep);
         if seeds.is_empty() && recovery.forced_recovery.configuration.members().is_empty() {
             return Err(cluster.map_or(RecoverError::AllBlank, |_| RecoverError::UnknownMembers));
+        }
+        if let Some(name) = recovery.doubled_keepers.pop() {
+            return Err(RecoverError::DoubledKeeper(name));
         }
         keep_version(&mut recovery.forced_recovery, replies)?;
         if wishes.without_gaps {

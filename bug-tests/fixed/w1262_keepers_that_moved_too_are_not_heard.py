@@ -1,8 +1,7 @@
 """A site is renumbered after a blackout: voters and keepers all return at new addresses, on their own disks.
 Only the keepers have the last write.
 
-What happens: `recover` says that the keepers need their old addresses. Without those only --gone goes on, and loses the write.
-What should: it hears the keepers.
+`recover` must hear the keepers, and keep that write.
 """
 
 import time
