@@ -16,7 +16,7 @@ pub(crate) struct AgedLog {
     pub named: TermIndex,
 }
 
-/// The newest commit that is known to have aged on each voter. It is empty before version 2.
+/// The newest commit that is known to have aged on each voter.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AgedLogs(pub(crate) Vec<AgedLog>);
 

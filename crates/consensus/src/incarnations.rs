@@ -34,7 +34,7 @@ impl Incarnation {
     }
 }
 
-/// The newest incarnation that is known of each directory. It is empty before version 3.
+/// The newest incarnation that is known of each directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnations(Vec<Incarnation>);
 
@@ -54,7 +54,7 @@ impl Incarnations {
     }
 }
 
-/// What goes with a survey, its answers and a nonce, from version 3.
+/// What goes with a survey, its answers and a nonce.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lineage {
     /// The sender's. Its own incarnation is the newest that it knows of that.

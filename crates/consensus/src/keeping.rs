@@ -1,4 +1,4 @@
-//! What voters and keepers say to each other. It began with version 2, and carries R4's nonces.
+//! What voters and keepers say to each other. It carries R4's nonces.
 
 use crate::{Batch, Configurations, EntryId, Introduction, LeaderId, RunId, TermIndex, Unchained};
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ pub struct Kept {
 pub struct Tail {
     /// The run that answers.
     pub run: RunId,
-    /// From version 3, they are sent beside the rest.
+    /// They are sent beside the rest.
     #[serde(skip)]
     pub past: PastRuns,
     /// So is this: `end` covers every commit that any run of this keeper was counted for.
@@ -69,7 +69,7 @@ pub struct Tail {
 /// How many runs of each kind a keeper speaks for.
 const RUNS_REMEMBERED: usize = 16;
 
-/// From version 3: runs of this era, the newest first.
+/// Runs of this era, the newest first.
 /// The `end` that is saved with them covers every commit that they were counted for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PastRuns {

@@ -27,7 +27,7 @@ pub struct Message {
     /// The sender's current term.
     pub(crate) term: Term,
     pub(crate) body: Body,
-    /// From version 3 it follows the message, if there is one (R12).
+    /// It follows the message, if there is one (R12).
     #[serde(skip)]
     pub lineage: Option<Box<crate::Lineage>>,
 }
@@ -58,11 +58,11 @@ pub enum Request {
     /// R5: what do you hold, and what may you have promised? `loss` is the sender's verdict so far, so that serving
     /// nodes can report it too.
     Survey { recovery: RecoveryId, loss: Option<Loss> },
-    /// Since version 2: from a candidate to a keeper, which syncs the message's term.
+    /// From a candidate to a keeper, which syncs the message's term.
     KeepTerm,
-    /// Since version 2: from a leader to a keeper.
+    /// No longer sent. It keeps its place, so that the later ones keep theirs.
     Keep(Box<Keep>),
-    /// Since version 3: the same. The keeper's gate is to stay open for so long, and the leader's log ends there.
+    /// From a leader to a keeper. The keeper's gate is to stay open for so long, and the leader's log ends there.
     KeepWithGate { keep: Box<Keep>, open_for: Duration, end: Offset },
 }
 
@@ -92,7 +92,7 @@ pub struct Append {
     pub attendance: Attendance,
     /// How often the leader has changed `attendance`, so that a late append cannot bring an old one back.
     pub attendance_changes: u32,
-    /// For version 1: the newest entry of this leader that a wide quorum holds, or the trio that it asks for.
+    /// No longer used. It keeps its place, since release 0.3 reads that.
     pub wide: Option<Index>,
     /// R14: if the next append does not come within this time, the leader has probably failed.
     pub silence: Duration,
@@ -162,25 +162,25 @@ pub enum Reply {
         /// Its disk is not full.
         has_room: bool,
     },
-    /// Since version 2: an answer, and its [`Answer::aged_logs`] and [`Answer::last_saved`].
+    /// An answer, and its [`Answer::aged_logs`] and [`Answer::last_saved`].
     AnswerWithAgedLogs(Box<Answer>, AgedLogs, Option<TermIndex>),
-    /// Since version 2: as `Learner`, but the sender has yet to fetch older log that its checkpoint stands for (R9).
+    /// As `Learner`, but the sender has yet to fetch older log that its checkpoint stands for (R9).
     LearnerWithoutHistory {
         own: Box<Introduction>,
         holds: Offset,
         has_room: bool,
     },
-    /// Since version 2, to a pre-vote: the sender is damaged, and so has no vote. But it would acknowledge a leader's entries.
+    /// To a pre-vote: the sender is damaged, and so has no vote. But it would acknowledge a leader's entries.
     WouldAcknowledge,
-    /// Since version 2: to `KeepTerm` and `Keep`.
+    /// To `KeepTerm` and `Keep`.
     Kept(Box<Kept>),
-    /// Since version 2: from a keeper, to a survey.
+    /// From a keeper, to a survey.
     Tail(Box<Tail>),
-    /// Since version 3: as `AnswerWithAgedLogs`, and its [`Answer::stamps`] and [`Answer::testimony`].
+    /// As `AnswerWithAgedLogs`, and its [`Answer::stamps`] and [`Answer::testimony`].
     AnswerWithStamps(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>, Testimony),
-    /// Since version 3: a tail, and its [`Tail::past`] and [`Tail::covers_all_runs`].
+    /// A tail, and its [`Tail::past`] and [`Tail::covers_all_runs`].
     TailWithRuns(Box<Tail>, crate::PastRuns, bool),
-    /// Since version 3: as `Kept`, but it counts for no commit, since the keeper's gate has not been open for W.
+    /// As `Kept`, but it counts for no commit, since the keeper's gate has not been open for W.
     KeptBehindGate(Box<Kept>),
 }
 
@@ -276,7 +276,7 @@ pub enum Note {
     Labels(Introduction),
     /// The sender has begun to serve or to acknowledge, or wants a sign of life (R14). So a candidate or a leader should ask it again.
     Serving,
-    /// Only in version 1: the sender is repairing, and will need this trio afterwards. Its permits can age meanwhile.
+    /// No longer sent. It keeps its place, so that the later ones keep theirs.
     Trio(Members),
     /// The sender has halted, and the receiver must too (R7, R10).
     Halt(Halt),
@@ -305,17 +305,17 @@ pub enum Note {
     /// R9: the sender has no leader or is on a new directory, and must fetch this many bytes of what it skipped before it votes, unless it is offered a
     /// newer checkpoint.
     FarBehind(u64),
-    /// R5, since version 2: from the leader.
+    /// R5: from the leader.
     AgedLogs(AgedLogs),
-    /// R5, since version 2: to the leader. The metadata in this directory has named that commit for W.
+    /// R5: to the leader. The metadata in this directory has named that commit for W.
     AgedMetadata(DirectoryId, TermIndex),
-    /// R5, since version 2: asks a witness to verify its own copy of some commits.
+    /// R5: asks a witness to verify its own copy of some commits.
     Check(Check),
-    /// R5, since version 2: the sender has just found these intact on its disk, or knows them to be trimmed.
+    /// R5: the sender has just found these intact on its disk, or knows them to be trimmed.
     Checked(RecoveryId, Spans),
-    /// R10, since version 3: as `ForcedRecovery`, with the sender's wall clock in microseconds since 1970.
+    /// R10: as `ForcedRecovery`, with the sender's wall clock in microseconds since 1970.
     DatedForcedRecovery(Box<ForcedRecovery>, u64),
-    /// R16, since version 3: to the leader. The sender is about to stop, so the keepers' gates may have to be opened.
+    /// R16: to the leader. The sender is about to stop, so the keepers' gates may have to be opened.
     Stopping,
     /// In reply: no write would be quicker if it waited.
     MayStop,

@@ -1,4 +1,4 @@
-//! R5: what a node tells a survey of its own disk, and of how it met an outage. A survey hears it from version 3 on.
+//! R5: what a node tells a survey of its own disk, and of how it met an outage.
 
 use crate::TermIndex;
 use serde::{Deserialize, Serialize};

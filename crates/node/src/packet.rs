@@ -40,15 +40,15 @@ pub enum Packet {
         #[serde(skip)]
         forwarded: Bytes,
     },
-    /// From a leader, since version 2: how much can your disk hold?
+    /// From a leader: how much can your disk hold?
     AskCapacity,
     /// The answer to that, in bytes.
     Capacity(u64),
-    /// From a leader, since version 3: my clock shows this, and what does yours?
+    /// From a leader: my clock shows this, and what does yours?
     AskClock(Time),
     /// The answer to that.
     Clock { asked_at: Time, reading: Time },
-    /// From a leader, since version 3: I have appended your removal, so take no more calls.
+    /// From a leader: I have appended your removal, so take no more calls.
     Dismissal,
     /// What the made-up version of the test of upgrades sends for a `ForwardBatch` of the first era.
     #[cfg(feature = "next-version")]

@@ -113,7 +113,7 @@ pub struct Status {
     pub is_outliving_its_log: bool,
     /// The trios that this node may have acted in, for all that its disk could show after a power loss.
     pub permits: Vec<Vec<String>>,
-    /// The quorums in which it may be counted: those that all of these allow. The oldest is first. Version 1 has none.
+    /// The quorums in which it may be counted: those that all of these allow. The oldest is first.
     pub rosters: Vec<RosterStatus>,
     /// The term and index that a recovery must reach before those deny anything.
     pub roster_floor: (u32, u64),

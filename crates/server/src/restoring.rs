@@ -207,6 +207,8 @@ pub(crate) struct Restoring {
     note: Mutex<Option<Note>>,
     /// This process has loaded the backup, and the note has its share.
     is_prepared: AtomicBool,
+    /// The backup is of a version that this program no longer runs, so the cluster begins at a later one.
+    is_raised: AtomicBool,
     /// `None` once the node has opened the directory.
     wait: Mutex<Option<Wait>>,
 }
@@ -222,7 +224,16 @@ impl Restoring {
         let backup = data_dir.join(PACKED_BACKUP);
         let wait = backup.exists().then(|| Wait { reason: "it is starting".into(), ..Wait::default() });
         let (note, wait, is_prepared) = (Mutex::new(note), Mutex::new(wait), AtomicBool::new(false));
-        Restoring { config, disk, backup, machine, note, is_prepared, wait }
+        Restoring {
+            config,
+            disk,
+            backup,
+            machine,
+            note,
+            is_prepared,
+            is_raised: AtomicBool::new(false),
+            wait,
+        }
     }
 
     pub fn is_pending(&self) -> bool {
@@ -264,6 +275,7 @@ impl Restoring {
             let directory = DirectoryId(rand::random::<u64>().max(1));
             self.amend(|note| note.share = Some(Share { secret: rand::random(), directory, member }))?;
         }
+        self.is_raised.store(backup.version < self.config.versions.oldest, Ordering::SeqCst);
         self.is_prepared.store(true, Ordering::SeqCst);
         Ok(backup)
     }
@@ -287,7 +299,10 @@ impl Restoring {
         let is_ready = is_quiet && self.is_prepared.load(Ordering::SeqCst);
         let note = self.note.lock().clone()?;
         let flags = note.flags();
-        let recipe = Recipe { digest: note.digest, flags, members: self.config.initial_cluster.clone() };
+        // An older release would begin at the backup's own version, and so with another state.
+        let raised_to = self.is_raised.load(Ordering::SeqCst).then_some(self.config.versions.oldest.0);
+        let digest = note.digest.into_iter().chain(raised_to).collect();
+        let recipe = Recipe { digest, flags, members: self.config.initial_cluster.clone() };
         let clock = micros(SystemTime::now());
         Some(Offer(match (note.agreement, note.share) {
             (Some(agreement), _) => Standing::Agreed(agreement),
@@ -371,7 +386,7 @@ impl Agreement {
                 }
                 Ok(Some(Standing::Open(..))) => {
                     "it was restored from another file, or with other members, another token or another bump, or \
-                     it runs release 0.1"
+                     it runs another release"
                         .into()
                 }
                 Ok(Some(Standing::NotReady)) => "it is not ready, and its own status says why".into(),

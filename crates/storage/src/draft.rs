@@ -92,8 +92,7 @@ impl Draft {
 
     /// Pads the batch to whole blocks, and hashes its entries. The next batch then shares no block with this one, and
     /// cannot harm it by tearing. An empty draft becomes one seal. `time` is from [`crate::WriteDate`].
-    pub fn finish(mut self, time: u64) -> Batch {
-        let mut time = writes::date_of_the_first(time, self.version);
+    pub fn finish(mut self, mut time: u64) -> Batch {
         if self.is_empty() {
             self.place(Kind::Seal, &[]);
         }
@@ -102,7 +101,7 @@ impl Draft {
         for header in &mut self.headers {
             (header.parent_hash, header.time) = (last.hash, time);
             header.write(self.cluster, &mut self.bytes[(header.start - self.after.end) as usize..]);
-            (last, time) = (header.id, writes::date_of_the_rest(time, self.version));
+            (last, time) = (header.id, writes::date_of_the_rest(time));
         }
         assert!(last.end == self.end() && last.end.is_multiple_of(self.block_bytes));
         let stating = self.headers.iter().filter(|header| header.kind.has_configuration());

@@ -381,17 +381,8 @@ impl Writer {
 
     /// The record, and then the fields that version 1 has no place for.
     fn content(&self) -> impl Serialize {
-        #[derive(Serialize)]
-        #[serde(untagged)]
-        enum Later<T> {
-            Nothing,
-            SinceThird(T),
-        }
         let Metadata { hard_state, passed_on, reported, outlived, is_blamed, .. } = &self.stored.metadata;
-        let later = match self.version >= Version::THIRD {
-            true => Later::SinceThird((outlived, is_blamed, &hard_state.incarnations)),
-            false => Later::Nothing,
-        };
+        let later = (outlived, is_blamed, &hard_state.incarnations);
         (&self.stored, &hard_state.aged_logs, passed_on, reported, later)
     }
 

@@ -29,14 +29,9 @@ impl WriteDate {
     }
 }
 
-/// The date of a batch's first entry. One that was begun before version 3 takes no stamp, or version 1 would repeat that in every entry.
-pub fn date_of_the_first(date: u64, version: Version) -> u64 {
-    if version >= Version::THIRD { date } else { AckStamp::split(date).1 }
-}
-
 /// The date of all but the first entry of a batch.
-pub fn date_of_the_rest(date: u64, version: Version) -> u64 {
-    if version >= MARKED_SINCE { date & !FIRST_OF_A_WRITE } else { date }
+pub fn date_of_the_rest(date: u64) -> u64 {
+    date & !FIRST_OF_A_WRITE
 }
 
 /// The stamps in a batch that has been verified, each with where its entry begins and that entry's id.

@@ -4,7 +4,7 @@ use crate::grpc::connect_for_bulk;
 use crate::pin::RollCall;
 use crate::session::Session;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use caulk_node::{Receipt, RedoPage, Version};
+use caulk_node::{Receipt, RedoPage};
 use caulk_server::archive::{self, Gap};
 use caulk_server::dial::DialArgs;
 use caulk_server::proto::caulk::{
@@ -174,7 +174,5 @@ fn fetched(answer: ChangesResponse, asked_at: SystemTime) -> Result<Fetched> {
         Verdict::Contradicted => Err(Gap::Contradicted),
         Verdict::Unknown => bail!("cannot read the cluster's changes; use the caulk that it runs"),
     };
-    let is_first = page.as_ref().is_ok_and(|page| page.version == Version::FIRST);
-    ensure!(!is_first, "this needs `caulk finalize` first; until then, use `caulk backup take`");
     Ok(Fetched { cluster: answer.cluster_id, page, asked_at })
 }

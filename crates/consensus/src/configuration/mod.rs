@@ -116,14 +116,14 @@ pub enum Change {
     Remove(Member),
     /// Raises the cluster's version to this (R15).
     Finalize(Version),
-    /// Since version 2: adds a keeper, which need not have started.
+    /// Adds a keeper, which need not have started.
     AddKeeper {
         /// What people call it.
         name: String,
         /// Its peer address.
         address: String,
     },
-    /// Since version 2: removes one, once no recovery can need it.
+    /// Removes one, once no recovery can need it.
     RemoveKeeper(Member),
 }
 
@@ -172,7 +172,9 @@ pub enum ChangeError {
     /// These have no rack on record.
     #[error("keepers need every voter to have a --rack; restart those that lack one, one at a time")]
     Unlabelled(Members),
-    #[error("keepers need version 2; upgrade every member, and run `caulk finalize` first")]
+    #[error(
+        "the cluster's version does not allow that; upgrade every member, and run `caulk finalize` first"
+    )]
     NotFinalized,
     #[error("a member or a keeper has that name already")]
     NameTaken,
@@ -199,9 +201,8 @@ pub struct Configuration {
     removed: Vec<Member>,
     secrets: Secrets,
     keepers: Vec<KeeperInfo>,
-    /// Since version 3.
     succession: Option<Succession>,
-    /// The last few, oldest first. It is empty before version 3.
+    /// The last few, oldest first.
     retired: Vec<Retired>,
 }
 

@@ -3,7 +3,7 @@
 
 use super::{Configuration, DirectoryId, MAX_LABEL_BYTES, MAX_MEMBERS, MemberInfo};
 use crate::secrets::Secrets;
-use crate::{MAX_VOTERS, Member, Version};
+use crate::{MAX_VOTERS, Member};
 use serde::{Deserialize, Serialize};
 
 /// A voter whose data took part in a forced recovery. If that was no copy, the old history has not heard of it since.
@@ -62,9 +62,7 @@ impl Configuration {
     ) -> Configuration {
         for info in old.members.iter().filter(|info| !old.learners().contains(info.member())) {
             let member = info.member();
-            if let Some(directory) = info.directory.filter(|&it| !self.names(member, it))
-                && old.version >= Version::THIRD
-            {
+            if let Some(directory) = info.directory.filter(|&it| !self.names(member, it)) {
                 let named = named(member, directory);
                 self.retired.push(Retired { member, directory, at, named });
             }
@@ -80,7 +78,7 @@ impl Configuration {
         let replaced =
             Vec::from_iter(old.members.iter().filter(is_replaced).map(|info| info.address.clone()));
         let may_split = rest.len() >= old.voters.majority() && !replaced.is_empty();
-        let own = (may_split && !donors.is_empty() && self.version >= Version::THIRD).then(|| Succession {
+        let own = (may_split && !donors.is_empty()).then(|| Succession {
             replaced,
             donors,
             secret: old.secrets.newest(),

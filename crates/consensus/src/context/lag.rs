@@ -1,7 +1,7 @@
 //! How late this node has lately been itself, waking or syncing.
 //!
 //! On an overloaded machine every node is late now and then. If each took that for its peers' failure, the elections and
-//! permits would add to the load, and a needless permit can make a recovery wait for all five. A node that is prompt has
+//! a trio would add to the load, and a needless trio can make a recovery wait for all five. A node that is prompt has
 //! no such doubt, and gives up on a slow peer at the usual time.
 
 use super::usual_delay::UsualDelay;

@@ -19,6 +19,8 @@ struct Peer {
     loss: Option<(Loss, Time)>,
     /// What its program supported when it last spoke.
     versions: Option<Versions>,
+    /// When the last roll call that it has answered began.
+    answered_roll_of: Option<Time>,
 }
 
 impl Peers {
@@ -37,6 +39,16 @@ impl Peers {
         if is_overdue {
             self.0[peer].heard_late_at = Some(now);
         }
+    }
+
+    /// It has replied in the present round, which began no earlier than the `roll_call`.
+    pub fn on_reply(&mut self, peer: Member, roll_call: Option<Time>) {
+        self.0[peer].answered_roll_of = roll_call;
+    }
+
+    /// Whether it has answered a request that was sent at that time or later.
+    pub fn has_answered_since(&self, peer: Member, time: Time) -> bool {
+        self.0[peer].answered_roll_of >= Some(time)
     }
 
     pub fn learn_versions(&mut self, peer: Member, versions: Versions) {

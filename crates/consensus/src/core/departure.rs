@@ -1,4 +1,4 @@
-//! R16, from version 3: having the keepers' gates opened before a voter goes, so that no write is slow without it.
+//! R16: having the keepers' gates opened before a voter goes, so that no write is slow without it.
 
 use super::Consensus;
 use crate::message::Note;

@@ -1,4 +1,4 @@
-//! R16, from version 3: a keeper's *gate*, by which a run that has lost power can still deny a commit.
+//! R16: a keeper's *gate*, by which a run that has lost power can still deny a commit.
 //!
 //! While the gate is shut the disk says so, and no acknowledgement counts. To open it, the keeper erases that from every copy of its
 //! state, and waits until no power loss can bring it back. Safety does not depend on when a leader asks for that.
@@ -9,9 +9,7 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Gate {
-    /// Before version 3 every acknowledgement counts.
     #[default]
-    Absent,
     Shut,
     Open {
         until: Time,
@@ -23,7 +21,6 @@ pub(super) enum Gate {
 impl Gate {
     pub fn lets_count(self, now: Time) -> bool {
         match self {
-            Gate::Absent => true,
             Gate::Shut => false,
             Gate::Open { aged_at, .. } => aged_at.is_some_and(|at| at <= now),
         }
@@ -31,13 +28,6 @@ impl Gate {
 }
 
 impl Keeper {
-    /// The directory is at version 3.
-    pub fn use_gate(&mut self) {
-        if self.gate == Gate::Absent {
-            self.shut_gate(TermIndex::default());
-        }
-    }
-
     /// When the gate shuts, unless a leader asks for it again.
     pub fn gate_deadline(&self) -> Time {
         if let Gate::Open { until, .. } = self.gate { until } else { Time::MAX }
@@ -70,7 +60,7 @@ impl Keeper {
                 self.state.past.erase_shut(self.run);
                 self.gate = Gate::Open { until: now.saturating_add(time), aged_at: None };
             }
-            Gate::Shut | Gate::Absent => {}
+            Gate::Shut => {}
         }
     }
 

@@ -94,13 +94,11 @@ impl Keeper {
     /// The disk has lost something, or may have. So what this run has yet to send is void, and the next vouches for nothing of it.
     pub fn begin_run(&mut self) {
         (self.run, self.succession) = (RunId(self.rng.draw()), Succession::Unheard);
-        if self.gate != Gate::Absent {
-            self.shut_gate(TermIndex::default());
-        }
+        self.shut_gate(TermIndex::default());
         self.void_replies();
     }
 
-    /// From version 3: ends this run in good order, so that later ones can vouch for it once the state is saved.
+    /// Ends this run in good order, so that later ones can vouch for it once the state is saved.
     pub fn stop(&mut self) {
         self.state.past.note_stop(self.run);
         self.leader = None;
@@ -162,7 +160,6 @@ impl Keeper {
                         self.state.raise_term(message.term);
                         (Reply::Kept(Box::new(self.kept(None))), None)
                     }
-                    Request::Keep(keep) => self.reply_to_keep(now, from, message.term, *keep),
                     Request::KeepWithGate { keep, open_for, end } => {
                         if keep.leader_id.term >= self.state.term {
                             self.open_gate(now, open_for);

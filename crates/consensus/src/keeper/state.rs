@@ -29,7 +29,7 @@ pub struct KeeperState {
     /// As a voter last told them. They only say whom to talk to.
     pub configurations: Configurations,
     forced_recovery: Option<ForcedRecovery>,
-    /// From version 3, it is saved after the rest.
+    /// It is saved after the rest.
     #[serde(skip)]
     pub past: PastRuns,
 }

@@ -1,4 +1,4 @@
-//! R16, from version 3: when a keeper's present run may speak for all its earlier ones.
+//! R16: when a keeper's present run may speak for all its earlier ones.
 
 use crate::{EntryId, LeaderId, Offset};
 

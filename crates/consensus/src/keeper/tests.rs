@@ -26,6 +26,10 @@ fn keep(commit: u64, after: u64, last: u64) -> Keep {
     }
 }
 
+fn with_shut_gate(keep: Keep) -> Request {
+    Request::KeepWithGate { keep: Box::new(keep), open_for: Time::ZERO, end: e(9).end }
+}
+
 impl Rig {
     fn new() -> Rig {
         let state = KeeperState::default();
@@ -51,8 +55,8 @@ impl Rig {
     }
 
     fn keep(&mut self, keep: Keep) -> Kept {
-        match self.ask(1, Request::Keep(Box::new(keep))).unwrap().body {
-            Body::Reply { reply: Reply::Kept(kept), .. } => *kept,
+        match self.ask(1, with_shut_gate(keep)).unwrap().body {
+            Body::Reply { reply: Reply::KeptBehindGate(kept), .. } => *kept,
             other => panic!("{other:?}"),
         }
     }
@@ -109,7 +113,7 @@ fn a_candidates_term_is_saved_first_and_shuts_an_earlier_leader_out() {
 #[test]
 fn what_was_sent_before_a_recovery_began_is_not_taken_after() {
     let mut rig = Rig::new();
-    let (receiver, request) = (rig.keeper.nonces.own(), Request::Keep(Box::new(keep(2, 2, 4))));
+    let (receiver, request) = (rig.keeper.nonces.own(), with_shut_gate(keep(2, 2, 4)));
     rig.ask(1, Request::Survey { recovery: RecoveryId::draw(&mut Rng::new(5)), loss: None });
     let reply = rig.send(1, Body::Request { round: RequestNonce::default(), receiver, request });
     assert!(matches!(reply.unwrap().body, Body::Stale(_)));
@@ -141,7 +145,6 @@ fn a_new_run_claims_nothing_that_the_last_one_acknowledged() {
 fn it_counts_only_once_no_copy_of_its_state_has_shown_a_shut_gate_for_a_window() {
     let (mut rig, window) = (Rig::new(), config().fsync_window);
     let shut_at = |rig: &Rig| rig.keeper.state.past.shut_at(rig.keeper.run);
-    rig.keeper.use_gate();
     assert_eq!((rig.knock(2, 2, Time::ZERO), shut_at(&rig)), (false, Some(TermIndex::default())));
     assert_eq!((rig.knock(2, 2, window * 4), shut_at(&rig)), (false, None));
     rig.now = window * 2;

@@ -1,7 +1,7 @@
 //! R10: what a forced recovery keeps of a log. `crate::forced` works that out.
 
 use super::{Chain, Holdings};
-use crate::{Configuration, EntryId, EntryRange, LeaderId, Member, Members, Secret, Version};
+use crate::{Configuration, EntryId, EntryRange, LeaderId, Member, Members, Secret};
 use serde::{Deserialize, Serialize};
 
 /// What `caulk recover` decided. It begins a new *era*, and every member of that era keeps it in its metadata.
@@ -28,10 +28,10 @@ pub struct ForcedRecovery {
 
 impl ForcedRecovery {
     /// R11: the same, with the era's first secret, so that a member which hears no more can believe a card. It is left out
-    /// if one of its `readers` is no member, or if an older program could pass it on to such a node.
+    /// if one of its `readers` is no member.
     pub fn with_secret(mut self, secret: Secret, readers: Members) -> ForcedRecovery {
         let known = &self.configuration;
-        if known.version() >= Version::THIRD && readers.iter().all(|reader| known.lists(reader)) {
+        if readers.iter().all(|reader| known.lists(reader)) {
             self.configuration = known.with_secret(secret, Members::default()).into();
         }
         self

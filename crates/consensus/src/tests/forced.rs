@@ -310,5 +310,4 @@ fn an_eras_first_secret_reaches_only_its_members() {
     assert!(own.vouch_for(own) && !own.vouch_for(plain.configuration.secrets()));
     assert_eq!([3, 4].map(|peer| forced.as_told_to(node(peer).member())), [forced.clone(), plain.clone()]);
     assert_eq!(told(Version::THIRD, &[1, 2, 4]), plain);
-    assert_eq!(told(Version::SECOND, &[1, 2]), at(Version::SECOND));
 }

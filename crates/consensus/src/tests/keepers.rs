@@ -31,7 +31,7 @@ fn both() -> Roster {
 fn placed(voters: &str, keepers: &str) -> Configuration {
     let labelled = |number| Introduction { rack: Some("?".into()), ..node(number) };
     let founded = Configuration::founding(&Vec::from_iter((1..=voters.len()).map(labelled))).unwrap();
-    let mut all = founded.at_least_at(Version::SECOND);
+    let mut all = founded.at_least_at(Version::THIRD);
     for (number, rack) in (6..).zip(keepers.chars()) {
         all = all.with_keeper(node(number).name, node(number).address).unwrap();
         all = all.with_keeper_edit(n(number), |info| info.rack = Some(rack.into())).unwrap();

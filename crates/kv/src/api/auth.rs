@@ -124,7 +124,7 @@ pub enum AuthQuery {
     RequireRoot,
     /// Succeeds for a caller who may read these keys.
     RequireRead(Keys),
-    /// For the node alone, and from version 3 on. Succeeds if the token is this user's, and has at least so long to live.
+    /// For the node alone. Succeeds if the token is this user's, and has at least so long to live.
     RequireToken(TokenDigest, Name, Duration),
 }
 

@@ -7,7 +7,6 @@ use crate::api::Level;
 use crate::packet::Packet;
 use caulk_consensus::{
     Batch, FetchRequest, Keeper, KeeperDisk, KeeperState, KeeperWork, Member, Message, TermIndex, Time,
-    Version,
 };
 use caulk_storage::{self as storage, BadBatch, Failure, KeeperStore};
 
@@ -102,9 +101,6 @@ impl Joined {
     }
 
     pub fn step(&mut self, context: &mut Context) {
-        if self.store.version() >= Version::THIRD {
-            self.keeper.use_gate();
-        }
         self.keeper.review_gate(context.now());
         if let Err(failure) = self.flush(context) {
             self.fail(context, failure);
@@ -118,10 +114,8 @@ impl Joined {
     }
 
     pub fn stop(&mut self, context: &mut Context) {
-        if self.store.version() >= Version::THIRD {
-            self.step(context);
-            self.keeper.stop();
-        }
+        self.step(context);
+        self.keeper.stop();
         self.save_at = Time::ZERO;
         self.step(context);
     }
@@ -148,7 +142,7 @@ impl Joined {
                 context.notice(Level::Info, "the disk can be written again".into());
             }
         }
-        if self.shown_commit != commit && self.failure.is_none() && self.store.version() >= Version::THIRD {
+        if self.shown_commit != commit && self.failure.is_none() {
             self.store.save_commit(self.keeper.state())?;
             self.shown_commit = commit;
         }

@@ -4,7 +4,7 @@
 
 use super::{Life, Replica};
 use crate::packet::Packet;
-use caulk_consensus::{LeaderId, Member, Members, PerMember, Time, Version};
+use caulk_consensus::{LeaderId, Member, Members, PerMember, Time};
 
 /// An answer takes a listing of the directory.
 const ELECTION_TIMEOUTS_BETWEEN_QUESTIONS: u32 = 5;
@@ -34,14 +34,14 @@ impl Capacities {
 }
 
 impl Replica {
-    /// If this node leads, it asks every member, unless it has done so lately. Version 1 has no such question.
+    /// If this node leads, it asks every member, unless it has done so lately.
     pub fn ask_capacities(&mut self) {
         let (now, me) = (self.now(), self.me());
         let asker = self.leader().filter(|&(leader, _)| leader == me).map(|(_, leader_id)| leader_id);
         if asker != self.context.capacities.asker {
             self.context.capacities = Capacities { asker, ..Capacities::default() };
         }
-        if asker.is_none() || self.context.version < Version::SECOND || now < self.context.capacities.ask_at {
+        if asker.is_none() || now < self.context.capacities.ask_at {
             return;
         }
         let (members, context) = (self.everyone(), &mut self.context);

@@ -5,7 +5,7 @@
 
 use super::Replica;
 use crate::packet::Packet;
-use caulk_consensus::{Member, PerMember, Time, Version};
+use caulk_consensus::{Member, PerMember, Time};
 use std::time::Duration;
 
 /// A member is not believed if its clock seems to lose over this part of the time. It may have been stopped, or rebooted.
@@ -51,10 +51,10 @@ impl Clocks {
 }
 
 impl Replica {
-    /// For a leader. It asks every member, unless it has done so lately. There is no such question before version 3.
+    /// For a leader. It asks every member, unless it has done so lately.
     pub fn compare_clocks(&mut self) {
         let now = self.now();
-        if self.context.version < Version::THIRD || now < self.clocks.ask_at {
+        if now < self.clocks.ask_at {
             return;
         }
         let members = self.everyone().without(self.me());

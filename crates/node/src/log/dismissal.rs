@@ -5,7 +5,7 @@
 
 use super::{Context, Replica};
 use crate::packet::Packet;
-use caulk_consensus::{Consensus, Member, Version};
+use caulk_consensus::{Consensus, Member};
 use std::sync::Arc;
 
 impl Context {
@@ -14,7 +14,6 @@ impl Context {
         let new = consensus.configuration();
         if let Some(old) = self.contacts.configuration().filter(|old| !Arc::ptr_eq(old, new)).cloned()
             && consensus.leader().is_some_and(|(leader, _)| leader == self.contacts.me())
-            && self.version >= Version::THIRD
         {
             for info in old.members().iter().filter(|info| new.was_removed(info.member())) {
                 self.send(info.member(), Packet::Dismissal);

@@ -11,7 +11,7 @@ use super::pacer::{Intake, log_bytes};
 use super::write_request::WriteRequest;
 use crate::api::{ClientAddress, Error, Receipt, Reply, Request, Verdict};
 use bytes::Bytes;
-use caulk_consensus::{Configuration, Index, LeaderId, Member, Members, PerMember, Time, Version};
+use caulk_consensus::{Configuration, Index, LeaderId, Member, Members, PerMember, Time};
 use caulk_kv as kv;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -49,7 +49,7 @@ pub(super) enum ForwardRequest {
     Write(WriteRequest),
     /// A change of members that another leadership may have begun.
     InheritedChange(kv::Credential, Arc<Request>),
-    /// From version 3. Asks for an entry after which none of the sender's earlier writes can have one. Its earlier batches that
+    /// Asks for an entry after which none of the sender's earlier writes can have one. Its earlier batches that
     /// have yet to arrive are dropped.
     Settle,
 }
@@ -112,7 +112,7 @@ pub(super) enum ForwardMessage {
 struct BatchHeader {
     process: u64,
     number: u64,
-    /// The time until the sender's next beat, or zero if it announces none. In version 1, the time between its batches.
+    /// The time until the sender's next beat, or zero if it announces none.
     beat_micros: u16,
 }
 
@@ -169,12 +169,6 @@ impl Forwarder {
         self.intake.hear_of_beat(self.me, now + left);
     }
 
-    /// What takes the place of that in version 1.
-    pub fn announce_period(&mut self, period: Duration, now: Time) {
-        self.beat_to_announce = (period, Members::default());
-        self.intake.hear_of_period(now, period);
-    }
-
     pub fn process(&self) -> u64 {
         self.process
     }
@@ -214,7 +208,7 @@ impl Forwarder {
     }
 
     /// The messages of a batch that are new, and meant for this process.
-    pub fn open(&mut self, from: Member, batch: &Bytes, version: Version, now: Time) -> Vec<ForwardMessage> {
+    pub fn open(&mut self, from: Member, batch: &Bytes, now: Time) -> Vec<ForwardMessage> {
         let Ok((BatchHeader { process, number, beat_micros }, mut rest)) = postcard::take_from_bytes(batch)
         else {
             return Vec::new();
@@ -229,7 +223,6 @@ impl Forwarder {
         }
         match Duration::from_micros(beat_micros.into()) {
             Duration::ZERO => {}
-            period if version < Version::SECOND => self.intake.hear_of_period(now, period),
             left => self.intake.hear_of_beat(from, now + left),
         }
         let messages = std::iter::from_fn(|| {
@@ -309,7 +302,7 @@ mod tests {
             origin.ask((b, LeaderId::default()), 1, 1, request);
             origin.flush(1 << 20, |_, batch| batches.push(batch));
         }
-        let opened = [3, 1, 0, 2].map(|at| leader.open(a, &batches[at], Version::THIRD, Time::ZERO).len());
+        let opened = [3, 1, 0, 2].map(|at| leader.open(a, &batches[at], Time::ZERO).len());
         assert_eq!(opened, [1, 1, 0, 1]);
     }
 

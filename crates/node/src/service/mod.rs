@@ -27,13 +27,13 @@ mod load_meter;
 mod lost_revisions;
 mod outbox;
 mod pacer;
+#[cfg(test)]
+mod packet_bytes;
 mod proposer;
 mod spill;
 mod state;
 mod stretch;
 mod trimming;
-#[cfg(test)]
-mod version_1;
 mod views;
 mod watches;
 mod write_request;
@@ -150,7 +150,7 @@ impl Service {
     pub fn handle_forward_batch(&mut self, from: Member, batch: Bytes, replica: &mut Replica) {
         let (mut handlers, mut cx) = self.enter(replica);
         handlers.calls.handle_heard(from);
-        for message in cx.forwarder.open(from, &batch, cx.replica.version(), cx.now) {
+        for message in cx.forwarder.open(from, &batch, cx.now) {
             handlers.deliver(message, &mut cx);
         }
     }

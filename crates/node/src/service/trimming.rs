@@ -11,7 +11,7 @@
 use crate::config::Config;
 use crate::log::{Capacity, Replica};
 use bytes::Bytes;
-use caulk_consensus::{EntryId, Time, Version};
+use caulk_consensus::{EntryId, Time};
 use caulk_kv::{CheckpointInterval, LogOffset, Store, TrimUnit};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -26,7 +26,7 @@ const UNITS_OF_GROWTH: u64 = 3;
 struct Anchor {
     /// The entry before it.
     entry: EntryId,
-    /// From version 2.
+    /// Entries of version 1 have none.
     circumstances: Option<Circumstances>,
 }
 
@@ -128,12 +128,11 @@ impl<'a> Trimming<'a> {
     }
 
     /// The anchor of the unit that is to begin after `end`, if one is.
-    pub fn new_unit(&self, end: EntryId, version: Version, wall_clock: u64) -> Option<Bytes> {
+    pub fn new_unit(&self, end: EntryId, wall_clock: u64) -> Option<Bytes> {
         let unit_bytes = self.config.trim_unit_bytes().max(self.scaled_bytes);
         let circumstances =
             Circumstances { seconds: wall_clock.div_ceil(1_000_000), scaled_bytes: self.scaled_bytes };
-        let anchor =
-            Anchor { entry: end, circumstances: (version >= Version::SECOND).then_some(circumstances) };
+        let anchor = Anchor { entry: end, circumstances: Some(circumstances) };
         (end.end - self.store.trim_unit_start() >= unit_bytes).then(|| anchor.encode())
     }
 

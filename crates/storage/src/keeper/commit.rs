@@ -1,4 +1,4 @@
-//! From version 3: the newest commit that a keeper has heard of, which shows a loss even if every voter's disk has dropped it.
+//! The newest commit that a keeper has heard of, which shows a loss even if every voter's disk has dropped it.
 //!
 //! It is saved far more often than the state. So it has a file of its own, or one power loss could tear both copies of the state.
 

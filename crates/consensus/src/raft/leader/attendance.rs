@@ -41,7 +41,7 @@ impl Leader {
         let goes_on = cx.voters().has_trios() && silent.len() == if are_three_enough { 2 } else { 1 };
         let absent = silent.filter(|_| goes_on);
         let known = self.absentee.filter(|&(member, _)| absent.contains(member));
-        let is_new = |&member: &Member| !cx.own_conditions(None).roster.away.contains(member);
+        let is_new = |&member: &Member| !cx.own_conditions().roster.away.contains(member);
         self.absentee = known.or_else(|| absent.iter().min_by_key(is_new).map(|member| (member, now)));
         let away =
             self.absentee.filter(|&(_, since)| since + away_after(cx) <= now).map(|(member, _)| member);
@@ -113,7 +113,7 @@ impl Leader {
     /// The conditions of `voter`'s last acknowledgement, or this node's own.
     pub(super) fn conditions_of(&self, voter: Member, cx: &Context) -> Conditions {
         if voter == cx.config.me {
-            return cx.own_conditions(self.trio());
+            return cx.own_conditions();
         }
         self.followers[voter].ack().map(|ack| ack.conditions).unwrap_or_default()
     }

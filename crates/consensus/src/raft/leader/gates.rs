@@ -1,4 +1,4 @@
-//! R16, from version 3: when a leader has the keepers open their gates.
+//! R16: when a leader has the keepers open their gates.
 //!
 //! Safety does not depend on it. But a blackout that finds them open needs a person, and a bare majority that finds them shut is slow.
 

@@ -108,7 +108,7 @@ impl Leader {
     /// that they count.
     pub(super) fn runs_on_keepers(&self, prompt: Members, asked: Runs, cx: &Context) -> bool {
         let are_too_few = |voters| cx.rules.exposure(cx.voters(), voters).is_some();
-        let own = cx.own_conditions(None);
+        let own = cx.own_conditions();
         let are_coming = !asked.is_empty() && asked != own.roster.keepers;
         if self.attendance.is_on_keepers {
             let answered = prompt.filter(|it| it == cx.config.me || self.followers[it].has_answered());
@@ -162,6 +162,6 @@ impl Leader {
 
     /// Until `voter` has replied in this round, it is taken to have the rosters of this node.
     fn expected_of(&self, voter: Member, cx: &Context) -> Conditions {
-        self.followers[voter].ack().map_or_else(|| cx.own_conditions(self.trio()), |ack| ack.conditions)
+        self.followers[voter].ack().map_or_else(|| cx.own_conditions(), |ack| ack.conditions)
     }
 }

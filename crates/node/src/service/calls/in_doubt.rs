@@ -23,7 +23,7 @@ use super::kind::{Rebuild, Write};
 use super::{Call, Calls, Stage};
 use crate::api::{Error, Request};
 use crate::job::Priority;
-use caulk_consensus::{Batch, EntryId, Index, LeaderId, Time, Version};
+use caulk_consensus::{Batch, EntryId, Index, LeaderId, Time};
 use caulk_kv::NotRebuilt;
 use caulk_storage::ReadError;
 use std::collections::BTreeMap;
@@ -90,7 +90,7 @@ impl Calls {
 
     /// For writes whose link has broken, or whose answers are overdue. Only the far end may notice a broken link.
     pub(super) fn ask_to_settle(&mut self, cx: &mut Context) {
-        let may_ask = cx.replica.version() >= Version::THIRD && cx.now >= self.searches.settle_at;
+        let may_ask = cx.now >= self.searches.settle_at;
         let leader = self.reachable_leader(cx).filter(|&(leader, _)| may_ask && leader != cx.replica.me());
         let Some((to, leader_id)) = leader else { return };
         let patience = cx.config.election_timeout + cx.config.fsync_window;
@@ -98,7 +98,7 @@ impl Calls {
             call.stage == Stage::Sent(to, leader_id)
                 && call.is_in_doubt()
                 && call.write().ends_by.is_none()
-                && (call.write().link_broke_at().is_some() || cx.now >= call.stage_since + patience)
+                && (call.write().has_link_broken() || cx.now >= call.stage_since + patience)
         };
         if self.calls.values().any(may_be_lost) {
             self.searches.settles_asked += 1;

@@ -24,7 +24,7 @@ use super::write_request::WriteRequest;
 use crate::api::{ClientAddress, Error, Reply, Request, RequestId, Verdict};
 use crate::log::Era;
 use call::{Call, Stage};
-use caulk_consensus::{LeaderId, Member, PerMember, Time, Version};
+use caulk_consensus::{LeaderId, Member, PerMember, Time};
 use caulk_kv::{Credential, Outcome};
 use in_doubt::Searches;
 use kind::Kind;
@@ -134,9 +134,7 @@ impl Calls {
         self.reads.ask_afresh();
         for (&number, call) in &mut self.calls {
             match call.stage {
-                Stage::Sent(to, _) if to == peer && call.is_in_doubt() => {
-                    call.write_mut().handle_link_down(cx.now)
-                }
+                Stage::Sent(to, _) if to == peer && call.is_in_doubt() => call.write_mut().handle_link_down(),
                 Stage::Sent(to, _) if to == peer => {
                     (call.stage, call.stage_since) = (Stage::Held, cx.now);
                     self.fresh.push(number);
@@ -279,16 +277,8 @@ impl Calls {
             {
                 self.forget_earlier_attempts(number, cx)
             }
-            Stage::Sent(to, leader_id) if call.is_in_doubt() => {
-                // The link broke, but the leader lives on. Before version 3, nothing can then show that the write is lost.
-                // If it is not, its answer may have to wait until it has aged.
-                let patience = 2 * config.election_timeout + config.fsync_window;
-                let is_stranded = cx.replica.version() < Version::THIRD
-                    && call.write().link_broke_at().is_some_and(|at| cx.now >= at + patience);
-                if is_stranded && self.leader == Some((to, leader_id)) {
-                    self.finish(number, Err(Error::TimedOut), cx);
-                }
-            }
+            // Its answer, a new leader or `ask_to_settle` decides it.
+            Stage::Sent(..) if call.is_in_doubt() => {}
             Stage::Rebuilding => self.rebuild(number, cx),
             Stage::Sent(to, leader_id) if self.leader != Some((to, leader_id)) => self.try_again(number, cx),
             Stage::Sent(..) if waited >= config.election_timeout * call.attempt => self.try_again(number, cx),

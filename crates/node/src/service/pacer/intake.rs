@@ -27,11 +27,6 @@ impl Intake {
         (self.leader, self.beat) = (Some(leader), Some(self.beat.map_or(at, |earlier| earlier.min(at))));
     }
 
-    /// In version 1 a leader tells only how far apart its batches are. A request that was kept might just miss one.
-    pub fn hear_of_period(&mut self, now: Time, period: Duration) {
-        *self = Intake { rests_until: now + period / 2, ..Intake::default() };
-    }
-
     /// A request of so many `bytes` is ready for `leader`.
     pub fn ask(&mut self, leader: Member, bytes: usize) {
         if self.leader.is_some_and(|announcer| announcer != leader) {

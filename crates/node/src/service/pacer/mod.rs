@@ -151,10 +151,6 @@ impl Pacer {
             if self.is_crowded && !self.clients.wait_for_answers() { period } else { Duration::ZERO };
     }
 
-    pub fn period(&self) -> Duration {
-        self.period
-    }
-
     /// Call it as answers leave. Returns the time to the next beat, if there is one, and the followers who are to be told.
     pub fn announce(&mut self, now: Time) -> Option<(Duration, Members)> {
         let awaited = self

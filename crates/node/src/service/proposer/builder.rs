@@ -268,7 +268,7 @@ impl BatchBuilder {
         }
         let trim = trim_point(&self.speculative, cx);
         let trimming = Trimming::new(&self.speculative, cx.config, cx.replica.capacity());
-        let unit = trimming.new_unit(cx.replica.end(), self.draft.version(), cx.replica.wall_clock());
+        let unit = trimming.new_unit(cx.replica.end(), cx.replica.wall_clock());
         // A batch that trims begins no unit. With small units, each trim would otherwise call for another.
         if let Some(anchor) = unit.filter(|_| trim.is_none()) {
             let interval = trimming.checkpoint_interval();

@@ -25,7 +25,7 @@ use super::pacer::{Pacer, SMALL_BYTES, log_bytes};
 use super::write_request::WriteRequest;
 use crate::api::Error;
 use crate::status::LeaseKeeping;
-use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time, Version};
+use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time};
 use caulk_kv::{Absent, Effects, HistoricalView, Keys, Outcome, Revision, Store};
 use lanes::{Kind, Lanes};
 use promises::Promises;
@@ -308,14 +308,9 @@ impl Proposer {
                 || self.unlogged.has_reply(confirmed))
     }
 
-    /// Followers of version 1 keep no beat. They are told only how far apart batches are, and crowding does not add to that.
     fn keep_pace(&mut self, has_answered: bool, cx: &mut Context) {
-        let has_beat = cx.replica.version() >= Version::SECOND;
-        let (commit, crowding) = (cx.replica.commit().index, if has_beat { cx.crowding } else { 0.0 });
-        self.pacer.committed(cx.now, commit, cx.replica.sync_time(), crowding);
-        if has_answered && !has_beat {
-            cx.forwarder.announce_period(self.pacer.period(), cx.now);
-        } else if has_answered && let Some((left, followers)) = self.pacer.announce(cx.now) {
+        self.pacer.committed(cx.now, cx.replica.commit().index, cx.replica.sync_time(), cx.crowding);
+        if has_answered && let Some((left, followers)) = self.pacer.announce(cx.now) {
             cx.forwarder.announce_beat(left, followers, cx.now);
         }
     }

@@ -3,7 +3,6 @@
 use super::{Answer, Backend, errors, mismatch, tokens};
 use crate::proto::authpb::{self, permission::Type};
 use crate::proto::etcdserverpb as pb;
-use caulk_node::Version;
 use caulk_node::kv::{
     Access, AuthError, AuthOutcome, AuthQuery, AuthUpdate, Command, Keys, Name, Outcome, PasswordHash,
     Permission,
@@ -88,7 +87,6 @@ async fn give_token_again(
     text: Option<tokens::Text>,
 ) -> Option<pb::AuthenticateResponse> {
     let text = text?;
-    node.handle.status().await.cluster_version.filter(|&version| version >= Version::THIRD)?;
     let (token, least) = (tokens::digest(&text), LEAST_TIME_LEFT + node.handle.ageing().get());
     let (header, _) = query(node, AuthQuery::RequireToken(token, user.clone(), least)).await.ok()?;
     node.caller.tokens.note_use(token, &node.handle, &node.account)?;

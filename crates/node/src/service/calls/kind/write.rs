@@ -2,14 +2,14 @@
 
 use crate::service::forwarder::{CallId, ForwardResponse};
 use crate::service::history::Committed;
-use caulk_consensus::{EntryId, Index, Time};
+use caulk_consensus::{EntryId, Index};
 use caulk_kv::HistoricalView;
 
 pub(in crate::service::calls) struct Write {
     /// An entry that was committed before any attempt that is still in doubt was sent. Its own can only come later.
     pub sent_after: EntryId,
     /// Since the last attempt was sent, the link to its leader has broken, which may have lost it or its response.
-    link_broke_at: Option<Time>,
+    has_link_broken: bool,
     /// How many requests to settle went before the last attempt.
     pub settles_before: u64,
     /// Its leader has said that the last attempt has no entry after this.
@@ -32,7 +32,7 @@ impl Default for Write {
     fn default() -> Write {
         Write {
             sent_after: EntryId::GENESIS,
-            link_broke_at: None,
+            has_link_broken: false,
             settles_before: 0,
             ends_by: None,
             is_ahead: false,
@@ -45,15 +45,15 @@ impl Default for Write {
 impl Write {
     pub fn handle_sent(&mut self, known_commit: EntryId, settles_before: u64) {
         (self.settles_before, self.ends_by) = (settles_before, None);
-        (self.sent_after, self.link_broke_at) = (known_commit, None);
+        (self.sent_after, self.has_link_broken) = (known_commit, false);
         (self.is_ahead, self.refusal) = (false, None);
     }
 
-    pub fn handle_link_down(&mut self, now: Time) {
-        self.link_broke_at.get_or_insert(now);
+    pub fn handle_link_down(&mut self) {
+        self.has_link_broken = true;
     }
 
-    pub fn link_broke_at(&self) -> Option<Time> {
-        self.link_broke_at
+    pub fn has_link_broken(&self) -> bool {
+        self.has_link_broken
     }
 }

@@ -1,4 +1,5 @@
-//! Whole messages between peers in version 1, with their stamps and checksums, and the requests that are forwarded in them.
+//! Whole messages between peers, with their stamps and checksums, and the requests that are forwarded in them. These bytes
+//! are the same in every version, and by the stamp any release can tell that it must not read on.
 
 use super::forwarder::{ForwardMessage, ForwardRequest, ForwardResponse, Forwarder, WireReply};
 use super::write_request::WriteRequest;
@@ -37,12 +38,12 @@ fn forward_batches() -> [Bytes; 2] {
         ForwardResponse::ReadIndex(Index(8)),
         ForwardResponse::Done(Err(Error::TimedOut)),
     ];
-    for (message, response) in leader.open(a, &asked, Version::FIRST, Time::ZERO).into_iter().zip(responses) {
+    for (message, response) in leader.open(a, &asked, Time::ZERO).into_iter().zip(responses) {
         let ForwardMessage::Request { id, .. } = message else { panic!("{message:?}") };
         leader.respond(id, response);
     }
     let answered = only_batch(&mut leader);
-    assert_eq!(follower.open(b, &answered, Version::FIRST, Time::ZERO).len(), 3);
+    assert_eq!(follower.open(b, &answered, Time::ZERO).len(), 3);
     [asked, answered]
 }
 
