@@ -4,20 +4,14 @@ hears nothing, and gets no error.
 What should happen: the revision rises, or such a watch is told that it is compacted.
 """
 
-from plumbing import CAULK, endpoints, initial_cluster, judge, launch, until
+from plumbing import CAULK, Cluster, endpoints, judge, launch, until
 from plumbing.etcd import PROGRAM
-from plumbing.operating import old_cluster, release_0_1, snapshot
+from plumbing.operating import BACKUP_OF_0_1, long_revision, restore_with
 from plumbing.power import need
 
-c = old_cluster(1)
-backup, revisions = snapshot(1), []
-for program in release_0_1(), CAULK:
-    c.cut_power(1)
-    c.wipe(1)
-    restore = launch(program, "restore", backup, "--name=n1", f"--data-dir={c.dir(1)}", initial_cluster(1))
-    need(restore.wait() == 0, "a restore")
-    c.start(1, program=(program, "serve"))
-    revisions.append(need(until(lambda: c.put(1, "key")), "a write"))
-watch = launch(PROGRAM.with_name("etcdctl"), endpoints(1), "watch", "key", f"--rev={revisions[0] + 1}")
+c, seen = Cluster(1), long_revision()
+restore_with(CAULK, c, 1, BACKUP_OF_0_1)
+revision = need(until(lambda: c.put(1, "key")), "a write")
+watch = launch(PROGRAM.with_name("etcdctl"), endpoints(1), "watch", "key", f"--rev={seen + 1}")
 has_ended = until(lambda: watch.poll() is not None, 5)
-judge(revisions[1] <= revisions[0] and not has_ended, f"revisions {revisions}. A resumed watch ends: {has_ended}")
+judge(revision <= seen and not has_ended, f"revisions {seen} and {revision}. A resumed watch ends: {has_ended}")

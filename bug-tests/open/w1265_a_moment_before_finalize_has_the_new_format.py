@@ -1,6 +1,6 @@
 """`follow` is stopped for its upgrade, and started again just after `caulk finalize`.
 
-What happens: a revision from before `finalize` is extracted at version 3, which 0.2 refuses.
+What happens: a revision from before `finalize` is extracted at version 4, which 0.3 refuses.
 What should: "in the format that the cluster had then" (backups.md).
 """
 
@@ -8,12 +8,10 @@ import subprocess
 import time
 
 from plumbing import SCRATCH, Cluster, caulk, endpoints, judge, until
-from plumbing.machine import PROGRAMS
-from plumbing.operating import follow
+from plumbing.operating import follow, last_release
 from plumbing.power import need
 
-old, folder, c = PROGRAMS / "caulk-0.2", SCRATCH / "backups", Cluster(3)
-need(old.exists(), "release 0.2")
+old, folder, c = last_release(), SCRATCH / "backups", Cluster(3)
 c.start(*c.all, program=(old, "serve"))
 need(until(lambda: subprocess.call([old, "init", endpoints(*c.all)]) == 0), "a founding")
 for n in c.all:
@@ -25,7 +23,7 @@ with follow(folder, c.all):
     time.sleep(1)
 revision = c.put(1, "wanted")
 c.put(1, "later, but before finalize")
-need(caulk("finalize", "--to=3", endpoints(*c.all))[0], "version 3")
+need(caulk("finalize", "--to=4", endpoints(*c.all))[0], "version 4")
 with follow(folder, c.all):
     time.sleep(1)
 need(caulk("backup", "extract", f"--dir={folder}", f"--at={revision}", SCRATCH / "x")[0], "the moment")

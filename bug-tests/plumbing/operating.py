@@ -1,14 +1,17 @@
-"""What an operator does to a cluster: backups, a change of leader, and running release 0.1."""
+"""What an operator does to a cluster: backups, a change of leader, and what older releases left."""
 
 import contextlib
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from .cluster import Cluster, endpoints
+from .cluster import Cluster, endpoints, initial_cluster, peer_url
 from .etcd import PROGRAM
 from .machine import CAULK, PROGRAMS, SCRATCH, launch, until
 from .power import need
+
+BACKUP_OF_0_1 = Path(__file__).parents[2] / "crates/fixtures/version-1/backup"
 
 
 def etcdctl(n: int, *words: str) -> tuple[bool, str]:
@@ -44,20 +47,20 @@ def move_leader(cluster: Cluster, to: int) -> None:
     need(until(leads), f"n{to} as the leader")
 
 
-def release(version: str) -> Path:
-    program = PROGRAMS / f"caulk-{version}"
-    need(program.exists(), f"release {version}")
+def last_release() -> Path:
+    program = PROGRAMS / "caulk-0.3"
+    need(program.exists(), "release 0.3")
     return program
 
 
-def release_0_1() -> Path:
-    return release("0.1")
+def restore_with(program: Path, cluster: Cluster, n: int, backup: Path) -> None:
+    """Restores that member with `program`, and starts it with that."""
+    where = [f"--name=n{n}", f"--data-dir={cluster.dir(n)}", f"--run-dir={cluster.run_dir(n)}"]
+    members = [initial_cluster(*cluster.all), f"--initial-advertise-peer-urls={peer_url(n)}"]
+    need(launch(program, "restore", backup, *where, *members).wait() == 0, "a restore")
+    cluster.start(n, program=(program, "serve"))
 
 
-def old_cluster(size: int, flags: str = "") -> Cluster:
-    """Founded by release 0.1."""
-    cluster = Cluster(size, flags)
-    cluster.start(*cluster.all, program=(release_0_1(), "serve"))
-    need(until(lambda: launch(release_0_1(), "init", endpoints(*cluster.all)).wait() == 0), "a founding")
-    need(until(lambda: cluster.put(1, "first")), "a write")
-    return cluster
+def long_revision() -> int:
+    """What release 0.1 would go on from if it restored a backup now: the time in microseconds."""
+    return time.time_ns() // 1000

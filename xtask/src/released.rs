@@ -1,4 +1,4 @@
-//! The releases, each built from its own commit, for the test of upgrades.
+//! The last release, built from its own commit, for the test of upgrades.
 //!
 //! Today's code at an old version of the formats is no substitute: it would share any mistake with today's program.
 
@@ -8,53 +8,44 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-/// Each program's name and commit.
-const RELEASES: [(&str, &str); 2] = [
-    ("caulk-0.1", "778d5a8ab61f72f2688f83af75ae34402d03aa73"),
-    ("caulk-0.2", "6d2fffd3b0d944abcaf22ac65aad5c9e9da19dc1"),
-];
+const NAME: &str = "caulk-0.3";
+const COMMIT: &str = "a1487ebf196b72c4edc6277a110bdc8a2506a05f";
 
 /// As in a shallow clone or an archive. A full clone that lacks the commit has no such excuse, and fails to build it.
 pub fn is_beyond_the_history() -> bool {
     let is_shallow = printed(git().args(["rev-parse", "--is-shallow-repository"]));
     let is_cut = !root().join(".git").exists() || is_shallow.is_ok_and(|said| said.trim() == "true");
-    is_cut && RELEASES.iter().any(|(_, commit)| printed(git().args(["cat-file", "-e", commit])).is_err())
+    is_cut && printed(git().args(["cat-file", "-e", COMMIT])).is_err()
 }
 
-/// Puts those programs in the folder `programs`.
+/// Puts that program in the folder `programs`.
 pub fn build(programs: &Path) -> Result<()> {
     let home = target_dir().join("released");
-    let work = home.join("work");
-    for (name, commit) in RELEASES {
-        let kept = home.join(name);
-        if !kept.exists() {
-            if is_beyond_the_history() {
-                eprintln!("{name} is not built, since this tree lacks some history: use a full clone");
-                continue;
-            }
-            build_in(&work, commit, &kept)?;
+    let kept = home.join(NAME);
+    if !kept.exists() {
+        if is_beyond_the_history() {
+            eprintln!("{NAME} is not built, since this tree lacks some history: use a full clone");
+            return Ok(());
         }
-        fs::create_dir_all(programs)?;
-        // A copy over the old file would fail while that is running.
-        _ = fs::remove_file(programs.join(name));
-        fs::hard_link(kept, programs.join(name))?;
+        build_in(&home.join("work"), &kept)?;
     }
-    _ = fs::remove_dir_all(work);
-    Ok(())
+    fs::create_dir_all(programs)?;
+    // A copy over the old file would fail while that is running.
+    _ = fs::remove_file(programs.join(NAME));
+    Ok(fs::hard_link(kept, programs.join(NAME))?)
 }
 
-/// The releases share their dependencies' builds. Cargo goes by the times of files, so the sources get the present one.
-fn build_in(work: &Path, commit: &str, program: &Path) -> Result<()> {
-    let tree = work.join(commit);
-    fs::create_dir_all(&tree)?;
-    let archive = tree.join("sources.tar");
-    printed(git().args(["archive", commit, "--output"]).arg(&archive))?;
-    printed(Command::new("tar").arg("-xmf").arg(&archive).current_dir(&tree))?;
+fn build_in(work: &Path, program: &Path) -> Result<()> {
+    fs::create_dir_all(work)?;
+    let archive = work.join("sources.tar");
+    printed(git().args(["archive", COMMIT, "--output"]).arg(&archive))?;
+    printed(Command::new("tar").arg("-xmf").arg(&archive).current_dir(work))?;
     let mut build =
-        cargo(["build", "--quiet", "--release", "--locked", "--package=caulk", "--target-dir=../target"]);
-    build.current_dir(tree).env("CARGO_PROFILE_RELEASE_DEBUG", "false");
+        cargo(["build", "--quiet", "--release", "--locked", "--package=caulk", "--target-dir=target"]);
+    build.current_dir(work).env("CARGO_PROFILE_RELEASE_DEBUG", "false");
     run(build)?;
-    Ok(fs::rename(work.join("target/release/caulk"), program)?)
+    fs::rename(work.join("target/release/caulk"), program)?;
+    Ok(fs::remove_dir_all(work)?)
 }
 
 fn git() -> Command {

@@ -42,7 +42,6 @@ pub struct Endpoint {
     dialer: Dialer,
     /// Shared by its clones.
     in_use: Arc<AtomicBool>,
-    takes_watches: Arc<AtomicBool>,
     /// For most calls, and for compactions.
     tokens: Option<[HeaderValue; 2]>,
 }
@@ -62,7 +61,6 @@ impl Endpoint {
                 authority: url.authority().parse()?,
                 dialer: dialer.clone(),
                 in_use: Arc::new(true.into()),
-                takes_watches: Arc::new(true.into()),
                 tokens: None,
             })
         };
@@ -74,13 +72,8 @@ impl Endpoint {
         self.in_use.store(in_use, Relaxed);
     }
 
-    /// The same for watch streams alone.
-    pub fn set_takes_watches(&self, takes: bool) {
-        self.takes_watches.store(takes, Relaxed);
-    }
-
-    fn takes(&self, method: &str) -> bool {
-        self.in_use.load(Relaxed) && (self.takes_watches.load(Relaxed) || !method.ends_with("/Watch"))
+    fn is_in_use(&self) -> bool {
+        self.in_use.load(Relaxed)
     }
 
     pub fn with_tokens(&self, tokens: [HeaderValue; 2]) -> Endpoint {
@@ -289,7 +282,7 @@ impl Pool {
         }
         for _ in 0..self.connections.len() {
             let connection = &self.connections[self.turn.fetch_add(1, Relaxed) % self.connections.len()];
-            if !connection.endpoint.takes(method) {
+            if !connection.endpoint.is_in_use() {
                 continue;
             }
             // A clone may queue behind the server's limit on streams; the original could only once.

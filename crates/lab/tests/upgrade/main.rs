@@ -1,4 +1,4 @@
-//! Upgrades and rollbacks, with real programs. Each story runs from each release to this tree, and from this
+//! Upgrades and rollbacks, with real programs. Each story runs from the last release to this tree, and from this
 //! tree to a made-up later release. `cargo xtask released` and `cargo xtask next-version` build those two.
 
 mod entries;
@@ -40,16 +40,15 @@ macro_rules! stories {
     };
 }
 
-stories!(from_release_0_1, Step::FROM_0_1);
-stories!(from_release_0_2, Step::FROM_0_2);
+stories!(from_release_0_3, Step::FROM_0_3);
 stories!(to_the_next_release, Step::TO_NEXT_RELEASE);
 
 #[test]
-fn keepers_are_added_once_the_upgrade_from_release_0_1_is_final() -> anyhow::Result<()> {
-    stories::add_keepers_afterwards(step::Step::FROM_0_1)
+fn keepers_are_added_half_way_through_the_upgrade_from_release_0_3() -> anyhow::Result<()> {
+    stories::add_keepers_half_way(step::Step::FROM_0_3)
 }
 
 #[test]
-fn a_cluster_with_keepers_is_upgraded_from_release_0_2_rolled_back_and_finalized() -> anyhow::Result<()> {
-    rolling::upgrade_with_keepers(step::Step::FROM_0_2)
+fn a_cluster_with_keepers_is_upgraded_from_release_0_3_rolled_back_and_finalized() -> anyhow::Result<()> {
+    rolling::upgrade_with_keepers(step::Step::FROM_0_3)
 }

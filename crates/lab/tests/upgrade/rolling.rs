@@ -62,10 +62,7 @@ pub fn upgrade_with_keepers(step: Step) -> Result<()> {
 pub fn suffer_outages_half_way(step: Step) -> Result<()> {
     let story = |drill: &mut Drill| {
         drill.roll(step.new, &[0, 1])?;
-        // Once wiped, release 0.1 keeps watchers waiting for two seconds, which is all of this short log's history (H195).
-        drill.endpoints[4].set_takes_watches(step.old != Step::FROM_0_1.old);
         drill.lose_power(&[2, 3, 4], Some(4))?;
-        drill.endpoints[4].set_takes_watches(true);
         drill.roll(step.new, &[2])?;
         drill.lose_power(&[0, 1, 2], Some(0))?;
         drill.lose_power(&drill.cluster.all(), None)

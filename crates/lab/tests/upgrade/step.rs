@@ -18,10 +18,8 @@ pub struct Step {
 }
 
 impl Step {
-    pub const FROM_0_1: Step =
-        Step { old: "caulk-0.1", new: "caulk", from: Version::FIRST, to: Version::THIRD };
-    pub const FROM_0_2: Step =
-        Step { old: "caulk-0.2", new: "caulk", from: Version::SECOND, to: Version::THIRD };
+    pub const FROM_0_3: Step =
+        Step { old: "caulk-0.3", new: "caulk", from: Version::THIRD, to: Version::FOURTH };
     pub const TO_NEXT_RELEASE: Step =
         Step { old: "caulk", new: "caulk-next", from: Version::FOURTH, to: Version::MADE_UP };
 

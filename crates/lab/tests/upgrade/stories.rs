@@ -72,25 +72,19 @@ pub fn add_an_old_member(step: Step) -> Result<()> {
     expect_version(&cluster, step.to)
 }
 
-pub fn add_keepers_afterwards(step: Step) -> Result<()> {
+/// A keeper of each program joins a cluster of both, and they stand in for two voters.
+pub fn add_keepers_half_way(step: Step) -> Result<()> {
     let (racks, program) = (&["a", "a", "b", "b", "c"], serve_with(step.old)?);
     let mut cluster = Cluster::found(&Options { racks, program, ..Options::default() })?;
-    let add = format!(
-        "keeper add k --peer-urls {}:1 --endpoints {}",
-        cluster[0].peer_address.ip(),
-        cluster.endpoints().join(",")
-    );
-    run(step.new, &add, false, "caulk finalize")?;
-    for member in cluster.all() {
+    for member in [0, 1, 2] {
         cluster[member].stop();
         cluster[member].program = serve_with(step.new)?;
         cluster.start(&[member])?;
         poll(PROMISED_RECOVERY, || cluster[member].is_ready().then_some(())).context("it is not ready")?;
     }
     let keepers = [cluster.add_keeper_machine("c")?, cluster.add_keeper_machine("d")?];
+    cluster[keepers[0]].program = serve_with(step.new)?;
     cluster.start(&keepers)?;
-    run(step.new, &add, false, "caulk finalize")?;
-    finalize(step, &cluster)?;
     cluster.add_keepers(&keepers)?;
 
     let mut clients = Clients::idle(&cluster, Duration::from_millis(50))?;
