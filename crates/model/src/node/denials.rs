@@ -30,15 +30,7 @@ impl Node {
         let end = env.tree.term_index(target);
         let has_record =
             |a: &Answer| !a.lost_term && (a.permits != Trios::MAX || env.on(Switch::ImagesKeepRosters));
-        // Permits say of `q` what this roster would.
-        let of_permits = |a: &Answer| Roster {
-            away: if let Absence::Away(member) = a.absence { member } else { 0 },
-            trio: if a.permits >> q & 1 == 1 { q } else { 0 },
-            keepers: NO_RUNS,
-        };
-        let passes =
-            |a: &Answer| if a.has_permits { test(of_permits(a)) } else { a.rosters.all().all(&test) };
-        q & self.who(target, env, |a| has_record(a) && a.released <= end && passes(a)) != 0
+        q & self.who(target, env, |a| has_record(a) && a.released <= end && a.rosters.all().all(&test)) != 0
     }
 
     /// Whether `q` has done nothing beyond `target` with keepers.

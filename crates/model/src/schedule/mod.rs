@@ -69,7 +69,7 @@ pub fn run(seed: u64, switch: Switch, strict: bool, trace: bool, stats: &mut Sta
     }
     if switch.has_rosters() {
         setup.any_three = rng.percent(75) && switch != Switch::RackAtOnce;
-        setup.keepers = if switch.upgrades() { 0 } else { rng.pick(&[0, 1, 3, 3, 3]) };
+        setup.keepers = rng.pick(&[0, 1, 3, 3, 3]);
         setup.keeper_racks = std::array::from_fn(|k| rng.pick(&[0, 1, 2, 2, 7, 7 + k as u8]));
         if rng.percent(10) {
             setup.keeper_racks = [0; KEEPERS];
@@ -146,9 +146,6 @@ fn hostile(w: &mut World) -> Check {
             held |= 1 << (link / count * N + link % count);
         }
         shuffle_keepers(w)?;
-        if w.env.switch.upgrades() && w.rng.percent(10) {
-            upgrade(w)?;
-        }
         w.note(format_args!("== group {group:07b} held {held:x}"));
         if w.rng.percent(30) {
             let replayed = w.rng.below(8).min(w.echoes.len());

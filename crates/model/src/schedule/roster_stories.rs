@@ -212,38 +212,6 @@ fn reboot_survivors(w: &mut World, few: NodeSet, others: NodeSet) -> Check {
     Ok(())
 }
 
-/// Three may be working alone when one node hears that the cluster is at the new version. Some then lose power.
-pub(super) fn upgrade(w: &mut World) -> Check {
-    let voters = w.config().voters;
-    let size = w.rng.pick(&[3, 3, 4]);
-    let few = w.rng.subset(voters, size);
-    let turns = w.rng.pick(&[0, 2, 5]) * W;
-    calm(w, few, turns)?;
-    w.frozen = w.rng.percent(50);
-    let group = w.rng.pick(&[few, few, voters]);
-    calm(w, group, 2)?;
-    let Some(first) = one_of(w, few) else { return Ok(()) };
-    w.step(first, |node, env| {
-        node.is_finalized = true;
-        node.convert(env);
-    })?;
-    let turns = w.rng.pick(&[0, 3]);
-    calm(w, group, turns)?;
-    if size == 4 && w.rng.percent(50) {
-        // The one that was away takes the place of a witness.
-        let witness = w.rng.subset(few & !leaders(w), 1);
-        calm(w, voters & !witness, 3)?;
-        members(few & !witness).try_for_each(|n| w.power_loss(n, false))?;
-        w.frozen = false;
-        return calm(w, few, 2);
-    }
-    let size = w.rng.below(4);
-    let down = w.rng.subset(few, size);
-    members(down).try_for_each(|n| w.power_loss(n, false))?;
-    w.frozen = false;
-    work(w, voters & !few | down)
-}
-
 /// One of a trio is told to strike it out, and loses power. It works with the trio again, and loses power again, all within W.
 pub(super) fn second_thoughts(w: &mut World) -> Check {
     let voters = w.config().voters;
