@@ -55,4 +55,4 @@ The node's state is loaded later for it. Saving the damage to one copy of the me
 
 The audit's `long-log-flips` then held in one run, on a machine with a load of over 200, and writes resumed after 5.6 s. It was not run just before the fix, so that is no measure of the gain.
 
-**Tests.** The script [`scattered_flips_and_a_lost_leader`](../../crates/sim/scripts/regressions/scattered_flips_and_a_lost_leader). At version 1, the script [`scattered_flips_on_a_slow_disk`](../../crates/sim/scripts/regressions/scattered_flips_on_a_slow_disk), and `holes_that_are_filled_out_of_order_cost_no_neighbour` in `crates/storage/src/tests/many_holes.rs`.
+**Tests.** The script [`scattered_flips_and_a_lost_leader`](../../crates/sim/scripts/regressions/scattered_flips_and_a_lost_leader). The script [`scattered_flips_on_a_slow_disk`](../../crates/sim/scripts/regressions/scattered_flips_on_a_slow_disk), and `holes_that_are_filled_out_of_order_cost_no_neighbour` in `crates/storage/src/tests/many_holes.rs`.

@@ -2,7 +2,7 @@
 
 **Status: open.** The fix of [H127](h127-a-restart-without-the-initial-flags.md) leaves it, as its author noted.
 
-**How it shows.** A cluster of 0.1 has its own `--initial-cluster-token`. All members are upgraded at once, and drop that flag. They go on with
+**How it shows.** A cluster of 0.1 has its own `--initial-cluster-token`. All members are migrated, and drop that flag. They go on with
 the default token, and lose nothing. A member that is later given the true token is refused as being of another cluster.
 
 **Cause.** Release 0.1 keeps the token nowhere in its directory, and no running member is left to tell it.

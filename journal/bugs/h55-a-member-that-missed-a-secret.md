@@ -8,8 +8,8 @@ meanwhile, so three healthy voters take no write. Its status asks for the presen
 
 **Cause.** A card must have the newest secret that its reader has. A node that has a removal and not its secret knows nothing that the removed member does not.
 
-**Fixed: a forced recovery.** Its secret followed only the first commit, which is an election and a window later. From version 3, `caulk recover` draws it, and the era's first configuration has it. No format changed.
-A replaced machine is told of the era without the secret. If a node that is no member answers the command, none is drawn, and the leader logs one as before. So it does before `finalize`, since an older program would pass the secret on.
+**Fixed: a forced recovery.** Its secret followed only the first commit, which is an election and a window later. Now `caulk recover` draws it, and the era's first configuration has it. No format changed.
+A replaced machine is told of the era without the secret. If a node that is no member answers the command, none is drawn, and the leader logs one as before.
 
 **Fixed: many removals.** A configuration kept only the last 16 secrets, so the same happened to a member that was down during 16 removals. Now the leader marks, with each new secret,
 the members that have kept up since the one before. A configuration also keeps the secret that has a member's mark, and eight on each side, for what that member has had

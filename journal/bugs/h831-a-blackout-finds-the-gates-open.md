@@ -4,7 +4,7 @@
 
 **How it shows.** A majority and its keepers lose power while the keepers stand in, or a stop or a hold has had the gates opened. A possible loss is
 reported, although no disk dropped anything. So it is if the majority's records are void too, and name no run whose gate could be asked for. Strict
-recovery believes no gate, and version 2 has none.
+recovery believes no gate.
 
 **Why it stays.** With the gates open, the disks are the same as after a commit that they all dropped. For void records, a keeper would have to prove that
 the runs which it lists are all that it has had, on any disk. That was not tried.

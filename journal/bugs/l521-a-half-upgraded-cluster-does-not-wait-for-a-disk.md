@@ -13,4 +13,4 @@ upgraded members then apply their own rules, for keepers too.
 
 **Cost.** They wait for every voter until a leader has written. Older members that are a majority were left to [L969](l969-an-older-majority-recovers-by-its-own-rules.md).
 
-**Tests.** [`l521_a_half_upgraded_cluster_does_not_wait_for_a_disk`](../../bug-tests/fixed/l521_a_half_upgraded_cluster_does_not_wait_for_a_disk.py).
+**Since then.** [Versions 1 and 2 no longer run](../one-protocol.md), so this rule and its test are gone.

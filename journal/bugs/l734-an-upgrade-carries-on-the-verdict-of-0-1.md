@@ -11,5 +11,4 @@ acknowledged key. From 0.2 the cluster keeps waiting.
 
 **Cost.** Until `finalize`, a member that restarts between a survey of everyone and the next entry is no witness, so the others must hear from everyone again.
 
-**Test.** [`l734_an_upgrade_carries_on_the_verdict_of_0_1.py`](../../bug-tests/fixed/l734_an_upgrade_carries_on_the_verdict_of_0_1.py).
-Since the fix of L969, this release keeps 0.1 from its verdict. So there the other members run 0.2 until 0.1 has reached it.
+**Since then.** [Versions 1 and 2 no longer run](../one-protocol.md), so this rule and its test are gone.

@@ -1,6 +1,6 @@
 # L969: an older majority recovers by its own rules
 
-**Status: fixed.** That took two steps. The fix of [L521](l521-a-half-upgraded-cluster-does-not-wait-for-a-disk.md) left it, as its author noted.
+**Status: fixed.** That took three steps. The fix of [L521](l521-a-half-upgraded-cluster-does-not-wait-for-a-disk.md) left it, as its author noted.
 
 **How it shows.** Three of five members still run 0.1. After a blackout they go on without a write that only an unmounted disk has, as they would have before the upgrade began.
 
@@ -13,9 +13,6 @@ To withhold the answer was weighed. That would slow every rack outage, and keep 
 
 **Cost.** A loss that only the newer rules see is reported 10 s later. Such a cluster also needs a person wherever the new release would, so with keepers after every blackout.
 On real processes beside 0.1 and 0.2, a harmless blackout ended in 2.2 to 2.4 s.
-
-**Tests.** [`l969_a_majority_of_0_1_does_not_wait_for_a_disk.py`](../../bug-tests/fixed/l969_a_majority_of_0_1_does_not_wait_for_a_disk.py), and the script
-`upgrades/an_older_majority_waits_for_the_verdict_of_the_newer`. Planted bug `older-members-go-on`. The model has one program, so it lacks this rule, which only delays a verdict.
 
 ## The second step
 
@@ -30,7 +27,7 @@ To make it unproven for that time was weighed. That needs no new code, but takes
 
 **Cost.** Older members now wait if an upgraded voter cannot hear everyone, although they can.
 
-**Tests.** [`l969_only_members_of_0_1_lose_power`](../../bug-tests/fixed/l969_only_members_of_0_1_lose_power.py), and the script
-`upgrades/older_members_wait_for_a_newer_one_that_kept_its_power`. Planted bug `a-survivor-holds-nobody-back`.
+## The end
 
-**Beyond any fix.** Where the older rules need no answer from an upgraded voter, as with enough witnesses or denials among themselves, they alone decide.
+Where the older rules needed no answer from an upgraded voter, as with enough witnesses or denials among themselves, they alone decided.
+[Versions 1 and 2 no longer run](../one-protocol.md), which closes that case. Both rules above and their tests went with them.

@@ -1,6 +1,6 @@
 # W1025: a member of 0.1 makes the revision long after `recover`
 
-**Status: open.** A test of the operator's tools found it.
+**Status: fixed.** A test of the operator's tools found it.
 
 **How it shows.** This release's `caulk recover` is run while a member still runs 0.1, and that one is elected. The revision has 16 digits for good, although the plan showed 13 "or more".
 
@@ -14,4 +14,4 @@
 **Tried.** With that refusal, three members of 0.1 were restarted on this release and then recovered, at a revision of 13 digits. It was not kept. It leaves no way to recover from memory,
 and so trades a long revision for lost writes.
 
-**Test,** expected to fail: [`w1025_a_member_of_0_1_makes_the_revision_long`](../../bug-tests/open/w1025_a_member_of_0_1_makes_the_revision_long.py).
+**Fix.** [Versions 1 and 2 no longer run](../one-protocol.md), so no member of 0.1 can lead beside this release. Its test went with that.

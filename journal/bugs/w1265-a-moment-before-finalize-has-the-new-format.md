@@ -2,12 +2,12 @@
 
 **Status: open.** A test of the operator's tools found it.
 
-**How it shows.** `backup follow` is stopped, and runs again only after `caulk finalize`. A moment between the two is extracted at version 3, which 0.2 refuses. This release restores it.
+**How it shows.** `backup follow` is stopped, and runs again only after `caulk finalize`. A moment between the two is extracted at version 4, which 0.3 refuses. This release restores it.
 
 **Cause.** A page of changes has the version that the cluster had when it was fetched. Its entries do not say which of them raised that.
 
 **Tried.** Taking the version of the full backup that the moment starts from. The test passed. But a moment after `finalize` then came out in the old format too, so its
-restore would silently lack the fixes that need version 3.
+restore would silently lack the fixes that need the new version.
 
 **Lead.** End a page at the entry that raises the version. A member would have to know the version at any retained entry.
 

@@ -13,4 +13,4 @@ once it is upgraded again.
 
 **Cost.** Release 0.2 cannot read such a note either.
 
-**Test.** [`w564_a_rollback_to_0_1_during_a_restore_reports_a_loss.py`](../../bug-tests/fixed/w564_a_rollback_to_0_1_during_a_restore_reports_a_loss.py).
+**Since then.** [Versions 1 and 2 no longer run](../one-protocol.md), and a rollback to 0.1 is not tested. The note still bars that release.

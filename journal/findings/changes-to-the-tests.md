@@ -790,3 +790,20 @@ Two conditions in `chaos/refusal.rs` could hide a needless report of a possible 
 
 - `is_deposed` takes any unharmed node with a lower term for a leader on a branch of its own. It does not check that its entries differ, so that node may hold the very entry.
 - `noise_leaves_a_doubt` accepts any reason for the report, and nothing limits how many rounds end in it.
+
+## With [the removal of versions 1 and 2](../one-protocol.md)
+
+No second reader has checked these yet.
+
+| Change | Why | Is the new one as strict? |
+|---|---|---|
+| The scripts in `version_1`, the three `without_stamps`, the twins at version 2 of three keeper scripts and one memo script, and `one_of_a_racks_three_is_enough_at_once` are gone | Each ran a deleted version, and all but `permits_age_while_two_nodes_are_repaired` have a twin at version 3 | No script now shows that an image is recognised where no stamp shows it too |
+| Five scripts of `upgrades`, `version_1_has_no_gaps`, `units_are_scaled_only_after_finalize`, the programs of L521, L734, L969, W564, W795 and W1025, and ten planted bugs are gone | Their rules are | |
+| Six keeper scripts take holds first | The gates must be open for what they show | Five have the same limits. `a_racks_switch_dies_first` allows 4.5 s, and not 3 |
+| `one_of_a_racks_three_is_enough_if_it_had_the_leader` allows 3.6 s, and not 0.6 | The gates are shut in that outage | **Looser** |
+| In the two scripts of a branch that comes back, three disks drop syncs, and not four | Four are reported | The branch is still on a majority |
+| `a_mark_that_comes_back_denies_no_commit` ends in a report and `recover` | The same | The wait that it shows is unchanged |
+| `three_that_move_unseen_cannot_vouch_for_each_other` takes no write alone | The three cannot recover unseen | It shows less |
+| The test of a second start sees stamps and testimony, but for a lone member's torn end | It ran at version 1 | Stricter |
+| W563's and W801's programs compute the revision that 0.1 would take. H55's has a stranger answer `recover` | They ran 0.1 | The same verdicts |
+| Seeds at an old version have no excuse for a keeper that cannot vouch, and keepers also run the old program | Version 3 has gates | Stricter |

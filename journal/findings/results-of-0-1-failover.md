@@ -22,7 +22,7 @@ from an earlier check on another machine.
 | Two followers pause for 0.8 s in every 0.9 s: the p99 after 5 s | 17, 15, 12 | 0 | 50 (10) | a median of 372 ms | a median of 5 ms |
 
 Every limit is met, and four of the seven aims are missed by a little. Without labels, two silent nodes cost an election timeout and then
-the 2 s in which [permits](../../docs/internals/versions.md#permits-until-version-2) age. etcd needs no permits, and is far quicker there.
+the 2 s in which [permits](../../docs/internals/versions.md#what-older-versions-have-left) age. etcd needs no permits, and is far quicker there.
 
 An earlier build, on busier hosts, [missed three of these limits](../quick-suspicion.md). A node that has
 lately been late itself waits longer for its peers, so expect longer gaps on a machine whose disk stalls.

@@ -32,7 +32,7 @@ back at 5 s.
 1.28 s, and all the others met the aim. All were at their full rate after 4.0 s, and all verified after 180 s.
 
 - The three slowest of the 31 took 2.7 to 2.8 s, since they had to [wait 2 s for
-  permits](../../docs/internals/versions.md#permits-until-version-2). The other 28 took under 1 s.
+  permits](../../docs/internals/versions.md#what-older-versions-have-left). The other 28 took under 1 s.
 - The refusals were staged. In five clusters the drill ruined every copy of an entry, and they reported it. In the sixth, none
   of the three nodes returned.
 - Four clusters carried 8,000 writes a second, the next 4,000, then 2,667, and so on down to 13: 79,471 in all.
