@@ -35,9 +35,8 @@ impl Drops<'_> {
         let dropped = caught_dropping(best, answers).filter(|member| voters.contains(member));
         let saved_commit = all(answers).map(|it| AckBound::of(it.commit)).max().unwrap_or_default();
         let commit = acked.values().map(|it| it.upto).fold(saved_commit, AckBound::max);
-        // A voter that had been gone for W, or that kept its power and lacks a commit, was not there to see the end.
-        let aged = all(answers).flat_map(|it| &it.aged_logs.0).map(|log| log.aged).max().unwrap_or_default();
-        let left_out = who(answers, |it| it.acked_at_most < if it.is_proven() { commit } else { aged });
+        // A voter that lacks a commit was not there to see the end, however honest its disk is.
+        let left_out = who(answers, |it| it.acked_at_most < commit);
         // Nor does one show the end if damage may have taken more from it.
         let left_out = left_out.union(self.those(|it| it.acked_at_most > AckBound::of(best.end())));
         let keeps_commit =
