@@ -23,6 +23,9 @@ pub struct Evidence {
     pub term_may_be_old: bool,
     /// See [`crate::Metadata::synced_to_may_be_old`].
     pub synced_to_may_be_old: bool,
+    /// The disk was on record for dropping syncs when this boot found it. A `refilling` that is saved does not excuse it, for it may
+    /// have dropped the save that ended that. Only a target that this process takes does.
+    pub is_blamed: bool,
 }
 
 impl Evidence {
@@ -37,6 +40,7 @@ impl Evidence {
             refilling: AckBound::default(),
             term_may_be_old: false,
             synced_to_may_be_old: false,
+            is_blamed: false,
         }
     }
 
@@ -66,6 +70,7 @@ impl Evidence {
             refilling,
             term_may_be_old: false,
             synced_to_may_be_old: false,
+            is_blamed: false,
             ..self.with_bound(bound)
         }
     }

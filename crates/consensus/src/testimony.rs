@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// The default says nothing either way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Testimony {
-    /// Its disk was caught dropping syncs in an earlier outage, and no target has settled this one.
+    /// Its disk was caught dropping syncs in an earlier outage, and this process has had no target since it booted.
     pub drops_syncs: bool,
     /// See [`crate::Found::is_torn`].
     pub is_torn: bool,
