@@ -10,6 +10,11 @@ use crate::{Config, Members};
 pub struct LastVerdict(Option<(Rules, Members, Answers, Verdict)>);
 
 impl LastVerdict {
+    /// Those that it was drawn from. They outlast their round.
+    pub fn answers(&self) -> Option<&Answers> {
+        self.0.as_ref().map(|(_, _, answers, _)| answers)
+    }
+
     /// [`survey::decide`]. Unless the round `is_settled`, more answers may be about to come.
     pub fn decide(
         &mut self,
