@@ -42,7 +42,7 @@ pub struct Metadata {
     /// The highest commit beyond `synced_to` that the node has passed on to a client, so that a loss which that shows outlasts a reboot. It follows the record.
     #[serde(skip)]
     pub passed_on: TermIndex,
-    /// The highest entry beyond `synced_to` on evidence of which the node has reported a loss. It takes no target short of that. This
+    /// The highest entry beyond `synced_to` that the node has seen to be owed when it needed a person. It takes no target short of that. This
     /// follows `passed_on`, which is never lower, since release 0.2 reads only that.
     #[serde(skip)]
     pub reported: TermIndex,

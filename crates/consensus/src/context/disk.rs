@@ -152,7 +152,7 @@ impl Context {
         }
     }
 
-    /// R5: this node reports a loss on evidence of `entry`.
+    /// R5: this node needs a person, and has seen that `entry` is owed.
     pub fn save_report(&mut self, entry: TermIndex) {
         if entry > self.reported_lost {
             (self.reported_lost, self.remembered) = (entry, self.remembered.max(entry));

@@ -1,38 +1,30 @@
 //! While a survey waits, the same answers come again and again. R5's table is pure, so it need weigh them only once.
 
 use super::answers::{Answers, all};
-use super::survey::{self, Verdict};
-use crate::rules::Rules;
-use crate::{Config, Members};
+use super::survey::{self, Asker, Verdict};
+use crate::Config;
 
 /// One verdict, and all that it was drawn from. A node's `Config` never changes.
 #[derive(Default)]
-pub struct LastVerdict(Option<(Rules, Members, Answers, Verdict)>);
+pub struct LastVerdict(Option<(Asker, Answers, Verdict)>);
 
 impl LastVerdict {
     /// Those that it was drawn from. They outlast their round.
     pub fn answers(&self) -> Option<&Answers> {
-        self.0.as_ref().map(|(_, _, answers, _)| answers)
+        self.0.as_ref().map(|(_, answers, _)| answers)
     }
 
     /// [`survey::decide`]. Unless the round `is_settled`, more answers may be about to come.
-    pub fn decide(
-        &mut self,
-        config: &Config,
-        rules: Rules,
-        known: Members,
-        answers: &Answers,
-        is_settled: bool,
-    ) -> Verdict {
+    pub fn decide(&mut self, config: &Config, asker: Asker, answers: &Answers, is_settled: bool) -> Verdict {
         match &self.0 {
-            Some((by, among, of, verdict)) if (*by, *among, of) == (rules, known, answers) => verdict.clone(),
+            Some((by, of, verdict)) if (*by, of) == (asker, answers) => verdict.clone(),
             // A round's first answers are quickly weighed, and must not displace the whole set that is about to come again.
-            Some((_, _, of, _)) if !is_settled && all(answers).count() < all(of).count() => {
-                survey::decide(config, rules, known, answers)
+            Some((_, of, _)) if !is_settled && all(answers).count() < all(of).count() => {
+                survey::decide(config, asker, answers)
             }
             _ => {
-                let verdict = survey::decide(config, rules, known, answers);
-                self.0 = Some((rules, known, answers.clone(), verdict.clone()));
+                let verdict = survey::decide(config, asker, answers);
+                self.0 = Some((asker, answers.clone(), verdict.clone()));
                 verdict
             }
         }

@@ -3,7 +3,7 @@
 use super::forced::{plan, report};
 use super::quorums::every_subset;
 use super::rosters::{Node, of};
-use super::survey::{answers, by_everyone, by_witnesses, lost, serving, whole};
+use super::survey::{answers, asker, by_everyone, by_witnesses, lost, serving, whole};
 use super::{chain, config, e, logged, members, n, node};
 use crate::answer::Answer;
 use crate::health::survey::{Verdict, decide};
@@ -145,7 +145,7 @@ impl Survey {
             ..answer
         }));
         (6..).zip(tails).for_each(|(keeper, tail)| answers[n(keeper)] = tail.map(Answer::from));
-        decide(&self.config, self.config.rules(), members(&[1]), &answers)
+        decide(&self.config, asker(&self.config, &[1]), &answers)
     }
 }
 

@@ -4,7 +4,7 @@ use super::rosters::{naming, of};
 use super::{chain, config, e, founded, founders, holdings, logged, members, n, node};
 use crate::answer::Answer;
 use crate::health::answers::{Answers, manifests_to_fetch};
-use crate::health::survey::{Verdict, decide};
+use crate::health::survey::{Asker, Verdict, decide};
 use crate::{
     AckBound, Chain, Checkpoint, ChunkSet, Config, Configuration, DirectoryId, Grounds, Index, Loss,
     LossCause, Records, Stage,
@@ -90,16 +90,16 @@ pub fn answers(answered: impl IntoIterator<Item = Answer>) -> Answers {
     answers
 }
 
+/// One that has never needed a person.
+pub fn asker(config: &Config, known: &[usize]) -> Asker {
+    Asker { rules: config.rules(), known: members(known), owed: Default::default() }
+}
+
 fn verdict_by<const N: usize>(config: Config, answered: [Answer; N]) -> Verdict {
     let answers = answers(answered);
     let directory = answers[config.me].as_ref().unwrap().directory;
-    let rules = config.rules();
-    decide(
-        &Config { own: crate::Introduction { directory, ..config.own }, ..config },
-        rules,
-        members(&[1]),
-        &answers,
-    )
+    let asker = asker(&config, &[1]);
+    decide(&Config { own: crate::Introduction { directory, ..config.own }, ..config }, asker, &answers)
 }
 
 fn verdict<const N: usize>(answered: [Answer; N]) -> Verdict {
@@ -433,8 +433,7 @@ fn a_log_of_many_leaderships_is_recovered_in_time() {
     (1..=5).for_each(|number| {
         answers[n(number)] = Some(Answer { directory: node(number).directory, ..answer.clone() })
     });
-    let Verdict::Target { chain, .. } =
-        decide(&config(), config().rules(), members(&[1, 2, 3, 4, 5]), &answers)
+    let Verdict::Target { chain, .. } = decide(&config(), asker(&config(), &[1, 2, 3, 4, 5]), &answers)
     else {
         panic!()
     };
