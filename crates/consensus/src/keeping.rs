@@ -32,7 +32,8 @@ pub struct Keep {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kept {
     pub run: RunId,
-    /// It has synced every entry from a commit that this leader named up to here. To a candidate it says `None`.
+    /// It has synced every entry from a commit that this leader named up to here. To a candidate it says `None`. To a leader that
+    /// does not know its run yet, it says the newest commit that it has from an earlier one, if there is any.
     pub upto: Option<EntryId>,
     /// It lacks entries before those of this attempt.
     pub gap: Option<u32>,

@@ -245,7 +245,13 @@ impl Keeper {
         self.leader =
             Some(Following { leader: from, heard_at: now, counts: counts && known_run == Some(self.run) });
         self.state.raise_term(leader_id.term);
-        self.state.learn_commit(commit, release);
+        // R7: an earlier leader's commit may be all that is left of a write. It stays until this leader has seen it, and names the run.
+        let is_news = ![leader_id, EntryId::GENESIS.leader_id].contains(&self.state.commit.leader_id);
+        let unchecked = Some(self.state.commit).filter(|_| is_news && known_run != Some(self.run));
+        match unchecked {
+            Some(own) => self.state.learn_commit(own, release.min(self.state.released)),
+            None => self.state.learn_commit(commit, release),
+        }
 
         let streamed = self.stream.filter(|&(id, upto)| id == leader_id && upto.end > commit.end);
         let upto = streamed.map_or(commit, |(_, upto)| upto);
@@ -254,7 +260,7 @@ impl Keeper {
         kept.gap = (after.end > upto.end).then_some(attempt);
         let upto = taken.as_ref().map_or(upto, |batch| batch.range.last);
         self.state.raise_end(leader_id.term, upto);
-        (self.stream, kept.upto) = (Some((leader_id, upto)), Some(upto));
+        (self.stream, kept.upto) = (Some((leader_id, upto)), unchecked.or(Some(upto)));
         (kept, taken)
     }
 
