@@ -1,4 +1,4 @@
-//! R5, row 4: after a blackout, the best chain is believed only if the disks that show its end can be.
+//! R5, row 4b: after a blackout, the best chain is believed only if the disks that show its end can be.
 //!
 //! Nothing can show that the best disk has dropped anything. But if all the others provably have, then more disks drop syncs than
 //! `--survive-power-loss-of` allows for, and to believe the last one would be a guess. So it would be to believe a whole quorum of

@@ -90,7 +90,7 @@ impl<'a> KeptMajorities<'a> {
         self.first_that_is(Standing::Awaited).map(|_| self.silent()).unwrap_or_default()
     }
 
-    /// Row 4: a majority that is not cleared.
+    /// Row 4b: a majority that is not cleared.
     pub fn uncleared(&self) -> Option<Members> {
         self.first_that_is(Standing::Reported)
     }

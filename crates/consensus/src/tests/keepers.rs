@@ -210,10 +210,9 @@ fn after_a_blackout_every_majority_is_cleared_or_awaited_or_reported() {
         let blackout = |tails| Survey::of(voters).verdict(voters.chars().map(|_| whole(2)), tails);
         assert_eq!(blackout([None, None]), waiting(&[6, 7]));
         assert_eq!(blackout([tail(SECOND, 3), None]), waiting(&[7]));
-        for other in [tail(SECOND, 1), blank()] {
-            let verdict = blackout([tail(SECOND, 1), other]);
-            assert!(matches!(verdict, Verdict::Lost(loss) if matches!(loss.cause, LossCause::Kept(_))));
-        }
+        assert_eq!(blackout([tail(SECOND, 1), blank()]), Verdict::Unmounted(members(&[7])));
+        let verdict = blackout([tail(SECOND, 1), tail(SECOND, 1)]);
+        assert!(matches!(verdict, Verdict::Lost(loss) if matches!(loss.cause, LossCause::Kept(_))));
         // One vouches. The other may still have the last copy of a commit that needed neither.
         assert_eq!(blackout([tail(FIRST, 1), None]), waiting(&[7]));
         assert_eq!(blackout([tail(FIRST, 1), blank()]), Verdict::Unmounted(members(&[7])));
@@ -259,7 +258,7 @@ fn one_stop_on_keepers_is_believed_once_they_are_heard_and_no_voter_kept_its_pow
     let blank = tail(SECOND, 1).map(|tail| Tail { commit: e(0), ..tail });
     assert_eq!(verdict(leapt(), tail(SECOND, 1)), by_everyone(chain(2)));
     assert_eq!(verdict(leapt(), None), waiting(&[7]));
-    assert_eq!(verdict(leapt(), blank), perhaps_lost(&[1, 2]));
+    assert_eq!(verdict(leapt(), blank), Verdict::Unmounted(members(&[7])));
     assert_eq!(verdict(serving(2), tail(SECOND, 1)), perhaps_lost(&[1, 2]));
 }
 
