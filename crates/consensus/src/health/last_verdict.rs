@@ -9,11 +9,6 @@ use crate::Config;
 pub struct LastVerdict(Option<(Asker, Answers, Verdict)>);
 
 impl LastVerdict {
-    /// Those that it was drawn from. They outlast their round.
-    pub fn answers(&self) -> Option<&Answers> {
-        self.0.as_ref().map(|(_, answers, _)| answers)
-    }
-
     /// [`survey::decide`]. Unless the round `is_settled`, more answers may be about to come.
     pub fn decide(&mut self, config: &Config, asker: Asker, answers: &Answers, is_settled: bool) -> Verdict {
         match &self.0 {
