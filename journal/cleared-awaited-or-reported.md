@@ -18,6 +18,7 @@ mended first: no excuse covers a commit whose bytes are on a disk that returns, 
 
 **The choice** is the last, at the price of [H410](bugs/h410-a-blackout-with-keepers-needs-a-person.md). A keeper says that its disk is blank or unread by
 naming no commit, which needs no new field. Such a keeper leads to a report and not to a wait, since a wiped one would be awaited for ever.
+That was [later reversed](what-a-refusal-keeps.md).
 
 **Wrong guesses.** Looking again at an unread shelf was not enough for a passing error: a save failed too, and began a run that could not vouch. And the
 first wait for every keeper after a blackout also held up three voters that had stopped cleanly.

@@ -1,12 +1,13 @@
-# K1001: a doubt about keepers ends, although a write is lost
+# K1001: a doubt about keepers ended, although a write was lost
 
-**Status: open.** Ragged seed 91000522, with keepers, found it at 0bb91fb3.
+**Status: fixed.** Ragged seed 91000522, with keepers, found it at 0bb91fb3. Eight more seeds showed it at a1487ebf, and in each a keeper lacked its disk.
 
-**How it shows.** A blackout takes a write as in [K1](k01-every-disk-drops-a-write.md). That write needed no keeper. A keeper starts before its disk is mounted, so a possible loss is reported.
-Once the disk is mounted, its shut gate shows that no commit rested on keepers. The report ends, and the cluster goes on without the write.
-A voter's disk that is mounted late does the same, as in ragged seed 6101001513 at c6b479e7.
+**How it showed.** A blackout took a write as in [K1](k01-every-disk-drops-a-write.md). A keeper started before its disk was mounted, so a possible loss was reported. Its shut gate then ended the report, and the cluster went on without the write.
 
-**Why it stays.** The report named that entry by chance. The disks are those of an honest blackout, whose doubt must end when it is disproved. One could wait for that disk and report nothing.
-The test would then pass and save no write, and a real loss on keepers would go unreported while one of them is blank. So that was not built. The oracle does not excuse it.
+**Cause.** A blank voter was waited for, but a blank keeper led to a report. That also invited `caulk recover` while its disk might have the last copy of a write.
 
-**Test,** expected to fail: [`k1001_a_doubt_about_keepers_ends_beside_a_loss`](../../crates/sim/open-bugs/k1001_a_doubt_about_keepers_ends_beside_a_loss).
+**Fix.** The doubts about keepers and about dropped syncs are weighed only after row 4a has every disk. [The design](../what-a-refusal-keeps.md) has the options. The lost write is plain K1, and this fix does not save it.
+
+**Cost.** If that disk is gone for good, the cluster says `waiting` and names it, where it said `lost`. Both need `caulk recover`.
+
+**Tests.** Scripts `keepers/a_doubt_waits_for_the_disk_that_could_end_it` and `keepers/a_doubt_waits_for_a_voters_disk_too`. Planted bug `a-doubt-comes-before-the-wait`. Model `DoubtsComeFirst`.

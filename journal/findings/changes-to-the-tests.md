@@ -807,3 +807,12 @@ No second reader has checked these yet.
 | The test of a second start sees stamps and testimony, but for a lone member's torn end | It ran at version 1 | Stricter |
 | W563's and W801's programs compute the revision that 0.1 would take. H55's has a stranger answer `recover` | They ran 0.1 | The same verdicts |
 | Seeds at an old version have no excuse for a keeper that cannot vouch, and keepers also run the old program | Version 3 has gates | Stricter |
+
+## With the fixes of L1401 to L1405 and K1001
+
+| Change | Why |
+|---|---|
+| The excuse `OneHonestDisk` covers an unproven voter that lacks any commit, and not just an aged one | L1401 makes that report due. It excuses a refusal, and no lost write |
+| `a_blank_keeper_does_not_answer_for_its_disk` and two unit tests expect a wait for the blank keeper, where they expected `lost` | That is K1001's fix. No write is taken in either case |
+| K1001's script is replaced | It demanded a report of a write that no disk shows. The new one demands that no report is made and taken back |
+| `power_loss_during_a_refill` restarts its nodes once more | One more save makes its planned power loss strike n3, which it had never reached. The expected output is the same |
