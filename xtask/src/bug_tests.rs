@@ -1,7 +1,8 @@
 //! Runs the programs in `bug-tests`, each of which stages one bug on real processes.
 //!
 //! Those in `open` are expected to show their bugs. Most depend on timing, so one that passes is only reported. Those
-//! in `fixed` must pass. All must reach a verdict.
+//! in `fixed` must pass. All must reach a verdict. CI runs only the fixed ones: an open one guards nothing that works, and
+//! may break whenever the behaviour around its bug changes.
 
 use crate::{build, root, target_dir, tools};
 use anyhow::{Context, Result, ensure};
@@ -24,6 +25,9 @@ const LAST_LINES: usize = 20;
 pub struct Args {
     /// Run only those with one of these in their names, such as `h04`
     names: Vec<String>,
+    /// Run only the programs of the open bugs, or of the fixed ones
+    #[arg(long, value_enum)]
+    only: Option<Status>,
     /// Fail, too, if a program in `open` does not show its bug, or any is not staged
     // Notices an open bug's program that no longer shows it; there is no gain to measure. Off because most depend on
     // timing, and would fail CI now and then. Turn it on on a quiet machine, after writing or changing one. It has no
@@ -38,9 +42,21 @@ pub struct Args {
     programs: Option<PathBuf>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Status {
+    Open,
+    Fixed,
+}
+
 impl Args {
-    pub fn for_all_on(programs: PathBuf) -> Args {
-        Args { names: Vec::new(), strict: false, jobs: None, programs: Some(programs) }
+    pub fn for_fixed_on(programs: PathBuf) -> Args {
+        Args {
+            names: Vec::new(),
+            only: Some(Status::Fixed),
+            strict: false,
+            jobs: None,
+            programs: Some(programs),
+        }
     }
 }
 
@@ -70,7 +86,8 @@ pub struct Test {
 }
 
 pub fn run_all(args: &Args) -> Result<()> {
-    let tests = list(&args.names)?;
+    let mut tests = list(&args.names)?;
+    tests.retain(|test| args.only.is_none_or(|only| test.is_open == (only == Status::Open)));
     ensure!(!tests.is_empty(), "no program has such a name");
     let python = tools::python_packages()?.join("python");
     tools::namespaces()?;

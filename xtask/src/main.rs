@@ -42,7 +42,7 @@ enum Task {
     Lint,
     /// Put known bugs into a copy of the tree, one at a time, and see that the simulator or a named test catches each
     PlantedBugs(planted::Args),
-    /// Stage the bugs of bug-tests/ on real processes, and see that the open ones still show
+    /// Stage the bugs of bug-tests/ on real processes, and see that the open ones still show, and the fixed ones do not
     BugTests(bug_tests::Args),
     /// Build target/release/caulk-next, the second program of the test of upgrades
     NextVersion,
@@ -100,7 +100,7 @@ fn run_stage(stage: Stage) -> Result<()> {
         Stage::Processes => nextest::processes(),
         Stage::Hostile => nextest::hostile(),
         Stage::Audit => audit::run(&["ci".into()]),
-        Stage::BugTests => bug_tests::run_all(&bug_tests::Args::for_all_on(programs)),
+        Stage::BugTests => bug_tests::run_all(&bug_tests::Args::for_fixed_on(programs)),
         Stage::Kubernetes => kubernetes::run(&programs),
     }
 }
@@ -188,8 +188,8 @@ fn write_fixtures() -> Result<()> {
 }
 
 fn write_ceilings() -> Result<()> {
-    let mut test = cargo(["test", "--quiet", "--release", "--locked", "--workspace", "--lib", "--"]);
-    test.args(["tests::fixed_seeds_", "tests::rack_outages_lose_no_write"]).env("UPDATE_CEILINGS", "1");
+    let mut test = cargo(["test", "--quiet", "--release", "--locked", "--package=caulk-sim", "--lib", "--"]);
+    test.arg("tests::fixed_seeds_").env("UPDATE_CEILINGS", "1");
     run(test)
 }
 
@@ -216,6 +216,11 @@ fn cargo<const N: usize>(args: [&str; N]) -> Command {
 fn in_workspace(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
     command.current_dir(root());
+    // After an edit to consensus, this cuts the simulator's next build from 285 CPU seconds to under 20, for a gigabyte of disk. The
+    // code is a little slower, so it is not in the profile, where users' builds would get it. `.ci/run` and `dist` turn it off.
+    if std::env::var_os("CARGO_INCREMENTAL").is_none() {
+        command.env("CARGO_INCREMENTAL", "1");
+    }
     // `cargo run` sets these for this program. Some build scripts watch them, and would run again.
     let ours = |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
     for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(ours)) {

@@ -1,6 +1,6 @@
 //! Runs the tests that are written in Rust, each as a process of its own, through cargo-nextest.
 
-use crate::schedule::{DETERMINISTIC, HOSTILE, OF_A_RELEASE, SLOW, processes_at_once};
+use crate::schedule::{CORE, DETERMINISTIC, HOSTILE, OF_A_RELEASE, SLOW, processes_at_once};
 use crate::{cores, in_workspace, released, run, target_dir, tools};
 use anyhow::Result;
 use std::fs::File;
@@ -18,7 +18,10 @@ pub fn list() -> Result<()> {
 }
 
 pub fn quick() -> Result<()> {
-    run(listed(&format!("not ({SLOW})"), cores())?)
+    let mut tests = queue(cores())?;
+    tests.args(["--release", "--locked"]).args(CORE.map(|package| format!("--package={package}")));
+    tests.args(["--filterset", &format!("not ({SLOW})")]);
+    run(tests)
 }
 
 pub fn deterministic() -> Result<()> {

@@ -17,10 +17,10 @@ use std::{fs, thread};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only the unit tests and the simulator's scripts, which need neither root nor Python
+    /// Only the tests of the core crates and the simulator's scripts, which need neither root nor Python
     #[arg(long, conflicts_with_all = ["all", "only"])]
     quick: bool,
-    /// Also the lints, a share of the audit, and bug-tests. A test that cannot be staged fails, so this needs root
+    /// Also the lints, a share of the audit, and bug-tests/fixed. A test that cannot be staged fails, so this needs root
     #[arg(long, conflicts_with = "only")]
     all: bool,
     /// For `cargo nextest run`, such as a part of a test's name, or `--test faults`

@@ -13,8 +13,11 @@ pub const DETERMINISTIC: &str = "package(/^(caulk-(admin|consensus|fixtures|kv|m
 pub const HOSTILE: &str = "binary_id(caulk-lab::hostile)";
 /// Those that start a release's program.
 pub const OF_A_RELEASE: &str = "test(from_release_)";
-/// What the quick tier leaves out: real clusters, and the simulator's seeds.
-pub const SLOW: &str = "package(caulk-lab) & kind(test) | package(caulk-sim) & test(/^tests::/)";
+/// The quick tier builds only these, and so neither the server nor the lab.
+pub const CORE: [&str; 7] =
+    ["caulk-consensus", "caulk-kv", "caulk-model", "caulk-node", "caulk-sim", "caulk-storage", "xtask"];
+/// What it leaves out of those: the simulator's seeds.
+pub const SLOW: &str = "package(caulk-sim) & test(/^tests::/)";
 
 /// Tests on real processes mostly wait, so a small machine runs several. They also share one disk.
 pub fn processes_at_once(cores: usize) -> usize {
@@ -51,7 +54,7 @@ pub enum Stage {
     Alerts,
     /// Run the examples in comments
     Doctests,
-    /// Run the unit tests and the simulator's scripts
+    /// Build and run the tests of the core crates and the simulator's scripts
     Quick,
     /// Run the simulator, the model, and the tests of the crates that have no I/O
     Deterministic,
@@ -61,7 +64,7 @@ pub enum Stage {
     Hostile,
     /// Run a share of the audit
     Audit,
-    /// Run bug-tests/
+    /// Run bug-tests/fixed
     BugTests,
     /// Run a real control plane of Kubernetes through a rack outage and a rolling restart
     Kubernetes,
@@ -85,7 +88,7 @@ pub enum Plan {
 
 const BUILD: Plan = InTurn(&[AtOnce(&[Run(Stage::Build), Run(Stage::Nextest)]), Run(Stage::List)]);
 
-pub const QUICK: Plan = InTurn(&[BUILD, Run(Stage::Quick)]);
+pub const QUICK: Plan = InTurn(&[Run(Stage::Nextest), Run(Stage::Quick)]);
 
 /// What any one test may need.
 pub const PREPARATION: Plan = AtOnce(&[
