@@ -89,9 +89,6 @@ That is probably [K2](k02-the-absent-node-may-have-the-only-copy.md), since the 
 **Seen once each** at that commit. A member of a cluster with the default token was started with a wrong one, and stayed refused after the flag was removed.
 And the elections of npm's etcd3 stalled. That did not come back in 123 kills of the leader, and it happened twice on etcd.
 
-**Blackouts with noise in every unfinished write.** `chaos` was altered to play only these, and failed one round of 297. It had wiped two disks to put an excused
-report to the test. The report then began four entries earlier, which it does not accept. Probably only the wiped disks had those four, but that was not confirmed.
-
 **From reading the fixes of L969 and W1190.** A voter that only holds older members back saves no report, so that may end with its evidence. The answers to its survey reach
 `consider_offer`, which might make a healthy leader resign. And `caulk recover` may now be let run while one voter is wiped and another is only rebooting.
 

@@ -68,11 +68,16 @@ impl Trial<'_> {
     /// to show that the entry was never committed. The report is counted. `caulk recover` must then keep every acknowledged write.
     pub fn noise_leaves_a_doubt(&self, loss: &Loss) -> bool {
         let unharmed = self.cluster.all_but(&Vec::from_iter(self.round.harmed.iter().copied()));
-        let lacks_it = |&node: &usize| self.cluster[node].status().is_ok_and(|at| at.last_index < loss.first);
         self.round.all_went_dark
             && self.round.harmed.len() > unharmed.len()
             && !loss.certain
-            && unharmed.iter().all(lacks_it)
+            && self.unharmed_lack(loss)
+    }
+
+    /// Whether every node that was not harmed answers, and its log ends before the `loss` begins.
+    fn unharmed_lack(&self, loss: &Loss) -> bool {
+        let unharmed = self.cluster.all_but(&Vec::from_iter(self.round.harmed.iter().copied()));
+        unharmed.iter().all(|&node| self.cluster[node].status().is_ok_and(|at| at.last_index < loss.first))
     }
 
     /// Every disk that held the newest commits has lost power, so the cluster must say that it may have lost some. The report is
@@ -93,18 +98,29 @@ impl Trial<'_> {
         match poll(PROMISED_RECOVERY, wrote) {
             Some(true) => Ok(due.elapsed()),
             Some(false) => self.give_up_disks(),
-            None if self.is_rightly_still_reported() => self.force_recovery(),
-            None => self.recover_two_voters(self.no_write()),
+            None => match self.reported_loss().filter(|loss| self.is_rightly_still_reported(loss)) {
+                Some(loss) => {
+                    self.round.excused.push(loss.first);
+                    self.force_recovery()
+                }
+                None => self.recover_two_voters(self.no_write()),
+            },
         }
     }
 
     /// A report outlasts the disk that caused it, unless proven voters can deny it. Without those, the wiped disk needs a person anyway.
-    fn is_rightly_still_reported(&self) -> bool {
+    ///
+    /// A report begins where the best log ends. So it begins earlier now, if only the wiped disks had the entries before it. It must
+    /// then pass the same test as at first: no unharmed node has any of it.
+    fn is_rightly_still_reported(&self, loss: &Loss) -> bool {
+        let is_the_same =
+            |&first: &u64| first == loss.first || first > loss.first && self.unharmed_lack(loss);
         let is_unproven = |node: &usize| self.cluster[*node].status().is_ok_and(|status| !status.proven);
         let voters = self.cluster.all().len();
         let unproven = self.cluster.all().into_iter().filter(is_unproven).count();
         // R5: among fewer than five, no majority can be denied.
-        self.reported_loss().is_some_and(|loss| !loss.certain && self.round.excused.contains(&loss.first))
+        !loss.certain
+            && self.round.excused.iter().any(is_the_same)
             && (self.could_commit_at_once(unproven) || voters < 5 && unproven > voters / 2)
     }
 
