@@ -174,6 +174,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Testing failures that are silent](silent-failures.md)
 - [An outage when two members are down already](two-members-down.md)
 - [One schedule for all the tests](schedule-of-the-tests.md)
+- [Nineteen failing seeds, and a CI that fails only for a reason](failing-seeds.md)
 - [Testing under Kubernetes](testing-under-kubernetes.md)
 
 ## Bugs

@@ -293,7 +293,7 @@ and 7,000 of the 20,000 ragged seeds of each kind. In 784 of those with keepers,
 | `usual` | 600 | 39,681 | 2 | 0 | 800 | 43,568 | 5 | 1 |
 | All | 11,700 | 457,791 | 245 | 5 | 15,600 | 587,157 | 332 | 10 |
 
-The traces of these failures were read at most. None has become a script, and 6101003503 and 6201004122 are from batches that were cut short, and are not counted above.
+[Each was traced later](../failing-seeds.md), and has become a script. 6101003503 and 6201004122 are from batches that were cut short, and are not counted above.
 
 | Seeds | What they show |
 |---|---|

@@ -18,6 +18,8 @@ use std::time::Duration;
 /// How many recoveries a peer may begin in a row, and after that, in how many election timeouts it may begin one.
 const RECOVERIES_IN_A_ROW: u32 = 4;
 const TIMEOUTS_PER_RECOVERY: u32 = 2;
+/// R12: each recovery begins an incarnation, and so does a start that ends before it has surveyed anyone.
+const INCARNATIONS_IN_A_ROW: u32 = 8;
 /// A peer changes its nonce for the recoveries of each of the others too, so it may do that this many times as often.
 const NONCES_PER_RECOVERY: u32 = 4;
 
@@ -50,9 +52,10 @@ pub struct Nonces {
     directories: PerMember<Option<DirectoryId>>,
     /// The last recovery that each peer told of.
     recoveries: PerMember<RecoveryId>,
-    /// What is left of each peer's rations of new nonces and new recoveries.
+    /// What is left of each peer's rations of new nonces, recoveries and incarnations.
     nonce_rations: PerMember<Ration>,
     recovery_rations: PerMember<Ration>,
+    incarnation_rations: PerMember<Ration>,
 }
 
 /// A token bucket, kept as the time at which it will be full again.
@@ -60,11 +63,19 @@ pub struct Nonces {
 struct Ration(Time);
 
 impl Ration {
+    fn has_one(&self, capacity: u32, refill: Duration, now: Time) -> bool {
+        self.0 + refill <= now + refill * capacity
+    }
+
+    /// If none is left, the wait for the next begins anew.
+    fn spend(&mut self, capacity: u32, refill: Duration, now: Time) {
+        self.0 = (self.0.max(now) + refill).min(now + refill * capacity);
+    }
+
     fn take(&mut self, capacity: u32, refill: Duration, now: Time) -> bool {
-        let full_at = self.0.max(now) + refill;
-        let has_one = full_at <= now + refill * capacity;
+        let has_one = self.has_one(capacity, refill, now);
         if has_one {
-            self.0 = full_at;
+            self.spend(capacity, refill, now);
         }
         has_one
     }
@@ -110,6 +121,16 @@ impl Nonces {
     ) -> bool {
         self.recoveries[peer] == recovery
             || self.recovery_rations[peer].take(RECOVERIES_IN_A_ROW, timeout * TIMEOUTS_PER_RECOVERY, now)
+    }
+
+    /// R12: whether to heed `peer` when it tells of a new incarnation of its own.
+    pub fn admits_incarnation(&self, peer: Member, now: Time, timeout: Duration) -> bool {
+        self.incarnation_rations[peer].has_one(INCARNATIONS_IN_A_ROW, timeout * TIMEOUTS_PER_RECOVERY, now)
+    }
+
+    /// It counts whoever has told of it, because the news spreads. So all voters together take in no more than one of them would.
+    pub fn count_incarnation(&mut self, of: Member, now: Time, timeout: Duration) {
+        self.incarnation_rations[of].spend(INCARNATIONS_IN_A_ROW, timeout * TIMEOUTS_PER_RECOVERY, now);
     }
 
     /// Returns whether this is news, which ends the round.

@@ -60,6 +60,8 @@ pub struct Report {
     pub excused_lost_writes: u64,
     pub excuses: BTreeMap<&'static str, Cases>,
     pub refusals: BTreeMap<&'static str, Cases>,
+    /// The seeds that met a listed bug, and passed in every other way.
+    pub open_bugs: BTreeMap<&'static str, Cases>,
     pub failures: Vec<Failure>,
     pub slowest_recovery_s: f64,
     pub slowest_seed: u64,
@@ -145,6 +147,7 @@ impl Report {
         let count = |cases: &mut BTreeMap<_, Cases>, why| {
             cases.entry(why).or_insert(Cases { count: 0, first_seed: seed }).count += 1;
         };
+        run.open_bugs.iter().for_each(|bug| count(&mut self.open_bugs, bug.text()));
         match &run.stop {
             None => {}
             Some(Stop::Violation(_)) => self.violations += 1,
@@ -180,7 +183,11 @@ impl fmt::Display for Report {
         for (what, count) in &self.tally {
             writeln!(f, "{count:>12} {what}")?;
         }
-        for (heading, cases) in [("refused correctly", &self.refusals), ("excused", &self.excuses)] {
+        for (heading, cases) in [
+            ("refused correctly", &self.refusals),
+            ("excused", &self.excuses),
+            ("met an open bug", &self.open_bugs),
+        ] {
             for (why, Cases { count, first_seed }) in cases {
                 writeln!(f, "{count:>12} {heading}: {why} (first in seed {first_seed})")?;
             }

@@ -339,7 +339,8 @@ impl World {
             !awaiting.is_empty() && self.oracle.may_await_disks(self.those(|status| status.proven));
         let is_a_move_unheard = awaiting.iter().any(|member| self.oracle.cannot_tell_of_its_move(member));
         match self.oracle.why_refuse() {
-            Some(reason) if awaits_disks => Err(reason),
+            // A survey gives no verdict while it waits for a disk. The wait names `caulk recover`, as a report would.
+            Some(reason) if awaits_disks || is_a_move_unheard => Err(reason),
             None if awaits_disks => Err(Stop::Excused(Excuse::DiskMayComeBack)),
             None if is_a_move_unheard => Err(Stop::Excused(Excuse::MoveUnheard)),
             Some(reason) => {

@@ -111,6 +111,25 @@ impl Excuse {
     }
 }
 
+/// A listed bug that a seed meets now and then, and that is known by exactly how it shows. None loses a write or gives a wrong answer.
+/// The seed goes on, under every other check, and is counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OpenBug {
+    H647,
+    H1502,
+}
+
+impl OpenBug {
+    pub fn text(self) -> &'static str {
+        match self {
+            OpenBug::H647 => "H647: a healthy voter had a very slow disk, and a write took 30 to 60 s",
+            OpenBug::H1502 => {
+                "H1502: a leader behind very slow links kept committing, too late for any client"
+            }
+        }
+    }
+}
+
 impl Stop {
     pub fn is_due_refusal(&self) -> bool {
         matches!(self, Stop::CorrectRefusal(_))

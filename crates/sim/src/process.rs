@@ -16,6 +16,8 @@ pub struct Process {
     /// As in the server, messages pass only to and from these.
     pub peers: Members,
     pub paused: bool,
+    /// It has said that it is about to stop.
+    pub is_stopping: bool,
     pub inbox: Vec<Input>,
     pub due: Duration,
     /// It is waiting for its disk until then.
@@ -88,7 +90,10 @@ impl Process {
                 Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),
                 Input::WatchClosed(stream) => node.handle_watch_closed(stream),
                 Input::Done(done) => node.handle_done(done),
-                Input::AnnounceStop => node.announce_stop(),
+                Input::AnnounceStop => {
+                    self.is_stopping = true;
+                    node.announce_stop()
+                }
                 Input::TransferLeadership => node.transfer_leadership(),
                 Input::Stop => stops = true,
             }

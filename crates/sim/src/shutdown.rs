@@ -26,6 +26,21 @@ impl World {
         }
     }
 
+    /// A real server always stops once it has said so. Here some have only been cut off, and their leader would go on expecting them to go.
+    pub fn finish_announced_stops(&mut self) -> Check {
+        let is_stopping = |member| self[member].process.as_ref().is_some_and(|it| it.is_stopping);
+        let stopping = self.setup.everyone().filter(is_stopping);
+        if stopping.is_empty() {
+            return Ok(());
+        }
+        for member in stopping.iter() {
+            self.kill(member, Kill::Crash)?;
+            self.everyone_resumes()?;
+        }
+        self.everything_is_repaired()?;
+        self.run_for(self.setup.config.election_timeout * 2)
+    }
+
     /// What it does last.
     pub fn stop(&mut self, member: NodeId) -> Check {
         if let Some(process) = self[member].process.as_mut().filter(|process| !process.paused) {

@@ -19,6 +19,7 @@ fn simulate_with(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds:
         threads: None,
     });
     assert!(report.held(), "{:?}\n{report}", report.failures);
+    ceilings::check_open_bugs(&report);
     report
 }
 
@@ -86,7 +87,7 @@ fn fixed_seeds_of_the_harsh_climate_keep_the_promises() {
 }
 
 #[test]
-fn rack_outages_lose_no_write() {
+fn fixed_seeds_lose_no_write_to_a_rack_outage() {
     let report = simulate(Climate::Rack, 0, 200);
     ceilings::check(&report);
     assert_eq!(report.excused_lost_writes, 0);
@@ -178,14 +179,14 @@ fn keepers_cost_no_write_in_a_blackout_and_hold_up_no_cluster_by_misbehaving() {
 }
 
 #[test]
-fn ragged_outages_lose_no_write_that_has_a_copy() {
+fn fixed_seeds_of_ragged_outages_lose_no_write_that_has_a_copy() {
     let report = simulate(Climate::Ragged, 0, 100);
     ceilings::check(&report);
     assert!(report.tally.contains_key("ragged blackouts") && report.tally.contains_key("ragged shutdowns"));
 }
 
 #[test]
-fn ragged_outages_with_keepers_lose_no_write_that_has_a_copy_or_rested_on_them() {
+fn fixed_seeds_of_ragged_outages_with_keepers_lose_no_write_that_has_a_copy_or_rested_on_them() {
     let report =
         simulate_with_keepers(Climate::Ragged, 200, &["ragged blackouts while commits rested on keepers"]);
     ceilings::check(&report);

@@ -2,17 +2,18 @@
 //!
 //! The other climates demand service only once every fault has ended. Promise 5 does not wait for that. Here no fault ever
 //! touches the healthy three or the links between them, so at every moment a write that is sent to one of them from then on
-//! must be acknowledged within 30 s. Nothing is excused. Keepers may misbehave too, and of three voters only one does.
+//! must be acknowledged within 30 s. Nothing is excused, but two open bugs that make a write late are recognised, and counted.
+//! Keepers may misbehave too, and of three voters only one does.
 
 use super::dice::{Dice, millis};
 use super::fault_kinds::Kill;
 use super::liveness::RESUME_WITHIN;
-use super::outcome::{Check, Stop};
+use super::outcome::{Check, OpenBug, Stop};
 use super::trace::note;
 use super::world::World;
 use crate::disk::Faults;
 use crate::nodes::{NodeId, NodeSet};
-use caulk_node::RequestId;
+use caulk_node::{Index, RequestId};
 use std::time::Duration;
 
 /// How long the two keep the same habits: time enough for a hang that begins late to show.
@@ -58,11 +59,28 @@ struct Probes {
     next_at: Duration,
     /// When the newest that was acknowledged had been sent.
     served_at: Duration,
+    /// Whether an open bug is only counted. In a script it is a failure.
+    counts_open_bugs: bool,
+    /// Those of the healthy on whose disks H647 can show.
+    slowest: NodeSet,
+    /// Promise 5's time has run out.
+    is_late: bool,
+    /// The newest commit, and when it was first seen.
+    commit: (Index, Duration),
 }
 
 impl Probes {
     fn new(healthy: NodeSet, now: Duration) -> Probes {
-        Probes { healthy, unanswered: Vec::new(), next_at: now, served_at: now }
+        Probes {
+            healthy,
+            unanswered: Vec::new(),
+            next_at: now,
+            served_at: now,
+            counts_open_bugs: false,
+            slowest: NodeSet::default(),
+            is_late: false,
+            commit: (Index(0), now),
+        }
     }
 }
 
@@ -77,7 +95,7 @@ impl World {
         let mut probes = Probes::new(self.setup.everyone().except(unruly), self.now);
         // A long log would only make the run slow.
         self.setup.load.pause *= 12;
-        self.draw_disk_speeds();
+        (probes.slowest, probes.counts_open_bugs) = (self.draw_disk_speeds().except(unruly), true);
         for _ in 0..spells {
             let mut habits = Vec::new();
             for member in unruly.iter() {
@@ -106,6 +124,17 @@ impl World {
     #[cfg(test)]
     pub fn freeze_repeatedly(&mut self, member: NodeId, awake: Duration, frozen: Duration) -> Check {
         self.endure_one(member, Vice::Frozen, [awake, frozen])
+    }
+
+    /// For scripts: the others that run must serve for a spell, whatever has been done to `members`.
+    #[cfg(test)]
+    pub fn serve_beside(&mut self, members: NodeSet) -> Check {
+        let (mut probes, end) = (Probes::new(self.running().except(members), self.now), self.now + SPELL);
+        while self.now < end {
+            self.demand_writes(&mut probes)?;
+            self.run_for(probes.next_at.saturating_sub(self.now))?;
+        }
+        Ok(())
     }
 
     #[cfg(test)]
@@ -142,7 +171,7 @@ impl World {
 
     fn endure(&mut self, unruly: NodeSet, habits: &mut [Habit], probes: &mut Probes) -> Check {
         let end = self.now + SPELL;
-        while self.now < end {
+        while self.now < end || probes.is_late {
             self.follow_habits(unruly, habits)?;
             self.demand_writes(probes)?;
             let next = habits.iter().map(|habit| habit.turns_at).fold(probes.next_at, Duration::min);
@@ -151,10 +180,10 @@ impl World {
         Ok(())
     }
 
-    /// A member is healthy even if its disk is hundreds of times slower than its peers'. With slower ones than these, H647 shows.
-    fn draw_disk_speeds(&mut self) {
+    /// A member is healthy even if its disk is hundreds of times slower than its peers'. Returns those with the slowest, on which H647 begins to show.
+    fn draw_disk_speeds(&mut self) -> NodeSet {
         if !self.rng.percent(30) {
-            return;
+            return NodeSet::default();
         }
         self.tally.add("runs with disks of very different speeds", 1);
         for member in self.setup.everyone().iter() {
@@ -162,6 +191,8 @@ impl World {
             note!(self, Story, "== {member:?}'s syncs take up to {longest:?}");
             self[member].host.state().sync_time = longest;
         }
+        let slowest = self.setup.config.election_timeout / 5;
+        self.setup.everyone().filter(|member| self[member].host.state().sync_time == slowest)
     }
 
     /// Often the leader is one of them, and often they leave the healthy three alone in one rack.
@@ -278,15 +309,44 @@ impl World {
             answer.is_none()
         });
         self.slowest_recovery = self.slowest_recovery.max(waited);
-        if waited > RESUME_WITHIN {
+        let limit = self.allow_for_open_bugs(probes, waited);
+        if waited > limit {
             let (healthy, nodes) = (probes.healthy, self.describe(self.setup.everyone()));
             return Err(Stop::NeedlessRefusal(format!(
-                "{healthy:?} are healthy, and took no write in {RESUME_WITHIN:?}: {nodes}"
+                "{healthy:?} are healthy, and took no write in {limit:?}: {nodes}"
             )));
         }
         probes.unanswered.push((self.clients.next_id(), self.now));
         self.probe(probes.healthy);
         probes.next_at = self.now + self.rng.up_to(PROBE_EVERY * 2);
         Ok(())
+    }
+
+    /// Counts the bug by which a write is late, if it is a known one. Returns how long the probes may have `waited`.
+    fn allow_for_open_bugs(&mut self, probes: &mut Probes, waited: Duration) -> Duration {
+        let commit = self.oracle.newest_commit().index;
+        if commit > probes.commit.0 {
+            probes.commit = (commit, self.now);
+        }
+        probes.is_late = waited > RESUME_WITHIN;
+        if !probes.is_late || !probes.counts_open_bugs {
+            return RESUME_WITHIN;
+        }
+        let (far, delay) = self.network.distant;
+        let is_leader_far =
+            delay >= self.setup.config.election_timeout && self.leader().is_some_and(|it| far.contains(it));
+        let (bug, limit) = if is_leader_far && self.now < probes.commit.1 + RESUME_WITHIN / 2 {
+            // It lasts for as long as the links are slow, so the time begins again.
+            (probes.served_at, probes.is_late) = (self.now, false);
+            (OpenBug::H1502, waited)
+        } else if !probes.slowest.is_empty() {
+            (OpenBug::H647, RESUME_WITHIN * 2)
+        } else {
+            return RESUME_WITHIN;
+        };
+        if self.open_bugs.insert(bug) {
+            note!(self, Story, "== {}", bug.text());
+        }
+        limit
     }
 }

@@ -36,6 +36,10 @@ impl Clients {
         Ok(())
     }
 
+    pub fn sent_at(&self, id: RequestId) -> Duration {
+        self.calls[id.0 as usize].sent
+    }
+
     /// What the clients know from now on. `now` is by the leases' clock.
     fn learn(&mut self, id: RequestId, result: &Result<Reply, Error>, now: Duration) -> Check {
         let call = &self.calls[id.0 as usize];

@@ -80,6 +80,7 @@ impl World {
 
     /// All but a bare majority stop. No write may then wait to age, if they gave warning, or else once the gates have had time to open.
     pub fn writes_stay_quick(&mut self) -> Check {
+        self.finish_announced_stops()?;
         self.await_normal_operation()?;
         let (setup, config) = (&self.setup, &self.setup.config);
         let round = (setup.timing.message + setup.timing.sync) * 8 + setup.timing.job * 4 + millis(15);

@@ -99,6 +99,9 @@ impl Story {
                 let capacity = Some(args.number("bytes")?.ok_or("how many bytes?")?);
                 world.steer(member, |faults| Faults { capacity, ..faults })
             }
+            "slow-syncs" => {
+                world[member].host.state().sync_time = args.time("up-to")?.ok_or("up to how long?")?
+            }
             "slow-disk" => {
                 let latency = args.time("by")?.ok_or("by how much?")?;
                 world.steer(member, |faults| Faults { latency, ..faults })

@@ -198,6 +198,15 @@ impl Story {
                 )?;
                 return Ok("writes went on".into());
             }
+            "serve-beside" => {
+                world.serve_beside(nodes)?;
+                return Ok("writes went on".into());
+            }
+            "demand-quick-writes" => {
+                (0..args.number("times")?.ok_or("how many times?")?)
+                    .try_for_each(|_| world.writes_stay_quick())?;
+                return Ok("writes were quick".into());
+            }
             "partition" => world.network.isolate(nodes, machines),
             "cut" => {
                 let far = args.nodes_in("from", machines).ok_or("from whom?")?;

@@ -53,6 +53,7 @@ impl Story {
         }
         setup.timing.message = args.time("latency")?.unwrap_or(setup.timing.message);
         setup.timing.drift_percent = args.number("drift")?.unwrap_or(0) as u32;
+        setup.timing.link_hints &= !args.has("no-link-hints");
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
         if args.has("verify-tail") {
@@ -74,7 +75,7 @@ impl Story {
         config.max_retain_bytes = args.number("max-retain")?.unwrap_or(config.max_retain_bytes);
         config.large_state_bytes = args.number("large")?.unwrap_or(config.large_state_bytes);
         let mut story = Story {
-            world: World::new(setup, Rng::with_seed(0), Detail::Story),
+            world: World::new(setup, Rng::with_seed(args.number("seed")?.unwrap_or(0)), Detail::Story),
             values: BTreeMap::new(),
             lease: None,
             plan: None,

@@ -3,12 +3,13 @@
 
 use super::World;
 use crate::nodes::{NodeId, PerNode};
-use caulk_node::Role;
+use caulk_node::kv::{Outcome, Response};
+use caulk_node::{Error, Reply, RequestId, Role};
 use std::time::Duration;
 
 #[derive(Default)]
 pub struct Leaders {
-    /// When an entry was last committed, or an election won.
+    /// When an entry was last committed, an election won, or a renewal sent that a leader took.
     last_commit_at: Duration,
     /// How much of W the clock has been granted since then.
     granted: Duration,
@@ -25,6 +26,14 @@ impl Leaders {
 }
 
 impl World {
+    /// A renewal needs no entry, so a leader that cannot commit may take it. A later end of that lease puts off its next tick, and so lets
+    /// its clock run on, though never for as long as a commit does.
+    pub(super) fn note_renewal(&mut self, id: RequestId, result: &Result<Reply, Error>) {
+        if let Ok(Reply::Kv(Response { outcome: Outcome::Renewed { ttl_seconds: 1.. }, .. })) = result {
+            self.leaders.last_commit_at = self.leaders.last_commit_at.max(self.clients.sent_at(id));
+        }
+    }
+
     /// How much of the time from now `until` then does not count.
     pub(super) fn lease_clock_standstill(&mut self, until: Duration) -> Duration {
         let (from, overrun) = (self.now.max(self.leaders.busy_until), self.lease_clock_overrun());

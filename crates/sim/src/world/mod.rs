@@ -43,6 +43,7 @@ pub struct World {
     pub steps: u64,
     /// The longest that any demand for service has waited.
     pub slowest_recovery: Duration,
+    pub open_bugs: std::collections::BTreeSet<crate::OpenBug>,
     /// Set once an operator has begun a forced recovery.
     pub eras: Option<Eras>,
     /// From the first request for a change until the members have settled. Meanwhile not every node is a voter.
@@ -150,6 +151,7 @@ impl World {
             old_indexes: Vec::new(),
             leaders: Leaders::default(),
             steps: 0,
+            open_bugs: Default::default(),
             slowest_recovery: Duration::ZERO,
             eras: None,
             is_changing_members: false,

@@ -159,6 +159,7 @@ impl Leader {
         match self.trio() {
             _ if four_can_commit(steady(prompt(near))) => None,
             _ if self.keepers_help(keeping_up, cx) => None,
+            _ if let Some(trio) = self.trio_without_newcomers(lasting, cx) => Some(trio),
             _ if steady(keeping_up).is_trio() => Some(steady(keeping_up)),
             _ if cx.is_commit_overdue() && cx.needs_a_slow_peer() && lasting().is_trio() => Some(lasting()),
             Some(trio) if keeping_up.contains_all(trio) => Some(trio),
@@ -169,5 +170,25 @@ impl Leader {
             }
             unchanged => unchanged,
         }
+    }
+
+    /// R14: a voter that keeps restarting can be quicker than any other, but neither its roster nor its log ever ages. So while one has
+    /// only just started, a trio is made of the rest of the `lasting` voters, if they are enough. One that stays is not new for long.
+    fn trio_without_newcomers(&self, lasting: impl Fn() -> Members, cx: &Context) -> Option<Members> {
+        let (me, is_new) = (cx.config.me, |peer| self.followers[peer].is_newly_started());
+        if !self.alive(cx).iter().any(is_new) || self.trio().is_none() && !cx.is_commit_overdue() {
+            return None;
+        }
+        let is_settled = |peer| self.followers[peer].has_acknowledged() && !is_new(peer);
+        // A slow member is silent for longer than the usual patience while it saves the roster that names it.
+        let may_be_saving = |peer| {
+            let follower = &self.followers[peer];
+            follower.has_answered()
+                && !(is_new(peer) || cx.peers.is_disconnected(peer))
+                && follower.ack().is_none_or(|ack| ack.fitness.has_room)
+                && follower.was_heard_within(cx.patience_for_a_majority() * 2, cx.now)
+        };
+        let kept = self.trio().filter(|trio| trio.without(me).iter().all(may_be_saving));
+        kept.or_else(|| Some(lasting().without(me).filter(is_settled).with(me)).filter(|it| it.is_trio()))
     }
 }

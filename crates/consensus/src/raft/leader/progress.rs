@@ -28,6 +28,8 @@ pub struct Progress {
     offered: (Index, Index),
     /// Since when its acknowledgements have said that the mark of a clean stop may come back.
     marked_since: Option<Time>,
+    /// Its last acknowledgement of any round said so.
+    is_newly_started: bool,
     /// The next append follows this entry: Raft's next index, less one.
     sent: EntryId,
     /// Up to here nothing is in flight.
@@ -96,6 +98,14 @@ impl Progress {
 
     pub fn marked_since(&self) -> Option<Time> {
         self.marked_since
+    }
+
+    pub fn is_newly_started(&self) -> bool {
+        self.is_newly_started
+    }
+
+    pub fn has_acknowledged(&self) -> bool {
+        self.offered.0 > Index(0)
     }
 
     pub fn has_answered(&self) -> bool {
@@ -224,6 +234,7 @@ impl Progress {
             self.ack = Some(ack);
         }
         self.on_reply(now);
+        self.is_newly_started = ack.conditions.is_newly_started;
         self.marked_since = self.marked_since.or(Some(now)).filter(|_| ack.conditions.may_show_mark);
         (self.fitness, self.learner, self.offered) = (ack.fitness, None, (ack.upto.index, ack.aged.index));
         if ack.upto.end > self.landed {

@@ -109,6 +109,8 @@ impl Leader {
         }
         // A slow leader is slow to learn how far its followers are, so they need only keep up by its own measure.
         let ready = self.alive(cx).filter(|peer| self.counts(peer, cx) && self.is_in_trio(peer));
+        // One that has only just started has had no time to be slow, and may be about to fail again.
+        let ready = ready.filter(|peer| !self.followers[peer].is_newly_started());
         let acks = ready.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
         acks.filter(|(_, ack)| ack.fitness >= own && ack.usual_delay <= delay / QUICKER)
             .min_by_key(|(_, ack)| ack.usual_delay)

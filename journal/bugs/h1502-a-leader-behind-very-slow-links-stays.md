@@ -1,0 +1,18 @@
+# H1502: a leader behind very slow links keeps leading
+
+**Status: open.** The simulator found it, in `unruly` seed 6103000420 of commit a1487ebf.
+
+**How it shows.** Every message to or from the leader takes seconds, and the other voters are close to each other. Writes are committed, but later than their calls may wait, so every
+client gets a timeout. That lasts for as long as the links are slow. The test needs 2.9 s each way. The seed needed 1 s, with a window of 5 s and I/O units of 1 KiB.
+
+**Cause.** Followers replace a leader that is silent, or that has waited too long for one commit. This one is neither, once slow disks or a gradual change have made them patient.
+A write costs up to three of its round trips: one to forward and answer it, one to replicate it, and one to learn that it has aged. Nobody adds those up.
+
+**What was tried.** Nothing. In the seed the leader did try to hand over, but a transfer is given one election timeout, which was less than a round trip.
+
+**Lead.** A follower could grant pre-votes once the writes that it forwards keep timing out. But they also do under overload, where an election only does harm. It would have to
+compare its round trip to the leader with that to the other voters.
+
+**In the simulator,** `--climate unruly` counts a seed under this bug if no write was answered in 30 s, while the leader's links take an election timeout or more, and it has committed in the last 15 s.
+
+**Test,** expected to fail: [`h1502_a_leader_behind_very_slow_links_stays`](../../crates/sim/open-bugs/h1502_a_leader_behind_very_slow_links_stays).
