@@ -320,6 +320,9 @@ pub enum Error {
         "the receipt has been trimmed, and may be of a record that a forced recovery gave up; nothing was appended; give a newer receipt, or none"
     )]
     MayBeGivenUp,
+    /// For a stream of watches, at a clean stop.
+    #[error("server stopped")]
+    Stopped,
 }
 
 /// The two phases of `caulk init`. Each goes to every member.

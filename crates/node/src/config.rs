@@ -194,7 +194,7 @@ impl Config {
             scrub_interval: Duration::from_secs(3600),
             max_txn_ops: 128,
             quota_bytes: Config::DEFAULT_QUOTA_BYTES,
-            watch_progress_interval: Duration::from_secs(600),
+            watch_progress_interval: Duration::from_secs(5),
         }
     }
 

@@ -229,6 +229,13 @@ impl Node {
         }
     }
 
+    /// Late in a clean stop: tells watchers where to resume, and ends their streams.
+    pub fn end_watches(&mut self) {
+        if let Kind::Full(_, service) = &mut self.0 {
+            service.end_watches();
+        }
+    }
+
     /// The last call of a clean stop. It saves a mark, so that the node is believed after its machine has been rebooted.
     pub fn stop(&mut self) {
         match &mut self.0 {

@@ -1,6 +1,6 @@
 //! What a node says about itself: the body of `GET /status`.
 
-use caulk_consensus::{KeeperInfo, Version, Versions};
+use caulk_consensus::{KeeperInfo, Tenure, Version, Versions};
 use serde::{Deserialize, Serialize};
 
 /// What a leader ends leases by.
@@ -22,6 +22,8 @@ pub struct Headline {
     pub term: u32,
     /// How long the leader has been silent, if one is known. See [`Status::leader_silent_ms`].
     pub leader_silence: Option<std::time::Duration>,
+    /// This node's [`MemberStatus::tenure`].
+    pub tenure: Tenure,
     /// The cluster has only one voter.
     pub has_lone_voter: bool,
     /// See [`Status::revision`].
@@ -246,6 +248,8 @@ pub struct MemberStatus {
     pub promote: bool,
     /// A member at its address has lately been removed.
     pub added_again: bool,
+    /// Tells it from earlier members at its address.
+    pub tenure: Tenure,
     /// The only directory that counts for it, in hexadecimal. With `None`, none does.
     pub directory: Option<String>,
     /// How far it is behind, if it follows as a learner and this node leads.

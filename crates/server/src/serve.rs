@@ -368,6 +368,9 @@ async fn drain(handle: &Handle, listener: &Listener) {
     })
     .await;
     // Last, since a client with no other endpoint renews its leases only over a stream that is open already.
+    // The node ends the watches, once it has told them where to resume. A client that is slow to read that goes without.
+    handle.0.inbox.post(Input::EndWatches);
+    let _ = tokio::time::timeout(STOP_STEP, handle.0.open_watches.closed()).await;
     handle.0.ends_streams.send_replace(true);
     // The last bytes may not have arrived yet.
     let _ = let_clients_leave().await;

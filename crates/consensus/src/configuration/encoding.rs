@@ -1,6 +1,6 @@
-//! A configuration as it is written and sent. These are version 1's types, and without keepers, a succession or retired directories its bytes.
+//! A configuration as it is written and sent. These are version 1's types, and without what later versions added, its bytes.
 
-use super::{KeeperInfo, MemberInfo, Retired, Succession};
+use super::{KeeperInfo, MemberInfo, Retired, Succession, Tenure};
 use crate::secrets::Secrets;
 use crate::{Member, Members, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -24,6 +24,7 @@ enum Step {
     Finish,
     WithKeepers(super::Step, Vec<KeeperInfo>),
     WithSuccession(super::Step, Vec<KeeperInfo>, Option<Succession>, Vec<Retired>),
+    WithTenures(super::Step, Vec<KeeperInfo>, Option<Succession>, Vec<Retired>, Vec<(Member, Tenure)>),
 }
 
 impl Serialize for super::Configuration {
@@ -39,8 +40,10 @@ impl Serialize for super::Configuration {
             keepers,
             succession,
             retired,
+            tenures,
         } = self.clone();
         let step = match step {
+            _ if !tenures.is_empty() => Step::WithTenures(step, keepers, succession, retired, tenures),
             _ if succession.is_some() || !retired.is_empty() => {
                 Step::WithSuccession(step, keepers, succession, retired)
             }
@@ -59,13 +62,16 @@ impl<'de> Deserialize<'de> for super::Configuration {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Configuration { version, members, voters, other_voters, step, removed, secrets } =
             Configuration::deserialize(deserializer)?;
-        let (step, mut keepers, (succession, retired)) = match step {
+        let (step, mut keepers, (succession, retired, tenures)) = match step {
             Step::Announce => (super::Step::Announce, Vec::new(), Default::default()),
             Step::Switch => (super::Step::Switch, Vec::new(), Default::default()),
             Step::Finish => (super::Step::Finish, Vec::new(), Default::default()),
             Step::WithKeepers(step, keepers) => (step, keepers, Default::default()),
             Step::WithSuccession(step, keepers, succession, retired) => {
-                (step, keepers, (succession, retired))
+                (step, keepers, (succession, retired, Vec::new()))
+            }
+            Step::WithTenures(step, keepers, succession, retired, tenures) => {
+                (step, keepers, (succession, retired, tenures))
             }
         };
         keepers.iter_mut().for_each(|info| info.member = Member::at(&info.address));
@@ -80,6 +86,7 @@ impl<'de> Deserialize<'de> for super::Configuration {
             keepers,
             succession,
             retired,
+            tenures,
         };
         decoded.checked().map_err(serde::de::Error::custom)
     }

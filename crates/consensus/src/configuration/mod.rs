@@ -30,6 +30,11 @@ const MAX_LABEL_BYTES: usize = 255;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DirectoryId(#[serde(with = "postcard::fixint::le")] pub u64);
 
+/// Tells a member from the others that have had its address. The default is that of a founder, and of a member that was added
+/// before version 4.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure(#[serde(with = "postcard::fixint::le")] pub u32);
+
 /// Who a node is, in its own words.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Introduction {
@@ -125,6 +130,8 @@ pub enum Change {
     },
     /// Removes one, once no recovery can need it.
     RemoveKeeper(Member),
+    /// Since version 4: the same as `Remove`, unless another member has taken the address meanwhile.
+    RemoveTenant(Member, Tenure),
 }
 
 /// Why a change was not begun.
@@ -204,6 +211,8 @@ pub struct Configuration {
     succession: Option<Succession>,
     /// The last few, oldest first.
     retired: Vec<Retired>,
+    /// Of the members that were added since version 4.
+    tenures: Vec<(Member, Tenure)>,
 }
 
 impl Configuration {
@@ -240,6 +249,11 @@ impl Configuration {
     /// What is on record of `member`.
     pub fn get(&self, member: Member) -> Option<&MemberInfo> {
         self.members.iter().find(|info| info.member() == member)
+    }
+
+    /// Which of the members that have had this address is listed now.
+    pub fn tenure(&self, member: Member) -> Tenure {
+        self.tenures.iter().find(|(it, _)| *it == member).map_or(Tenure::default(), |&(_, tenure)| tenure)
     }
 
     /// Those among whom quorums are counted.
@@ -331,6 +345,8 @@ impl Configuration {
     /// The same, after `old`: whoever was a member of that and is none of this counts as removed. The version stays.
     pub(crate) fn replacing(self, old: &Configuration) -> Configuration {
         let mut next = Configuration { removed: old.removed.clone(), ..self.at_least_at(old.version) };
+        next.tenures =
+            old.tenures.iter().copied().filter(|&(member, _)| self.get(member).is_some()).collect();
         // The entries that are given up may have removed somebody too.
         next.secrets.is_stale = true;
         let next = next.with_keepers_of(old);
@@ -357,11 +373,20 @@ impl Configuration {
         next.checked()
     }
 
+    /// For a member that has just been added. `draw` must differ from what any earlier one at its address was given.
+    pub(crate) fn with_tenure(mut self, member: Member, draw: u64) -> Configuration {
+        if self.version >= Version::FOURTH {
+            self.tenures.push((member, Tenure((crate::Rng::scramble(draw) as u32).max(1))));
+        }
+        self
+    }
+
     /// `member` must not be a voter.
     pub(crate) fn without_member(&self, member: Member) -> Configuration {
         let mut next = self.clone();
         next.members.retain(|info| info.member() != member);
         next.keepers.retain(|info| info.member() != member);
+        next.tenures.retain(|&(it, _)| it != member);
         next.removed.retain(|&earlier| earlier != member);
         next.removed.push(member);
         next.secrets.is_stale = true;
@@ -412,6 +437,7 @@ impl Configuration {
         let voters = Members::default().with(own.member());
         let mut next = Configuration { voters, other_voters: voters, ..self.clone() };
         *next.members.iter_mut().find(|info| info.member() == old)? = own.clone().into();
+        next.tenures.retain(|&(member, _)| member != old);
         next.checked().ok().filter(|_| self.is_lone())
     }
 
@@ -420,6 +446,7 @@ impl Configuration {
             || self.removed.len() > MAX_REMOVED
             || !self.secrets.is_well_formed(MAX_MEMBERS + MAX_KEEPERS)
             || self.retired.len() > MAX_VOTERS
+            || self.tenures.len() > MAX_MEMBERS
             || !self.succession.iter().all(Succession::is_well_formed)
         {
             return Err(ChangeError::TooManyMembers);

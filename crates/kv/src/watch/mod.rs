@@ -108,6 +108,8 @@ struct Watcher {
     gathered: (Vec<Arc<Change>>, u64),
     /// It has had no events since the last periodic progress.
     quiet: bool,
+    /// The revision in its confirmation, or in its last message with events.
+    told: Revision,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -254,12 +256,23 @@ impl Watchers {
 
     /// Tells the watchers that asked for it, and have had no events since the last call, how far they are.
     pub fn notify_progress(&mut self) {
+        self.notify(|watcher| std::mem::replace(&mut watcher.quiet, true) && watcher.watch.progress_notify);
+    }
+
+    /// Before the streams are ended: tells watchers how far they are, since clients resume after their last message.
+    /// A client that did not ask for such messages gets one only if `store` has dropped history, and may soon drop its place.
+    pub fn notify_last_progress(&mut self, store: &Store) {
+        let oldest = store.first_event_from(Revision(0));
+        let safe_from = if oldest.0 > 1 { Revision(oldest.0.midpoint(self.revision.0)) } else { Revision(0) };
+        self.notify(|watcher| watcher.watch.progress_notify || watcher.told < safe_from);
+    }
+
+    fn notify(&mut self, mut is_wanted: impl FnMut(&mut Watcher) -> bool) {
         let mut due = Vec::new();
         for watcher in self.watchers.values_mut() {
-            let quiet = std::mem::replace(&mut watcher.quiet, true);
             let current = watcher.state == State::Synced && watcher.watch.start <= self.revision;
             let room = !self.room.is_full(&self.streams[&watcher.stream]);
-            if watcher.watch.progress_notify && quiet && current && room {
+            if is_wanted(watcher) && current && room {
                 due.push((watcher.stream, watcher.watch.id));
             }
         }
@@ -303,6 +316,7 @@ impl Watchers {
             lacking: Revision(0),
             gathered: (Vec::new(), 0),
             quiet: true,
+            told: position(next, self.revision),
         };
         self.watchers.insert(self.numbered, watcher);
         self.resume(self.numbered, next);
@@ -409,14 +423,11 @@ impl Watcher {
         let (events, weight) = std::mem::take(&mut self.gathered);
         self.quiet = false;
         (!events.is_empty()).then(|| {
+            self.told = position(next, now);
             let Watch { id: watch, prev_kv, .. } = self.watch;
             let left_in_log = left_in_log.filter(|_| prev_kv).cloned();
             let news = WatchNews::Events { watch, prev_kv, events, left_in_log };
-            Delivery {
-                stream: self.stream,
-                response: WatchResponse { revision: position(next, now), news },
-                weight,
-            }
+            Delivery { stream: self.stream, response: WatchResponse { revision: self.told, news }, weight }
         })
     }
 }

@@ -3,9 +3,11 @@
 use crate::loss::expect_lost;
 use crate::story::{EVENTUALLY, Story, contents};
 use anyhow::{Context, Result, bail, ensure};
-use caulk_lab::cluster::Link;
+use caulk_lab::cluster::{Link, poll};
 use caulk_lab::disk::damage::{Files, Harm, Spot};
+use caulk_lab::grpc::{Pool, WatchStream};
 use caulk_node::{State, Status};
+use caulk_server::proto::etcdserverpb::{PutRequest, WatchCreateRequest};
 
 /// With the values' usual size, a state of some megabytes: several times the log that is retained.
 const BULK_WRITES: usize = 40_000;
@@ -152,6 +154,73 @@ fn a_dead_peer_does_not_stop_the_trimming_and_catches_up_afterwards() -> Result<
         let end = story[a].status()?.last_index;
         wait_until_trimmed(&story, &[a, b, c, d], end)?;
     }
+    story.finish()
+}
+
+/// W1541. A client resumes after the last message that it got.
+#[test]
+fn quiet_watches_resume_after_a_clean_stop_although_the_log_has_moved_on() -> Result<()> {
+    let flags = ["--retain-bytes", "2MiB", "--watch-progress-notify-interval", "1h"];
+    let mut story = Story::begin_idle(3, &flags)?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let pool = |node: usize| Pool::of_one(&story[node].endpoint(), EVENTUALLY, runtime.handle());
+    let (stopped, other) = (pool(0)?, pool(1)?);
+    let watch = |start_revision, progress_notify| WatchCreateRequest {
+        key: "quiet".into(),
+        start_revision,
+        progress_notify,
+        ..Default::default()
+    };
+    let mut stream = runtime.block_on(WatchStream::open(&stopped, vec![watch(0, false), watch(0, true)]))?;
+    let mut reached = [0; 2];
+    let mut read = |stream: &mut WatchStream| {
+        let (place, response) = runtime.block_on(stream.next()).ok()??;
+        reached[place] = response.header?.revision;
+        Some(())
+    };
+    read(&mut stream).and(read(&mut stream)).context("the watches were not confirmed")?;
+    story.clients.write_many(100)?;
+    let watched_from = story[0].status()?.last_index;
+    // There is no steady load, so the log stands still from the stop until the watches have resumed.
+    let is_trimmed = |node: usize| story[node].status().is_ok_and(|status| status.first_index > watched_from);
+    poll(EVENTUALLY, || story.clients.write_many(2000).ok().filter(|_| is_trimmed(0) && is_trimmed(1)))
+        .context("the log was not trimmed")?;
+    std::thread::scope(|scope| {
+        scope.spawn(|| while read(&mut stream).is_some() {});
+        story[0].stop()
+    });
+
+    story[1].call(&PutRequest { key: "quiet".into(), ..Default::default() })??;
+    for revision in reached {
+        let mut stream = runtime.block_on(WatchStream::open(&other, vec![watch(revision + 1, false)]))?;
+        let (_, answer) =
+            runtime.block_on(async { stream.next().await.and(stream.next().await) })?.context("it ended")?;
+        ensure!(answer.events.len() == 1, "the watch that had reached {revision} was told {answer:?}");
+    }
+    story.finish()
+}
+
+/// W1543.
+#[test]
+fn a_wiped_member_is_not_verified_while_it_lacks_the_log() -> Result<()> {
+    let (mut story, _) = begin(&[])?;
+    let [_, _, _, _, wiped] = story.cast()?;
+    story.crash(&[wiped]);
+    story.wipe(&[wiped])?;
+    story.set_border(&[wiped], SLOW);
+    story.start(&[wiped])?;
+    let mut lacking = 0;
+    let verified = poll(EVENTUALLY, || {
+        let status = story[wiped].status().ok()?;
+        lacking += usize::from(status.lacking_bytes > 0);
+        if lacking == 20 {
+            story.heal();
+        }
+        Some(status).filter(|status| status.verified)
+    });
+    let status = verified.context("it was never verified")?;
+    ensure!(lacking > 0 && status.lacking_bytes == 0 && status.log_bytes > 0, "it is verified: {status:?}");
+    story.heal();
     story.finish()
 }
 

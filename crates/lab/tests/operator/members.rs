@@ -3,6 +3,7 @@
 use crate::{Running, command, endpoints, fails, outcome, post, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Node, Options, PROMISED_RECOVERY, poll, status_at};
+use caulk_server::proto::etcdserverpb::{MemberRemoveRequest, StatusRequest};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;
 
@@ -284,5 +285,36 @@ fn by_default_a_lone_member_is_neither_joined_nor_replaced() -> Result<()> {
     expect(&cluster[0], &format!("member add n2 --peer-urls {url}"), false, "--allow-lone-voter-changes")?;
     fails(&format!("replace n1 --peer-url {url} --endpoints {}", cluster[0].endpoint()), "restore a backup")?;
     ensure!(cluster[0].status()?.members.len() == 1);
+    Ok(())
+}
+
+/// W1540.
+#[test]
+fn a_repeated_removal_spares_a_newcomer_at_the_same_url() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let (address, mut gone) = (cluster[2].peer_address, Vec::new());
+    let id = |cluster: &Cluster| anyhow::Ok(cluster.member(address)?.context("it is no member")?.id);
+    // First the founder goes, and then its successor.
+    for _ in 0..2 {
+        gone.push(id(&cluster)?);
+        cluster.remove_member(address)?;
+        cluster[2].stop();
+        cluster[2].wipe()?;
+        cluster.join(2)?;
+        cluster.wait_until_whole()?;
+        let newcomer = id(&cluster)?;
+        for &id in &gone {
+            let refusal =
+                cluster[0].call(&MemberRemoveRequest { id })?.err().context("it removed somebody")?;
+            ensure!(refusal.to_string().contains("member not found"), "{refusal}");
+        }
+        cluster.crash(&cluster.all());
+        cluster.start(&cluster.all())?;
+        cluster.wait_until_whole()?;
+        cluster.move_leader_to(2)?;
+        let own = cluster[2].call(&StatusRequest {})??;
+        let ids = [id(&cluster)?, own.leader, own.header.context("no header")?.member_id];
+        ensure!(ids == [newcomer; 3], "it was {newcomer}, and is now known as {ids:?}");
+    }
     Ok(())
 }

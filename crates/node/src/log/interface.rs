@@ -279,6 +279,12 @@ impl Replica {
         }
     }
 
+    /// See [`Consensus::handle_leaders_work`].
+    pub fn handle_leaders_work(&mut self) {
+        let now = self.now();
+        self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_leaders_work(now));
+    }
+
     pub fn announce_stop(&mut self) {
         let now = self.now();
         self.consensus_mut().into_iter().for_each(|consensus| consensus.announce_stop(now));

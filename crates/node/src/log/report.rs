@@ -22,6 +22,7 @@ impl Replica {
         Headline {
             cluster_id: self.context.cluster.unwrap_or(0),
             term: self.context.term.0,
+            tenure: self.context.contacts.configuration().map(|it| it.tenure(self.me())).unwrap_or_default(),
             leader_silence: self.leader().map(|_| self.leader_silence()),
             has_lone_voter: self.context.contacts.voters().len() == 1,
             is_guarded: self.is_guarded(),
@@ -125,6 +126,7 @@ pub fn describe_members(
         kind: kind_of(info, configuration),
         promote: info.promote,
         added_again: configuration.has_taken_back(info.member()),
+        tenure: configuration.tenure(info.member()),
         directory: info.directory.map(hexadecimal),
         supported_versions: consensus.and_then(|consensus| consensus.versions_of(info.member())),
         lag_bytes: consensus.and_then(|consensus| consensus.learner_lag(info.member())),
@@ -209,7 +211,9 @@ impl Open {
         (status.log_bytes, status.lacking_bytes) = (log.holdings().bytes(), consensus.lacking_bytes());
         let unread = log.checkpoints().iter().any(|held| held.stage == Stage::Written);
         let has_skipped = log.may_serve() && !log.is_complete();
-        status.verified = self.scrubber.has_seen_everything() && !unread && !has_skipped;
+        // A pass over an empty disk is quickly made, and the node may not yet know what it lacks.
+        let has_the_log = log.is_complete() && log.end().index.0 > 0;
+        status.verified = self.scrubber.has_seen_everything() && !unread && has_the_log;
         status.counters.bytes_set_aside = self.storage.bytes_set_aside();
         status.damage = self.damage();
         status.drops_syncs = self.consensus.drops_syncs();

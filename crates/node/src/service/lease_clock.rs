@@ -14,6 +14,8 @@ use caulk_kv::{LeaseId, Store};
 use std::time::Duration;
 
 const LONGEST_TICK: Duration = Duration::from_secs(30);
+/// A leader that ends leases later than this is too slow for them, and may make way like any other.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
 /// So many syncs may pass until a tick is committed: it waits behind other batches, on the leader's disk and on a follower's.
 const SYNCS_PER_ROUND: u32 = 8;
 /// An outage may take that time from a lease. So it is at most this part of what any lease can spare.
@@ -139,6 +141,13 @@ impl LeaseClock {
     /// Whether a lease should have been ended some time ago.
     pub fn is_overdue(&self, speculative: &Store) -> bool {
         self.next_expiry(speculative).is_some_and(|(deadline, _)| self.reading >= deadline + 2 * self.grace)
+    }
+
+    /// Whether leases are being ended as fast as batches allow, and the leader should see that through. An election would
+    /// restart them all, since nobody else knows which were renewed.
+    pub fn is_ending_a_crowd(&self, speculative: &Store) -> bool {
+        let keeps_up = |(deadline, _)| self.reading < deadline + LONGEST_BACKLOG;
+        self.is_overdue(speculative) && self.next_expiry(speculative).is_some_and(keeps_up)
     }
 
     pub fn wants_tick(&self, speculative: &Store) -> bool {

@@ -191,6 +191,10 @@ impl Service {
         self.watches.starved_clients()
     }
 
+    pub fn end_watches(&mut self) {
+        self.watches.end();
+    }
+
     pub fn handle_watch_closed(&mut self, stream: StreamId) {
         self.watches.forget(stream);
     }

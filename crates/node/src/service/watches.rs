@@ -44,6 +44,8 @@ pub(super) struct Watches {
     /// Since when this node has followed a leader without its state loaded.
     loading_since: Option<Time>,
     progress_at: Option<Time>,
+    /// The node is about to stop.
+    is_ending: bool,
     wake: Time,
 }
 
@@ -90,6 +92,7 @@ impl Watches {
             asked_at: Time::ZERO,
             loading_since: None,
             progress_at: None,
+            is_ending: false,
             wake: Time::MAX,
         }
     }
@@ -136,6 +139,11 @@ impl Watches {
     pub fn forget(&mut self, stream: StreamId) {
         self.watchers.close(stream.0);
         self.deferred.retain(|deferred| deferred.stream != stream);
+    }
+
+    /// Ends the streams at the next step that can tell their watchers how far they are.
+    pub fn end(&mut self) {
+        self.is_ending = true;
     }
 
     pub fn reset(&mut self, error: Error, cx: &mut Context) {
@@ -204,6 +212,10 @@ impl Watches {
             }
             watchers.advance(store, recent);
             cx.out.shown = cx.out.shown.max(store.revision());
+            if self.is_ending {
+                watchers.notify_last_progress(store);
+                return self.close_all(Error::Stopped, cx);
+            }
             if self.progress_at.take_if(|at| cx.now >= *at).is_some() {
                 watchers.notify_progress();
             }

@@ -8,7 +8,7 @@ use super::transport::{Call, Transports};
 use crate::handle::member_id;
 use crate::metrics::{Counter, Histogram, Metrics, PRIORITY_NAMES, PeerMetrics};
 use crate::tls::Tls;
-use caulk_node::{MemberKind, Role, State, Status};
+use caulk_node::{Member, MemberKind, Role, State, Status};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
 use std::sync::Arc;
@@ -28,7 +28,7 @@ pub async fn render(transports: &Transports) -> String {
     }
     any_node(&mut page, &status);
     machine(&mut page, handle.metrics());
-    peers(&mut page, handle.metrics(), status.cluster_id);
+    peers(&mut page, handle.metrics(), &status);
     calls(&mut page, &transports.calls);
     certificates(&mut page, &transports.settings.tls);
     process(&mut page);
@@ -174,11 +174,15 @@ fn machine(page: &mut Page, metrics: &Metrics) {
     }
 }
 
-fn peers(page: &mut Page, metrics: &Metrics, cluster: u64) {
+fn peers(page: &mut Page, metrics: &Metrics, status: &Status) {
+    let id = |member: Member| {
+        let listed = status.members.iter().find(|it| Member::at(&it.address) == member);
+        member_id(status.cluster_id, member, listed.map(|it| it.tenure).unwrap_or_default())
+    };
     let mut family = |name, label, help, counter: fn(&PeerMetrics) -> &Counter| {
         page.family(name, help);
         for (member, metrics) in metrics.peers.lock().iter() {
-            page.sample(&format!(r#"{label}="{:x}""#, member_id(cluster, *member)), counter(metrics).get());
+            page.sample(&format!(r#"{label}="{:x}""#, id(*member)), counter(metrics).get());
         }
     };
     family("etcd_network_peer_sent_bytes_total", "To", "Sent to a peer.", |peer| &peer.sent_bytes);

@@ -25,7 +25,7 @@ use caulk_node::kv::{Credential, Revision, WatchRequest, WatchResponse};
 use caulk_node::{
     Done, Error, Founding, FoundingError, Headline, Introduction, Member, MemberStatus, Origin, Overload,
     OverloadCause, RecoverError, RecoverReply, RecoverStep, Reply, Request, RequestId, State, Status,
-    StreamId,
+    StreamId, Tenure,
 };
 use mailbox::Mailbox;
 use parking_lot::Mutex;
@@ -88,6 +88,8 @@ pub(crate) struct Shared {
     pub stopping: tokio::sync::watch::Sender<bool>,
     /// Set at the end of a clean stop, once it has nothing else to wait for.
     pub ends_streams: tokio::sync::watch::Sender<bool>,
+    /// Each stream of watches holds a receiver.
+    pub open_watches: tokio::sync::watch::Sender<()>,
     pub is_removed: tokio::sync::watch::Sender<bool>,
     pub has_listened: tokio::sync::watch::Sender<bool>,
     me: Member,
@@ -150,8 +152,13 @@ pub struct HeaderInfo {
 }
 
 /// etcd's id for a member. It is never zero, and is below 2^63, because some clients keep it in a signed number.
-pub(crate) fn member_id(cluster: u64, member: Member) -> u64 {
-    xxh3_64_with_seed(&u32::from(member).to_le_bytes(), cluster) >> 1 | 1
+pub(crate) fn member_id(cluster: u64, member: Member, tenure: Tenure) -> u64 {
+    xxh3_64_with_seed(&u32::from(member).to_le_bytes(), cluster ^ u64::from(tenure.0)) >> 1 | 1
+}
+
+/// The same for one of a list of members.
+pub(crate) fn id_of(cluster: u64, member: &MemberStatus) -> u64 {
+    member_id(cluster, Member::at(&member.address), member.tenure)
 }
 
 /// For the node's thread.
@@ -170,6 +177,7 @@ pub(crate) enum Input {
     StatusWanted,
     AnnounceStop,
     TransferLeadership,
+    EndWatches,
     Stop,
 }
 
@@ -191,7 +199,8 @@ impl Handle {
             detail: "Starting: it is reading and verifying its disk.".into(),
             ..Status::default()
         };
-        let header_info = HeaderInfo { member_id: member_id(0, me), ..HeaderInfo::default() };
+        let header_info =
+            HeaderInfo { member_id: member_id(0, me, Tenure::default()), ..HeaderInfo::default() };
         let metrics = Arc::<Metrics>::default();
         Handle(Arc::new(Shared {
             inbox: Mailbox::default(),
@@ -218,6 +227,7 @@ impl Handle {
             hung: Arc::default(),
             stopping: Default::default(),
             ends_streams: Default::default(),
+            open_watches: Default::default(),
             is_removed: Default::default(),
             has_listened: Default::default(),
             me,
@@ -424,7 +434,7 @@ impl Handle {
         let is_known = headline.has_caught_up || known.is_some();
         published.header_info = HeaderInfo {
             cluster_id: headline.cluster_id,
-            member_id: member_id(headline.cluster_id, self.0.me),
+            member_id: member_id(headline.cluster_id, self.0.me, headline.tenure),
             term: headline.term.max(before.term),
             revision: known.max(is_known.then_some(Revision(headline.revision))),
             has_started: true,

@@ -87,8 +87,16 @@ impl Handle {
             true => self.0.inbox.post_quietly(Input::WatchOpened(stream, watcher)),
             false => channel.lock().unread.push((Err(Error::TimedOut), 0)),
         }
-        let receiver =
-            WatchReceiver { handle: self.clone(), stream, is_opened, channel, hung, yielded: 0, quiet: 0 };
+        let receiver = WatchReceiver {
+            handle: self.clone(),
+            stream,
+            is_opened,
+            channel,
+            hung,
+            yielded: 0,
+            quiet: 0,
+            _open: self.0.open_watches.subscribe(),
+        };
         (WatchSender { handle: self.clone(), stream }, receiver)
     }
 }
@@ -134,6 +142,7 @@ pub struct WatchReceiver {
     yielded: u64,
     /// Reported since the node was last woken for it.
     quiet: u64,
+    _open: tokio::sync::watch::Receiver<()>,
 }
 
 impl WatchReceiver {

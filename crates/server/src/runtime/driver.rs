@@ -273,6 +273,7 @@ impl Driver {
             Input::Done(done) => self.node.handle_done(done),
             Input::AnnounceStop => self.node.announce_stop(),
             Input::TransferLeadership => self.node.transfer_leadership(),
+            Input::EndWatches => self.node.end_watches(),
             // The stream has ended.
             Input::Watch(..) | Input::WatchSent(..) => {}
             // The step itself deals with these.

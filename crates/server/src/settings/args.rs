@@ -213,7 +213,8 @@ pub struct TuningArgs {
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "1ms")]
     pub batch_interval: Duration,
     /// How often an idle watch that asked for it is told the current revision
-    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10m")]
+    // Not etcd's ten minutes: a busy cluster's log holds less than that, and a client resumes after its last message.
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "5s")]
     pub watch_progress_notify_interval: Duration,
     /// The largest request
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1.5MiB")]

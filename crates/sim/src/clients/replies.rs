@@ -119,6 +119,9 @@ impl Clients {
                 let is_done = match change {
                     Change::Add { address, .. } => configuration.get(Member::at(address)).is_some(),
                     Change::Promote(member) => configuration.voters().contains(*member),
+                    Change::RemoveTenant(member, tenure) => {
+                        configuration.get(*member).is_none() || configuration.tenure(*member) != *tenure
+                    }
                     Change::Remove(member) => configuration.get(*member).is_none(),
                     Change::Finalize(version) => configuration.version() >= *version,
                     Change::AddKeeper { address, .. } => configuration.keeper(Member::at(address)).is_some(),

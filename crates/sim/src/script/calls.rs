@@ -149,6 +149,7 @@ impl Story {
         let change = match name {
             "add" => world.bring_in(node, !args.has("learner")),
             "promote" => Change::Promote(world.member(node)),
+            _ if args.has("the-founder") => Change::RemoveTenant(world.member(node), Default::default()),
             _ => Change::Remove(world.member(node)),
         };
         let through = args.nodes_in("through", world.setup.everyone()).and_then(|nodes| nodes.iter().next());

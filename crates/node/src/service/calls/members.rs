@@ -73,6 +73,9 @@ fn shows(configuration: &Configuration, change: &Change) -> bool {
         Change::Add { ref address, .. } => configuration.get(Member::at(address)).is_some(),
         Change::Promote(member) => configuration.voters().contains(member) && !configuration.is_changing(),
         Change::Remove(member) | Change::RemoveKeeper(member) => configuration.was_removed(member),
+        Change::RemoveTenant(member, tenure) => {
+            configuration.was_removed(member) || configuration.tenure(member) != tenure
+        }
         Change::Finalize(version) => configuration.version() >= version,
         Change::AddKeeper { ref name, ref address } => {
             configuration.keeper(Member::at(address)).is_some_and(|it| it.name == *name && !it.is_leaving)
@@ -80,12 +83,12 @@ fn shows(configuration: &Configuration, change: &Change) -> bool {
     }
 }
 
-/// Whatever undoes a change removes its member, first or last.
+/// Whatever undoes a change removes its member, first or last. A tenure that has ended never returns.
 fn may_be_undone(configuration: &Configuration, change: &Change) -> bool {
     let member = match *change {
         Change::Add { ref address, .. } | Change::AddKeeper { ref address, .. } => Member::at(address),
         Change::Promote(member) | Change::Remove(member) | Change::RemoveKeeper(member) => member,
-        Change::Finalize(_) => return false,
+        Change::Finalize(_) | Change::RemoveTenant(..) => return false,
     };
     configuration.was_removed(member) || configuration.has_taken_back(member)
 }

@@ -423,6 +423,9 @@ impl Proposer {
         clock.spares_from = self.promises.oldest();
         if let Some(speculative) = &self.speculative {
             clock.confirm_if_late(speculative, || cx.replica.request_confirmation());
+            if clock.is_ending_a_crowd(speculative) {
+                cx.replica.handle_leaders_work();
+            }
         }
     }
 

@@ -4,7 +4,7 @@
 use super::header::NO_REVISION;
 use super::members::{find, is_learner};
 use super::{Answer, Backend, ETCD_MINOR_VERSION, ETCD_VERSION, errors};
-use crate::handle::member_id;
+use crate::handle::id_of;
 use crate::proto::etcdserverpb::{self as pb, AlarmType, alarm_request::AlarmAction};
 use caulk_node::{Error, Member, MemberKind, Request, Role, Status};
 use std::sync::Arc;
@@ -29,7 +29,7 @@ pub async fn status(backend: Arc<Backend>, _: pb::StatusRequest) -> Answer<pb::S
         db_size: size,
         db_size_in_use: size,
         db_size_quota: status.quota_bytes as i64,
-        leader: leader.map_or(0, |leader| member_id(header_info.cluster_id, Member::at(&leader.address))),
+        leader: leader.map_or(0, |leader| id_of(header_info.cluster_id, leader)),
         is_learner: status
             .members
             .iter()

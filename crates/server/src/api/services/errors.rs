@@ -18,6 +18,7 @@ pub fn status(error: Error) -> Status {
         Error::Members(error) => return members(error),
         Error::Kv(error) => kv_code(error),
         Error::NoLeader | Error::LeaderChanged | Error::TimedOut | Error::OutcomeUnknown => Code::Unavailable,
+        Error::Stopped => return stopped(),
         Error::NotLeader => Code::FailedPrecondition,
         Error::Overloaded | Error::NoSpace => Code::ResourceExhausted,
         Error::Lost => Code::DataLoss,

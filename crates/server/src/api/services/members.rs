@@ -5,11 +5,11 @@
 
 use super::header::NO_REVISION;
 use super::{Answer, Backend, errors, mismatch};
-use crate::handle::member_id;
+use crate::handle::id_of;
 use crate::proto::etcdserverpb as pb;
 use crate::settings::Url;
 use caulk_node::{
-    Change, ChangeError, Configuration, Member, MemberInfo, MemberKind, MemberStatus, Reply, Request,
+    Change, ChangeError, Configuration, Member, MemberInfo, MemberKind, MemberStatus, Reply, Request, Version,
 };
 use std::sync::Arc;
 use tonic::Status;
@@ -40,7 +40,7 @@ pub async fn promote(
     backend: Arc<Backend>,
     request: pb::MemberPromoteRequest,
 ) -> Answer<pb::MemberPromoteResponse> {
-    let members = change(&backend, request.id, Change::Promote).await?;
+    let members = change(&backend, request.id, |member, _| Change::Promote(member)).await?;
     Ok(pb::MemberPromoteResponse { header: backend.header(NO_REVISION), members })
 }
 
@@ -48,7 +48,11 @@ pub async fn remove(
     backend: Arc<Backend>,
     request: pb::MemberRemoveRequest,
 ) -> Answer<pb::MemberRemoveResponse> {
-    let members = change(&backend, request.id, Change::Remove).await?;
+    let removal = |member, configuration: &Configuration| match configuration.version() >= Version::FOURTH {
+        true => Change::RemoveTenant(member, configuration.tenure(member)),
+        false => Change::Remove(member),
+    };
+    let members = change(&backend, request.id, removal).await?;
     Ok(pb::MemberRemoveResponse { header: backend.header(NO_REVISION), members })
 }
 
@@ -57,7 +61,8 @@ pub async fn update(
     backend: Arc<Backend>,
     request: pb::MemberUpdateRequest,
 ) -> Answer<pb::MemberUpdateResponse> {
-    let (members, old) = look_up(&backend, request.id).await?;
+    let (configuration, old) = look_up(&backend, request.id).await?;
+    let members = statuses(&configuration);
     let new = peer_address(&backend, &request.peer_ur_ls).await?;
     if new == old {
         Ok(pb::MemberUpdateResponse {
@@ -79,7 +84,7 @@ pub async fn update(
 }
 
 pub(super) fn find(members: &[MemberStatus], cluster: u64, id: u64) -> Option<&MemberStatus> {
-    members.iter().find(|member| member_id(cluster, Member::at(&member.address)) == id)
+    members.iter().find(|member| id_of(cluster, member) == id)
 }
 
 /// In etcd's sense: it will not vote until somebody promotes it.
@@ -87,18 +92,24 @@ pub(super) fn is_learner(member: &MemberStatus) -> bool {
     matches!(member.kind, MemberKind::Learner | MemberKind::Joining) && !member.promote
 }
 
-async fn change(backend: &Backend, id: u64, change: fn(Member) -> Change) -> Answer<Vec<pb::Member>> {
-    let (_, address) = look_up(backend, id).await?;
-    Ok(describe(backend, ask(backend, Request::ChangeMembers(change(Member::at(&address)))).await?))
+async fn change(
+    backend: &Backend,
+    id: u64,
+    change: fn(Member, &Configuration) -> Change,
+) -> Answer<Vec<pb::Member>> {
+    let (configuration, address) = look_up(backend, id).await?;
+    let change = change(Member::at(&address), &configuration);
+    Ok(describe(backend, ask(backend, Request::ChangeMembers(change)).await?))
 }
 
 /// For the administrator: the members, and the address of the one with this id. This node's own list may be too old.
-async fn look_up(backend: &Backend, id: u64) -> Answer<(Vec<MemberStatus>, String)> {
+async fn look_up(backend: &Backend, id: u64) -> Answer<(Arc<Configuration>, String)> {
     backend.require_administrator().await?;
-    let members = ask(backend, Request::ListMembers).await?;
+    let configuration = configuration_in(backend.request(Request::ListMembers).await?)?;
+    let members = statuses(&configuration);
     let address =
         find(&members, backend.handle.header_info().cluster_id, id).map(|member| member.address.clone());
-    Ok((members, address.ok_or_else(|| errors::members(ChangeError::NotFound))?))
+    Ok((configuration, address.ok_or_else(|| errors::members(ChangeError::NotFound))?))
 }
 
 async fn ask(backend: &Backend, request: Request) -> Answer<Vec<MemberStatus>> {
@@ -121,6 +132,7 @@ fn statuses(configuration: &Configuration) -> Vec<MemberStatus> {
             _ => MemberKind::Learner,
         },
         promote: info.promote,
+        tenure: configuration.tenure(info.member()),
         ..MemberStatus::default()
     };
     configuration.members().iter().map(member).collect()
@@ -129,7 +141,7 @@ fn statuses(configuration: &Configuration) -> Vec<MemberStatus> {
 fn describe(backend: &Backend, members: Vec<MemberStatus>) -> Vec<pb::Member> {
     let cluster = backend.handle.header_info().cluster_id;
     let describe = |member: MemberStatus| pb::Member {
-        id: member_id(cluster, Member::at(&member.address)),
+        id: id_of(cluster, &member),
         client_ur_ls: backend.handle.client_urls(Member::at(&member.address)),
         is_learner: is_learner(&member),
         name: member.name,
