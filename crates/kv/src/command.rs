@@ -35,7 +35,7 @@ impl Command {
     /// the leader knows the lease clock's present reading.
     pub fn is_read(&self) -> bool {
         match self {
-            Command::Op(op) => !op.any(&|op| matches!(op, Op::Put(_) | Op::Delete(_))),
+            Command::Op(op) => !op.may_write(),
             Command::Leases | Command::Hash(_) | Command::AuthQuery(_) => true,
             _ => false,
         }
@@ -124,6 +124,10 @@ impl Op {
             }
             Op::Put(_) | Op::Delete(_) => {}
         }
+    }
+
+    pub(crate) fn may_write(&self) -> bool {
+        self.any(&|op| matches!(op, Op::Put(_) | Op::Delete(_)))
     }
 
     fn any(&self, test: &impl Fn(&Op) -> bool) -> bool {

@@ -30,6 +30,7 @@ mod keys;
 mod leases;
 mod links;
 mod meter;
+mod overruled;
 mod read;
 mod rebuild;
 mod recent;

@@ -278,7 +278,8 @@ pub enum Error {
     /// There was no answer within the request timeout.
     #[error("request timed out")]
     TimedOut,
-    /// The write went to a leader that failed, and this node cannot find out whether it was committed.
+    /// The write went to a leader that failed, and this node cannot find out whether it was committed. Or the next leader has refused
+    /// it, and a forced recovery could still keep the first one's entry.
     #[error("request timed out, possibly due to previous leader failure")]
     OutcomeUnknown,
     /// Too many requests are waiting.

@@ -167,6 +167,10 @@ impl PastLeadership {
                     cx.forwarder.respond(pending.id, ForwardResponse::Done(Err(Error::OutcomeUnknown)))
                 }
                 Fate::Committed => cx.forwarder.respond(pending.id, ForwardResponse::Done(pending.result)),
+                // Its entry may be left on a disk. The origin finds that it was not committed, and bears that in mind.
+                Fate::Replaced if pending.wrote => {
+                    cx.forwarder.respond(pending.id, ForwardResponse::Done(Err(Error::OutcomeUnknown)))
+                }
                 Fate::Replaced => cx.forwarder.respond(pending.id, ForwardResponse::NotExecuted),
                 Fate::Undecided => return self.pending.push_front(pending),
             }

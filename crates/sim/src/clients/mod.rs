@@ -19,6 +19,7 @@ use super::setup::{Load, Setup};
 use crate::disk::Rng;
 use crate::nodes::{NodeId, NodeSet, PerNode};
 use bytes::Bytes;
+use caulk_consensus::Offset;
 use caulk_node::kv::{Action, Command, Effects, LeaseId, Op, PrevVersion, Put, Range, Response, Revision};
 use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId};
 use caulk_storage::Content;
@@ -28,6 +29,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use watches::Watcher;
 pub use workload::{linearizable, signed};
+#[cfg(test)]
+pub use {replies::is_refusal, workload::guarded};
 
 /// The most requests that the background load leaves unanswered on one node.
 const MAX_PENDING: usize = 6;
@@ -59,6 +62,7 @@ pub struct Clients {
     leases: Leases,
     records: Vec<(Receipt, Bytes)>,
     committed: Index,
+    committed_to: Offset,
     /// Where each began, and at which revision.
     trim_units: Vec<(Index, Revision)>,
     /// By a client's request, or by trimming.
@@ -88,9 +92,9 @@ struct Call {
     /// What became of it in the log.
     effect: Option<Effect>,
 
+    /// Where the committed log ended when it was sent.
+    sent_after: Offset,
     answer: Option<Result<Reply, Error>>,
-    /// The newest commit when that came.
-    answered_at: Index,
 }
 
 enum Effect {
@@ -119,6 +123,7 @@ impl Clients {
             leases: Leases::new(setup.timing.drift_percent),
             records: Vec::new(),
             committed: Index(0),
+            committed_to: 0,
             trim_units: Vec::new(),
             compacted: Revision(0),
             trimmed: Index(0),
@@ -176,7 +181,7 @@ impl Clients {
             self.leases.handle_revoke_sent(lease);
         }
         let (min_revision, min_compacted) = (self.seen, self.seen_compacted);
-        let (effect, answer, answered_at) = Default::default();
+        let (effect, answer) = Default::default();
         self.calls.push(Call {
             member,
             request: request.clone(),
@@ -187,7 +192,7 @@ impl Clients {
             lease_time: sent - self.leaderless,
             effect,
             answer,
-            answered_at,
+            sent_after: self.committed_to,
         });
         self.pending.insert((member, id));
         Input::Request(id, request)
@@ -240,18 +245,16 @@ impl Clients {
         revision <= self.compacted
     }
 
-    /// A forced recovery has given up the commits after `shared`. The history that it kept is to be handed in again, from its
-    /// start.
+    /// A forced recovery has given up some commits. The history that it kept is to be handed in again, from its start.
     ///
-    /// Revisions must still never fall, and a write that had failed before the histories parted must still have no effect.
-    pub fn forget_history(&mut self, shared: Index) {
+    /// Revisions must still never fall, and a write that was refused must still have no effect.
+    pub fn forget_history(&mut self) {
         (self.model, self.records, self.trim_units) = (Model::new(), Vec::new(), Vec::new());
         self.committed = Index(0);
         self.leases.forget_history();
         for call in &mut self.calls {
             call.effect = None;
-            // A write that failed later, for whatever reason, may be in a branch that is kept in place of those commits.
-            call.answer.take_if(|answer| answer.is_ok() || call.answered_at > shared);
+            call.answer.take_if(|answer| answer.is_ok() && !replies::is_refusal(answer));
         }
     }
 
@@ -274,7 +277,7 @@ impl Clients {
             Content::Trim(to) => self.handle_trim(to.index),
             _ => {}
         }
-        self.committed = id.index;
+        (self.committed, self.committed_to) = (id.index, id.end);
         Ok(())
     }
 

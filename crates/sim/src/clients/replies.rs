@@ -2,11 +2,14 @@
 
 use super::model::without_inner_revisions;
 use super::{Call, Clients, Effect};
+use crate::oracle::Written;
 use crate::outcome::{Check, Stop, require};
 use bytes::Bytes;
+use caulk_consensus::Offset;
 use caulk_consensus::{Change, Member};
 use caulk_node::kv::{self, Command, LeaseId, Op, Outcome, Range, Response, Revision};
 use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId, Verdict};
+use caulk_storage::Content;
 use std::time::Duration;
 
 impl Clients {
@@ -19,10 +22,7 @@ impl Clients {
         };
         judged.map_err(|why| Stop::Violation(format!("{why}: {id:?} {:?} got {result:?}", call.request)))?;
         self.tally.add(if result.is_ok() { "answers checked" } else { "errors checked" }, 1);
-        let is_write = match &call.request {
-            Request::Kv { command, .. } => !command.is_read() && !matches!(command, Command::Renew(..)),
-            request => matches!(request, Request::Append { .. }),
-        };
+        let is_write = is_write(&call.request);
         match result {
             Err(Error::OutcomeUnknown) if is_write => {
                 self.tally.add("writes left in doubt by a leader's failure", 1)
@@ -31,8 +31,23 @@ impl Clients {
             _ => {}
         }
         self.learn(id, &result, now - self.leaderless)?;
-        let call = &mut self.calls[id.0 as usize];
-        (call.answer, call.answered_at) = (Some(result), self.committed);
+        self.calls[id.0 as usize].answer = Some(result);
+        Ok(())
+    }
+
+    /// A forced recovery may keep any entry that a disk has held. So a write that is refused must have none, in any branch.
+    pub fn judge_refusal<'a, Entries: Iterator<Item = &'a Written>>(
+        &mut self,
+        id: RequestId,
+        result: &Result<Reply, Error>,
+        written_after: impl FnOnce(Offset) -> Entries,
+    ) -> Check {
+        let call = &self.calls[id.0 as usize];
+        if is_write(&call.request) && is_refusal(result) {
+            self.tally.add("writes refused", 1);
+            let own = written_after(call.sent_after).find(|entry| author_of(entry) == Some(id));
+            require!(own.is_none(), "{id:?} got {result:?}, and {:?} is of it", own.map(|it| it.id));
+        }
         Ok(())
     }
 
@@ -220,6 +235,33 @@ impl Clients {
         }
         self.records.iter().any(|(genuine, _)| *genuine == receipt)
     }
+}
+
+fn is_write(request: &Request) -> bool {
+    match request {
+        Request::Kv { command, .. } => !command.is_read() && !matches!(command, Command::Renew(..)),
+        request => matches!(request, Request::Append { .. }),
+    }
+}
+
+/// Whether this tells a client that its write was not made. No transaction here writes if its comparison fails.
+pub fn is_refusal(answer: &Result<Reply, Error>) -> bool {
+    match answer {
+        Ok(Reply::Kv(response)) => matches!(response.outcome, Outcome::Txn { succeeded: false, .. }),
+        Ok(_) | Err(Error::TimedOut | Error::OutcomeUnknown) => false,
+        Err(_) => true,
+    }
+}
+
+/// The request whose value or record `entry` has.
+fn author_of(entry: &Written) -> Option<RequestId> {
+    let Content::Data(payload) = &entry.content else { return None };
+    let effects = kv::Effects::decode(payload).ok()?;
+    if let kv::Action::LogRecord(record) = effects.action() {
+        return super::workload::author(record);
+    }
+    let mut changes = effects.changes().iter().map(|(record, _)| record.to_key_value());
+    super::workload::author(&changes.find(|kv| kv.version > 0)?.value)
 }
 
 fn expect(condition: bool, otherwise: &str) -> Result<(), String> {

@@ -41,7 +41,7 @@ fn only(key: Bytes) -> Keys {
     Keys { key, end: Bytes::new() }
 }
 
-fn guarded(key: Bytes, operand: Operand, success: Vec<Op>) -> Request {
+pub fn guarded(key: Bytes, operand: Operand, success: Vec<Op>) -> Request {
     let failure = vec![Op::Range(Range { keys: only(key.clone()), ..Range::default() })];
     let compares = vec![Compare { keys: only(key), relation: Relation::Equal, operand }];
     linearizable(Op::Txn(Txn { compares, success, failure }))

@@ -56,6 +56,11 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Of every branch, committed or not.
+    pub fn ending_after(&self, offset: Offset) -> impl Iterator<Item = &Written> {
+        self.entries.range((offset + 1, Hash::default())..).map(|(_, entry)| &**entry)
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = EntryId> {
         self.entries.values().map(|entry| entry.id)
     }

@@ -2,13 +2,15 @@
 
 use super::args::{Args, Result};
 use super::story::Story;
-use crate::clients::{linearizable, signed};
+use crate::clients::{guarded, is_refusal, linearizable, signed};
 use crate::dice::millis;
 use crate::nodes::{NodeId, NodeSet};
 use crate::process::Input;
 use bytes::Bytes;
 use caulk_consensus::Change;
-use caulk_node::kv::{Command, Credential, Keys, Op, Outcome, Put, Range, Revision, Watch, WatchRequest};
+use caulk_node::kv::{
+    Command, Credential, Keys, Op, Operand, Outcome, Put, Range, Revision, Watch, WatchRequest,
+};
 use caulk_node::{Reply, Request, RequestId, StreamId};
 use std::fmt::Write;
 use std::time::Duration;
@@ -93,6 +95,36 @@ impl Story {
         self.await_answer(member, id)?;
         let answer = self.world.clients.answer(id).ok_or("no answer")?;
         Ok(format!("last put: {}", answer.as_ref().map_or_else(refusal, |_| "acknowledged".into())))
+    }
+
+    /// A put that is made only if its key's last change is `at` that revision, or if it has none. It may be `unawaited`.
+    pub fn claim(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let (key, value) = args.pairs().find(|&(key, _)| key != "at").ok_or("of which key?")?;
+        let (key, value) =
+            (Bytes::from(key.to_owned()), signed(self.world.clients.next_id(), value.as_bytes()));
+        let put = Op::Put(Put { key: key.clone(), value, ..Put::default() });
+        let (member, at) = (self.server(nodes)?, Revision(args.number("at")?.unwrap_or(0) as i64));
+        let id = self.send(member, guarded(key, Operand::Mod(at), vec![put]));
+        if args.has("unawaited") {
+            self.last_put = Some((member, id));
+            self.world.run_for(millis(50))?;
+            return Ok(String::new());
+        }
+        self.outcome_of_claim(member, id)
+    }
+
+    pub fn last_claim(&mut self) -> Result {
+        let (member, id) = self.last_put.ok_or("there was none")?;
+        self.outcome_of_claim(member, id)
+    }
+
+    fn outcome_of_claim(&mut self, member: NodeId, id: RequestId) -> Result {
+        self.await_answer(member, id)?;
+        Ok(match self.world.clients.answer(id).ok_or("no answer")? {
+            Err(error) => format!("claim: {error}"),
+            answer if is_refusal(answer) => "claim: refused".into(),
+            _ => "claim: granted".into(),
+        })
     }
 
     /// A client puts through one node, and asks again at once whenever it is refused. Says whether that took `under` some time.

@@ -69,6 +69,8 @@ impl Story {
         );
         match args.0.name.as_str() {
             "put" => return self.put(args, nodes),
+            "claim" => return self.claim(args, nodes),
+            "last-claim" => return self.last_claim(),
             "last-put" => return self.last_put(),
             "put-together" => self.put_together(args, nodes)?,
             "put-leased" => return self.put_leased(args, nodes),

@@ -72,9 +72,7 @@ impl World {
         self.clients.gaps = self.eras().gaps.get(&seen.era).cloned().unwrap_or_default();
         if !self.oracle.leads_to(known, top) {
             self.tally.add("histories by which clients were judged afresh", 1);
-            let [old, new] = [known, top].map(|end| self.oracle.entries_between(EntryId::GENESIS, end));
-            let shared = old.iter().zip(&new).take_while(|(old, new)| old.id == new.id).last();
-            self.clients.forget_history(shared.map(|(entry, _)| entry.id.index).unwrap_or_default());
+            self.clients.forget_history();
             known = EntryId::GENESIS;
         }
         let entries = self.oracle.entries_between(known, top);

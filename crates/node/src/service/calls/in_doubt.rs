@@ -7,7 +7,7 @@
 //! 2. Once this node has applied an entry of a later leadership, no more of the old one's can ever commit. A leader that
 //!    lives on is asked to *settle*: it names an entry after which none of this node's earlier writes can come.
 //! 3. So it searches the log, from what was committed when the write was sent. If the id is not there, the write had
-//!    no effect, and goes to the new leader. If it is, the response is rebuilt from the entry.
+//!    no effect, and goes to the new leader (but see [`super::overruled`]). If it is, the response is rebuilt from the entry.
 //!
 //! A new leader's first entry may take W to commit, and the write would then take W more. So if that leader has not inherited the
 //! write, it is *sent ahead*. The two attempts are then on different branches of the log, of which only one can commit.
@@ -66,7 +66,7 @@ pub(in crate::service) struct Searched {
 
 /// Whether a committed entry of `applied` shows that no later entry of `asked` can commit. A leader's term is above
 /// those of all the entries before its own. Disks may forget a term, so two leaders can have had the same.
-fn has_ended(asked: LeaderId, applied: LeaderId) -> bool {
+pub(super) fn has_ended(asked: LeaderId, applied: LeaderId) -> bool {
     applied != asked && applied.term >= asked.term
 }
 
@@ -189,6 +189,7 @@ impl Calls {
         }
         let sent_after = call.write().sent_after;
         cx.out.writes_resent += 1;
+        self.calls.get_mut(&number).expect("the caller has just seen it").note_overruled();
         self.forward_write(number, cx);
         let write = self.calls.get_mut(&number).expect("it has been sent").write_mut();
         (write.sent_after, write.is_ahead) = (sent_after, true);
@@ -232,6 +233,10 @@ impl Calls {
                 self.enter(number, Stage::Rebuilding, cx);
                 self.rebuild(number, cx);
             } else {
+                // Otherwise that leader lives on, and its whole log was searched.
+                if matches!(call.stage, Stage::Sent(_, asked) if has_ended(asked, self.searches.applied)) {
+                    call.note_overruled();
+                }
                 cx.out.writes_resent += 1;
                 self.try_again(number, cx);
             }

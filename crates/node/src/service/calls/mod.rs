@@ -10,6 +10,7 @@ mod in_doubt;
 mod kind;
 mod lateness;
 mod members;
+mod overruled;
 mod peer_answers;
 mod reads;
 mod turns;
@@ -26,7 +27,7 @@ use crate::log::Era;
 use call::{Call, Stage};
 use caulk_consensus::{LeaderId, Member, PerMember, Time};
 use caulk_kv::{Credential, Outcome};
-use in_doubt::Searches;
+use in_doubt::{Searches, has_ended};
 use kind::Kind;
 use members::Changes;
 use reads::Reads;
@@ -152,7 +153,8 @@ impl Calls {
         }
         self.searches = Searches::default();
         for number in self.calls.keys().copied().collect::<Vec<_>>() {
-            if self.calls[&number].is_in_doubt() || self.calls[&number].is_granted() {
+            let call = &self.calls[&number];
+            if call.is_in_doubt() || call.may_have_left_an_entry() || call.is_granted() {
                 self.finish(number, Err(Error::OutcomeUnknown), cx);
             } else {
                 // A receipt that has passed its check may be of a record that is now given up.
@@ -173,6 +175,7 @@ impl Calls {
             return self.handle_promise(id, response, led_for, cx);
         }
         let Some(call) = self.calls.get_mut(&id.number) else { return };
+        call.note_late_response(id.attempt, &response);
         let awaited = id.attempt == call.attempt && matches!(call.stage, Stage::Sent(..) | Stage::Rebuilding);
         let is_cleared = matches!(response, ForwardResponse::NotExecuted)
             && call.kind.change_mut().is_some_and(|change| change.handle_not_executed(id.attempt));
@@ -203,7 +206,7 @@ impl Calls {
                 }
             }
             _ if !awaited || call.stage == Stage::Rebuilding => {}
-            // The leader's process has restarted, and cannot tell. The log will.
+            // The leader's process has restarted, and cannot tell, or its entry was replaced. The log will show which.
             ForwardResponse::Done(Err(Error::OutcomeUnknown)) if call.is_in_doubt() => {}
             refusal if call.is_in_doubt() && call.write().is_ahead => {
                 call.write_mut().refusal = Some(Box::new((id, refusal)))
@@ -343,6 +346,10 @@ impl Calls {
         call.attempt += 1;
         call.time_attempt(self.usual_margin, cx);
         if let Some(write) = call.kind.write_mut() {
+            if write.overruled.is_empty() {
+                let state = cx.applier.state().filter(|it| !has_ended(leader_id, it.at.leader_id));
+                write.first_sent_at = state.map(|state| state.store.revision());
+            }
             write.handle_sent(cx.known_commit(leader_id), self.searches.settles_asked);
         }
         (call.stage, call.stage_since) = (Stage::Sent(to, leader_id), cx.now);
@@ -417,6 +424,9 @@ impl Calls {
         {
             command
                 .visit_revisions(&mut |revision| cx.out.note_seen(revision, Evidence::Command, &state.store));
+        }
+        if call.may_be_belied(&result, cx) {
+            result = Err(Error::OutcomeUnknown);
         }
         let result = match call.kind {
             Kind::Lease(lease) => return lease.respond(call.caller, result, cx),

@@ -117,7 +117,7 @@ pub(super) struct PendingReply {
     /// commit also shows that this node still led then.
     pub index: Index,
     /// Whether that entry is the request's own.
-    wrote: bool,
+    pub wrote: bool,
     /// For a batch that wrote nothing. The commit of the entry before `index`, with this confirmation of
     /// leadership, shows the same.
     confirmation: Option<u64>,

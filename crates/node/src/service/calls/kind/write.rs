@@ -3,7 +3,7 @@
 use crate::service::forwarder::{CallId, ForwardResponse};
 use crate::service::history::Committed;
 use caulk_consensus::{EntryId, Index};
-use caulk_kv::HistoricalView;
+use caulk_kv::{HistoricalView, Revision};
 
 pub(in crate::service::calls) struct Write {
     /// An entry that was committed before any attempt that is still in doubt was sent. Its own can only come later.
@@ -18,6 +18,10 @@ pub(in crate::service::calls) struct Write {
     pub is_ahead: bool,
     /// That leader has refused it meanwhile, which says nothing of the earlier one.
     pub refusal: Option<Box<(CallId, ForwardResponse)>>,
+    /// The earlier attempts that can no longer commit, and may have left an entry on some disk.
+    pub overruled: Vec<u32>,
+    /// A revision that was committed before any attempt ran, and in whose history they all did.
+    pub first_sent_at: Option<Revision>,
     /// Once it has been found in the log.
     pub rebuild: Option<Box<Rebuild>>,
 }
@@ -37,6 +41,8 @@ impl Default for Write {
             ends_by: None,
             is_ahead: false,
             refusal: None,
+            overruled: Vec::new(),
+            first_sent_at: None,
             rebuild: None,
         }
     }

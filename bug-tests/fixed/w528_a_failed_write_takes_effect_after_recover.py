@@ -1,8 +1,7 @@
-"""Alice's claim of a lock reaches the leader and one follower. The other three give the lock to Bob, and Alice is told
-that she failed. Every disk but that follower's is then lost.
+"""Alice's claim of a lock reaches the leader and one follower. The other three give the lock to Bob, and Alice gets her
+answer. Every disk but that follower's is then lost, and `caulk recover` keeps her claim.
 
-What happens: after `caulk recover` Alice holds the lock. Its plan only lists that key as in doubt.
-What should: a write that was reported as failed never takes effect.
+She must not have been told that it failed.
 """
 
 import signal
@@ -33,7 +32,7 @@ c.kill(follower)
 c.start(*three)
 need(until(lambda: claim(three[0], "bob"), 20), "a lock for Bob")
 c.send_signal(signal.SIGCONT, leader)
-need(alice.result() is False, "a refusal for Alice")
+told = alice.result()
 c.kill(leader, *three)
 c.forget_memos(*c.all)
 c.wipe(leader, *three)
@@ -42,4 +41,4 @@ need(until(lambda: all(c.states().values())), "five members that run")
 need(until(lambda: "  lock\n" in caulk("recover", endpoints(*c.all))[1]), "a plan that lists the lock")
 need(until(lambda: caulk("recover", "--accept-loss", endpoints(*c.all))[0]), "a recovery")
 holder = until(lambda: c.get(follower, "lock"), 10)
-judge(holder == ["alice"], f"Alice was told that she had failed, and the lock is held by {holder}")
+judge(told is False and holder == ["alice"], f"Alice's answer was {told}, and the lock is held by {holder}")
