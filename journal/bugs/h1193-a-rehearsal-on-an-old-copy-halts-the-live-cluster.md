@@ -1,13 +1,16 @@
 # H1193: with disks that are declared honest, a rehearsal on an old copy halts the live cluster
 
-**Status: open.** The fix of [W1021](w1021-a-replaced-majority-never-halted.md) caused it, and a test of that fix found it.
+**Status: fixed.** The fix of [W1021](w1021-a-replaced-majority-never-halted.md) caused it, and a test of that fix found it.
 
-**How it shows.** Under `--fsync-window 0`, `caulk recover` is rehearsed on an old copy of n3's disk, and that cluster is left running. The live one writes on. When n3's disk is
+**How it showed.** Under `--fsync-window 0`, `caulk recover` is rehearsed on an old copy of n3's disk, and that cluster is left running. The live one writes on. When n3's disk is
 emptied, or n3 is removed, the live members halt. Another token does not help. With the default window they go on.
 
-**Cause.** The live cluster tells an old copy from n3's own disk by the commit that is known to have aged in n3's metadata. With a window of 0 the leader publishes none.
-So once n3's directory is out of touch, any copy passes for it.
+**Cause.** The live cluster tells an old copy from n3's own disk by the commit that is known to have aged in n3's metadata. With a window of 0 the leader published none.
+So once n3's directory was out of touch, any copy passed for it.
 
-**Lead.** Publish those commits with a window of 0 too. That was not tried.
+**Fix.** The leader publishes those commits whatever the window. The messages and the metadata are those of any other window, so release 0.3 reads them.
 
-**Test,** expected to fail: [`h1193_a_rehearsal_on_an_old_copy_halts_the_live_cluster`](../../bug-tests/open/h1193_a_rehearsal_on_an_old_copy_halts_the_live_cluster.py).
+**Cost.** Under load, a small note to each member twice in an election timeout, as with the default window.
+
+**Tests.** [`h1193_a_rehearsal_on_an_old_copy_halts_the_live_cluster`](../../bug-tests/fixed/h1193_a_rehearsal_on_an_old_copy_halts_the_live_cluster.py), and
+`aged_logs_are_published_whatever_the_window`.

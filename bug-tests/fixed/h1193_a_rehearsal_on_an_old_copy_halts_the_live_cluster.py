@@ -1,8 +1,7 @@
 """Under --fsync-window 0, a recovery is rehearsed on an old copy of n3's disk, under another token, and is left running. The
 live cluster writes on. Then n3 is given an empty disk.
 
-What happens: the rehearsal's calls halt the live members.
-What should: they go on, as they do with the default window.
+The rehearsal's calls must not halt the live members.
 """
 
 import shutil
