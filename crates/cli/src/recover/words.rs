@@ -31,7 +31,7 @@ fn proposal(Proposal { summary, given_up, unconfirmed }: &Proposal, keys_shown: 
 }
 
 fn describe_unconfirmed(read: &anyhow::Result<GivenUp>, keys_shown: usize) -> String {
-    let text = "Among the last writes, some that a later leader overruled. Their clients were told that they had failed.";
+    let text = "Among the last writes, some that a later leader overruled. Their clients got a timeout, or were answered from a later attempt.";
     let what = "Check them afterwards. The kept entries that nobody knows to be committed put or deleted";
     let keys = read.iter().filter(|it| !it.keys.is_empty()).map(|it| list_keys("", what, it, keys_shown));
     line("Maybe back", text.into()) + &String::from_iter(keys)
