@@ -13,7 +13,7 @@ mod tails;
 pub(crate) use branches::TERM_JUMP;
 pub(crate) use fence::Fence;
 pub use plan::{RecoveryPlan, next_era, plan_recovery};
-pub(crate) use report::Added;
 pub use report::MemberReport;
+pub(crate) use report::{Added, Told};
 pub(crate) use tails::Tails;
 pub use tails::{KeeperHeard, MovedKeepers};

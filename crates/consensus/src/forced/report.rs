@@ -27,6 +27,15 @@ pub struct MemberReport {
     pub(crate) inventory: Inventory,
     #[serde(flatten)]
     pub(crate) added: Added,
+    #[serde(flatten)]
+    pub(crate) told: Told,
+}
+
+/// What the command has told the member. Release 0.3 neither says nor reads it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Told {
+    pub moved_keepers: MovedKeepers,
 }
 
 /// What release 0.2 neither says nor reads. A report travels as JSON, which allows for both.
@@ -37,8 +46,6 @@ pub(crate) struct Added {
     pub stamps: crate::AckStamps,
     /// The keepers that answer this member.
     pub keepers: Option<Vec<(Member, KeeperHeard)>>,
-    /// Where else it has been told to ask them.
-    pub moved_keepers: MovedKeepers,
     /// The members whose machines have told it that no process listens there.
     pub stopped: Members,
     /// See [`crate::testimony::Testimony::drops_syncs`].
@@ -53,7 +60,7 @@ impl MemberReport {
 
     /// See [`crate::Consensus::meet_keepers`].
     pub fn moved_keepers(&self) -> &MovedKeepers {
-        &self.added.moved_keepers
+        &self.told.moved_keepers
     }
 
     /// Whether it has entries or a checkpoint that a trim at this index makes useless.

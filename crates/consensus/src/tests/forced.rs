@@ -21,6 +21,7 @@ pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
         may_forget_fence,
         inventory,
         added: Default::default(),
+        told: Default::default(),
     })
 }
 
@@ -310,4 +311,24 @@ fn an_eras_first_secret_reaches_only_its_members() {
     assert!(own.vouch_for(own) && !own.vouch_for(plain.configuration.secrets()));
     assert_eq!([3, 4].map(|peer| forced.as_told_to(node(peer).member())), [forced.clone(), plain.clone()]);
     assert_eq!(told(Version::THIRD, &[1, 2, 4]), plain);
+}
+
+/// The era could fetch from only one of the two, though the plan counts what both hold.
+#[test]
+fn a_keeper_takes_its_new_address_unless_it_also_answers_at_the_old() {
+    let racked = Vec::from_iter((1..=3).map(|it| Introduction { rack: Some("a".into()), ..node(it) }));
+    let known = Configuration::founding(&racked).unwrap().with_keeper("k1".into(), "old".into()).unwrap();
+    let plan_hearing = |addresses: &[&str]| {
+        let configurations = Configurations::starting_with(logged(0, known.clone()));
+        let mut first = report(Answer { configurations, ..whole(4) }, chain(4)).unwrap();
+        first.told.moved_keepers.insert("k1".into(), "new".into());
+        let heard = addresses.iter().map(|it| (crate::Member::at(it), crate::KeeperHeard::Whole));
+        first.added.keepers = Some(heard.collect());
+        plan([Some(first), None, None], LeaderId::default())
+    };
+    let moved = plan_hearing(&["new"]);
+    assert_eq!(moved.forced_recovery.configuration.keepers()[0].address, "new");
+    assert!(moved.doubled_keepers.is_empty() && moved.keepers_out_of_reach.is_empty());
+    assert_eq!(plan_hearing(&[]).keepers_out_of_reach, ["k1"]);
+    assert_eq!(plan_hearing(&["new", "old"]).doubled_keepers, ["k1"]);
 }

@@ -56,8 +56,6 @@ impl Era {
 pub enum RecoverStep {
     /// Asks what the member holds. Changes nothing.
     Ask,
-    /// The same, and has it ask these keepers at their new addresses from now on. It saves nothing of that.
-    Meet(MovedKeepers),
     /// Asks what the member would give up, from this offset of its log on. Changes nothing.
     Preview(ForcedRecovery, Offset),
     /// Asks which keys these entries touch, from this offset on. Changes nothing.
@@ -81,6 +79,8 @@ pub enum RecoverStep {
     Store(ChunkRun),
     /// Has a fenced member give up whatever this recovery leaves out, and enter its era.
     Apply(ForcedRecovery),
+    /// As `Ask`, and has it ask these keepers at their new addresses from now on. It saves nothing of that.
+    Meet(MovedKeepers),
 }
 
 /// What a member holds, after it has taken a [`RecoverStep`].
@@ -203,15 +203,15 @@ pub enum RecoverError {
          certificate named in --admin-cert-allowed-cn, or else an --admin-secret-file that is the same as `admin-secret` in the node's --run-dir"
     )]
     Guarded,
+    /// The node was started with `--keeper`.
+    #[error("this node is a keeper, which the voters ask by themselves")]
+    Keeper,
     /// A keeper has been given a new address, and another node answers at its old one.
     #[error(
         "the keeper {0} answers at its old address as well as at a new one, and only one of the two can be kept. Stop the one that \
          lacks its disk, or has a copy of it"
     )]
     DoubledKeeper(String),
-    /// The node was started with `--keeper`.
-    #[error("this node is a keeper, which the voters ask by themselves")]
-    Keeper,
 }
 
 /// What one run of `caulk recover` means to do. It is revised as the members report more.
