@@ -8,7 +8,10 @@ emptied, or n3 is removed, the live members halt. Another token does not help. W
 **Cause.** The live cluster tells an old copy from n3's own disk by the commit that is known to have aged in n3's metadata. With a window of 0 the leader published none.
 So once n3's directory was out of touch, any copy passed for it.
 
-**Fix.** The leader publishes those commits whatever the window. The messages and the metadata are those of any other window, so release 0.3 reads them.
+**Fix.** From version 4 the leader publishes those commits whatever the window. With a window of 0, surveys are not told of them.
+
+**What failed.** At first they were. Under `--strict-recovery`, three disks that dropped a write then passed for old images, and `row3_strict_recovery_with_no_window` reported a loss that was none.
+Release 0.3 would pass them on likewise, so the fix waits for version 4.
 
 **Cost.** Under load, a small note to each member twice in an election timeout, as with the default window.
 
