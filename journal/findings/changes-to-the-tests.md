@@ -797,7 +797,7 @@ No second reader has checked these yet.
 
 | Change | Why | Is the new one as strict? |
 |---|---|---|
-| The scripts in `version_1`, the three `without_stamps`, the twins at version 2 of three keeper scripts and one memo script, and `one_of_a_racks_three_is_enough_at_once` are gone | Each ran a deleted version, and all but `permits_age_while_two_nodes_are_repaired` have a twin at version 3 | No script now shows that an image is recognised where no stamp shows it too |
+| The scripts in `version_1`, the three `without_stamps`, the twins at version 2 of three keeper scripts and one memo script, and `one_of_a_racks_three_is_enough_at_once` are gone | Each ran a deleted version, and all but `permits_age_while_two_nodes_are_repaired` have a twin at version 3 | Five planted bugs needed a script at an old version. Three new scripts and two unit tests catch them at version 4 |
 | Five scripts of `upgrades`, `version_1_has_no_gaps`, `units_are_scaled_only_after_finalize`, the programs of L521, L734, L969, W564, W795 and W1025, and ten planted bugs are gone | Their rules are | |
 | Six keeper scripts take holds first | The gates must be open for what they show | Five have the same limits. `a_racks_switch_dies_first` allows 4.5 s, and not 3 |
 | `one_of_a_racks_three_is_enough_if_it_had_the_leader` allows 3.6 s, and not 0.6 | The gates are shut in that outage | **Looser** |

@@ -4,7 +4,8 @@ use super::disk::TestDisk;
 use super::{LEADER, Node, configuration, each, open, settings};
 use crate::{Content, Memory, Settings, entries};
 use caulk_consensus::{
-    Checkpoint, EntryId, Memo, MemoFile, Metadata, Records, Stage, Version, Versions, Write,
+    AckBound, AgedLogs, Checkpoint, EntryId, Member, Memo, MemoFile, Metadata, Records, Stage, Version,
+    Versions, Write,
 };
 use caulk_fixtures::{directory, pin, pin_directory};
 
@@ -78,6 +79,18 @@ fn a_memo_is_written_as_ever() {
     let memo = Some(Memo { hard_state, chain, configurations, trim });
     node.write(Write::Memo(Box::new(MemoFile { memo, ..MemoFile::default() }))).unwrap();
     pin("version-3/memo", &node.memory.load().unwrap());
+}
+
+/// L82. They are no part of the record, and follow it. A reboot must not make a node forget what shows an old image.
+#[test]
+fn aged_logs_are_saved_with_the_metadata() {
+    let mut node = sample();
+    let commit = node.metadata.commit;
+    let log = (Member::at("N2"), super::DIRECTORY, AckBound::of(commit), commit.term_index());
+    let logs: AgedLogs = postcard::from_bytes(&crate::envelope::encode(&vec![log])).unwrap();
+    node.metadata.hard_state.aged_logs = logs.clone();
+    node.save();
+    assert_eq!(super::reopen(&node.disk).found.metadata.unwrap().hard_state.aged_logs, logs);
 }
 
 /// Its envelopes say 1 too, but it had no directory ids, and no configurations in its log.

@@ -148,3 +148,17 @@ fn case_f_a_missing_last_segment_does_not_look_like_a_short_log() {
     node.disk.remove(&node.segment(SEGMENT)).unwrap();
     assert_tail(&node, first.after.end, &[Intact, Endless], AckBound::OPEN_ENDED);
 }
+
+/// Only the first entry of a write is marked as such. If that is gone, the dates of the rest still tell two writes apart.
+#[test]
+fn a_later_write_shows_a_sync_although_its_first_entry_is_gone() {
+    let (mut node, _) = log();
+    let [earlier, later] = [1001, 2001].map(|date| {
+        let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+        draft.push(&[1; 200]);
+        draft.push(&[2; 200]);
+        each(&node.put(draft.finish(date)))
+    });
+    [earlier[0], later[0]].iter().for_each(|first| node.unwrite(first.span()));
+    assert_eq!(reopen(&node.disk).found.past_a_sync, earlier.last().copied());
+}
