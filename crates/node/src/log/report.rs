@@ -9,8 +9,8 @@ use crate::status::{
     State, Status,
 };
 use caulk_consensus::{
-    Condition, Configuration, Consensus, DirectoryId, EntryRange, Event, Exposure, KeeperInfo, MemberInfo,
-    RoleName, Stage, Step,
+    Condition, Configuration, Consensus, DirectoryId, EntryRange, Event, Exposure, KeeperInfo, Member,
+    MemberInfo, RoleName, Stage, Step,
 };
 use caulk_storage::Boot;
 
@@ -118,32 +118,32 @@ pub fn describe_members(
         let seed = |(name, address)| MemberStatus { name, address, ..MemberStatus::default() };
         return config.initial_cluster.iter().cloned().map(seed).collect();
     };
-    let describe = |info: &MemberInfo| MemberStatus {
+    let describe = |(info, member): (&MemberInfo, Member)| MemberStatus {
         client_urls: Vec::new(),
         name: info.name.clone(),
         address: info.address.clone(),
         rack: info.rack.clone(),
-        kind: kind_of(info, configuration),
+        kind: kind_of(member, configuration),
         promote: info.promote,
-        added_again: configuration.has_taken_back(info.member()),
-        tenure: configuration.tenure(info.member()),
+        added_again: configuration.has_taken_back(member),
+        tenure: configuration.tenure(member),
         directory: info.directory.map(hexadecimal),
-        supported_versions: consensus.and_then(|consensus| consensus.versions_of(info.member())),
-        lag_bytes: consensus.and_then(|consensus| consensus.learner_lag(info.member())),
+        supported_versions: consensus.and_then(|consensus| consensus.versions_of(member)),
+        lag_bytes: consensus.and_then(|consensus| consensus.learner_lag(member)),
     };
-    configuration.members().iter().map(describe).collect()
+    configuration.members().iter().map(|info| (info, info.member())).map(describe).collect()
 }
 
 fn hexadecimal(directory: DirectoryId) -> String {
     format!("{:016x}", directory.0)
 }
 
-fn kind_of(info: &MemberInfo, configuration: &Configuration) -> MemberKind {
+fn kind_of(member: Member, configuration: &Configuration) -> MemberKind {
     let (old, new) = match configuration.step() {
         Step::Announce | Step::Finish => (configuration.voters(), configuration.other_voters()),
         Step::Switch => (configuration.other_voters(), configuration.voters()),
     };
-    match (old.contains(info.member()), new.contains(info.member())) {
+    match (old.contains(member), new.contains(member)) {
         (true, true) => MemberKind::Voter,
         (false, true) => MemberKind::Joining,
         (true, false) => MemberKind::Leaving,
