@@ -63,6 +63,11 @@ More seeds for setting the ceilings would allow tighter ones, at ten times the c
 
 Lost writes get none of this room. `cargo xtask ceilings` can only lower their ceilings, and one without a line stays at 3. That command had also been leaving out both runs of `ragged`.
 
+## Kinds that the fixed seeds must reach
+
+Some are met only about five times in their run, such as a rack outage just after the rack had run alone. So a redraw could miss one. Staging each in a seed of its own would mend
+today's list, and not the next kind that is added. Instead a run that has missed a kind goes on, under the same checks, for up to five times its seeds.
+
 ## Quicker builds
 
 `cargo xtask` builds incrementally, unless `CARGO_INCREMENTAL` is set, as `.ci/run` and `dist` do. To say so in the profile would have given users and benchmarks the slower code too.

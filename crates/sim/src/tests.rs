@@ -23,6 +23,28 @@ fn simulate_with(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds:
     report
 }
 
+/// Any change redraws the seeds, and a rare kind may then be missed. So the run goes on, under the same checks, until all are reached.
+/// One that takes over five times the seeds is no longer tested enough.
+fn reach(report: &super::Report, kinds: &[&str]) {
+    let mut missing = Vec::from_iter(kinds.iter().filter(|&kind| !report.tally.contains_key(kind)));
+    let step = report.seeds.div_ceil(5);
+    for first_seed in (report.seeds..report.seeds * 5).step_by(step as usize) {
+        if !missing.is_empty() {
+            let more = simulate_with(report.keepers, report.climate, report.first_seed + first_seed, step);
+            missing.retain(|&kind| !more.tally.contains_key(kind));
+        }
+    }
+    assert!(missing.is_empty(), "there were no {missing:?}");
+}
+
+#[test]
+#[should_panic = "there were no [\"unicorns\"]"]
+fn a_run_goes_on_for_a_kind_that_it_has_missed_but_not_for_ever() {
+    let mut report = simulate(Climate::Drill, 0, 1);
+    report.tally.clear();
+    reach(&report, &["crashes", "unicorns"]);
+}
+
 #[test]
 fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
     let report = simulate(Climate::Usual, 0, 1500);
@@ -74,7 +96,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "watch events checked",
         "wipes of a quorum whose members had moved",
     ];
-    kinds.iter().for_each(|kind| assert!(report.tally.contains_key(kind), "there were no {kind}"));
+    reach(&report, &kinds);
     assert!(report.correct_refusals > 0);
 }
 
@@ -82,7 +104,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
 fn fixed_seeds_of_the_harsh_climate_keep_the_promises() {
     let report = simulate(Climate::Harsh, 0, 100);
     ceilings::check(&report);
-    assert!(report.tally.contains_key("forced recoveries"));
+    reach(&report, &["forced recoveries"]);
     ceilings::check(&simulate_with_keepers(Climate::Harsh, 40, &["forced recoveries"]));
 }
 
@@ -91,46 +113,44 @@ fn fixed_seeds_lose_no_write_to_a_rack_outage() {
     let report = simulate(Climate::Rack, 0, 200);
     ceilings::check(&report);
     assert_eq!(report.excused_lost_writes, 0);
-    for kind in [
-        "power losses in a recycled segment that tore a write",
-        "power losses that undid a sync",
-        "racks whose switch died before their power",
-        "disks wiped",
-        "older copies put back",
-    ] {
-        assert!(report.tally.contains_key(kind), "there were no {kind}");
-    }
+    reach(
+        &report,
+        &[
+            "power losses in a recycled segment that tore a write",
+            "power losses that undid a sync",
+            "racks whose switch died before their power",
+            "disks wiped",
+            "older copies put back",
+        ],
+    );
 }
 
 #[test]
 fn the_drills_outage_needs_no_person_loses_no_write_and_skips_no_revision() {
     let report = simulate(Climate::Drill, 0, 300);
     assert_eq!(report.tally["drills after which all five were whole"], 300);
-    for kind in ["disks wiped", "synced writes torn", "drills that resumed with members down already"] {
-        assert!(report.tally.contains_key(kind), "there were no {kind}");
-    }
+    reach(&report, &["disks wiped", "synced writes torn", "drills that resumed with members down already"]);
 }
 
 #[test]
 fn blackouts_that_tear_a_batch_cause_no_refusal() {
     let report = simulate(Climate::Blackout, 0, 100);
     assert_eq!(report.excused + report.correct_refusals, 0, "{report}");
-    assert!(report.tally.contains_key("power losses in a recycled segment that tore a write"));
+    reach(&report, &["power losses in a recycled segment that tore a write"]);
 }
 
 #[test]
 fn three_healthy_members_serve_whatever_the_other_two_do() {
     let report = simulate(Climate::Unruly, 0, 100);
-    for kind in ["healthy trios inside one rack", "power losses that undid a sync", "writes that timed out"] {
-        assert!(report.tally.contains_key(kind), "there were no {kind}");
-    }
+    reach(
+        &report,
+        &["healthy trios inside one rack", "power losses that undid a sync", "writes that timed out"],
+    );
 }
 
 fn simulate_with_keepers(climate: Climate, seeds: u64, kinds: &[&str]) -> super::Report {
     let report = simulate_with(WithKeepers::Always, climate, 0, seeds);
-    for kind in kinds {
-        assert!(report.tally.contains_key(kind), "there were no {kind}");
-    }
+    reach(&report, kinds);
     report
 }
 
@@ -182,7 +202,7 @@ fn keepers_cost_no_write_in_a_blackout_and_hold_up_no_cluster_by_misbehaving() {
 fn fixed_seeds_of_ragged_outages_lose_no_write_that_has_a_copy() {
     let report = simulate(Climate::Ragged, 0, 100);
     ceilings::check(&report);
-    assert!(report.tally.contains_key("ragged blackouts") && report.tally.contains_key("ragged shutdowns"));
+    reach(&report, &["ragged blackouts", "ragged shutdowns"]);
 }
 
 #[test]
