@@ -3,7 +3,6 @@
 //! A disk can forget a checkpoint that it has just synced. So a checkpoint justifies deleting nothing until it has aged.
 
 use crate::context::Context;
-use crate::evidence::Evidence;
 use crate::message::{Offer, Pin};
 use crate::{EntryId, Log, Stage, Write};
 
@@ -17,18 +16,18 @@ pub struct Retention {
 
 impl Retention {
     /// `pins` are what peers still need of this node. Returns whether a resting copy of the metadata was refreshed.
-    pub fn do_chores(&mut self, pins: &[Pin], evidence: Option<Evidence>, cx: &mut Context) -> bool {
+    pub fn do_chores(&mut self, pins: &[Pin], cx: &mut Context) -> bool {
         age_checkpoints(cx);
         let aged = cx.log.aged_checkpoint();
         if cx.log.is_anchored() && !cx.is_halted() {
             let is_log_pinned = self.delete_log(aged, pins, cx);
-            let is_checkpoint_pinned = delete_checkpoints(aged, pins, evidence, cx);
+            let is_checkpoint_pinned = delete_checkpoints(aged, pins, cx);
             if is_log_pinned || is_checkpoint_pinned {
                 cx.schedule.look_at(cx.now + cx.config.election_timeout);
             }
         }
         let Some(refresh) = cx.schedule.take_save(cx.now, &cx.config) else { return false };
-        cx.save_one_copy(refresh, evidence);
+        cx.save_one_copy(refresh);
         refresh
     }
 
@@ -67,7 +66,7 @@ impl Retention {
     /// R9: a node with no base deletes nothing until it has fetched a checkpoint, for which it may then have no room. So if room is
     /// short, it gives up what lies below both the trim point and a checkpoint that it is fetching. It does so only on an `offer` of
     /// that checkpoint, which shows that a peer has it, and knows of no damage.
-    pub fn make_way(&mut self, offer: &Offer, evidence: Option<Evidence>, cx: &mut Context) {
+    pub fn make_way(&mut self, offer: &Offer, cx: &mut Context) {
         let log = &cx.log;
         // A peer that does not know the size says the most.
         let size = Some(offer.checkpoint_bytes).filter(|&bytes| bytes < u64::MAX).unwrap_or(0);
@@ -91,7 +90,7 @@ impl Retention {
         }
         let kept = older.clone().rfind(|held| held.is_whole()).map(|held| held.at);
         let needless = Vec::from_iter(older.map(|held| held.at).filter(|&at| Some(at) != kept));
-        needless.into_iter().for_each(|at| cx.delete_checkpoint(at, evidence));
+        needless.into_iter().for_each(|at| cx.delete_checkpoint(at));
         self.delete_up_to(start, cx);
     }
 
@@ -119,13 +118,13 @@ fn age_checkpoints(cx: &mut Context) {
 }
 
 /// Deletes those before the `aged` one. Returns whether a pin keeps any of them.
-fn delete_checkpoints(aged: EntryId, pins: &[Pin], evidence: Option<Evidence>, cx: &mut Context) -> bool {
+fn delete_checkpoints(aged: EntryId, pins: &[Pin], cx: &mut Context) -> bool {
     let older = cx.log.checkpoints().iter().map(|checkpoint| checkpoint.at).filter(|at| at.end < aged.end);
     let mut older: Vec<EntryId> = older.collect();
     // One is kept while the log leads on from it, as a second way to rebuild the state.
     older.pop_if(|&mut at| cx.log.leads_on_from(at));
     let (pinned, free): (Vec<_>, Vec<_>) =
         older.iter().partition(|&&at| pins.iter().any(|pin| pin.checkpoint == Some(at)));
-    free.into_iter().for_each(|at| cx.delete_checkpoint(at, evidence));
+    free.into_iter().for_each(|at| cx.delete_checkpoint(at));
     !pinned.is_empty()
 }

@@ -1,12 +1,9 @@
 //! The steps that change what is on disk, and Raft's one rule about them: no message leaves before the writes that came
 //! before it are synced.
-//!
-//! The metadata and the memo say whether the node is proven, so each step that may write them takes the node's
-//! `evidence`, which is `None` if it is.
 
 use super::schedule::SaveSchedule;
 use super::{Context, Retraction};
-use crate::evidence::Evidence;
+use crate::evidence::Bounds;
 use crate::hard_state::Halt;
 use crate::{
     AckBound, AgedLogs, Batch, Chain, Checkpoint, Configurations, EntryId, EntryRange, Member, Memo,
@@ -24,7 +21,7 @@ impl Context {
         // R10: the entry may be committed, and this node stop, before the next lazy save. But a leader that was frozen
         // with a batch in hand shows no majority at work, and is about to step down.
         if !self.has_been_out_of_touch() && self.note_in_use() > LONGEST_UNSAVED_PAUSE {
-            self.save_one_copy(false, None);
+            self.save_one_copy(false);
         }
         if !self.log.unchained().ranges().is_empty() {
             self.cut(|_| false);
@@ -42,10 +39,10 @@ impl Context {
 
     /// Puts entries into a hole. R9: the metadata first ceases to call them skipped, or damage to them could pass for that after a
     /// crash.
-    pub fn fill(&mut self, batch: Batch, evidence: Option<Evidence>) {
+    pub fn fill(&mut self, batch: Batch) {
         if self.log.skipped().bytes_in(batch.range.span()) > 0 {
             self.log.demand(batch.range.span());
-            self.save_one_copy(false, evidence);
+            self.save_one_copy(false);
             self.schedule.save_soon(self.now);
         }
         self.log.fill(batch.range);
@@ -84,13 +81,7 @@ impl Context {
 
     /// Answers for `chain` from now on. What the disk lacks of it is a hole, and what it has besides must then be `cut`.
     /// The metadata is saved first, or a crash during the cut would look like a loss.
-    pub fn answer_for(
-        &mut self,
-        chain: Chain,
-        trim: EntryId,
-        theirs: &Configurations,
-        evidence: Option<Evidence>,
-    ) {
+    pub fn answer_for(&mut self, chain: Chain, trim: EntryId, theirs: &Configurations) {
         let is_jump = chain.start().end > self.log.end().end;
         let claimed = self.log.adopt(chain, trim, theirs);
         // The old log may have to make room before the first fetch is answered (R9). The jump may be from before a restart.
@@ -99,7 +90,7 @@ impl Context {
         }
         self.ageing.reset();
         self.retraction = None;
-        self.save_now(evidence);
+        self.save_now();
         self.out.write(Write::Claim(claimed));
     }
 
@@ -146,29 +137,15 @@ impl Context {
 
     /// R6: a survey is about to be told of a commit that the log lacks, which may show a loss.
     pub fn save_what_was_passed_on(&mut self) {
-        if self.passed_on > self.saved_passed_on.max(self.log.end().term_index()) {
-            self.saved_passed_on = self.passed_on;
+        if self.evidence.on_surveyed(self.log.end().term_index()) {
             self.schedule.save_soon(self.now);
         }
     }
 
     /// R5: this node needs a person, and has seen that `entry` is owed.
-    pub fn save_report(&mut self, entry: TermIndex) {
-        if entry > self.reported_lost {
-            (self.reported_lost, self.remembered) = (entry, self.remembered.max(entry));
+    pub fn save_owed(&mut self, entry: TermIndex) {
+        if self.evidence.owe(entry) {
             self.out.save();
-        }
-    }
-
-    /// The highest such entry, unless a forced recovery has come since.
-    pub fn reported_lost(&self) -> TermIndex {
-        Some(self.reported_lost).filter(|it| it.term >= self.hard.era().term).unwrap_or_default()
-    }
-
-    /// For a node that is proven: once its log reaches that entry, the report has ended for good.
-    pub fn review_report(&mut self) {
-        if self.log.end().term_index() >= self.reported_lost {
-            self.reported_lost = TermIndex::default();
         }
     }
 
@@ -179,9 +156,9 @@ impl Context {
     }
 
     /// The metadata forgets the checkpoint first, or a crash would leave it looking damaged.
-    pub fn delete_checkpoint(&mut self, at: EntryId, evidence: Option<Evidence>) {
+    pub fn delete_checkpoint(&mut self, at: EntryId) {
         self.log.set_stage(at, None);
-        self.save_one_copy(false, evidence);
+        self.save_one_copy(false);
         self.schedule.save_soon(self.now);
         self.out.write(Write::DeleteCheckpoint(at.index));
     }
@@ -190,22 +167,22 @@ impl Context {
 /// The metadata and the memo.
 impl Context {
     /// Queues both as they are now, for when a later write must not overtake them.
-    pub fn save_now(&mut self, evidence: Option<Evidence>) {
+    pub fn save_now(&mut self) {
         self.out.on_save_queued();
         self.hard.on_save_queued();
-        self.write_memo(evidence);
-        let metadata = self.metadata_to_save(evidence);
+        self.write_memo();
+        let metadata = self.metadata_to_save();
         self.out.write(Write::Save(metadata));
         self.schedule.on_saved(self.now, &self.config);
     }
 
     /// A save on which no promise depends. The memo goes first: after a crash, its chain must have all that the metadata
     /// calls committed.
-    pub fn save_one_copy(&mut self, refresh: bool, evidence: Option<Evidence>) {
+    pub fn save_one_copy(&mut self, refresh: bool) {
         if self.out.take_stale_memo() || self.needs_save() {
-            self.write_memo(evidence);
+            self.write_memo();
         }
-        let metadata = self.metadata_to_save(evidence);
+        let metadata = self.metadata_to_save();
         self.out.write(Write::SaveOneCopy { metadata, refresh });
     }
 
@@ -220,29 +197,29 @@ impl Context {
     }
 
     /// The most that an unproven node may have acknowledged, for its next boot.
-    pub fn bound_for_next_boot(&self, evidence: Evidence) -> AckBound {
+    pub fn bound_for_next_boot(&self, bounds: Bounds) -> AckBound {
         // The bound stops at a gap, because what is intact beyond the gap is in the node's answer anyway. But a disk that
         // drops writes may have dropped the gap, and those entries may be damaged by the next boot. Once the node has
         // refilled anything, they can no longer be told from entries that it fetched.
         let trusts_gaps = self.recovery_rules().trusts_disks() || self.log.configuration().is_lone();
-        let may_be_acknowledged = evidence.refilling == AckBound::default() && !trusts_gaps;
+        let may_be_acknowledged = bounds.refilling == AckBound::default() && !trusts_gaps;
         let intact = self.log.intact().filter(|_| may_be_acknowledged).map(|range| AckBound::of(range.last));
-        intact.fold(evidence.acked_at_most, AckBound::max)
+        intact.fold(bounds.acked_at_most, AckBound::max)
     }
 
     fn needs_save(&self) -> bool {
         self.out.is_metadata_stale() || self.hard.is_unsaved()
     }
 
-    fn metadata_to_save(&mut self, evidence: Option<Evidence>) -> Box<Metadata> {
-        let metadata = self.metadata(evidence);
+    fn metadata_to_save(&mut self) -> Box<Metadata> {
+        let metadata = self.metadata();
         self.ageing.named = Some(metadata.synced_to.end()).filter(|&end| end == self.log.end());
         metadata
     }
 
-    fn metadata(&self, evidence: Option<Evidence>) -> Box<Metadata> {
-        let chain = self.log.chain();
-        let written = evidence.map(|evidence| evidence.written_at_least);
+    fn metadata(&self) -> Box<Metadata> {
+        let (chain, bounds, era) = (self.log.chain(), self.evidence.bounds(), self.hard.era().term);
+        let written = bounds.map(|it| it.written_at_least);
         let synced_to =
             match self.retraction.map(|it| it.kept).into_iter().chain(written).min_by_key(|it| it.end) {
                 None => chain.clone(),
@@ -261,55 +238,56 @@ impl Context {
             synced_to,
             is_retracting: self.is_retracting(),
             configurations: self.log.configurations().clone(),
-            acked_at_most: evidence.map(|evidence| evidence.bound_to_save),
-            refilling: evidence.map_or(AckBound::default(), |evidence| evidence.refilling),
-            term_may_be_old: evidence.is_some_and(|evidence| evidence.term_may_be_old),
-            synced_to_may_be_old: evidence.is_some_and(|evidence| evidence.synced_to_may_be_old),
+            acked_at_most: bounds.map(|it| it.bound_to_save),
+            refilling: bounds.map_or(AckBound::default(), |it| it.refilling),
+            term_may_be_old: bounds.is_some_and(|it| it.term_may_be_old),
+            synced_to_may_be_old: bounds.is_some_and(|it| it.synced_to_may_be_old),
             holdings: self.log.holdings().clone(),
             skipped: self.log.skipped().clone(),
             trim: self.log.trim(),
             commit: self.log.commit(),
             checkpoints: self.log.checkpoints().iter().map(durable).collect(),
-            passed_on: if_unnamed(self.passed_on.max(self.reported_lost())),
-            reported: if_unnamed(self.reported_lost()),
-            outlived: self.outlived,
-            is_blamed: self.is_blamed,
+            passed_on: if_unnamed(self.evidence.passed_on(era)),
+            reported: if_unnamed(self.evidence.owed(era)),
+            outlived: self.evidence.outlived(),
+            is_blamed: self.evidence.is_blamed(),
         })
     }
 
-    fn write_memo(&mut self, evidence: Option<Evidence>) {
+    fn write_memo(&mut self) {
         let memo = || Memo {
             hard_state: self.hard.to_saved(),
             chain: self.log.chain().clone(),
             configurations: self.log.configurations().clone(),
             trim: self.log.trim(),
         };
-        let memo = evidence.is_none().then(memo);
-        let acked_at_most = evidence.map(|evidence| self.bound_for_next_boot(evidence));
+        let memo = self.evidence.is_proven().then(memo);
+        let acked_at_most = self.evidence.bounds().map(|it| self.bound_for_next_boot(it));
         self.out.write(Write::Memo(Box::new(MemoFile {
             memo,
             acked_at_most,
             term: self.term(),
-            remembered: self.remembered,
-            is_led: self.is_led,
+            remembered: self.evidence.remembered(),
+            is_led: self.evidence.is_led(),
         })));
     }
 }
 
 /// The way out.
 impl Context {
-    pub fn poll_write(&mut self, evidence: Option<Evidence>) -> Option<Write> {
+    pub fn poll_write(&mut self) -> Option<Write> {
         if !self.out.has_queued_writes() {
             if self.needs_save() {
-                self.save_now(evidence);
+                self.save_now();
             } else if self.out.take_stale_memo() {
-                self.write_memo(evidence);
+                self.write_memo();
             }
         }
         self.out.pop_write()
     }
 
-    pub fn on_synced(&mut self, now: Time, is_proven: bool) {
+    pub fn on_synced(&mut self, now: Time) {
+        let is_proven = self.evidence.is_proven();
         let took = now.saturating_sub(self.now);
         self.lag.note(took, now, &self.config);
         self.now = now;

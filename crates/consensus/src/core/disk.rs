@@ -39,7 +39,7 @@ impl Consensus {
         // If one of them is still held, the error has passed.
         if !self.cx.log.intact().any(|range| range.touches(&block)) {
             self.cx.log.unreadable_mut().insert(block);
-            self.repair.give_up_blocks(self.health.evidence(), &mut self.cx);
+            self.repair.give_up_blocks(&mut self.cx);
             self.review_health();
         }
     }
@@ -60,7 +60,7 @@ impl Consensus {
     pub fn handle_checkpoint(&mut self, now: Time, at: EntryId, lacking: ChunkSet) {
         self.cx.now = now;
         if !self.cx.hard.admits(at) {
-            self.cx.delete_checkpoint(at, self.health.evidence());
+            self.cx.delete_checkpoint(at);
         } else if lacking.is_empty() {
             self.repair.on_checkpoint_whole(at, &mut self.cx);
         } else {

@@ -2,7 +2,6 @@
 
 use super::Repair;
 use crate::context::Context;
-use crate::evidence::Evidence;
 use crate::message::{Note, Offer, Pin};
 use crate::{Checkpoint, ChunkSet, EntryId, FetchRequest, Log, Member, Stage, Task, Write};
 use std::ops::Range;
@@ -152,7 +151,7 @@ impl Repair {
 
     /// A damaged checkpoint is given up if another will do, and this one is older or cannot be repaired. None will do for
     /// one that lies past a hole: if the hole is never filled, `caulk recover` may need these chunks.
-    pub(super) fn drop_needless_checkpoints(&mut self, evidence: Option<Evidence>, cx: &mut Context) {
+    pub(super) fn drop_needless_checkpoints(&mut self, cx: &mut Context) {
         let unfinished = cx.log.checkpoints().iter().filter(|checkpoint| checkpoint.lacking().is_some());
         let unfinished: Vec<EntryId> = unfinished.map(|checkpoint| checkpoint.at).collect();
         for (older, &at) in unfinished.iter().enumerate() {
@@ -172,7 +171,7 @@ impl Repair {
             };
             if is_needless {
                 self.wants_rebuild |= base.is_some_and(|base| base.end < at.end);
-                cx.delete_checkpoint(at, evidence);
+                cx.delete_checkpoint(at);
             }
         }
     }

@@ -18,7 +18,6 @@ pub(crate) use plan::lacking_bytes;
 
 use crate::answer::{Answer, lacking_everywhere};
 use crate::context::Context;
-use crate::evidence::Evidence;
 use crate::message::Note;
 use crate::{
     ChunkSet, Config, EntryId, EntryRange, FetchRequest, FetchResponse, Index, Member, Members, Stage, Task,
@@ -159,12 +158,7 @@ impl Repair {
     }
 
     /// Asks for whatever is damaged. `leader` is asked last.
-    pub fn advance(
-        &mut self,
-        leader: Option<Member>,
-        evidence: Option<Evidence>,
-        cx: &mut Context,
-    ) -> Outcome {
+    pub fn advance(&mut self, leader: Option<Member>, cx: &mut Context) -> Outcome {
         if let Some((bytes, leader)) = self.pace.poll_limit(cx).zip(leader) {
             cx.note(leader, Note::SlowDown(bytes));
         }
@@ -192,12 +186,16 @@ impl Repair {
         self.doubts.retain(cx.book.members());
         self.say_if_far_behind(leader, cx);
         self.renewal.advance(leader.is_some(), self.progress_at, cx);
-        let outcome = self.ask_peers(leader, evidence.is_none(), cx);
-        self.drop_needless_checkpoints(evidence, cx);
+        let outcome = self.ask_peers(leader, cx.evidence.is_proven(), cx);
+        self.drop_needless_checkpoints(cx);
         // R9: a late reply or a broken link is remembered as a refusal long after the repair has gone on. So a node that lacks
         // only what it has skipped is not stalled while that keeps arriving, which it cannot for ever.
         let is_arriving = self.fetched_at.is_some_and(|at| cx.now < at + ELECTION_WAITS);
-        if is_arriving && evidence.is_none() && cx.log.is_only_behind() { Outcome::Pending } else { outcome }
+        if is_arriving && cx.evidence.is_proven() && cx.log.is_only_behind() {
+            Outcome::Pending
+        } else {
+            outcome
+        }
     }
 
     fn ask_peers(&mut self, leader: Option<Member>, is_proven: bool, cx: &mut Context) -> Outcome {
@@ -273,13 +271,7 @@ impl Repair {
         }
     }
 
-    pub fn on_fetched(
-        &mut self,
-        from: Member,
-        response: FetchResponse,
-        evidence: Option<Evidence>,
-        cx: &mut Context,
-    ) {
+    pub fn on_fetched(&mut self, from: Member, response: FetchResponse, cx: &mut Context) {
         let was_asked = self.fetcher.was_sent(from).is_some();
         if was_asked {
             self.fetcher.on_reply(from, cx.now);
@@ -293,12 +285,12 @@ impl Repair {
                 if cx.log.holes_in(&batch.range).is_empty() {
                     self.fetcher.on_needless_reply(from, &batch.range);
                 }
-                self.fill_holes(&batch, evidence, cx);
+                self.fill_holes(&batch, cx);
                 if was_asked {
                     self.on_progress(from, cx);
                 }
             }
-            FetchResponse::Sequel(batch) => self.fill_holes(&batch, evidence, cx),
+            FetchResponse::Sequel(batch) => self.fill_holes(&batch, cx),
             FetchResponse::Chunks { at, first, chunks } => {
                 // Only the manifest can check the other chunks, so it must come first.
                 let wants =

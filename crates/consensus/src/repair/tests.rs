@@ -21,7 +21,7 @@ fn turns_until_stalled(lost_to: u64, turn: Duration) -> Option<u32> {
     let (mut repair, mut waiting) = (Repair::new(&cx.config, cx.now, Vec::new()), VecDeque::new());
     repair.on_target(Members::default(), cx.now);
     let mut turns = 0;
-    while repair.advance(None, None, &mut cx) != Outcome::Stalled {
+    while repair.advance(None, &mut cx) != Outcome::Stalled {
         while let Some(Task::Allowance { peer, bytes }) = cx.poll_task() {
             if bytes == 0 { waiting.push_front((peer, bytes)) } else { waiting.push_back((peer, bytes)) }
         }
@@ -71,7 +71,7 @@ fn a_reply_from_between_two_holes_is_not_asked_for_again() {
     repair.fetcher.send(n(2), cx.now);
     let range = EntryRange { after: e(2), last: e(3) };
     let batch = Batch { range, bytes: vec![0; 100].into(), configurations: Vec::new() };
-    repair.on_fetched(n(2), FetchResponse::Entries(batch), None, &mut cx);
+    repair.on_fetched(n(2), FetchResponse::Entries(batch), &mut cx);
     assert_eq!(repair.requests(&cx), [request(100..200), request(300..400)]);
 }
 
@@ -160,7 +160,7 @@ fn a_node_that_is_only_behind_is_not_stalled_while_what_it_skipped_arrives() {
     let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
     let is_stalled_at = |seconds, repair: &mut Repair, cx: &mut Context| {
         cx.now = Time::from_secs(seconds);
-        repair.advance(None, None, cx) == Outcome::Stalled
+        repair.advance(None, cx) == Outcome::Stalled
     };
     assert_eq!([0, 9, 10].map(|at| is_stalled_at(at, &mut repair, &mut cx)), [false, false, true]);
     repair.on_progress(n(2), &mut cx);
@@ -195,7 +195,7 @@ fn chunks_that_find_no_room_are_asked_for_again() {
     let mut tries = 0;
     for _ in 0..100 {
         cx.now += cx.config.election_timeout / 10;
-        assert!(repair.advance(None, None, &mut cx) == Outcome::Pending && !repair.lacks_a_base(&cx.log));
+        assert!(repair.advance(None, &mut cx) == Outcome::Pending && !repair.lacks_a_base(&cx.log));
         for peer in [n(2), n(3)] {
             repair.on_allowance(peer, false, &mut cx);
             match repair.fetcher.was_sent(peer).cloned() {

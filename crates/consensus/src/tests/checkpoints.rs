@@ -38,7 +38,7 @@ fn after_an_offer_beside(at_4: Stage, offered: u64, trim: u64, free_bytes: u64) 
     let offer = Offer { history, checkpoints: vec![e(offered)], checkpoint_bytes: u64::MAX };
     let mut retention = Retention::default();
     retention.free_bytes = Some(free_bytes);
-    retention.make_way(&offer, None, &mut cx);
+    retention.make_way(&offer, &mut cx);
     (cx.log.chain().start(), cx.log.checkpoints().iter().map(|held| held.at).collect())
 }
 

@@ -19,8 +19,8 @@ fn append(cx: &mut Context, seconds: u64, index: u64) -> Vec<Write> {
 }
 
 fn sync(cx: &mut Context) -> Vec<Write> {
-    let writes = std::iter::from_fn(|| cx.poll_write(None)).collect();
-    cx.on_synced(cx.now, true);
+    let writes = std::iter::from_fn(|| cx.poll_write()).collect();
+    cx.on_synced(cx.now);
     writes
 }
 
@@ -43,7 +43,7 @@ fn in_a_trio_an_entry_ages_only_with_metadata_that_names_it() {
         let mut cx = empty_log(records);
         append(&mut cx, 1, 1);
         cx.now = Time::from_secs(2);
-        cx.save_one_copy(false, None);
+        cx.save_one_copy(false);
         sync(&mut cx);
         [3, 4].map(|seconds| {
             cx.now = Time::from_secs(seconds);

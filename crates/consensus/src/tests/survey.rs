@@ -92,7 +92,7 @@ pub fn answers(answered: impl IntoIterator<Item = Answer>) -> Answers {
 
 /// One that has never needed a person.
 pub fn asker(config: &Config, known: &[usize]) -> Asker {
-    Asker { rules: config.rules(), known: members(known), owed: Default::default() }
+    Asker { rules: config.rules(), known: members(known), owed: Default::default(), has_moved: false }
 }
 
 fn verdict_by<const N: usize>(config: Config, answered: [Answer; N]) -> Verdict {

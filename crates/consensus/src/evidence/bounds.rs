@@ -7,7 +7,7 @@
 use crate::{AckBound, Chain, EntryId, TermIndex};
 
 #[derive(Clone, Copy, Debug)]
-pub struct Evidence {
+pub struct Bounds {
     /// The sync of this entry had returned, so the node finished writing it.
     pub written_at_least: EntryId,
     /// The node acknowledged nothing past this.
@@ -28,11 +28,11 @@ pub struct Evidence {
     pub is_blamed: bool,
 }
 
-impl Evidence {
+impl Bounds {
     /// Of a proven node whose log ends at `end`: it knows exactly.
-    pub fn exactly(end: EntryId) -> Evidence {
+    pub fn exactly(end: EntryId) -> Bounds {
         let bound = AckBound::of(end);
-        Evidence {
+        Bounds {
             written_at_least: end,
             acked_at_most: bound,
             aged_at_most: bound,
@@ -51,13 +51,13 @@ impl Evidence {
     }
 
     /// The same, with a new bound, all of which is saved.
-    pub fn with_bound(self, bound: AckBound) -> Evidence {
-        Evidence { acked_at_most: bound, bound_to_save: bound, ..self }
+    pub fn with_bound(self, bound: AckBound) -> Bounds {
+        Bounds { acked_at_most: bound, bound_to_save: bound, ..self }
     }
 
     /// The node is about to replace its `old` chain by `target`. What it wrote or acknowledged outside the target was
     /// never committed, so both bounds come down. Otherwise a crash during the cut would look like a loss.
-    pub fn retargeted(self, old: &Chain, target: &Chain) -> Evidence {
+    pub fn retargeted(self, old: &Chain, target: &Chain) -> Bounds {
         let written_at_least = kept_of(self.written_at_least, old, target);
         let bound = match self.acked_at_most {
             AckBound::OPEN_ENDED => AckBound::OPEN_ENDED,
@@ -65,7 +65,7 @@ impl Evidence {
         };
         assert!(bound <= self.acked_at_most);
         let refilling = AckBound::of(target.end());
-        Evidence {
+        Bounds {
             written_at_least,
             refilling,
             term_may_be_old: false,
