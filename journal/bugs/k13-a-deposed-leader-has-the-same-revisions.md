@@ -12,6 +12,10 @@ The old leader's writes are then committed, with revisions that clients saw for 
 - A gap in the revisions whenever the old leader has not voted. Clients that count on consecutive revisions would meet that often.
 - No acknowledgement until the election has aged, which adds W. `--survive-power-loss-of all` does that.
 
+The first was weighed again, and not built. A leader that is killed or goes silent does not vote either, and its disk may hold the same writes as one that
+is cut off. So the new leader cannot tell the two apart, and only a hand-over would keep consecutive revisions. Skipping only where the electors are on record would gain
+nothing, since their blackout is reported anyway.
+
 **What has narrowed it.** It needs a silent K1. That is now reported under load even if the old leader keeps its power ([L851](l851-a-running-node-knew-no-new-stamp.md)), and at any pace
 once four disks are on record ([L850](l850-disks-that-were-caught-were-believed-again.md)). [The study](../stamps.md) has the counts.
 

@@ -43,7 +43,7 @@ pub struct Metadata {
     #[serde(skip)]
     pub passed_on: TermIndex,
     /// The highest entry beyond `synced_to` that the node has seen to be owed when it needed a person. It takes no target short of that. This
-    /// follows `passed_on`, which is never lower, since release 0.2 reads only that.
+    /// follows `passed_on`, which is never lower.
     #[serde(skip)]
     pub reported: TermIndex,
     /// An entry that the node had held for W when it was proven and saved its whole log as `synced_to`. So it outlived the power loss of

@@ -42,7 +42,7 @@ impl Leader {
             && naming.iter().any(|voter| named_by(voter).contains(keeper))
     }
 
-    /// The first commit after a leap does without them. Until then a survey of release 0.2 would take their outage for the rest of that blackout.
+    /// The first commit after a leap does without them. Until then a survey takes a voter that has leapt for one that merely recovered first.
     pub(super) fn may_commit_with_keepers(&self, cx: &Context) -> bool {
         cx.rules.uses_keepers() && !self.id.term.has_leapt_since(cx.log.commit().leader_id.term)
     }
