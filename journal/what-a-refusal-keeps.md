@@ -52,5 +52,24 @@ witnesses, and the best chain decides.
 | Option | Verdict |
 |---|---|
 | Never take a report back | An honest blackout with a late mount would need a person |
-| Treat a blank keeper as a silent one, in `standing_of` | That comes before the gates are weighed, so it would also stop outages that the other keeper's gate clears. And it leaves a voter's late disk |
+| Treat a blank keeper as a silent one, in `standing_of` | That comes before the gates are weighed, so it would also stop outages that the other keeper's gate clears. |
 | **Weigh the doubts after row 4a** | Chosen. It only turns `lost` into `waiting` |
+
+We expected a blank voter to raise a doubt about dropped syncs in the same way, and wrote a script for it. The planted bug passed that script: such a voter
+was already waited for.
+
+## Measured
+
+Each cell is of 20 seeds of `crates/sim/src/study.rs`, from 7,000,000: silent losses / reported losses / needless reports.
+
+| Blackout | Before | After |
+|---|---|---|
+| three drop | 0 / 0 / 0 | 0 / 0 / 0 |
+| three drop, 10 writes/s | 0 / 0 / 0 | 0 / 0 / 0 |
+| three drop, over 1 s | 0 / 0 / 0 | 0 / 0 / 5 |
+| three drop, three damaged | 0 / 1 / 1 | 0 / 1 / 1 |
+| three drop, one was dead | 0 / 0 / 20 | 0 / 0 / 20 |
+| all drop, over 1 s | 0 / 11 / 8 | 0 / 11 / 8 |
+
+So the cost falls on blackouts that spread over time: a quarter of those with three bad disks now need a person. The gain does not show in so few seeds,
+since [the earlier study](stamps.md) had 3 such silent losses in 100.

@@ -10,4 +10,4 @@
 
 **Cost.** If that disk is gone for good, the cluster says `waiting` and names it, where it said `lost`. Both need `caulk recover`.
 
-**Tests.** Scripts `keepers/a_doubt_waits_for_the_disk_that_could_end_it` and `keepers/a_doubt_waits_for_a_voters_disk_too`. Planted bug `a-doubt-comes-before-the-wait`. Model `DoubtsComeFirst`.
+**Tests.** Scripts `keepers/a_doubt_waits_for_the_disk_that_could_end_it` and `keepers/a_doubt_waits_for_blank_keepers_beside_a_survivor`. Planted bug `a-doubt-comes-before-the-wait`. Model `DoubtsComeFirst`.
