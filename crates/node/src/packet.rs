@@ -124,6 +124,11 @@ pub fn message_checksum(body: &[u8]) -> [u8; 8] {
     xxh3_64(body).to_le_bytes()
 }
 
+/// The version that a message's sender knows `cluster` to be at. `None` if the message is damaged, or not of that cluster.
+pub fn version_of_sender(message: &Bytes, cluster: u64) -> Option<Version> {
+    Stamp::split(message).filter(|(stamp, _)| stamp.cluster == Some(cluster)).map(|(stamp, _)| stamp.version)
+}
+
 impl Stamp {
     /// The stamp of an intact message, and the bytes of its packet.
     pub fn split(message: &Bytes) -> Option<(Stamp, Bytes)> {

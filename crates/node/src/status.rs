@@ -86,6 +86,8 @@ pub struct Status {
     pub counts: bool,
     /// Its directory holds a backup that the members have yet to unpack.
     pub restoring: bool,
+    /// Its directory is of an older version, or may be, and it changes nothing until the voters are ready to migrate.
+    pub migrating: bool,
     /// It knows that it has been removed from the cluster.
     pub removed: bool,
     /// The member that this node has on record as away, and is not counted together with.

@@ -27,6 +27,7 @@ mod hints;
 mod host;
 mod logging;
 pub mod metrics;
+mod migrating;
 mod net;
 mod password;
 mod peer;

@@ -12,6 +12,7 @@ use crate::host::process::{self, StopSignals};
 use crate::host::{
     Budget, Jobs, Keepsake, MeteredDisk, Monotonic, Naps, NoMemo, RunDir, WatchedMemo, data_dir,
 };
+use crate::migrating::Migration;
 use crate::net::{Names, Port};
 use crate::peer::Handshaker;
 use crate::restoring::{Note, Restoring};
@@ -87,6 +88,9 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let ports = bind(&args.addresses.listen_peer_urls)?;
     let run_dir = RunDir::open(args.run_dir.as_deref())?;
     let directory = existing.map_or_else(|| open_data_dir(&data_dir), Ok)?;
+    let migration = Migration::needed(&args, &roster, Arc::new(directory.for_reading()), &run_dir)?;
+    // Until then it writes neither hints, nor a keepsake, nor a memo.
+    let has_node = migration.is_none();
 
     let replaced =
         data_dir::watch(directory.clone(), open_data_dir, args.keeper).context("cannot start a thread")?;
@@ -95,12 +99,13 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     handle.recall_client_urls(hints.client_urls.clone());
     let keeping_hints = hints.keep(directory.clone(), names.clone(), args.token_to_keep(), handle.clone());
     let listed = roster.seeds().into_iter().map(|(_, address)| address).collect();
-    let remembering = handle.heed(Keepsake::of(&data_dir, &run_dir.path, listed)?);
+    let keepsake = Keepsake::of(&data_dir, &run_dir.path, listed)?;
+    let remembering = has_node.then(|| handle.heed(keepsake));
     let metrics = handle.0.metrics.clone();
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
     let machine = Machine {
         disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), metrics, budget: budget.clone() }),
-        memory: memory(&run_dir, &data_dir, &roster)?,
+        memory: if has_node { memory(&run_dir, &data_dir, &roster)? } else { Box::new(NoMemo) },
         clock: Arc::new(Monotonic),
         seed: rand::random(),
     };
@@ -124,6 +129,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
         budget,
         handshaker,
         restoring,
+        migration,
         ports,
         limits,
         handle,
@@ -139,8 +145,10 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
         ports.into_iter().for_each(|port| drop(runtime.spawn(listener.clone().listen(port, routes))));
     }
     runtime.spawn(node_thread.handle.clone().end_waits_while_hung(node_thread.config.call_timeout()));
-    runtime.spawn(keeping_hints);
-    if !args.keeper {
+    if has_node {
+        runtime.spawn(keeping_hints);
+    }
+    if let Some(remembering) = remembering.filter(|_| !args.keeper) {
         runtime.spawn(remembering);
     }
     all_tls.into_iter().for_each(|tls| drop(runtime.spawn(tls.follow_revocations())));

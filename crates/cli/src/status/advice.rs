@@ -93,6 +93,7 @@ pub enum Advice {
     FinishRecover,
     /// A blank node cannot stand in for a member before a restored cluster has begun.
     FinishRestore,
+    FinishMigration,
 }
 
 impl fmt::Display for Advice {
@@ -223,6 +224,11 @@ impl fmt::Display for Advice {
                 f,
                 "Stop the clients, and copy every data directory: each side may have writes that the other lacks. \
                  Then stop the side that you give up, and add its members to the other, on empty directories."
+            ),
+            Advice::FinishMigration => write!(
+                f,
+                "Start every voter with this release and --migrate. If one is gone for good, restart the others with \
+                 --migrate-without NAME too. A member that still waits can go back to its old release."
             ),
             Advice::FinishRestore => {
                 write!(

@@ -193,6 +193,17 @@ impl Heard<'_> {
             self.taking_writes(leader)
         } else if let Some(loss) = loss {
             self.lost(loss)
+        } else if self.0.iter().any(|node| node.migrating) {
+            let awaited =
+                self.0.iter().filter(|node| node.migrating).flat_map(|node| node.waiting_for.clone());
+            let awaited = Vec::from_iter(BTreeSet::from_iter(awaited));
+            let whom = if awaited.is_empty() {
+                String::new()
+            } else {
+                format!(", and waits for {}", list(&awaited))
+            };
+            Finding::new(Condition::Waiting, format!("It takes no writes: it is yet to be migrated{whom}."))
+                .advise(Advice::FinishMigration)
         } else if self.0.iter().any(|node| node.restoring) && !has_a_log {
             Finding::new(Condition::Waiting, "It takes no writes: the restored cluster has not begun.")
                 .advise(Advice::FinishRestore)

@@ -7,9 +7,11 @@
 use super::frame;
 use super::lessons::Lessons;
 use crate::handle::Handle;
+use crate::migrating::Standing;
 use crate::net::Stream;
 use crate::settings::{Roster, Url};
 use crate::tls::{Credentials, Tls};
+use caulk_node::storage::Unsupported;
 use caulk_node::{Member, Members, Outage, SealedCard, Versions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -36,6 +38,8 @@ pub(super) enum Lane {
     Restoring,
     /// Since version 3: a [`caulk_node::Node::farewell`]. An older program cannot decode such a call, and hangs up.
     Farewell,
+    /// The callee's [`Standing`]. Release 0.3 and older hang up.
+    Migrating,
 }
 
 /// It is sent before any version is known, so no version may change it, nor the answer to it. Fields may be added at
@@ -160,6 +164,8 @@ pub(crate) struct Handshaker {
     pub(super) farewell: tokio::sync::watch::Sender<Option<SealedCard>>,
     /// The node's, as far as it knows.
     pub(super) voters: Cell<Members>,
+    /// Set if this process has no node, and waits to migrate its directory.
+    pub(super) waiting: RefCell<Option<Standing>>,
     pub lessons: Lessons,
 }
 
@@ -180,6 +186,7 @@ impl Handshaker {
             card: RefCell::default(),
             farewell: Default::default(),
             voters: Cell::default(),
+            waiting: RefCell::default(),
             lessons,
         }
     }
@@ -249,12 +256,18 @@ impl Handshaker {
         let verdict = (self.check_certificate(&hello, &shown).map_err(Refusal::Certificate))
             .inspect(|()| self.claim_of(&hello, calls_a_voter).into_iter().for_each(&hear))
             .inspect(|()| self.learn_addresses(&hello, &postscript))
-            .and_then(|()| self.check_settings(&hello).map_err(Refusal::Settings))
-            .and_then(|()| match hello.lane {
-                // That asks for it.
-                Lane::Farewell => Err(Refusal::NotAMember { name_is_at: None, log_end: (0, 0) }),
-                _ => admit(&hello.name, &hello.address),
-            });
+            .and_then(|()| self.check_settings(&hello).map_err(Refusal::Settings));
+        // Either may have missed a change of members, so the caller need not be on record.
+        if verdict.is_ok() && hello.lane == Lane::Migrating {
+            let welcome = Welcome { process: self.process, client_urls: Vec::new() };
+            send(&mut stream, &Ok::<_, Refusal>(welcome)).await?;
+            return send(&mut stream, &self.standing(&hello)).await.map(|()| None);
+        }
+        let verdict = verdict.and_then(|()| match hello.lane {
+            // That asks for it.
+            Lane::Farewell => Err(Refusal::NotAMember { name_is_at: None, log_end: (0, 0) }),
+            _ => admit(&hello.name, &hello.address),
+        });
         match verdict {
             Ok(peer) => {
                 let welcome = Welcome { process: self.process, client_urls: self.roster.client_urls.clone() };
@@ -290,6 +303,12 @@ impl Handshaker {
                 Ok(None)
             }
         }
+    }
+
+    fn standing(&self, caller: &Hello) -> Standing {
+        let has_migrated = caller.cluster == self.handle.header_info().cluster_id;
+        let of_a_node = Standing { has_migrated, has_flag: self.roster.migrates, voters: None };
+        self.waiting.borrow().clone().unwrap_or(of_a_node)
     }
 
     pub(super) fn goes_by_flags(&self) -> bool {
@@ -377,8 +396,14 @@ impl Handshaker {
         let shares_quorums = theirs.lane != Lane::Farewell;
         Err(if !theirs.versions.overlaps(ours.versions) {
             format!(
-                "the caller supports {}, and {me} {}: upgrade the older in steps, and finalize each",
-                theirs.versions, ours.versions
+                "the caller supports {}, and {me} {}. {}",
+                theirs.versions,
+                ours.versions,
+                if theirs.versions.newest < ours.versions.oldest {
+                    Unsupported::WAYS_ON
+                } else {
+                    "Upgrade the older in steps, and finalize each"
+                }
             )
         } else if theirs.cluster != ours.cluster && theirs.cluster != 0 && ours.cluster != 0 {
             format!("the caller is of another cluster, {:x}; {me} is of {:x}", theirs.cluster, ours.cluster)

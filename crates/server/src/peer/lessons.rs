@@ -23,6 +23,11 @@ impl Lessons {
         }
     }
 
+    /// For a process that has nothing new to hand on.
+    pub(super) fn start_afresh(&self) {
+        self.0.send_modify(|_| {});
+    }
+
     pub(super) fn hear_address(&self, address: &Url, in_place_of: &Url, is_own: bool) {
         self.0.send_if_modified(|learnt| {
             let is_news = learnt.add(address, is_own);

@@ -16,6 +16,7 @@ mod handshake;
 mod inbound;
 mod incumbent;
 mod lessons;
+mod migrating;
 mod outbound;
 mod queue;
 mod removal;
@@ -27,6 +28,7 @@ mod traffic;
 
 pub(crate) use door::LISTENING;
 pub(crate) use handshake::Handshaker;
+pub(crate) use migrating::migrate;
 
 use crate::admission::ConnectionLimits;
 use crate::handle::Handle;

@@ -7,8 +7,9 @@ use crate::admission::Account;
 use crate::admission::ConnectionLimits;
 use crate::handle::{Delivery, Handle, Input, ReplySender, Watcher};
 use crate::host::{Budget, Crowding, Jobs, Monotonic, Naps, Timer};
+use crate::migrating::Migration;
 use crate::net::{Names, Port};
-use crate::peer::{Event, Handshaker, Links};
+use crate::peer::{self, Event, Handshaker, Links};
 use crate::restoring::Restoring;
 use crate::runtime::arrears::make_up_for;
 use crate::runtime::standby::StandbyThread;
@@ -47,6 +48,8 @@ pub(crate) struct NodeThread {
     pub budget: Budget,
     pub handshaker: Handshaker,
     pub restoring: Arc<Restoring>,
+    /// With one, no node is opened.
+    pub migration: Option<Migration>,
     pub ports: Vec<Port>,
     pub limits: ConnectionLimits,
     pub handle: Handle,
@@ -64,6 +67,7 @@ impl NodeThread {
             budget,
             handshaker,
             restoring,
+            migration,
             ports,
             limits,
             handle,
@@ -72,6 +76,13 @@ impl NodeThread {
             shares,
         } = self;
         handle.metrics().disk_wait.watch_this_thread();
+        if let Some(migration) = migration {
+            let links = async { Links::start(handshaker, ports, limits, names, naps) };
+            let waiting = async { peer::migrate(links.await, migration, &*machine.disk).await };
+            LocalSet::new().block_on(runtime, waiting);
+            standby.take_over();
+            return Ok(());
+        }
         let mut node = budget.start(START_PATIENCE, |pace| Node::open(config, machine, pace))?;
         node.set_shares(shares);
         // These stay on this thread, whichever drives the runtime.

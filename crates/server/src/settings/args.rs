@@ -33,6 +33,15 @@ pub struct ServeArgs {
     // founded by its voters. Give it on two more machines. See journal/keepers-for-operators.md.
     #[arg(long)]
     pub keeper: bool,
+    /// Open a data directory of release 0.1 or 0.2, once every voter has been started with this flag. After that, those
+    /// releases cannot run on it. It does nothing to a newer directory
+    // Off because there is no way back. Give it when all members are stopped for the upgrade. There is no gain to
+    // measure. See journal/migrating-in-place.md.
+    #[arg(long)]
+    pub migrate: bool,
+    /// Voters that are gone, so that --migrate does not wait for them
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    pub migrate_without: Vec<String>,
     /// A YAML file of settings, as etcd reads it
     #[arg(long, value_name = "FILE")]
     pub config_file: Option<PathBuf>,

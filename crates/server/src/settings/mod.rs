@@ -51,6 +51,8 @@ pub(crate) struct Roster {
     pub survives: caulk_node::Outage,
     pub init_if_blank: bool,
     pub is_keeper: bool,
+    /// `--migrate`.
+    pub migrates: bool,
 }
 
 impl Roster {
@@ -114,6 +116,7 @@ impl ServeArgs {
         for (flag, bytes) in [("segment", storage.segment_bytes), ("io-unit", storage.io_unit_bytes)] {
             ensure!((16_000..=1 << 30).contains(&bytes), "--{flag}-bytes must be between 16KB and 1GiB");
         }
+        ensure!(self.migrate || self.migrate_without.is_empty(), "--migrate-without needs --migrate");
         let rack_fits = |rack: &String| (1..=MAX_NAME_BYTES).contains(&rack.len());
         ensure!(self.rack.iter().all(rack_fits), "--rack has 1 to {MAX_NAME_BYTES} bytes");
         ensure!(
@@ -229,6 +232,7 @@ impl ServeArgs {
             survives: self.storage.survive_power_loss_of,
             init_if_blank: addresses.init_if_blank && !is_existing,
             is_keeper: self.keeper,
+            migrates: self.migrate,
             members,
             listed,
             record: self.record.clone(),

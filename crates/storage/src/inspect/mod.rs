@@ -14,7 +14,9 @@ use crate::tail::Case;
 use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk, version};
 use crate::{renamed::Renamed, split};
-use caulk_consensus::{AckBound, Chain, EntryId, EntryRange, Members, Metadata, Version, Versions};
+use caulk_consensus::{
+    AckBound, Chain, EntryId, EntryRange, LoggedConfiguration, Members, Metadata, Version, Versions,
+};
 use serde::Serialize;
 use std::io;
 use std::sync::Arc;
@@ -51,6 +53,9 @@ pub struct Inspection {
     /// The metadata says that its term may be out of date.
     #[serde(skip)]
     pub term_may_be_old: bool,
+    /// The newest that the log states.
+    #[serde(skip)]
+    pub configuration: Option<LoggedConfiguration>,
     /// How many copies of the metadata can be read.
     #[serde(skip)]
     pub metadata_copies: usize,
@@ -137,6 +142,7 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
     let term = metadata.as_ref().map(|metadata| metadata.hard_state.term);
     let scan = scan::scan(&segments, metadata.as_ref(), term, &files, Depth::FULL);
     report.check_log(&segments, &files, metadata.as_ref(), &scan);
+    report.configuration = scan.configurations.into_iter().max_by_key(|it| it.at.term_index());
     report.note_indexes(&Indexes { disk: disk.clone(), cluster });
     report.check_checkpoints(disk, cluster, &files, metadata.as_ref());
     Ok(report)

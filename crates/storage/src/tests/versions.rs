@@ -40,7 +40,7 @@ fn the_marker_or_the_metadata_alone_keeps_an_older_program_out() {
 
 #[test]
 fn a_program_that_has_dropped_a_version_refuses_a_directory_at_it() {
-    assert!(refusal(&Node::new().disk, supporting(NEXT, NEXT)).contains("Upgrade in steps"));
+    assert!(refusal(&Node::new().disk, supporting(NEXT, NEXT)).contains(crate::Unsupported::WAYS_ON));
 }
 
 #[test]
