@@ -47,5 +47,5 @@ pub use handle::{Audience, Handle, HeaderInfo, WatchReceiver, WatchSender};
 pub use host::process;
 pub use net::Stream;
 pub use restore::{RestoreArgs, Restored, check_restored, restore};
-pub use serve::{open_data_dir, serve};
+pub use serve::{open_data_dir, open_memo, serve};
 pub use settings::{CommandLine, Environment, ServeArgs, Url, draw_secret, misspelt_variables, units};

@@ -222,6 +222,11 @@ pub fn open_data_dir(path: &Path) -> Result<Arc<Directory>> {
     }
 }
 
+/// The memo of a stopped node, for the tests that give it one that another machine wrote.
+pub fn open_memo(run_dir: &Path, data_dir: &Path) -> Result<impl Memory + use<>> {
+    RunDir::open(Some(run_dir))?.memory(data_dir)
+}
+
 /// Such a directory would pass for a blank one, and an empty cluster would be founded where the keys seem to be.
 fn holds_only_etcds_data(path: &Path) -> bool {
     let has = |name: &str| path.join(name).is_dir();
