@@ -7,6 +7,9 @@ use caulk_lab::disk::damage::{Files, Harm};
 use caulk_lab::disk::{Faults, Remains};
 use caulk_node::{LossCause, State, Status, Version, Versions};
 use caulk_storage::OldDirectory;
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::time::Duration;
 
 crate::stories!(
@@ -44,7 +47,16 @@ fn expect_whole_after_an_outage(scene: &Scene) -> Result<()> {
         .wait_for(&VOTERS, "a verdict", PROMISED_RECOVERY, |it| it.leader.is_some() || is_doubt(it))?;
     if is_doubt(&scene.cluster[0].status()?) {
         ensure!(!scene.cluster.keepers().is_empty());
-        scene.run(&VOTERS, "recover --accept-loss", true)?;
+        let secret = |node: usize| scene.cluster[node].run_dir.join("admin-secret");
+        for node in scene.cluster.everyone() {
+            let mut file = File::options().create_new(true).write(true).mode(0o600).open(secret(node))?;
+            file.write_all(&[b's'; 64])?;
+        }
+        scene.run(
+            &VOTERS,
+            &format!("recover --accept-loss --admin-secret-file {}", secret(0).display()),
+            true,
+        )?;
     }
     scene.expect_whole(&VOTERS)
 }

@@ -134,8 +134,12 @@ fn a_member_that_was_left_behind_joins_a_cluster_of_release_0_3(release: &str) -
     };
     let last_release = Program::CaulkAt(built("caulk-0.3")?);
     run_on(&mut scene, last_release.clone(), "")?;
-    scene.start(&[4], "--migrate")?;
+    scene.cluster[LEARNER].wipe()?;
+    empty(&scene.cluster[LEARNER].run_dir)?;
+    scene.start(&[4, LEARNER], "--migrate")?;
     scene.expect_wait(&[4], &["n1", "n2", "n3", "n4"])?;
+    let stays_out = |status: &caulk_node::Status| status.detail.contains(Unsupported::WAYS_ON);
+    scene.cluster.wait_for(&[LEARNER], "both ways on", PROMISED_RECOVERY, stays_out)?;
     std::thread::sleep(A_WHILE);
     ensure!(
         scene.cluster[4].status()?.migrating

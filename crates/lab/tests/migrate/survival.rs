@@ -2,7 +2,7 @@
 
 use crate::scene::{LEARNER, Scene, VOTERS, sign_in};
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll, program};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, built, poll, program};
 use caulk_node::Version;
 use std::fs;
 
@@ -54,6 +54,17 @@ fn the_flag_does_nothing_to_a_cluster_of_release_0_3() -> Result<()> {
     scene.start(&[4], "")?;
     scene.expect_whole(&VOTERS)?;
     scene.expect_version(&VOTERS, Version::THIRD)
+}
+
+/// Until it has joined, its messages say version 1.
+#[test]
+fn a_wiped_member_of_release_0_3_rejoins_members_of_this_one() -> Result<()> {
+    let mut scene = Scene::unpack("0.3", "stopped")?;
+    scene.cluster[4].power_loss()?;
+    scene.cluster[4].wipe()?;
+    scene.cluster[4].program = Program::CaulkAt(built("caulk-0.3")?);
+    scene.start(&VOTERS, "")?;
+    scene.expect_whole(&VOTERS)
 }
 
 /// The log still says which version it is at.

@@ -24,6 +24,8 @@ pub struct Blank {
     pub ask_at: Time,
     /// The addresses of those who became peers by calling.
     pub callers: Vec<String>,
+    /// A peer has a cluster at this version, which the node cannot join.
+    pub heard_older: Option<Version>,
 }
 
 /// The first phase of `caulk init` has reached this node.

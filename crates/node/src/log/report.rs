@@ -92,6 +92,11 @@ impl Replica {
                         );
                         status.misplaced = Some(advice).filter(|_| !is_credible);
                     }
+                    if let Some(version) = blank.heard_older {
+                        let ways_on = caulk_storage::Unsupported::WAYS_ON;
+                        status.detail =
+                            format!("no data, and its peers are still at version {version}. {ways_on}");
+                    }
                 }
             },
         }

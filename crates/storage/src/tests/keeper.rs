@@ -7,7 +7,7 @@ use caulk_consensus::KeeperState;
 
 fn open_store(disk: &TestDisk) -> Result<(KeeperStore, KeeperState), OpenError> {
     let settings = Settings { versions: Versions::SUPPORTED, io_unit_bytes: 16 * BLOCK, ..settings() };
-    KeeperStore::open(Arc::new(disk.clone()), settings, Some((CLUSTER, Version::SECOND))).map(Option::unwrap)
+    KeeperStore::open(Arc::new(disk.clone()), settings, Some((CLUSTER, Version::THIRD))).map(Option::unwrap)
 }
 
 fn batches(count: usize) -> Vec<Batch> {

@@ -1,13 +1,16 @@
 //! A small data directory and its memo, byte for byte. The released version is written so, and every version is read.
 
-use super::disk::TestDisk;
+use super::disk::{TestDisk, TestMemory};
+use super::owner;
 use super::{LEADER, Node, configuration, each, open, settings};
 use crate::{Content, Memory, Settings, entries};
+use crate::{Dating, Fallback, OldDirectory, Storage, Unsupported};
 use caulk_consensus::{
     AckBound, AgedLogs, Checkpoint, EntryId, Member, Memo, MemoFile, Metadata, Records, Stage, Version,
     Versions, Write,
 };
 use caulk_fixtures::{directory, pin, pin_directory};
+use std::sync::Arc;
 
 /// Every kind of entry, a checkpoint, and metadata that names them.
 fn sample() -> Node {
@@ -91,6 +94,38 @@ fn aged_logs_are_saved_with_the_metadata() {
     node.metadata.hard_state.aged_logs = logs.clone();
     node.save();
     assert_eq!(super::reopen(&node.disk).found.metadata.unwrap().hard_state.aged_logs, logs);
+}
+
+#[test]
+fn an_old_directory_is_opened_only_once_it_has_been_migrated() {
+    let (disk, versions) = (TestDisk::with(directory("version-1/directory")), super::RELEASED);
+    let find =
+        |node| OldDirectory::find(Arc::new(disk.clone()), &owner(node), versions, || None::<TestMemory>);
+    let open = || {
+        let fallback = Fallback { cluster: None, ..super::FALLBACK };
+        Storage::open(Arc::new(disk.clone()), &mut TestMemory::default(), settings(), 1, fallback)
+    };
+    assert_eq!(find("n1").unwrap().unwrap().dated_by, Dating::Metadata(Version::FIRST));
+    assert!(find("n2").unwrap().is_none(), "it would migrate another member's directory");
+    assert!(open().err().expect("it is refused").to_string().contains(Unsupported::WAYS_ON));
+    assert!(disk.state().files == directory("version-1/directory"));
+
+    OldDirectory::migrate(&disk, versions).unwrap();
+    assert!(find("n1").unwrap().is_none());
+    assert_eq!(open().unwrap().unwrap().storage.version(), Version::THIRD);
+}
+
+/// In version 1 the lowest bit of a date is only the clock's. If it were believed, an honest tear would be reported as a loss.
+#[test]
+fn after_a_migration_an_entry_of_version_1_does_not_pass_for_the_first_of_a_write() {
+    for (version, is_believed) in [(1, false), (3, true)] {
+        let mut node = Node::new();
+        node.metadata.configurations = read(version).configurations;
+        let configuration = node.metadata.configurations.newest().unwrap().configuration.clone();
+        node.put(node.storage.draft(EntryId::GENESIS, LEADER, configuration).finish(1_800_000_000_000_001));
+        node.save();
+        assert_eq!(super::reopen(&node.disk).found.past_a_sync.is_some(), is_believed);
+    }
 }
 
 /// Its envelopes say 1 too, but it had no directory ids, and no configurations in its log.
