@@ -37,7 +37,7 @@ fn migrate(mut scene: Scene) -> Result<()> {
 }
 
 /// For when three voters have lost power before any leader wrote at version 3. A keeper of version 2 has no gate, and can vouch
-/// for nothing once it has been restarted. So with keepers a possible loss is reported, as release 0.2 does, and nothing is given up.
+/// for nothing once it has been restarted. So with keepers a possible loss is reported, as release 0.2 does, and no write is given up.
 fn expect_whole_after_an_outage(scene: &Scene) -> Result<()> {
     let is_doubt = |status: &Status| {
         status.loss.as_ref().is_some_and(|loss| !loss.certain && loss.cause == LossCause::KeepersRestarted)
@@ -57,6 +57,7 @@ fn expect_whole_after_an_outage(scene: &Scene) -> Result<()> {
             &format!("recover --accept-loss --admin-secret-file {}", secret(0).display()),
             true,
         )?;
+        return scene.expect_recovered(&VOTERS);
     }
     scene.expect_whole(&VOTERS)
 }

@@ -15,7 +15,7 @@ crate::stories!(
     a_voter_can_be_called_gone_and_may_return_all_the_same,
     a_directory_without_metadata_is_not_taken_for_a_new_one,
     a_wiped_voter_needs_the_flag_too,
-    a_member_that_was_left_behind_joins_a_cluster_of_release_0_3,
+    a_member_that_was_left_behind_hears_from_release_0_3_when_to_migrate,
 );
 
 /// Many rounds of questions, and longer than a node takes to write its hints and its keepsake.
@@ -124,7 +124,7 @@ fn a_wiped_voter_needs_the_flag_too(release: &str) -> Result<()> {
 }
 
 /// That release cannot be asked whether it has the flag. While it runs at the old version, the member must wait.
-fn a_member_that_was_left_behind_joins_a_cluster_of_release_0_3(release: &str) -> Result<()> {
+fn a_member_that_was_left_behind_hears_from_release_0_3_when_to_migrate(release: &str) -> Result<()> {
     let (mut scene, four) = (Scene::unpack(release, "stopped")?, [0, 1, 2, 3]);
     let run_on = |scene: &mut Scene, program: Program, flags| {
         four.iter().for_each(|&node| _ = scene.cluster[node].stop());

@@ -138,13 +138,22 @@ impl Scene {
 
     /// Each of these voters serves all that the old release did, and takes a write.
     pub fn expect_whole(&self, voters: &[usize]) -> Result<()> {
+        self.expect_service(voters, true)
+    }
+
+    /// The same, but for old revisions, which `caulk recover` compacts.
+    pub fn expect_recovered(&self, voters: &[usize]) -> Result<()> {
+        self.expect_service(voters, false)
+    }
+
+    fn expect_service(&self, voters: &[usize], with_history: bool) -> Result<()> {
         self.cluster.wait_until_serving(voters)?;
         self.cluster.wait_for_leader()?;
         for node in voters.iter().map(|&i| &self.cluster[i]) {
             poll(PROMISED_RECOVERY, || node.is_ready().then_some(()))
                 .with_context(|| self.cluster.describe())?;
             let token = sign_in(node, "root")?;
-            self.expect_answers(node, &token, true)?;
+            self.expect_answers(node, &token, with_history)?;
             post(node, &sign_in(node, "app")?, "kv/range", &json!({"key": "Y2hhbmdlZA=="}))?;
             post(node, &token, "kv/put", &json!({"key": "enp6", "value": "bmV3"}))?;
             for receipt in &self.script.receipts {

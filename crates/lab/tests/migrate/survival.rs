@@ -58,7 +58,7 @@ fn the_flag_does_nothing_to_a_cluster_of_release_0_3() -> Result<()> {
 
 /// Until it has joined, its messages say version 1.
 #[test]
-fn a_wiped_member_of_release_0_3_rejoins_members_of_this_one() -> Result<()> {
+fn a_wiped_member_from_release_0_3_rejoins_members_of_this_one() -> Result<()> {
     let mut scene = Scene::unpack("0.3", "stopped")?;
     scene.cluster[4].power_loss()?;
     scene.cluster[4].wipe()?;
