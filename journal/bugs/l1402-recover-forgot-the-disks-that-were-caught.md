@@ -8,6 +8,6 @@
 
 **Fix.** A report does too, and so does a wait for a missing disk. [The design](../what-a-refusal-keeps.md) has the options.
 
-**Cost.** The record counts from the node's next boot, and a node that reports a loss opens its disk again every few seconds. So a doubt about four caught disks no longer ends when a late keeper answers. A survey that only waits for a silent voter still catches nobody.
+**Cost.** The record counts from the node's next boot, and a node that reports a loss opens its disk again every few seconds. So a doubt about four caught disks no longer ends when a late keeper answers. A survey that waits for a dead voter is [L1407](l1407-recover-without-a-dead-voter-forgot-caught-disks.md).
 
 **Tests.** Scripts `drops/disks_that_a_reported_blackout_catches_go_on_record` and `drops/disks_that_are_caught_during_a_wait_go_on_record`. Planted bug `a-refusal-catches-nobody`. Model `RefusalsCatchNobody`.

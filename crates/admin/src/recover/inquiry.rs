@@ -269,6 +269,10 @@ impl<'a, D: Driver> Inquiry<'a, D> {
     }
 
     pub async fn apply(&self, secret: Option<Secret>, timeout: Duration) -> Result<()> {
+        // Release 0.3 refuses this step, which must not stop the recovery. A member that has failed also fails the next.
+        if let Some(step) = self.plan.blame() {
+            _ = self.tell_all(&step, timeout).await;
+        }
         self.tell_all(&self.plan.apply(secret), timeout).await.map(drop)
     }
 

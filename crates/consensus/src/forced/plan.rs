@@ -11,7 +11,7 @@ use super::roll_call::call_roll;
 use super::{KeeperHeard, MemberReport};
 use crate::answer::{Answer, lacking_everywhere};
 use crate::health::answers::{Answers, who};
-use crate::health::drops::caught_dropping;
+use crate::health::drops::{caught_dropping, has_dropped_its_end};
 use crate::revision::first_of_era;
 use crate::{
     AckBound, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Introduction,
@@ -36,6 +36,8 @@ pub struct RecoveryPlan {
     pub known_commit: EntryId,
     /// The nodes that may have acknowledged more than anyone can name.
     pub open_ended: Vec<String>,
+    /// Those whose disks lack commits that they had acknowledged. They are put on record for dropping syncs (R5).
+    pub caught: Members,
     /// The voters that did not answer, by name. Whatever only they hold is given up.
     pub absent: Vec<String>,
     /// The learners whose directories did not answer. One may have the last copy of a commit, which is given up too.
@@ -213,6 +215,7 @@ pub fn plan_recovery(
             .filter(|(own, report)| is_unbounded(report) || may_have_had_more.contains(own.member()))
             .map(|(own, _)| own.name.clone())
             .collect(),
+        caught: to_put_on_record(present, &chain),
         must_age: call.absent.len() + call.moved.len() > 0 && may_forget_fence,
         absent: call.absent,
         absent_learners: call.absent_learners,
@@ -246,17 +249,35 @@ fn heard_of<'a>(
     heard.or(lists.all(|list| list.is_some()).then_some(KeeperHeard::Silent))
 }
 
+fn answers_of(present: &[(Introduction, Option<MemberReport>)]) -> Answers {
+    let mut answers = Answers::default();
+    for (own, report) in present {
+        answers[own.member()] =
+            report.as_ref().map(|report| Answer { stamps: report.added.stamps, ..report.answer.clone() });
+    }
+    answers
+}
+
+/// See [`RecoveryPlan::caught`]. A node that enters an era disowns what it acknowledged before, so it shows no drop until it has recovered.
+fn to_put_on_record(present: &[(Introduction, Option<MemberReport>)], kept: &Chain) -> Members {
+    let is_bound_true = |report: &MemberReport| {
+        report.forced_recovery.as_ref().is_none_or(|it| it.era.term <= report.answer.acked_at_most.term)
+    };
+    let answers = answers_of(present);
+    let judged = present.iter().filter(|(_, report)| report.as_ref().is_some_and(is_bound_true));
+    judged
+        .map(|(own, _)| own.member())
+        .filter(|&member| has_dropped_its_end(member, kept, &answers))
+        .collect()
+}
+
 /// The disks that have provably dropped syncs, now or before, wherever a survey could report that (R5).
 fn caught_in_a_blackout(
     present: &[(Introduction, Option<MemberReport>)],
     kept: &Chain,
     majority: usize,
 ) -> Members {
-    let mut answers = Answers::default();
-    for (own, report) in present {
-        answers[own.member()] =
-            report.as_ref().map(|report| Answer { stamps: report.added.stamps, ..report.answer.clone() });
-    }
+    let answers = answers_of(present);
     let (caught, unproven) = (caught_dropping(kept, &answers), who(&answers, |it| !it.is_proven()));
     let known = present.iter().filter(|(_, report)| report.as_ref().is_some_and(|it| it.added.drops_syncs));
     let known = Members::from_iter(known.map(|(own, _)| own.member()));

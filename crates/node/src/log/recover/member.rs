@@ -70,6 +70,10 @@ impl Replica {
                 }
                 open.flush(context).map(|()| is_fenced)
             }),
+            RecoverStep::Blame(caught) => self.with_open(|open, context| {
+                open.consensus.handle_caught(caught);
+                open.flush(context).map(|()| true)
+            }),
             RecoverStep::Apply(recovery) => {
                 let applied = self.with_open(|open, context| {
                     let applied_it = open.consensus.apply_forced_recovery(context.now(), recovery);

@@ -81,6 +81,8 @@ pub enum RecoverStep {
     Apply(ForcedRecovery),
     /// As `Ask`, and has it ask these keepers at their new addresses from now on. It saves nothing of that.
     Meet(MovedKeepers),
+    /// Has a fenced member go on record for dropping syncs, if it is one of these.
+    Blame(Members),
 }
 
 /// What a member holds, after it has taken a [`RecoverStep`].
@@ -477,6 +479,11 @@ impl Plan {
         let with_room =
             previews.iter().filter(|it| it.room_beside_log.is_none_or(|room| room >= lacking(it)));
         with_room.count() < voters.majority().min(previews.len())
+    }
+
+    /// The step before the last, if any disk is caught.
+    pub fn blame(&self) -> Option<RecoverStep> {
+        (!self.recovery.caught.is_empty()).then_some(RecoverStep::Blame(self.recovery.caught))
     }
 
     /// The last step. Without a `secret`, the first leader draws one.
