@@ -24,6 +24,7 @@
 //! |---|---|
 //! | `core` | [`Consensus`] itself. It routes each input to the parts, and orders the steps that need several |
 //! | `health` | Whether this node may be believed: the boot table, the survey table, and a recovery under way |
+//! | `evidence` | What this node can tell a recovery that its log does not show |
 //! | `raft` | The follower's timer, a campaign, a leadership |
 //! | `repair`, `source` | Fetching what the log lacks, and handing out what it holds |
 //! | `checker` | A witness's reading of the commits that a recovering node lacks |

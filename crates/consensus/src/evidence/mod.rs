@@ -7,7 +7,6 @@ mod bounds;
 
 pub use bounds::{Bounds, kept_of};
 
-use crate::health::boot::Start;
 use crate::testimony::Testimony;
 use crate::{AckBound, AckStamps, Found, Term, TermIndex};
 
@@ -45,14 +44,14 @@ pub(crate) struct Evidence {
 
 /// The node's own log.
 impl Evidence {
-    /// Every node begins unproven, even if its `start` is about to prove it.
-    pub fn at_boot(start: &Start, found: &Found) -> Evidence {
+    /// Every node begins unproven, even if the boot table says that it `resumes`.
+    pub fn at_boot(found: &Found, bounds: Bounds, remembered: TermIndex, resumes: bool) -> Evidence {
         let saved = found.metadata.as_ref();
         let passed_on = saved.map(|it| it.passed_on).unwrap_or_default();
-        let is_led = start.proven.is_some() && found.memo.as_ref().is_some_and(|memo| memo.file.is_led);
+        let is_led = resumes && found.memo.as_ref().is_some_and(|memo| memo.file.is_led);
         Evidence {
-            bounds: Some(start.bounds),
-            remembered: start.remembered.max(passed_on),
+            bounds: Some(bounds),
+            remembered: remembered.max(passed_on),
             passed_on,
             saved_passed_on: TermIndex::default(),
             owed: saved.map(|it| it.reported).unwrap_or_default(),
