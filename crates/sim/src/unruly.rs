@@ -95,7 +95,8 @@ impl World {
         let mut probes = Probes::new(self.setup.everyone().except(unruly), self.now);
         // A long log would only make the run slow.
         self.setup.load.pause *= 12;
-        (probes.slowest, probes.counts_open_bugs) = (self.draw_disk_speeds().except(unruly), true);
+        self.draw_disk_speeds();
+        (probes.slowest, probes.counts_open_bugs) = (self.slowest_disks().except(unruly), true);
         for _ in 0..spells {
             let mut habits = Vec::new();
             for member in unruly.iter() {
@@ -128,9 +129,10 @@ impl World {
 
     /// For scripts: the others that run must serve for a spell, whatever has been done to `members`.
     #[cfg(test)]
-    pub fn serve_beside(&mut self, members: NodeSet) -> Check {
+    pub fn serve_beside(&mut self, members: NodeSet, counts_open_bugs: bool) -> Check {
         let (mut probes, end) = (Probes::new(self.running().except(members), self.now), self.now + SPELL);
-        while self.now < end {
+        (probes.slowest, probes.counts_open_bugs) = (self.slowest_disks().except(members), counts_open_bugs);
+        while self.now < end || probes.is_late {
             self.demand_writes(&mut probes)?;
             self.run_for(probes.next_at.saturating_sub(self.now))?;
         }
@@ -180,10 +182,10 @@ impl World {
         Ok(())
     }
 
-    /// A member is healthy even if its disk is hundreds of times slower than its peers'. Returns those with the slowest, on which H647 begins to show.
-    fn draw_disk_speeds(&mut self) -> NodeSet {
+    /// A member is healthy even if its disk is hundreds of times slower than its peers'. With slower ones than these, H647 is common.
+    fn draw_disk_speeds(&mut self) {
         if !self.rng.percent(30) {
-            return NodeSet::default();
+            return;
         }
         self.tally.add("runs with disks of very different speeds", 1);
         for member in self.setup.everyone().iter() {
@@ -191,6 +193,10 @@ impl World {
             note!(self, Story, "== {member:?}'s syncs take up to {longest:?}");
             self[member].host.state().sync_time = longest;
         }
+    }
+
+    /// The slowest that are drawn, on which H647 begins to show.
+    fn slowest_disks(&self) -> NodeSet {
         let slowest = self.setup.config.election_timeout / 5;
         self.setup.everyone().filter(|member| self[member].host.state().sync_time == slowest)
     }

@@ -200,8 +200,17 @@ impl Story {
                 )?;
                 return Ok("writes went on".into());
             }
+            "serve-beside" if args.has("counting-open-bugs") => {
+                let failure = world.serve_beside(nodes, true).err().map(|stop| stop.to_string());
+                let failure = failure.as_deref().and_then(|it| it.split(": n").next());
+                return Ok(format!(
+                    "met {:?}, and then: {}",
+                    world.open_bugs,
+                    failure.unwrap_or("no failure")
+                ));
+            }
             "serve-beside" => {
-                world.serve_beside(nodes)?;
+                world.serve_beside(nodes, false)?;
                 return Ok("writes went on".into());
             }
             "demand-quick-writes" => {
