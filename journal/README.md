@@ -61,6 +61,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Which branch a forced recovery keeps](which-branch-to-keep.md)
 - [Keeping what a forced recovery gives up](given-up-writes.md)
 - [What a client is told when its write was overruled](overruled-writes.md)
+- [Telling which history a trimmed receipt is of](receipts-and-eras.md)
 - [Commands that the simulator can run](commands-without-io.md)
 - [Eras: putting two forced recoveries in order](eras.md)
 - [Restoring members apart](restore.md)

@@ -1,11 +1,15 @@
-# K874: a trimmed receipt is refused after `recover`
+# K874: a trimmed receipt was refused after `recover`
 
-**Status: open.** It is the price of the fix of [W13](w13-a-tail-skips-records.md), as its author noted.
+**Status: fixed.** That needs version 4. It was the price of the fix of [W13](w13-a-tail-skips-records.md), as its author noted.
 
-**How it shows.** After any forced recovery, an append after a trimmed receipt is refused, even if that record was kept. So is a read by index alone.
+**How it showed.** After any forced recovery, an append after a trimmed receipt was refused for good, even if that record was kept, or was written afterwards.
 
-**Cause.** A recovery uses indexes again. An index alone is the same in both histories, and the entry that could tell their receipts apart has been trimmed.
+**Cause.** A recovery uses indexes again, and the entry that could tell two histories' receipts apart has been trimmed.
 
-**Why no whole fix exists.** The same request can come from a client of the history that was given up. Remembering where the first recovery cut the log would let earlier places through, but no later one.
+**Fix.** The configuration lists each era with how much it kept, and a receipt names the era of its entry. [The journal](../receipts-and-eras.md) has the options.
 
-**Test,** expected to fail: [`k874_a_trimmed_receipt_is_refused_after_recover`](../../crates/sim/open-bugs/k874_a_trimmed_receipt_is_refused_after_recover).
+**What stays refused.** A read by index alone, since the same request can come from a client of the history that was given up. A trimmed receipt of one of the last records that were kept, if no
+member knew it to be committed: an acknowledged record may have had the same index. And one from before a recovery that is not on record, because it was made at version 3, or eight more have followed.
+
+**Tests.** The script `forced_recovery/k874_a_receipt_that_was_kept_is_taken_once_it_is_trimmed`, and the unit tests of `receipt.rs` and `eras.rs`.
+In every seed, the simulator checks that no append follows a receipt that a recovery gave up.

@@ -82,8 +82,8 @@ pub use aged_logs::AgedLogs;
 pub use answer::{Grounds, Loss, LossCause};
 pub use config::Config;
 pub use configuration::{
-    Change, ChangeError, Configuration, DirectoryId, Introduction, KeeperInfo, MAX_KEEPERS, MAX_MEMBERS,
-    MAX_VOTERS, MemberInfo, Step, Tenure,
+    Change, ChangeError, Configuration, DirectoryId, EraRecord, Introduction, KeeperInfo, MAX_KEEPERS,
+    MAX_MEMBERS, MAX_VOTERS, MemberInfo, Step, Tenure,
 };
 pub use durable::{Found, FoundMemo, Memo, MemoFile, Metadata, Write};
 pub use entry_id::{

@@ -316,7 +316,7 @@ pub enum Error {
         .0.join(", ")
     )]
     Unguarded(Vec<String>),
-    /// For an append. Nobody knows how many indexes a forced recovery gave up, so any receipt could be of one.
+    /// For an append. The receipt is not known to be of an entry that every later forced recovery has kept.
     #[error(
         "the receipt has been trimmed, and may be of a record that a forced recovery gave up; nothing was appended; give a newer receipt, or none"
     )]

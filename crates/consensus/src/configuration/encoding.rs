@@ -1,6 +1,6 @@
 //! A configuration as it is written and sent. These are version 1's types, and without what later versions added, its bytes.
 
-use super::{KeeperInfo, MemberInfo, Retired, Succession, Tenure};
+use super::{EraRecord, KeeperInfo, MemberInfo, Retired, Succession, Tenure};
 use crate::secrets::Secrets;
 use crate::{Member, Members, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -25,6 +25,14 @@ enum Step {
     WithKeepers(super::Step, Vec<KeeperInfo>),
     WithSuccession(super::Step, Vec<KeeperInfo>, Option<Succession>, Vec<Retired>),
     WithTenures(super::Step, Vec<KeeperInfo>, Option<Succession>, Vec<Retired>, Vec<(Member, Tenure)>),
+    WithEras(
+        super::Step,
+        Vec<KeeperInfo>,
+        Option<Succession>,
+        Vec<Retired>,
+        Vec<(Member, Tenure)>,
+        Vec<EraRecord>,
+    ),
 }
 
 impl Serialize for super::Configuration {
@@ -41,8 +49,10 @@ impl Serialize for super::Configuration {
             succession,
             retired,
             tenures,
+            eras,
         } = self.clone();
         let step = match step {
+            _ if !eras.is_empty() => Step::WithEras(step, keepers, succession, retired, tenures, eras),
             _ if !tenures.is_empty() => Step::WithTenures(step, keepers, succession, retired, tenures),
             _ if succession.is_some() || !retired.is_empty() => {
                 Step::WithSuccession(step, keepers, succession, retired)
@@ -62,16 +72,19 @@ impl<'de> Deserialize<'de> for super::Configuration {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Configuration { version, members, voters, other_voters, step, removed, secrets } =
             Configuration::deserialize(deserializer)?;
-        let (step, mut keepers, (succession, retired, tenures)) = match step {
+        let (step, mut keepers, (succession, retired, tenures, eras)) = match step {
             Step::Announce => (super::Step::Announce, Vec::new(), Default::default()),
             Step::Switch => (super::Step::Switch, Vec::new(), Default::default()),
             Step::Finish => (super::Step::Finish, Vec::new(), Default::default()),
             Step::WithKeepers(step, keepers) => (step, keepers, Default::default()),
             Step::WithSuccession(step, keepers, succession, retired) => {
-                (step, keepers, (succession, retired, Vec::new()))
+                (step, keepers, (succession, retired, Vec::new(), Vec::new()))
             }
             Step::WithTenures(step, keepers, succession, retired, tenures) => {
-                (step, keepers, (succession, retired, tenures))
+                (step, keepers, (succession, retired, tenures, Vec::new()))
+            }
+            Step::WithEras(step, keepers, succession, retired, tenures, eras) => {
+                (step, keepers, (succession, retired, tenures, eras))
             }
         };
         keepers.iter_mut().for_each(|info| info.member = Member::at(&info.address));
@@ -87,6 +100,7 @@ impl<'de> Deserialize<'de> for super::Configuration {
             succession,
             retired,
             tenures,
+            eras,
         };
         decoded.checked().map_err(serde::de::Error::custom)
     }

@@ -5,9 +5,11 @@
 //! voters while the new ones commit. So a change takes three entries, which are the three [`Step`]s.
 
 mod encoding;
+mod eras;
 mod keepers;
 mod succession;
 
+pub use eras::EraRecord;
 pub use keepers::{KeeperInfo, MAX_KEEPERS};
 pub(crate) use succession::{Donor, Retired, Succession};
 
@@ -213,6 +215,8 @@ pub struct Configuration {
     retired: Vec<Retired>,
     /// Of the members that were added since version 4.
     tenures: Vec<(Member, Tenure)>,
+    /// Empty before version 4.
+    eras: Vec<EraRecord>,
 }
 
 impl Configuration {
@@ -330,7 +334,13 @@ impl Configuration {
 
     /// For answers to clients. Those may pass through a member that has just been removed.
     pub fn without_secrets(&self) -> Configuration {
-        Configuration { secrets: Secrets::default(), succession: None, retired: Vec::new(), ..self.clone() }
+        Configuration {
+            secrets: Secrets::default(),
+            succession: None,
+            retired: Vec::new(),
+            eras: Vec::new(),
+            ..self.clone()
+        }
     }
 
     /// Whether `own` is a member's named directory, and gives another name or rack than the one on record.
@@ -347,6 +357,7 @@ impl Configuration {
         let mut next = Configuration { removed: old.removed.clone(), ..self.at_least_at(old.version) };
         next.tenures =
             old.tenures.iter().copied().filter(|&(member, _)| self.get(member).is_some()).collect();
+        next.eras = old.eras.clone();
         // The entries that are given up may have removed somebody too.
         next.secrets.is_stale = true;
         let next = next.with_keepers_of(old);
@@ -447,6 +458,7 @@ impl Configuration {
             || !self.secrets.is_well_formed(MAX_MEMBERS + MAX_KEEPERS)
             || self.retired.len() > MAX_VOTERS
             || self.tenures.len() > MAX_MEMBERS
+            || self.eras.len() > eras::MAX_ERAS
             || !self.succession.iter().all(Succession::is_well_formed)
         {
             return Err(ChangeError::TooManyMembers);

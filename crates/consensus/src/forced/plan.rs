@@ -14,8 +14,8 @@ use crate::health::answers::{Answers, who};
 use crate::health::drops::{caught_dropping, has_dropped_its_end};
 use crate::revision::first_of_era;
 use crate::{
-    AckBound, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Introduction,
-    KeeperInfo, LeaderId, Member, MemberInfo, Members, Stage, Term,
+    AckBound, Chain, Checkpoint, EntryId, EntryRange, EraRecord, ForcedRecovery, Holdings, Index,
+    Introduction, KeeperInfo, LeaderId, Member, MemberInfo, Members, Stage, Term,
 };
 use std::collections::BTreeMap;
 
@@ -34,6 +34,8 @@ pub struct RecoveryPlan {
     pub branches: Vec<EntryId>,
     /// The last kept entry that some member knows to be committed.
     pub known_commit: EntryId,
+    /// The earlier eras that some member knows of.
+    earlier_eras: Vec<LeaderId>,
     /// The nodes that may have acknowledged more than anyone can name.
     pub open_ended: Vec<String>,
     /// Those whose disks lack commits that they had acknowledged. They are put on record for dropping syncs (R5).
@@ -86,6 +88,24 @@ impl RecoveryPlan {
             (forced.chain, forced.trim) = (forced.chain.starting_at(last), last);
             self.history_lost = Some((first, last.index));
         }
+    }
+
+    /// Notes in the era's configuration what it keeps, so that receipts can be judged once their entries are trimmed. Call it last.
+    ///
+    /// The entries beyond the known commit may be in the place of others that were acknowledged. And if some earlier era is not on
+    /// record, any index may have been used twice.
+    pub fn put_on_record(&mut self) {
+        let ForcedRecovery { era, chain, configuration, .. } = &self.forced_recovery;
+        let (recorded, term) = (configuration.eras(), chain.end().leader_id.term);
+        let newest = recorded.last().map_or(0, |record| record.era.term.0);
+        let is_recorded = |era: &LeaderId| recorded.iter().any(|record| record.era == *era);
+        let knows_all =
+            self.earlier_eras.iter().all(is_recorded) && term.0.saturating_sub(newest) < TERM_JUMP / 2;
+        let before_fork = self.supplanted.map_or(self.known_commit.index, |(first, _)| Index(first.0 - 1));
+        let kept_to = if knows_all { self.known_commit.index.min(before_fork) } else { Index(0) };
+        let unreadable = self.unreadable().into_iter().reduce(|first, last| (first.0, last.1));
+        let next = configuration.entering(EraRecord { era: *era, kept_to, unreadable }, term);
+        self.forced_recovery.configuration = next.into();
     }
 
     /// The first and last entry of each stretch whose effects are kept, and that cannot be read.
@@ -201,6 +221,7 @@ pub fn plan_recovery(
     let commits = all().map(|report| report.answer.commit).filter(|&commit| chain.contains(commit));
     RecoveryPlan {
         known_commit: commits.fold(base, |a, b| std::cmp::max_by_key(a, b, |it| it.end)),
+        earlier_eras: earlier.iter().map(|forced| forced.era).collect(),
         keepers_relied_on: keepers().filter(is_relied_on).map(|info| info.name.clone()).collect(),
         keepers_out_of_reach: refusing.map(|(name, _)| name.clone()).collect(),
         doubled_keepers: call.moved_keepers.iter().filter(is_doubled).map(|info| info.name.clone()).collect(),

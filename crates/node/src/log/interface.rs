@@ -26,6 +26,11 @@ impl Replica {
         self.consensus().map_or(self.context.era, Era::of)
     }
 
+    /// The forced recoveries that this history has been through, as far as they are on record.
+    pub fn eras(&self) -> &[caulk_consensus::EraRecord] {
+        self.consensus().and_then(|it| it.forced_recovery()).map_or(&[], |forced| forced.configuration.eras())
+    }
+
     /// The cluster has reported a loss, or this node has found that its history is not the cluster's.
     pub fn is_lost(&self) -> bool {
         self.door.is_outdated

@@ -108,8 +108,10 @@ impl Clients {
                 let is_contradicted =
                     after.is_some_and(|after| !self.is_genuine(after) && after.index > self.trimmed);
                 expect(!is_contradicted, "its receipt is contradicted")?;
+                let is_given_up = |after| self.receipts.contains(&after) && !self.is_genuine(after);
+                expect(self.era_began.0 == 0 || !after.is_some_and(is_given_up), "its receipt was given up")?;
                 expect(
-                    matches!(call.effect, Some(Effect::Appended(true_one)) if true_one == *receipt),
+                    matches!(call.effect, Some(Effect::Appended(true_one)) if receipt.is_of(true_one)),
                     "it is not committed there",
                 )
             }
@@ -186,7 +188,13 @@ impl Clients {
             self.records.iter().filter(|(receipt, _)| from <= receipt.index && receipt.index < next);
         let is_named_lost = |index| lost.is_some_and(|(first, last)| first <= index && index <= last);
         let expected = expected.filter(|(receipt, _)| !is_named_lost(receipt.index));
-        expect(expected.eq(records), "those are not the records that were committed")
+        let expected = Vec::from_iter(expected);
+        let are_same = expected.len() == records.len()
+            && expected
+                .iter()
+                .zip(records)
+                .all(|(true_one, got)| got.0.is_of(true_one.0) && got.1 == true_one.1);
+        expect(are_same, "those are not the records that were committed")
     }
 
     fn judge_error(&self, call: &Call, error: &Error) -> Result<(), String> {
@@ -233,7 +241,7 @@ impl Clients {
         if self.gaps.iter().any(|&(first, last)| first <= receipt.index && receipt.index <= last) {
             return false;
         }
-        self.records.iter().any(|(genuine, _)| *genuine == receipt)
+        self.records.iter().any(|(genuine, _)| receipt.is_of(*genuine))
     }
 }
 

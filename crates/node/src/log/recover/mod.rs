@@ -537,6 +537,7 @@ impl Plan {
         if wishes.without_gaps {
             recovery.trim_past_gaps();
         }
+        recovery.put_on_record();
         // The absent must be too few to carry the old history on.
         if recovery.answered < recovery.needed {
             return Err(RecoverError::TooFew { answered: recovery.answered, needed: recovery.needed });

@@ -406,9 +406,11 @@ impl Calls {
             && let Some(call) = self.calls.get_mut(&number)
             && let Some(append) = call.take_append()
         {
+            let is_kept = cx.replica.era() == Era::default()
+                || matches!(*call.request, Request::Check(receipt) if receipt.has_outlasted(cx.replica.eras()));
             result = match verdict {
                 Verdict::Contradicted => Err(Error::Contradicted),
-                Verdict::Trimmed if cx.replica.era() != Era::default() => Err(Error::MayBeGivenUp),
+                Verdict::Trimmed if !is_kept => Err(Error::MayBeGivenUp),
                 Verdict::InHistory | Verdict::Trimmed => {
                     call.request = append;
                     return self.try_again(number, cx);

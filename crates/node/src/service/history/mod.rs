@@ -18,7 +18,7 @@ use super::Context;
 use super::forwarder::WireReply;
 use crate::api::{Error, Receipt, Verdict};
 use crate::log::Era;
-use caulk_consensus::{EntryId, Index};
+use caulk_consensus::{EntryId, EraRecord, Index};
 use caulk_kv::{Action, Effects, Revision};
 use caulk_storage::{BULKY_BYTES, Content, Entry, ReadError, Reader, entries};
 
@@ -39,6 +39,7 @@ pub(super) struct History {
     trimmed_gaps: Vec<(EntryId, EntryId)>,
     /// A forced recovery puts the trim point on a lost entry, if it can keep nothing before that. No gap then says so.
     trim_may_be_lost: bool,
+    eras: Vec<EraRecord>,
     /// There is no hole after this.
     unbroken_from: EntryId,
     end: EntryId,
@@ -63,6 +64,7 @@ impl History {
             gaps: adjoining.map(|gaps| (gaps[0].after, gaps[gaps.len() - 1].last)).collect(),
             trimmed_gaps: trimmed.iter().map(|gap| (gap.after, gap.last)).collect(),
             trim_may_be_lost: cx.replica.era() != Era::default(),
+            eras: cx.replica.eras().to_vec(),
             unbroken_from: cx.replica.unbroken_from(),
             end: state.at,
             revision: state.store.revision(),
@@ -108,7 +110,7 @@ impl History {
                     Effects::action_of(payload).map_err(|_| ReadError::Absent)?
             {
                 kept += record.len() as u64 + 32;
-                records.push((Receipt::from(identity), record));
+                records.push((Receipt::of(identity, &self.eras), record));
             }
             if limit > 0 && records.len() == limit || self.is_enough(identity.end - start.end, kept) {
                 break;
@@ -117,7 +119,7 @@ impl History {
         Ok(Ok(WireReply::Records {
             records,
             next,
-            last: last.map(Receipt::from),
+            last: last.map(|entry| Receipt::of(entry, &self.eras)),
             more: next <= self.end.index,
             lost,
         }))
@@ -147,7 +149,7 @@ impl History {
                 found = rest.next().ok_or(ReadError::Absent)??.id;
             }
         }
-        Ok(match Receipt::from(found) == receipt {
+        Ok(match receipt.is_of(found.into()) {
             true if found == self.trim && self.trim_may_be_lost => Verdict::Trimmed,
             true => Verdict::InHistory,
             false => Verdict::Contradicted,

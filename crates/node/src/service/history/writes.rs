@@ -57,7 +57,7 @@ impl History {
             let Some(id) = effects.write_tag().resolve(previous) else { continue };
             previous = Some(id);
             if id.process == process && numbers.contains(&id.number) {
-                let receipt = Receipt::from(entry.id);
+                let receipt = Receipt::of(entry.id, &self.eras);
                 found.insert(id.number, Committed { receipt, effects });
             }
         }

@@ -170,7 +170,8 @@ impl Proposer {
         let mut hashes = batch.iter().flat_map(entries).map(|entry| entry.id);
         for (id, mut result, wrote) in results {
             if let Ok(WireReply::Appended(receipt)) = &mut result {
-                *receipt = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed").into();
+                let entry = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed");
+                *receipt = crate::Receipt::of(entry, cx.replica.eras());
             }
             if let Err(Error::Unguarded(absent)) = &mut result {
                 let Err(names) = cx.replica.guard_every_member(self.leads_since) else {
