@@ -26,6 +26,7 @@ These are 300 seeds of the usual climate, from 5280000, with about 17,300 crashe
 | | Refused, with an entry on some disk | Unknown | Timed out |
 |---|---|---|---|
 | Before | 41 | 2,889 | 5,474 |
+| Unknown whenever a later attempt fails | 0 | 3,867 | 5,474 |
 | The last option | 0 | 3,864 | 5,474 |
 
 So 82% of the writes that are sent again are answered as before. The simulator's clients compete for a few keys, so their comparisons often fail. In 50 seeds, 163 of the 181 new
@@ -40,3 +41,4 @@ The first plan looked only at writes that a node finds missing from the log. A d
 ## Decision
 
 The last option. No key gets an old revision again, so a comparison with one that was out of date when the write was first sent fails on every branch. That is the usual conflict of a client with a stale cache.
+It spares only 3 answers here, where clients compare with the newest revision that any of them has seen.

@@ -28,7 +28,10 @@ It also lets a retained entry's receipt be verified without the list, which a la
 
 The cut is the highest commit that a member knew, and not the end of what is kept. What lies between may be [an overruled branch](overruled-writes.md), with the indexes of acknowledged records.
 
+At first the list was in every logged configuration too, so that it outlasted the loss of all metadata. The metadata then had it three times, and outgrew its half block of slack
+on a full disk with blocks of 512 bytes, which a script showed. That also found [H1440](bugs/h1440-a-disk-too-full-to-open-did-not-say-so.md).
+
 ## Decision
 
-The last option. The list is a part of the configuration, which every member already saves and passes on with its era. Only entries that are written in a listed era are stamped,
+The last option. The list travels with the forced recovery, which every member already saves and passes on. Only entries that are written in a listed era are stamped,
 so no receipt that an earlier release gave changes, and a cluster that was never recovered sees no change at all. Backups keep unstamped receipts.

@@ -828,3 +828,12 @@ No second reader has checked these yet.
 | The ceilings of refusals leave more room | 37% of redraws passed one by chance | **Looser** for refusals. Those of lost writes can no longer be raised by the command |
 | `chaos` accepts that a report begins earlier once it has wiped the harmed disks | A report begins where the best log ends, which the wipe can lower. That fits the one round of 297 staged blackouts that failed. It is from reading, and was not staged again | Yes. No unharmed node may hold any of the entries, as for the first report, and `caulk recover` must keep every write |
 | CI runs only the programs of fixed bugs | An open one that broke failed CI | `cargo xtask bug-tests` still runs both |
+
+## With the fixes to `caulk recover`
+
+| Change | Why the old test was wrong | Is the new one as strict? |
+|---|---|---|
+| A refused write may have no entry in any branch, and a forced recovery no longer excuses one that takes effect | It allowed [W528](../bugs/w528-a-failed-write-takes-effect-after-recover.md) | Stricter |
+| The program for W528 takes an unknown outcome for Alice | It needed the refusal that was the bug | Yes. It fails if she is refused and then holds the lock |
+| Receipts are compared apart from their stamps, and no append may follow one that was given up | A receipt now names its era | Stricter about appends. The stamp has unit tests of its own |
+| The audit waits for every lease to expire only if none lasts 30 s | In one draw of four it gave a script's lease of 40 s only 30 | **Looser** for such scripts alone. The load's leases last 3 s |

@@ -83,7 +83,7 @@ pub use answer::{Grounds, Loss, LossCause};
 pub use config::Config;
 pub use configuration::{
     Change, ChangeError, Configuration, DirectoryId, EraRecord, Introduction, KeeperInfo, MAX_KEEPERS,
-    MAX_MEMBERS, MAX_VOTERS, MemberInfo, Step, Tenure,
+    MAX_MEMBERS, MAX_VOTERS, MemberInfo, MovedKeepers, Step, Tenure,
 };
 pub use durable::{Found, FoundMemo, Memo, MemoFile, Metadata, Write};
 pub use entry_id::{
@@ -91,7 +91,7 @@ pub use entry_id::{
     Term, TermIndex,
 };
 pub use event::{Event, Link, Task};
-pub use forced::{KeeperHeard, MemberReport, MovedKeepers, RecoveryPlan, next_era, plan_recovery};
+pub use forced::{KeeperHeard, MemberReport, RecoveryPlan, next_era, plan_recovery};
 pub use hard_state::HardState;
 pub use health::Condition;
 pub use incarnations::{Incarnations, Lineage};

@@ -429,7 +429,8 @@ impl World {
     pub fn audit(&mut self) -> Check {
         note!(self, Story, "== audit");
         let (everyone, start) = (self.setup.everyone(), self.now);
-        self.clients.wind_down(self.rng.percent(25));
+        // A script's lease may be meant to outlast the audit.
+        self.clients.wind_down(self.rng.percent(25) && self.clients.longest_ttl < RESUME_WITHIN);
         while let Some(debt) = self.clients.debt().or_else(|| self.laggard()) {
             require!(self.now < start + RESUME_WITHIN, "in the end, {debt}: {}", self.describe(everyone));
             self.run_for(self.setup.config.heartbeat_interval + millis(1))?;

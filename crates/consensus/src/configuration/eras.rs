@@ -39,9 +39,14 @@ impl Configuration {
         &self.eras
     }
 
-    /// The same with a `new` era, which goes on from an entry of the term `kept`. From version 4.
-    pub(crate) fn entering(&self, mut new: EraRecord, kept: Term) -> Configuration {
-        let mut eras = self.eras.clone();
+    /// As it is logged. The metadata has the forced recovery itself, and little room to grow on a full disk.
+    pub(crate) fn without_eras(&self) -> Configuration {
+        Configuration { eras: Vec::new(), ..self.clone() }
+    }
+
+    /// The same with the `earlier` eras and a `new` one, which goes on from an entry of the term `kept`. From version 4.
+    pub(crate) fn entering(&self, earlier: &[EraRecord], mut new: EraRecord, kept: Term) -> Configuration {
+        let mut eras = earlier.to_vec();
         // Nothing of these is kept, though the indexes of their entries may be.
         while let Some(abandoned) = eras.pop_if(|last| last.era.term > kept) {
             new = new.after(&abandoned);
@@ -65,13 +70,17 @@ fn an_era_that_is_abandoned_or_forgotten_vouches_for_nothing_more() {
         kept_to: Index(kept_to),
         unreadable: None,
     };
-    let first = Configuration::default().at_least_at(Version::FOURTH).entering(record(1, 50), Term(7));
-    assert_eq!(first.entering(record(2, 80), Term(101)).eras, [record(1, 50), record(2, 80)]);
-    assert_eq!(first.entering(record(2, 80), Term(7)).eras, [record(2, 50)]);
-    let many =
-        (2..=9).fold(first, |known, number| known.entering(record(number, 60), Term(number * 100 - 1)));
+    let first = Configuration::default().at_least_at(Version::FOURTH).entering(&[], record(1, 50), Term(7));
+    assert_eq!(first.entering(&first.eras, record(2, 80), Term(101)).eras, [record(1, 50), record(2, 80)]);
+    assert_eq!(first.entering(&first.eras, record(2, 80), Term(7)).eras, [record(2, 50)]);
+    let many = (2..=9)
+        .fold(first, |known, number| known.entering(&known.eras, record(number, 60), Term(number * 100 - 1)));
     assert_eq!((many.eras.len(), &many.eras[..2]), (MAX_ERAS, &[record(2, 0), record(3, 60)][..]));
     assert!(
-        Configuration::default().at_least_at(Version::THIRD).entering(record(1, 50), Term(7)).eras.is_empty()
+        Configuration::default()
+            .at_least_at(Version::THIRD)
+            .entering(&[], record(1, 50), Term(7))
+            .eras
+            .is_empty()
     );
 }

@@ -1,13 +1,19 @@
 //! The keepers of a configuration. They are a list of their own, so that no rule for voters or learners can take one for either.
 
 use super::{ChangeError, Configuration, are_short};
-use crate::{Member, Members, MovedKeepers};
+use crate::{Member, Members};
 use serde::{Deserialize, Serialize};
 
 /// The most keepers that a cluster can have.
 pub const MAX_KEEPERS: usize = 2;
 /// Fewer voters gain nothing from keepers, since every commit of theirs needs them all.
 pub(super) const LEAST_VOTERS_FOR_KEEPERS: usize = 3;
+
+/// The names of keepers that are not at their addresses on record, each with its new one.
+///
+/// Nothing shows that the node there has that keeper's disk, and no copy of it. But an entry's hash proves it wherever it comes from, so
+/// the node is as good a source. It vouches for nothing, because rosters name a keeper by its address.
+pub type MovedKeepers = std::collections::BTreeMap<String, String>;
 
 /// What the cluster has on record of one keeper.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ mod keepers;
 mod succession;
 
 pub use eras::EraRecord;
-pub use keepers::{KeeperInfo, MAX_KEEPERS};
+pub use keepers::{KeeperInfo, MAX_KEEPERS, MovedKeepers};
 pub(crate) use succession::{Donor, Retired, Succession};
 
 use crate::secrets::Secrets;
@@ -215,7 +215,7 @@ pub struct Configuration {
     retired: Vec<Retired>,
     /// Of the members that were added since version 4.
     tenures: Vec<(Member, Tenure)>,
-    /// Empty before version 4.
+    /// Only in the one that a forced recovery begins with, and only from version 4.
     eras: Vec<EraRecord>,
 }
 
@@ -334,13 +334,7 @@ impl Configuration {
 
     /// For answers to clients. Those may pass through a member that has just been removed.
     pub fn without_secrets(&self) -> Configuration {
-        Configuration {
-            secrets: Secrets::default(),
-            succession: None,
-            retired: Vec::new(),
-            eras: Vec::new(),
-            ..self.clone()
-        }
+        Configuration { secrets: Secrets::default(), succession: None, retired: Vec::new(), ..self.clone() }
     }
 
     /// Whether `own` is a member's named directory, and gives another name or rack than the one on record.
@@ -357,7 +351,6 @@ impl Configuration {
         let mut next = Configuration { removed: old.removed.clone(), ..self.at_least_at(old.version) };
         next.tenures =
             old.tenures.iter().copied().filter(|&(member, _)| self.get(member).is_some()).collect();
-        next.eras = old.eras.clone();
         // The entries that are given up may have removed somebody too.
         next.secrets.is_stale = true;
         let next = next.with_keepers_of(old);

@@ -15,5 +15,5 @@ pub(crate) use fence::Fence;
 pub use plan::{RecoveryPlan, next_era, plan_recovery};
 pub use report::MemberReport;
 pub(crate) use report::{Added, Told};
+pub use tails::KeeperHeard;
 pub(crate) use tails::Tails;
-pub use tails::{KeeperHeard, MovedKeepers};

@@ -36,6 +36,8 @@ pub struct RecoveryPlan {
     pub known_commit: EntryId,
     /// The earlier eras that some member knows of.
     earlier_eras: Vec<LeaderId>,
+    /// Those that the newest of them has on record.
+    recorded_eras: Vec<EraRecord>,
     /// The nodes that may have acknowledged more than anyone can name.
     pub open_ended: Vec<String>,
     /// Those whose disks lack commits that they had acknowledged. They are put on record for dropping syncs (R5).
@@ -96,7 +98,7 @@ impl RecoveryPlan {
     /// record, any index may have been used twice.
     pub fn put_on_record(&mut self) {
         let ForcedRecovery { era, chain, configuration, .. } = &self.forced_recovery;
-        let (recorded, term) = (configuration.eras(), chain.end().leader_id.term);
+        let (recorded, term) = (&self.recorded_eras, chain.end().leader_id.term);
         let newest = recorded.last().map_or(0, |record| record.era.term.0);
         let is_recorded = |era: &LeaderId| recorded.iter().any(|record| record.era == *era);
         let knows_all =
@@ -104,7 +106,7 @@ impl RecoveryPlan {
         let before_fork = self.supplanted.map_or(self.known_commit.index, |(first, _)| Index(first.0 - 1));
         let kept_to = if knows_all { self.known_commit.index.min(before_fork) } else { Index(0) };
         let unreadable = self.unreadable().into_iter().reduce(|first, last| (first.0, last.1));
-        let next = configuration.entering(EraRecord { era: *era, kept_to, unreadable }, term);
+        let next = configuration.entering(recorded, EraRecord { era: *era, kept_to, unreadable }, term);
         self.forced_recovery.configuration = next.into();
     }
 
@@ -222,6 +224,7 @@ pub fn plan_recovery(
     RecoveryPlan {
         known_commit: commits.fold(base, |a, b| std::cmp::max_by_key(a, b, |it| it.end)),
         earlier_eras: earlier.iter().map(|forced| forced.era).collect(),
+        recorded_eras: everything.before.map_or(Vec::new(), |it| it.configuration.eras().to_vec()),
         keepers_relied_on: keepers().filter(is_relied_on).map(|info| info.name.clone()).collect(),
         keepers_out_of_reach: refusing.map(|(name, _)| name.clone()).collect(),
         doubled_keepers: call.moved_keepers.iter().filter(is_doubled).map(|info| info.name.clone()).collect(),

@@ -1,10 +1,11 @@
 //! What one member tells `caulk recover`.
 
+use super::KeeperHeard;
 use super::fence::Inventory;
-use super::{KeeperHeard, MovedKeepers};
 use crate::answer::Answer;
 use crate::{
-    Chain, EntryId, EntryRange, ForcedRecovery, Index, LeaderId, Manifest, Member, Members, Term, TermIndex,
+    Chain, EntryId, EntryRange, ForcedRecovery, Index, LeaderId, Manifest, Member, Members, MovedKeepers,
+    Term, TermIndex,
 };
 use serde::{Deserialize, Serialize};
 

@@ -3,11 +3,11 @@
 //! The log cannot admit a new directory or a new address without a quorum, and a forced recovery is for when there is none.
 //! So each voter is taken to be the node that answered for it, wherever that is and whatever directory it has.
 
-use super::{MemberReport, MovedKeepers};
+use super::MemberReport;
 use crate::configuration::Donor;
 use crate::{
     AckBound, Configuration, Configurations, Introduction, KeeperInfo, MAX_VOTERS, Member, MemberInfo,
-    Members,
+    Members, MovedKeepers,
 };
 
 /// Who answered `caulk recover`, against the voters. The lists are of names.

@@ -4,20 +4,13 @@ use crate::answer::Answer;
 use crate::context::{Context, LONG_SILENCE};
 use crate::keeping::Tail;
 use crate::message::Request;
-use crate::{EntryId, KeeperInfo, Member, Members, PerMember, Time};
+use crate::{EntryId, KeeperInfo, Member, Members, MovedKeepers, PerMember, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// In election timeouts. A plan that counted on a keeper that has gone could not be carried out.
 const BELIEVED_FOR: u32 = 3;
 /// A survey waits ten seconds for a keeper that it can do without.
 const FIRST_SURVEY: Time = Time::from_secs(15);
-
-/// The names of keepers that are not at their addresses on record, each with its new one.
-///
-/// Nothing shows that the node there has that keeper's disk, and no copy of it. But an entry's hash proves it wherever it comes from, so
-/// the node is as good a source. It vouches for nothing, because rosters name a keeper by its address.
-pub type MovedKeepers = BTreeMap<String, String>;
 
 /// How much of a keeper's disk the voters have heard, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

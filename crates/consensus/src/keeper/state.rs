@@ -83,8 +83,10 @@ impl KeeperState {
     pub(super) fn enter_era(&mut self, forced: ForcedRecovery) {
         let kept = |entry| if forced.admits(entry) { entry } else { EntryId::GENESIS };
         (self.end, self.commit, self.released) = (kept(self.end), kept(self.commit), TermIndex::default());
-        let first =
-            LoggedConfiguration { at: forced.chain.end(), configuration: forced.configuration.clone() };
+        let first = LoggedConfiguration {
+            at: forced.chain.end(),
+            configuration: forced.configuration.without_eras().into(),
+        };
         self.configurations = Configurations::starting_with(first);
         (self.forced_recovery, self.past) = (Some(forced), PastRuns::default());
     }

@@ -491,7 +491,7 @@ impl Log {
         (self.anchored, self.skipped) = (false, Skipped::default());
         let first = LoggedConfiguration {
             at: forced_recovery.chain.end(),
-            configuration: forced_recovery.configuration.clone(),
+            configuration: forced_recovery.configuration.without_eras().into(),
         };
         self.configurations.begin_era(first, TermIndex { term: forced_recovery.era.term, index: Index(0) });
         self.refresh_configuration();

@@ -70,7 +70,7 @@ impl Replica {
             }
             Life::Failed(failed) => {
                 let error = failed.error();
-                status.state = State::Repairing;
+                (status.state, status.disk_full) = (State::Repairing, self.context.ran_out.is_some());
                 status.detail = format!("the disk cannot be used ({error}); the node keeps trying it");
                 status.damage.push(Damage::Disk { error: error.into() });
             }
