@@ -31,9 +31,18 @@ raises the configuration. [R15](../docs/internals/versions.md) has what is still
 - **That the unit tests covered version 3.** Those of storage and consensus ran at version 1, the default. So no directory, memo or message was pinned at version 3, and the test that a second start
   concludes the same never saw stamps or a torn end. It then found one difference, which is harmless: a lone member's first start cuts a torn end.
 
+## The model
+
+Its first four protocols had permits, and 81 of its counterexamples weakened those. All now have rosters. The variants from `Roster` on have the same schedules as before.
+
+- 27 variants went: those of permits and away records, whose like `Roster` already had, the alternative `OneLiar`, and `Next`, which is now the base.
+- The rest were searched for again, and all but one were found. The rarest took 293,482 schedules. `ObeyStale` survived 112,000. It had failed only under base rules that had no epochs.
+- The base had passed 20 million schedules with permits, and `Next` 600,000. With rosters it has passed 40,000 so far, beside the long runs of `Roster`, which has all its rules.
+- `HonestDisks` failed a liveness check at seed 5,150. A disk that is trusted at its boot kept a flag that only a recovery cleared, and the checker waited for that. Such a boot now clears it.
+
 ## What was kept
 
 - The readers of everything that was stored, and the places of variants in messages.
-- Three small rules that were written so that a voter of 0.2 would report a loss: two that set *on keepers*, and the first commit after a leap doing without keepers. They only
+- Two small rules that were written so that a voter of 0.2 would report a loss: a voter without a leader notes that it may be *on keepers*, and the first commit after a leap does without them. They only
   add reports or waits. Whether strict recovery needs them was not settled, so they stay.
 - The checksum by which a restored directory bars release 0.1.

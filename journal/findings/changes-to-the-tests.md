@@ -806,6 +806,7 @@ No second reader has checked these yet.
 | `three_that_move_unseen_cannot_vouch_for_each_other` takes no write alone | The three cannot recover unseen | It shows less |
 | The test of a second start sees stamps and testimony, but for a lone member's torn end | It ran at version 1 | Stricter |
 | W563's and W801's programs compute the revision that 0.1 would take. H55's has a stranger answer `recover` | They ran 0.1 | The same verdicts |
+| The model's early variants have rosters, and new seeds | Permits are gone | `ObeyStale` has no counterexample now. The others of rules that remain all have one |
 | Seeds at an old version have no excuse for a keeper that cannot vouch, and keepers also run the old program | Version 3 has gates | Stricter |
 
 ## With the fixes of L1401 to L1405 and K1001

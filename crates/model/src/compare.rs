@@ -10,16 +10,14 @@ use crate::world::*;
 
 /// Its name, its rules, whether the setting is `three`, and its keepers.
 type Design = (&'static str, Switch, bool, u8);
-const DESIGNS: [Design; 11] = [
-    ("permits", Switch::Blackout, true, 0),
-    ("permits, sooner", Switch::EarlyAcks, true, 0),
+const DESIGNS: [Design; 9] = [
     ("rosters", Switch::Roster, true, 0),
     ("one keeper", Switch::Roster, true, 1),
     ("two keepers", Switch::Roster, true, 3),
     ("two diskless", Switch::DisklessKeepers, true, 3),
     ("two, reporting", Switch::ReportingKeepers, true, 3),
     ("reporting trios", Switch::ReportingTrios, true, 0),
-    ("permits, rack", Switch::Blackout, false, 0),
+    ("rosters, rack", Switch::Roster, false, 0),
     ("rack at once", Switch::RackAtOnce, false, 0),
     ("all, off-site", Switch::KeepAll, true, 3),
 ];
@@ -117,10 +115,6 @@ fn rack(w: &mut World, with_keepers: u8, returning: usize) -> Check {
 fn return_later(w: &mut World, down: NodeSet, returning: usize) -> Check {
     (w.cut, w.patient) = (0, true);
     (0..2 * W).try_for_each(|_| fair_tick(w))?;
-    if !w.env.switch.acks_early() {
-        // A leader that hears no majority resigns.
-        members(leaders(w)).for_each(|n| w.nodes[n].step_down());
-    }
     w.up |= w.rng.subset(down, returning);
     Ok(())
 }
@@ -175,9 +169,7 @@ fn windows_until_a_write(w: &mut World) -> Result<Option<usize>, &'static str> {
         for _ in 0..100 {
             for n in members(leaders(w)) {
                 let term = w.nodes[n].disk.term;
-                // caulk takes no write until its leader's first entry is committed. The later designs do.
-                let is_open = w.env.switch.acks_early() || w.env.tree.term_index(w.top()).0 == term;
-                if is_open && wanted[n].is_none_or(|(of, _)| of != term) && w.nodes[n].may_write(&w.env) {
+                if wanted[n].is_none_or(|(of, _)| of != term) && w.nodes[n].may_write(&w.env) {
                     w.step(n, |node, env| node.write(env))?;
                     wanted[n] = Some((term, w.nodes[n].end(&w.env)));
                 }
@@ -206,7 +198,6 @@ fn run(design: Design, outage: &Outage, seed: u64) -> Result<usize, usize> {
         wipes: 10,
         ambiguous: false,
         spare_last: false,
-        forgetful: NodeSet::MAX,
         memos: false,
         wanderers: 0,
         swaps: false,

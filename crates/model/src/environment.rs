@@ -69,7 +69,7 @@ impl Environment {
     }
     /// Whether the directory `name` may be counted at address `n`.
     pub fn counts(&self, config: &Config, n: usize, name: u8) -> bool {
-        config.names[n] == name || self.on(Switch::NoDirectories) || self.switch.counts_unnamed()
+        config.names[n] == name || self.on(Switch::NoDirectories)
     }
     /// Whether one outage could take an entry that has not aged from all its `holders`, and spare some of the `voters`.
     pub fn is_exposed(&self, holders: NodeSet, voters: NodeSet) -> bool {
@@ -83,9 +83,6 @@ impl Environment {
     }
     /// Whether terms that may have been forgotten are skipped.
     pub fn has_epochs(&self, voters: NodeSet) -> bool {
-        self.switch.is_next()
-            && !self.switch.trusts_disks()
-            && !self.on(Switch::NoEpochs)
-            && voters.count_ones() > 1
+        !self.switch.trusts_disks() && !self.on(Switch::NoEpochs) && voters.count_ones() > 1
     }
 }

@@ -55,7 +55,6 @@ fn outcome(story: fn(&mut World, Marks) -> Check, marks: Marks, seed: u64) -> Ch
         wipes: 0,
         ambiguous: false,
         spare_last: false,
-        forgetful: ALL,
         memos: false,
         wanderers: 0,
         swaps: false,

@@ -10,7 +10,8 @@ impl Node {
         (self.missed, self.heard, self.heard_runs, self.present, self.away) = Default::default();
     }
 
-    pub(super) fn choose_roster(&mut self, present: NodeSet, env: &Environment) {
+    /// A leader or candidate reaches only `present`, and chooses which roster to ask for.
+    pub fn reach(&mut self, present: NodeSet, env: &Environment) {
         let (voters, heard) = (self.config(env).voters, std::mem::take(&mut self.heard_runs));
         let present = present & voters;
         if std::mem::replace(&mut self.present, present) != present {

@@ -20,16 +20,9 @@ impl Node {
                 && (!env.is_exposed(others, voters) || env.switch.is_strict())
                 || minds_keepers && !env.on(Switch::KeptNoLeap) && subsets(others).any(with_keepers)
         };
-        let is_denied = || {
-            if env.switch.has_rosters() {
-                self.is_denied_by(minds_keepers || env.switch.is_strict(), best, env)
-            } else {
-                self.is_denied(best, env)
-            }
-        };
         env.switch.minds_blackouts()
             && (commits_at_once(config.voters) || commits_at_once(config.other))
-            && !is_denied()
+            && !self.is_denied_by(minds_keepers || env.switch.is_strict(), best, env)
     }
 
     /// Whether a commit beyond `best` may have left just entries past a gap, or be on a directory that is not mounted.
@@ -100,13 +93,9 @@ impl Node {
                 name == a.name && (a.acked_at_most < aged || is_old)
             };
             if self.answers.iter().flatten().any(exposes) {
-                if n == self.me && self.disk.permits != Trios::MAX {
-                    self.disk.permits = Trios::MAX;
-                    self.aged_at.fill(env.now + W);
-                }
+                self.disk.is_void |= n == self.me;
                 let (acked_at_most, aged_at_most) = ((u16::MAX, 0), (u16::MAX, 0));
-                let (permits, absence) = (Trios::MAX, Absence::None);
-                self.answers[n] = Some(Answer { acked_at_most, aged_at_most, permits, absence, ..a });
+                self.answers[n] = Some(Answer { acked_at_most, aged_at_most, is_void: true, ..a });
             }
         }
     }

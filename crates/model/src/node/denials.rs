@@ -1,4 +1,4 @@
-//! Recovery under rosters: a target is enough if every quorum that has no witness is denied.
+//! A target is enough if every quorum that has no witness is denied.
 
 use super::Node;
 use crate::environment::Environment;
@@ -10,13 +10,21 @@ impl Node {
         let log = |n: usize| {
             if n < N { self.answers[n].map(|a| a.log) } else { self.tails[n - N].map(|t| t.1.log) }
         };
-        env.tree.best_whole(&std::array::from_fn::<_, { N + KEEPERS }, _>(|n| log(n).unwrap_or_default()))
+        let mut logs: [Log; N + KEEPERS] = std::array::from_fn(|n| log(n).unwrap_or_default());
+        if env.on(Switch::NoSpares) {
+            logs.iter_mut().for_each(|l| l.keep_up_to(env.tree.index(l.end(&env.tree))));
+        }
+        env.tree.best_whole(&logs)
     }
 
     /// Those who pass `test`, on the directories that `target` names.
     pub(super) fn who(&self, target: EntryId, env: &Environment, test: impl Fn(&Answer) -> bool) -> NodeSet {
-        let names = env.tree.config(target).names;
-        set_of(|n| self.answers[n].as_ref().is_some_and(|a| a.name == names[n] && test(a)))
+        let config = env.tree.config(target);
+        let is_believed = |n: usize, a: &Answer| {
+            let of_a_stranger = if a.serving { Switch::StrangersVouch } else { Switch::StrangersRuleOut };
+            env.counts(&config, n, a.name) || env.on(of_a_stranger)
+        };
+        set_of(|n| self.answers[n].as_ref().is_some_and(|a| is_believed(n, a) && test(a)))
     }
 
     /// Whether a member of `q` has rosters that speak for all beyond `target`, and that all pass `test`.
@@ -28,8 +36,7 @@ impl Node {
         test: impl Fn(Roster) -> bool,
     ) -> bool {
         let end = env.tree.term_index(target);
-        let has_record =
-            |a: &Answer| !a.lost_term && (a.permits != Trios::MAX || env.on(Switch::ImagesKeepRosters));
+        let has_record = |a: &Answer| !a.lost_term && (!a.is_void || env.on(Switch::ImagesKeepRosters));
         q & self.who(target, env, |a| has_record(a) && a.released <= end && a.rosters.all().all(&test)) != 0
     }
 
@@ -80,18 +87,22 @@ impl Node {
         let is_checked = config.voters == config.other
             && (config.voters & self.who(target, env, |_| true)).count_ones() >= 4;
         let ages = env.any_three && !env.on(Switch::ReportingTrios) || env.on(Switch::KeepAll);
+        let ages = (ages || env.on(Switch::DenialsUnderRack)) && !env.on(Switch::NoDenials);
         // A trio also commits at once if a member that it calls away has a copy. So the other two must be witnesses.
         let is_flanked = (witnesses & config.voters).count_ones() >= 2;
         let ages = ages && (is_flanked || env.on(Switch::LogsWithoutWitnesses) || env.on(Switch::KeepAll));
-        let by_log = self.who(target, env, |a| {
-            is_checked && ages && !a.lost_term && a.permits != Trios::MAX && a.aged_at_most <= end
-        });
+        let by_log = self
+            .who(target, env, |a| is_checked && ages && !a.lost_term && !a.is_void && a.aged_at_most <= end);
         let by_mark = self.who(target, env, |a| is_checked && a.has_stopped && a.acked_at_most <= end);
         let is_denied = |q: NodeSet| {
             let is_apart = || self.on_record(q, target, env, |r| r.away & q != 0);
             let has_not_aged = (q & by_log).count_ones() >= 2;
             match q.count_ones() {
                 0..=2 => true,
+                _ if env.on(Switch::ThreeWitnesses) => false,
+                4 if env.on(Switch::OneWitness) || env.on(Switch::OwnQuorums) && q >> self.me & 1 == 0 => {
+                    true
+                }
                 _ if (q & !by_mark).count_ones() <= 1 + env.on(Switch::TwoUnmarked) as u32 => true,
                 3 => {
                     (has_not_aged
@@ -106,7 +117,7 @@ impl Node {
                 _ => is_apart() || has_not_aged && env.on(Switch::KeepAll),
             }
         };
-        [config.voters, config.other].into_iter().all(|voters| match voters.count_ones() {
+        self.voter_sets(target, env).into_iter().all(|voters| match voters.count_ones() {
             5 => subsets(voters & !witnesses).all(is_denied),
             _ => (voters & !witnesses).count_ones() < majority(voters),
         })

@@ -141,8 +141,8 @@ fn timers(w: &mut World, group: NodeSet, batch: usize, idle: usize) -> Check {
     if (serving.count_ones() == 3 || announced || ages) && idle > 1 && w.rng.percent(35) {
         w.tick(W);
     }
-    if w.env.switch.is_next() && serving.count_ones() == 2 && w.rng.percent(20) {
-        foresee_trios(w, serving)?;
+    if serving.count_ones() == 2 && w.rng.percent(20) {
+        wait_as_a_pair(w, serving)?;
     }
     for n in members(group & w.up) {
         if !w.nodes[n].serving() {
@@ -153,14 +153,11 @@ fn timers(w: &mut World, group: NodeSet, batch: usize, idle: usize) -> Check {
         } else if w.nodes[n].role != Role::Follower {
             if w.rng.percent(80) {
                 let heard = serving & w.mounted(&w.nodes[n].config(&w.env));
-                if w.env.switch.has_rosters() {
-                    let near = w.keepers_near & w.keepers_up;
-                    w.nodes[n].heard_runs =
-                        std::array::from_fn(|k| w.keepers[k].run * (near >> k & 1) as Run);
-                }
+                let near = w.keepers_near & w.keepers_up;
+                w.nodes[n].heard_runs = std::array::from_fn(|k| w.keepers[k].run * (near >> k & 1) as Run);
                 w.step(n, |node, env| node.reach(heard, env))?;
                 // Whatever a leader asks for must be safe.
-                if w.env.switch.has_rosters() && w.rng.percent(4) {
+                if w.rng.percent(4) {
                     w.nodes[n].keepers = std::array::from_fn(|k| w.keepers[k].run * w.rng.below(2) as Run);
                     w.nodes[n].trio =
                         Some(w.rng.subset(heard, 3)).filter(|t| t.count_ones() == 3).unwrap_or(0);
@@ -191,14 +188,9 @@ fn timers(w: &mut World, group: NodeSet, batch: usize, idle: usize) -> Check {
     Ok(())
 }
 
-/// Two survivors record permits for whoever may return, and wait. Recording one early must always be safe.
-pub(super) fn foresee_trios(w: &mut World, pair: NodeSet) -> Check {
-    let others = w.all & !pair;
-    for n in members(pair) {
-        w.step(n, |node, env| {
-            members(others).for_each(|third| _ = node.record_permit(pair | 1 << third, env))
-        })?;
-    }
+/// Two survivors take a step with nobody to hear them, and wait.
+pub(super) fn wait_as_a_pair(w: &mut World, pair: NodeSet) -> Check {
+    members(pair).try_for_each(|n| w.step(n, |_, _| {}))?;
     w.tick(W);
     Ok(())
 }
@@ -206,12 +198,9 @@ pub(super) fn foresee_trios(w: &mut World, pair: NodeSet) -> Check {
 /// Leader `n` hears of another directory at a member's address. The news may be old.
 fn rename(w: &mut World, n: usize, group: NodeSet) -> Check {
     let config = w.nodes[n].config(&w.env);
-    let known = if w.env.switch.counts_unnamed() { w.serving() } else { w.all };
+    let known = w.all;
     for m in members((config.voters | config.other) & group & known) {
-        let old = w.unmounted[m]
-            .last()
-            .map(|d| d.name)
-            .filter(|_| w.rng.percent(2) && !w.env.switch.counts_unnamed());
+        let old = w.unmounted[m].last().map(|d| d.name).filter(|_| w.rng.percent(2));
         let name = old.unwrap_or(w.nodes[m].disk.name);
         w.step(n, |node, env| node.rename(m, name, env))?;
     }
@@ -243,7 +232,7 @@ pub(super) fn strike(w: &mut World, group: NodeSet) -> Check {
             0 => w.crash(n)?,
             1..=3 if w.faults.rot > 0 => w.damage(n)?,
             4..=6 if w.faults.memos => w.wipe(n)?,
-            8 if w.env.switch.is_next() && w.rng.percent(30) => w.stop(1 << n, false)?,
+            8 if w.rng.percent(30) => w.stop(1 << n, false)?,
             7 if w.faults.swaps => {
                 let back = w.rng.percent(70);
                 w.swap(n, back)?

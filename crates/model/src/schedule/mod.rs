@@ -26,7 +26,6 @@ pub fn run(seed: u64, switch: Switch, strict: bool, trace: bool, stats: &mut Sta
         wipes: rng.pick(&[0, 0, 10, 40]),
         ambiguous: rng.percent(50),
         spare_last: rng.percent(60),
-        forgetful: NodeSet::MAX,
         memos: false,
         wanderers: 0,
         swaps: false,
@@ -40,34 +39,30 @@ pub fn run(seed: u64, switch: Switch, strict: bool, trace: bool, stats: &mut Sta
         keepers: 0,
         keeper_racks: [0; KEEPERS],
     };
-    if switch.assumes_one_liar() {
-        faults.forgetful = rng.subset(FIVE, 1 + (switch == Switch::TwoLiars) as usize);
-    } else if switch.is_next() {
-        setup.racks = rng.pick(&PLACEMENTS);
-        // With `rack` most quorums commit at once, so the other rules get no help from ageing.
-        setup.any_three = rng.percent(35);
-        faults.memos = rng.percent(15) || switch.believes_memos();
-        faults.swaps = rng.percent(35) && !switch.believes_memos();
-        if rng.percent(10) && !switch.believes_memos() && !switch.trusts_disks() {
-            faults = Faults {
-                drops_fsyncs: true,
-                rot: 0,
-                wipes: 0,
-                spare_last: false,
-                memos: false,
-                swaps: false,
-                ..faults
-            };
-            faults.one_outage = true;
-            stats.add("schedules that have one outage at a time", 1);
-        }
-        if rng.percent(50) && !switch.counts_unnamed() {
-            (setup.all, setup.founders) = ((1 << N) - 1, (1 << rng.pick(&[1, 2, 3, 3, 4, 4, 5, 5, 5])) - 1);
-        } else {
-            faults.wanderers = rng.subset(FIVE, 2 + (switch == Switch::StaleQuorum) as usize);
-        }
+    setup.racks = rng.pick(&PLACEMENTS);
+    // With `rack` most quorums commit at once, so the other rules get no help from ageing.
+    setup.any_three = rng.percent(35);
+    faults.memos = rng.percent(15) || switch.believes_memos();
+    faults.swaps = rng.percent(35) && !switch.believes_memos();
+    if rng.percent(10) && !switch.believes_memos() && !switch.trusts_disks() {
+        faults = Faults {
+            drops_fsyncs: true,
+            rot: 0,
+            wipes: 0,
+            spare_last: false,
+            memos: false,
+            swaps: false,
+            ..faults
+        };
+        faults.one_outage = true;
+        stats.add("schedules that have one outage at a time", 1);
     }
-    if switch.has_rosters() {
+    if rng.percent(50) {
+        (setup.all, setup.founders) = ((1 << N) - 1, (1 << rng.pick(&[1, 2, 3, 3, 4, 4, 5, 5, 5])) - 1);
+    } else {
+        faults.wanderers = rng.subset(FIVE, 2 + (switch == Switch::StaleQuorum) as usize);
+    }
+    if switch.has_keepers() {
         setup.any_three = rng.percent(75) && switch != Switch::RackAtOnce;
         setup.keepers = rng.pick(&[0, 1, 3, 3, 3]);
         setup.keeper_racks = std::array::from_fn(|k| rng.pick(&[0, 1, 2, 2, 7, 7 + k as u8]));
@@ -84,11 +79,7 @@ pub fn run(seed: u64, switch: Switch, strict: bool, trace: bool, stats: &mut Sta
     w.note(format_args!("{setup:?} {faults:?}"));
     // Only the safety of those alternatives is modelled.
     let result = hostile(&mut w).and_then(|()| {
-        if switch.counts_unnamed() || switch == Switch::ReportingTrios || switch.has_caught_disks() {
-            Ok(())
-        } else {
-            liveness(&mut w)
-        }
+        if switch == Switch::ReportingTrios || switch.has_caught_disks() { Ok(()) } else { liveness(&mut w) }
     });
     w.stats.add("steps", w.steps);
     result
@@ -152,16 +143,16 @@ fn hostile(w: &mut World) -> Check {
             (0..replayed).for_each(|_| w.net.push(w.rng.pick(&w.echoes)));
         }
         episode(w, group, held, ambush_rate)?;
-        if w.env.switch.is_next() && w.config().voters.count_ones() == 5 && w.rng.percent(5) {
+        if w.config().voters.count_ones() == 5 && w.rng.percent(5) {
             seesaw(w)?;
         }
-        if w.env.switch.is_next() && w.config().voters.count_ones() == 5 && w.rng.percent(8) {
+        if w.config().voters.count_ones() == 5 && w.rng.percent(8) {
             absence(w)?;
         }
-        if w.env.switch.is_next() && w.config().voters.count_ones() == 5 && w.rng.percent(6) {
+        if w.config().voters.count_ones() == 5 && w.rng.percent(6) {
             lone_trio(w)?;
         }
-        if w.env.switch.is_next() && w.config().voters.count_ones() == 5 && w.rng.percent(4) {
+        if w.config().voters.count_ones() == 5 && w.rng.percent(4) {
             shutdown(w)?;
         }
         if w.env.switch.skips_history() && (w.faults.swaps || w.faults.wipes > 0) && w.rng.percent(30) {
@@ -170,7 +161,7 @@ fn hostile(w: &mut World) -> Check {
         if w.env.switch.acks_early() && w.rng.percent(3) {
             late_returner(w)?;
         }
-        if w.env.switch.has_rosters() && w.config().voters.count_ones() == 5 && w.rng.percent(7) {
+        if w.config().voters.count_ones() == 5 && w.rng.percent(7) {
             match w.rng.below(10) {
                 0..4 => flicker(w)?,
                 4..7 if !w.env.any_three => second_thoughts(w)?,
@@ -187,7 +178,7 @@ fn hostile(w: &mut World) -> Check {
         if w.faults.swaps && w.rng.percent(2) {
             if w.rng.percent(50) { lost_epoch(w)? } else { remount_most(w)? }
         }
-        if w.env.switch.is_next() && w.faults.wipes > 0 && w.rng.percent(3) {
+        if w.faults.wipes > 0 && w.rng.percent(3) {
             relapse(w)?;
         }
         if w.env.switch.minds_blackouts() && w.rng.percent(20) {

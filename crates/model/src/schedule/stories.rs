@@ -16,7 +16,7 @@ pub(super) fn seesaw(w: &mut World) -> Check {
     w.note(format_args!("== seesaw {first:07b} {second:07b}"));
     w.up |= voters;
     episode(w, voters, 0, 0)?;
-    foresee_trios(w, first & !second)?;
+    wait_as_a_pair(w, first & !second)?;
     w.frozen = true;
     for group in [first, first, second] {
         if group == second || w.rng.percent(40) {
@@ -43,12 +43,10 @@ pub(super) fn absence(w: &mut World) -> Check {
     episode(w, four, 0, 0)?;
     let ticks = w.rng.pick(&[0, W, W]);
     w.tick(ticks);
-    if w.env.switch.has_rosters() {
-        // The old roster goes only now, and that must age in its turn.
-        episode(w, four, 0, 0)?;
-        let ticks = w.rng.pick(&[0, W]);
-        w.tick(ticks);
-    }
+    // The old roster goes only now, and that must age in its turn.
+    episode(w, four, 0, 0)?;
+    let ticks = w.rng.pick(&[0, W]);
+    w.tick(ticks);
     let size = w.rng.pick(&[3, 4, 4]);
     let rest = w.rng.subset(voters & !witness, size);
     let victim = one_of(w, rest & four).unwrap();
