@@ -65,6 +65,7 @@ class Node:
         self.was_replaced = False
         self.data, self.output = root / self.name, root / f"{self.name}.log"
         self.memory, self.side = root / "memory" / self.name, root / "memory" / f"{self.name}.side"
+        self.cache = root / "memory" / f"{self.name}.cache"
         self.process, self.rack, self.peers, self.paused, self.earlier = None, None, [], False, []
         self.stack = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep 3000"], stdout=subprocess.PIPE)
         self.stack.stdout.readline()
@@ -329,7 +330,8 @@ class Cluster:
             with open(node.output, "ab") as output:
                 node.process = subprocess.Popen(
                     [*node.inside.split(), *program, "--data-dir", node.data, "--run-dir", node.memory, *flags.split(), *self.flags],
-                    stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=ENVIRONMENT | node.environment)
+                    stdin=subprocess.DEVNULL, stdout=output, stderr=output,
+                    env=ENVIRONMENT | {"CACHE_DIRECTORY": str(node.cache)} | node.environment)
 
     def kill(self, nodes, how=signal.SIGKILL):
         """Returns a time by which they were all dead."""
@@ -385,7 +387,8 @@ class Cluster:
                 node.put_back(images[node], keeps[node])
             self.has_forgotten = True
         for node in nodes:  # each outage chooses afresh which disks forget. This clears the record once the node has recovered
-            (node.data / "drops-syncs").unlink(missing_ok=True)
+            for record in [*node.data.glob("drops-syncs"), *node.cache.glob("drops-syncs-*")]:
+                record.unlink()
         self.note(f"power off {nodes}" + (f"; the share of the last {dead - moment:.1f} s that stays: {keeps}" if forgot else ""))
         return forgot
 

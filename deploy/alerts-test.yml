@@ -228,6 +228,44 @@ tests:
         eval_time: 33m
         exp_samples:
           - { labels: '{alertname="CaulkLeaderChanges", cluster="crashing"}', value: 1 }
+  - name: a disk on record is reported until it is cleared
+    interval: 1m
+    input_series:
+      - { series: 'caulk_disk_drops_syncs{cluster="a", instance="caught"}', values: 0 1x5 }
+      - { series: 'caulk_disk_drops_syncs{cluster="a", instance="cleared"}', values: 1 1 0x4 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="CaulkDiskDropsSyncs", instance="caught"}', value: 1 }
+  - name: a gap in the revisions is news for an hour, and not again after a restart
+    interval: 1m
+    input_series:
+      - { series: 'caulk_revision_gap_end{cluster="first", instance="n1"}', values: 0x140 _x20 5000x20 }
+      - { series: 'caulk_revision_gap_end{cluster="second", instance="n1"}', values: 5000x160 9000x20 }
+      - { series: 'caulk_revision_gap_end{cluster="young", instance="n1"}', values: _x150 0x10 5000x20 }
+      - { series: 'caulk_revision_gap_end{cluster="restarted", instance="n1"}', values: 5000x100 _x60 0 5000x20 }
+      - { series: 'caulk_revision_gap_end{cluster="none", instance="n1"}', values: 0x180 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 3h
+        exp_samples:
+          - { labels: '{alertname="CaulkRevisionGap", cluster="first"}', value: 1 }
+          - { labels: '{alertname="CaulkRevisionGap", cluster="second"}', value: 1 }
+          - { labels: '{alertname="CaulkRevisionGap", cluster="young"}', value: 1 }
+  - name: a client that has seen a skipped revision pages, and a mere watch warns
+    interval: 1m
+    input_series:
+      - { series: 'caulk_skipped_revisions_seen_total{cluster="read", instance="n1", by="command"}', values: 0 1x3 }
+      - { series: 'caulk_skipped_revisions_seen_total{cluster="read", instance="n1", by="watch"}', values: 1x4 }
+      - { series: 'caulk_skipped_revisions_seen_total{cluster="watched", instance="n1", by="command"}', values: 0x4 }
+      - { series: 'caulk_skipped_revisions_seen_total{cluster="watched", instance="n1", by="watch"}', values: 1x4 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="CaulkSkippedRevisionSeen", cluster="read"}', value: 1 }
+          - { labels: '{alertname="CaulkSkippedRevisionWatched", cluster="watched"}', value: 1 }
   # xtask/tests/tidy.rs sees to it that this is the panel's query.
   - name: the dashboard counts a cluster that cannot be scraped among those that take no writes
     interval: 10s

@@ -22,6 +22,33 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} missed a forced recovery of {{ $labels.cluster }}, and has set committed writes aside."
           action: "`caulk aside` on that machine prints them. Tell their owners, and restart the member to end this alert."
+      - alert: CaulkSkippedRevisionSeen
+        expr: caulk_skipped_revisions_seen_total{by="command"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has probably lost acknowledged writes: a client of {{ $labels.instance }} has seen a revision that it skipped."
+          action: "The member's log names the revisions. Tell the owners of those writes, check the disks' write caches, and restart the member to end this alert."
+      - alert: CaulkSkippedRevisionWatched
+        expr: caulk_skipped_revisions_seen_total{by="watch"} > 0 unless ignoring (by) caulk_skipped_revisions_seen_total{by="command"} > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} may have lost acknowledged writes: a client of {{ $labels.instance }} watches from a revision that it skipped."
+          action: "Ask whether that client had been told of the revision in the member's log. Restart the member to end this alert."
+      - alert: CaulkRevisionGap
+        # A gap is new for an hour. Nodes that are down or loading show none, so it is compared with the whole day before.
+        expr: >-
+          max by (cluster) (max_over_time(caulk_revision_gap_end[1h]))
+          > (max by (cluster) (max_over_time(caulk_revision_gap_end[1d] offset 1h)) or 0 * max by (cluster) (caulk_revision_gap_end))
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has skipped revisions after a power loss. No write is known to be lost."
+          action: "If its disks drop syncs, the last writes before the outage may be gone. Have their owners check them."
+      - alert: CaulkDiskDropsSyncs
+        expr: caulk_disk_drops_syncs == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has {{ $labels.instance }} on a disk that drops synced writes."
+          action: "Make its write cache safe. Then delete `drops-syncs` from one data directory on it, and restart that member."
       - alert: CaulkTakesNoWrites
         expr: max by (cluster) (caulk_takes_writes) == 0 unless max by (cluster) (caulk_loss) == 1
         for: 30s

@@ -115,6 +115,7 @@ pub use rng::Rng;
 pub use rules::Assumptions;
 pub use secrets::Secret;
 pub use stamp::{AckStamp, AckStamps};
+pub use testimony::DiskRecord;
 pub use version::{Version, Versions};
 
 /// A reading of the node's monotonic clock. Only differences mean anything.

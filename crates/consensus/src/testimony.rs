@@ -15,3 +15,15 @@ pub struct Testimony {
     /// Its process ended while it had a leader, and it has had none since. So the others probably went on without it.
     pub left_first: bool,
 }
+
+/// What a machine has on record of a node's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskRecord {
+    /// Nothing, or a person has cleared it.
+    #[default]
+    Clear,
+    /// It has dropped the syncs of another node.
+    Warned,
+    /// It has dropped this node's, or a person says that it would.
+    Caught,
+}

@@ -25,10 +25,10 @@ mod veil;
 
 pub use api::*;
 pub use caulk_consensus::{
-    Change, ChangeError, Configuration, DirectoryId, EntryId, Exposure, Hash, Index, Introduction,
-    KeeperHeard, KeeperInfo, LONG_REVISION, Link, MAX_KEEPERS, MAX_MEMBERS, MAX_PEERS, MAX_VOTERS,
-    MOST_HELD_BYTES, Member, MemberInfo, Members, MovedKeepers, Outage, PerMember, RunId, Secret, Step, Tail,
-    Tenure, Time, Version, Versions, clock_above,
+    Change, ChangeError, Configuration, DirectoryId, DiskRecord, EntryId, Exposure, Hash, Index,
+    Introduction, KeeperHeard, KeeperInfo, LONG_REVISION, Link, MAX_KEEPERS, MAX_MEMBERS, MAX_PEERS,
+    MAX_VOTERS, MOST_HELD_BYTES, Member, MemberInfo, Members, MovedKeepers, Outage, PerMember, RunId, Secret,
+    Step, Tail, Tenure, Time, Version, Versions, clock_above,
 };
 pub use caulk_kv as kv;
 pub use caulk_storage::{self as storage, ClusterId};

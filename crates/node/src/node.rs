@@ -215,6 +215,13 @@ impl Node {
         }
     }
 
+    /// What the machine has on record of this node's disk. The file `drops-syncs` must already be there, or gone, to match.
+    pub fn handle_disk_record(&mut self, record: crate::DiskRecord) {
+        if let Kind::Full(replica, _) = &mut self.0 {
+            replica.handle_disk_record(record);
+        }
+    }
+
     /// The first call of a clean stop. The last should wait while [`Status::awaits_gates`].
     pub fn announce_stop(&mut self) {
         if let Kind::Full(replica, _) = &mut self.0 {

@@ -529,4 +529,8 @@ pub struct Counters {
     pub writes_resent: u64,
     /// Such writes that were in the log, and were answered from it.
     pub responses_rebuilt: u64,
+    /// Gaps in the revisions from which a client has tried to watch. It may only have been waiting for the future.
+    pub gaps_seen_by_watches: u64,
+    /// Gaps in which a client has named a revision in a read or a comparison. So acknowledged writes were probably lost.
+    pub gaps_seen_by_commands: u64,
 }

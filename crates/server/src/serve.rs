@@ -10,7 +10,7 @@ use crate::handle::{Handle, Input};
 use crate::hints::Hints;
 use crate::host::process::{self, StopSignals};
 use crate::host::{
-    Budget, Jobs, Keepsake, MeteredDisk, Monotonic, Naps, NoMemo, RunDir, WatchedMemo, data_dir,
+    Budget, DiskRecorder, Jobs, Keepsake, MeteredDisk, Monotonic, Naps, NoMemo, RunDir, WatchedMemo, data_dir,
 };
 use crate::migrating::Migration;
 use crate::net::{Names, Port};
@@ -101,6 +101,10 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let listed = roster.seeds().into_iter().map(|(_, address)| address).collect();
     let keepsake = Keepsake::of(&data_dir, &run_dir.path, listed)?;
     let remembering = has_node.then(|| handle.heed(keepsake));
+    let recorder = has_node.then(|| DiskRecorder::new(&data_dir, &run_dir));
+    let mut recorder = recorder.transpose().context("cannot identify the data's disk")?;
+    // The next look reports a failure.
+    _ = recorder.as_mut().map(DiskRecorder::start);
     let metrics = handle.0.metrics.clone();
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
     let machine = Machine {
@@ -147,6 +151,9 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     runtime.spawn(node_thread.handle.clone().end_waits_while_hung(node_thread.config.call_timeout()));
     if has_node {
         runtime.spawn(keeping_hints);
+    }
+    if let Some(recorder) = recorder {
+        runtime.spawn(node_thread.handle.clone().follow_disk_record(recorder, args.keeper));
     }
     if let Some(remembering) = remembering.filter(|_| !args.keeper) {
         runtime.spawn(remembering);

@@ -219,9 +219,9 @@ impl fmt::Display for Warning {
             ),
             Warning::DropsSyncs { members } => write!(
                 f,
-                "A power loss has taken synced writes from {}. If four such voters lose power together, or all of fewer, \
-                 that is reported as a possible loss. Make each disk's write cache safe, delete `drops-syncs` from its data \
-                 directory while the cluster takes writes, and restart the member.",
+                "A power loss has taken synced writes from the disks of {}. If four such voters lose power together, or all of \
+                 fewer, that is reported as a possible loss. Make each disk's write cache safe, delete `drops-syncs` from one \
+                 data directory on it while the cluster takes writes, and restart that member.",
                 list(members)
             ),
             Warning::NoMemo { member, error } => write!(

@@ -8,7 +8,7 @@ mod bounds;
 pub use bounds::{Bounds, kept_of};
 
 use crate::testimony::Testimony;
-use crate::{AckBound, AckStamps, Found, Term, TermIndex};
+use crate::{AckBound, AckStamps, DiskRecord, Found, Term, TermIndex};
 
 /// The default is of a proven node that has nothing to tell.
 #[derive(Default)]
@@ -26,8 +26,7 @@ pub(crate) struct Evidence {
     owed: TermIndex,
     /// See [`crate::Metadata::outlived`].
     outlived: TermIndex,
-    /// The disk is on record as one that drops syncs.
-    drops_syncs: bool,
+    disk_record: DiskRecord,
     /// See [`crate::Metadata::is_blamed`].
     is_blamed: bool,
     /// See [`crate::MemoFile::is_led`].
@@ -56,7 +55,7 @@ impl Evidence {
             saved_passed_on: TermIndex::default(),
             owed: saved.map(|it| it.reported).unwrap_or_default(),
             outlived: saved.map(|it| it.outlived).unwrap_or_default(),
-            drops_syncs: found.drops_syncs,
+            disk_record: if found.drops_syncs { DiskRecord::Caught } else { DiskRecord::Clear },
             is_blamed: saved.is_some_and(|it| it.is_blamed),
             is_led,
             left_first: is_led,
@@ -156,13 +155,21 @@ impl Evidence {
     }
 
     pub fn drops_syncs(&self) -> bool {
-        self.drops_syncs
+        self.disk_record != DiskRecord::Clear
+    }
+
+    pub fn is_only_warned(&self) -> bool {
+        self.disk_record == DiskRecord::Warned
+    }
+
+    pub fn set_disk_record(&mut self, record: DiskRecord) {
+        self.disk_record = record;
     }
 
     /// A survey has shown that the disk lacks what the node acknowledged. Returns whether that is news.
     #[must_use]
     pub fn on_caught(&mut self) -> bool {
-        !std::mem::replace(&mut self.drops_syncs, true)
+        std::mem::replace(&mut self.disk_record, DiskRecord::Caught) != DiskRecord::Caught
     }
 
     pub fn is_blamed(&self) -> bool {
@@ -172,7 +179,7 @@ impl Evidence {
     /// Returns whether the metadata must be saved.
     #[must_use]
     pub fn review_blame(&mut self) -> bool {
-        let is_blamed = self.drops_syncs || self.testimony().drops_syncs;
+        let is_blamed = self.drops_syncs() || self.testimony().drops_syncs;
         std::mem::replace(&mut self.is_blamed, is_blamed) != is_blamed
     }
 

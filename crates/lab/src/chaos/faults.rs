@@ -123,7 +123,7 @@ impl Trial<'_> {
                 PowerLoss { at, forget: self.window.mul_f64(share), remains: Remains::random(&mut self.rng) };
             let aftermath = self.cluster[node].lose_power(loss, &mut self.rng.fork())?;
             // Each round chooses afresh which disks drop syncs, so none may stay on record for that.
-            _ = std::fs::remove_file(self.cluster[node].data_dir.join(caulk_storage::DROPS_SYNCS));
+            self.cluster[node].forget_dropped_syncs();
             self.tally("power loss");
             if self.cluster[node].is_recycling()? {
                 self.tally("power loss in a recycled segment");

@@ -56,6 +56,8 @@ pub struct Node {
     pub process_group: Option<Arc<ProcessGroup>>,
     pub data_dir: PathBuf,
     pub run_dir: PathBuf,
+    /// What its machine remembers across a power loss.
+    pub cache_dir: PathBuf,
     /// Where the faulty disk keeps its journal and takes its orders.
     pub side_dir: PathBuf,
     /// All that its processes have printed, and between their lines what the harness did to them.
@@ -85,6 +87,7 @@ impl Node {
             process_group: None,
             data_dir: home.join("data"),
             run_dir: home.join("run"),
+            cache_dir: home.join("cache"),
             side_dir: home.join("side"),
             log: home.with_added_extension("log"),
             scheme: "http",
@@ -121,7 +124,7 @@ impl Node {
             self.peers.iter().map(|(name, at)| format!("{name}={}://{at}", self.scheme)).collect();
         let mut command = child_command(&words[0], self.process_group.as_deref())?;
         command.args(&words[1..]).args(["--name", &self.name]);
-        command.arg("--data-dir").arg(&self.data_dir);
+        command.arg("--data-dir").arg(&self.data_dir).env("CACHE_DIRECTORY", &self.cache_dir);
         command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
         let addresses = [
             ["--initial-cluster", &peers.join(",")],
@@ -313,6 +316,14 @@ impl Node {
     pub fn ruin_metadata(&self, rng: &mut Rng) -> Result<()> {
         self.note("ruin every copy of the metadata");
         Ok(damage::ruin_metadata(&self.disk()?, rng)?)
+    }
+
+    /// After a power loss: takes the disk off the record of those that drop syncs, as if it were another.
+    pub fn forget_dropped_syncs(&self) {
+        let files = [&self.data_dir, &self.cache_dir].into_iter().flat_map(fs::read_dir).flatten().flatten();
+        let is_record =
+            |file: &fs::DirEntry| file.file_name().to_string_lossy().starts_with(caulk_storage::DROPS_SYNCS);
+        files.filter(is_record).for_each(|file| _ = fs::remove_file(file.path()));
     }
 
     /// Leaves the data directory empty.

@@ -7,6 +7,7 @@
 mod bad_input;
 mod changes;
 mod damaged_outages;
+mod dropping_disks;
 mod forced_recovery;
 mod forgetting;
 mod index;

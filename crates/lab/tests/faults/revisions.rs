@@ -99,6 +99,11 @@ fn revisions_that_all_five_disks_dropped_are_not_used_again() -> Result<()> {
         ensure!(read(&story, 0, lost).is_err_and(|error| error.to_string().contains("compacted")));
         ensure!(read(&story, 0, kept)?.kvs.iter().any(|kv| kv.mod_revision == kept));
         ensure!(events_from(&story, kept + 1, 1)? == [new] && events_from(&story, kept, 2)? == [kept, new]);
+        let seen =
+            ["watch", "command"].map(|by| format!(r#"caulk_skipped_revisions_seen_total{{by="{by}"}}"#));
+        ensure!(
+            story[0].metrics([&seen[0], &seen[1], "caulk_revision_gap_end"])? == [1.0, 1.0, (new - 1) as f64]
+        );
         story.crash(&[0]);
         story.start(&[0])?;
         story.wait_until_whole()?;

@@ -290,6 +290,10 @@ impl Replica {
         self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_leaders_work(now));
     }
 
+    pub fn handle_disk_record(&mut self, record: crate::DiskRecord) {
+        self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_disk_record(record));
+    }
+
     pub fn announce_stop(&mut self) {
         let now = self.now();
         self.consensus_mut().into_iter().for_each(|consensus| consensus.announce_stop(now));

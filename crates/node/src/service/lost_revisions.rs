@@ -32,6 +32,8 @@ pub(super) enum Evidence {
 #[derive(Default)]
 pub(super) struct LostRevisions {
     reported: Vec<(RevisionGap, Evidence)>,
+    /// How many notices there have been, by their evidence.
+    pub notices: [u64; 2],
 }
 
 impl LostRevisions {
@@ -44,6 +46,7 @@ impl LostRevisions {
         }
         self.reported.retain(|(gap, _)| store.gaps().contains(gap));
         self.reported.push((gap, evidence));
+        self.notices[evidence as usize] += 1;
         let (seen, after) = (seen.0, after.0);
         let (level, finding) = match evidence {
             Evidence::Watch => (

@@ -379,6 +379,8 @@ impl Service {
         status.pending_requests = self.calls.count() as u64;
         status.counters.requests_failed = self.out.requests_failed;
         status.counters.starts_from_index = self.out.starts_from_index;
+        [status.counters.gaps_seen_by_watches, status.counters.gaps_seen_by_commands] =
+            self.out.lost_revisions.notices;
         status.counters.writes_resent = self.out.writes_resent;
         status.counters.responses_rebuilt = self.out.responses_rebuilt;
         if let Some(state) = self.applier.state() {

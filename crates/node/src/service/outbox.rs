@@ -16,7 +16,7 @@ pub(super) struct Outbox {
     /// The highest revision that a client has had from this node. It shows no older one, even to a serializable
     /// read, unless there is no leader to ask. Even then, time does not go backwards on one connection.
     pub shown: Revision,
-    lost_revisions: LostRevisions,
+    pub lost_revisions: LostRevisions,
     pub requests_failed: u64,
     pub starts_from_index: u64,
     /// Of the writes whose leader failed, those that were not in the log, and those that were.

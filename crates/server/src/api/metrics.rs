@@ -71,6 +71,7 @@ fn any_node(page: &mut Page, status: &Status) {
     }
     page.flag("caulk_takes_writes", "Whether this node leads and could commit a write now.", status.takes_writes);
     page.flag("caulk_disk_full", "Whether the disk has no room for writes.", status.disk_full);
+    page.flag("caulk_disk_drops_syncs", "Whether the disk is on record for dropping synced writes.", status.drops_syncs);
     page.one("caulk_damage", "Stretches of known, unrepaired damage.", status.damage.len());
     page.one("caulk_term", "The current term.", status.term);
     page.flag("caulk_is_keeper", "Whether this node is a keeper.", status.role == Role::Keeper);
@@ -152,6 +153,10 @@ fn progress(page: &mut Page, status: &Status) {
     page.one("caulk_scrubbed_bytes_total", "Read and checked by the scrubber.", counters.bytes_scrubbed);
     page.one("caulk_scrub_passes_total", "Whole passes of the scrubber.", counters.scrub_passes);
     page.one("caulk_set_aside_bytes_total", "Cut from the log and set aside.", counters.bytes_set_aside);
+    page.one("caulk_revision_gap_end", "Where the newest gap in the revisions ends, or zero.", status.revision_gaps.last().map_or(0, |gap| gap.end.0));
+    page.family("caulk_skipped_revisions_seen_total", "Gaps in which a client has named a revision, as if it had been told of it.");
+    page.sample(r#"by="watch""#, counters.gaps_seen_by_watches);
+    page.sample(r#"by="command""#, counters.gaps_seen_by_commands);
     page.one("caulk_commits_set_aside_total", "Commits given up by a recover that this node missed.", counters.commits_set_aside);
 }
 

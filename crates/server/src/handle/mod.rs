@@ -6,6 +6,7 @@
 //! A busy node takes thousands of steps a second, and its whole status would be a twentieth of their cost. So each step
 //! publishes only a [`Headline`]. The status is renewed when somebody wants it, and now and then in case the node sticks.
 
+mod disk_record;
 mod founding;
 pub(crate) mod mailbox;
 mod replies;
@@ -79,6 +80,8 @@ pub(crate) struct Shared {
     client_urls: Mutex<BTreeMap<u32, Vec<String>>>,
     client_urls_changed: Notify,
     pub peers_changed: Notify,
+    /// A keeper's node does not know that.
+    is_disk_on_record: std::sync::atomic::AtomicBool,
     keepsake: std::sync::OnceLock<Arc<crate::host::Keepsake>>,
     published: Mutex<Published>,
     status_renewed: Notify,
@@ -175,6 +178,7 @@ pub(crate) enum Input {
     Done(Done),
     /// Somebody waits for [`Handle::publish_status`].
     StatusWanted,
+    DiskRecord(caulk_node::DiskRecord),
     AnnounceStop,
     TransferLeadership,
     EndWatches,
@@ -212,6 +216,7 @@ impl Handle {
             client_urls_changed: Notify::new(),
             peers_changed: Notify::new(),
             keepsake: Default::default(),
+            is_disk_on_record: Default::default(),
             published: Mutex::new(Published {
                 status,
                 is_stale: false,
@@ -306,6 +311,9 @@ impl Handle {
         }
         for keeper in &mut status.keepers {
             keeper.client_urls = self.client_urls(Member::at(&keeper.address));
+        }
+        if status.role == caulk_node::Role::Keeper {
+            status.drops_syncs = self.0.is_disk_on_record.load(std::sync::atomic::Ordering::Relaxed);
         }
         status.overloads = self.0.refusals.overloads();
         if let Some(stall) = self.stall() {

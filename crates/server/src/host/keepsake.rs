@@ -31,16 +31,20 @@ struct Facts {
     mounts: Vec<PathBuf>,
 }
 
+/// systemd's `CacheDirectory`, or else this user's folder in `/var/tmp`.
+pub(super) fn cache_folder() -> PathBuf {
+    let default = || format!("/var/tmp/caulk-{}", rustix::process::geteuid().as_raw()).into();
+    std::env::var_os("CACHE_DIRECTORY").map_or_else(default, PathBuf::from)
+}
+
 impl Keepsake {
-    /// In systemd's `CacheDirectory`, or else in this user's folder in `/var/tmp`. Containers can share that, and have one path
-    /// for different directories. As for the memo, `--run-dir` then tells them apart.
+    /// Containers can share its folder, and have one path for different directories. As for the memo, `--run-dir` then tells
+    /// them apart.
     pub fn of(data_dir: &Path, run_dir: &Path, listed: Vec<String>) -> io::Result<Keepsake> {
-        let default = || format!("/var/tmp/caulk-{}", rustix::process::geteuid().as_raw()).into();
-        let (folder, data_dir) = (std::env::var_os("CACHE_DIRECTORY"), std::path::absolute(data_dir)?);
-        let data_dir = PathBuf::from_iter(data_dir.components());
+        let data_dir = PathBuf::from_iter(std::path::absolute(data_dir)?.components());
         let paths = [&data_dir, run_dir].map(|path| path.as_os_str().as_bytes());
         let name = format!("member-{:032x}", xxh3_128(&paths.join(&0)));
-        Ok(Keepsake { folder: folder.map_or_else(default, PathBuf::from), name, data_dir, listed })
+        Ok(Keepsake { folder: cache_folder(), name, data_dir, listed })
     }
 
     /// Fails with the objection, if there is one. Otherwise the mount is noted, before any write can rest on it. Blocks on a disk.

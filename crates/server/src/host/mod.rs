@@ -4,6 +4,7 @@
 mod budget;
 mod crowding;
 pub(crate) mod data_dir;
+mod disk_record;
 mod homes;
 mod jobs;
 mod keepsake;
@@ -20,6 +21,7 @@ mod watched_memo;
 
 pub(crate) use budget::Budget;
 pub(crate) use crowding::Crowding;
+pub(crate) use disk_record::DiskRecorder;
 pub(crate) use jobs::Jobs;
 pub(crate) use keepsake::Keepsake;
 pub(crate) use metered::MeteredDisk;

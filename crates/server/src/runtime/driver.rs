@@ -282,6 +282,7 @@ impl Driver {
                 drop(reply_to.send(reply))
             }
             Input::Done(done) => self.node.handle_done(done),
+            Input::DiskRecord(record) => self.node.handle_disk_record(record),
             Input::AnnounceStop => self.node.announce_stop(),
             Input::TransferLeadership => self.node.transfer_leadership(),
             Input::EndWatches => self.node.end_watches(),
