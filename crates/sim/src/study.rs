@@ -35,6 +35,19 @@ struct Class {
     before: Before,
     /// So many voters have dropped syncs in earlier outages, one at a time.
     caught: usize,
+    past: Past,
+}
+
+/// What the cluster has been through, in racks of two, two and one.
+#[derive(Clone, Copy, PartialEq)]
+enum Past {
+    Nothing,
+    /// Each rack has had an outage, in which its disks dropped nothing.
+    HonestOutages,
+    /// In those, they dropped up to 1.9 s. Only its own members could catch them.
+    Outages,
+    /// The same, and busier clusters on the same disks have caught them all.
+    OutagesWithNeighbours,
 }
 
 #[derive(Clone, Copy)]
@@ -82,11 +95,14 @@ fn classes() -> Vec<(&'static str, Class)> {
         pace: 1,
         before: Before::Nothing,
         caught: 0,
+        past: Past::Nothing,
     };
     let (honest, three) = (Class { dropping: 0, ..all }, Class { dropping: 3, ..all });
     let known = Class { caught: 4, ..all };
     let kept = Class { has_keepers: true, pace: 4, ..all };
     let kept_honest = Class { dropping: 0, ..kept };
+    let [alone, warned] =
+        [Past::Outages, Past::OutagesWithNeighbours].map(|past| Class { past, pace: 4, ..all });
     vec![
         ("A: all drop 0-1.9 s", all),
         ("A: all drop 1-1.9 s", Class { drops: (1000, 1900), ..all }),
@@ -141,6 +157,17 @@ fn classes() -> Vec<(&'static str, Class)> {
         ("D: four caught, none drops", Class { dropping: 0, ..known }),
         ("D: all caught, rack drops and is damaged", Class { caught: 5, dark: 3, damaged: 3, ..three }),
         ("D: three caught, three drop", Class { caught: 3, ..three }),
+        ("E: alone, all drop", alone),
+        ("E: alone, none drops", Class { dropping: 0, ..alone }),
+        ("E: alone, all drop, 1 write/s", Class { pace: 1000, ..alone }),
+        ("E: alone, none drops, 1 write/s", Class { dropping: 0, pace: 1000, ..alone }),
+        ("E: warned, all drop", warned),
+        ("E: warned, none drops", Class { dropping: 0, ..warned }),
+        ("E: warned, all drop, 1 write/s", Class { pace: 1000, ..warned }),
+        ("E: warned, none drops, 1 write/s", Class { dropping: 0, pace: 1000, ..warned }),
+        ("E: warned, rack drops and is damaged", Class { dark: 3, damaged: 3, dropping: 3, ..warned }),
+        ("E: warned, rack drops over 1 s", Class { dark: 3, dropping: 3, stagger: 1000, ..warned }),
+        ("E: honest throughout", Class { past: Past::HonestOutages, dropping: 0, ..alone }),
     ]
 }
 
@@ -189,6 +216,12 @@ fn disks_that_were_caught_before_stop_no_rack_outage_and_no_blackout_of_three_su
     always_ends("D: three caught, three drop", "resumed whole");
 }
 
+#[test]
+fn earlier_outages_stop_no_rack_outage_and_no_blackout_of_honest_disks() {
+    always_ends("E: warned, rack drops and is damaged", "resumed whole");
+    always_ends("E: honest throughout", "resumed whole");
+}
+
 /// To measure more, set `CAULK_STUDY='FIRST_SEED SEEDS START OF A NAME'`, and read what this prints.
 /// `CAULK_STUDY_THREE=1` does the same for three voters.
 #[test]
@@ -199,7 +232,7 @@ fn no_blackout_breaks_a_rule() {
     let start = words.next().unwrap_or_default();
     for (name, class) in classes().into_iter().filter(|(name, _)| name.starts_with(start)) {
         let class = if std::env::var_os("CAULK_STUDY_THREE").is_some() { class.of_three() } else { class };
-        let endings = endings(class, first..first + count, 8);
+        let endings = endings(class, first..first + count, 4);
         println!("{name:42} {endings:?}");
         assert!(endings.keys().all(|ending| !ending.contains("violation")));
     }
@@ -249,6 +282,9 @@ impl World {
             self.start(node)?;
             self.run_for(millis(8000))?;
         }
+        if class.past != Past::Nothing {
+            self.lose_each_rack(class)?;
+        }
         let time = self.between(2200, 2700);
         self.write_for(time, class.pace, everyone)?;
         let leader = NodeSet::from_iter(self.leader());
@@ -293,6 +329,20 @@ impl World {
         }
         self.run_for(millis(3000))?;
         Ok(was_kept)
+    }
+
+    fn lose_each_rack(&mut self, class: Class) -> Check {
+        let everyone = self.setup.everyone();
+        for rack in Vec::from_iter(everyone.iter()).chunks(everyone.len() / 2) {
+            self.write_for(millis(2000), class.pace, everyone)?;
+            let drops = class.past != Past::HonestOutages;
+            rack.iter().try_for_each(|&node| self.darken(node, class, drops, false))?;
+            self.run_for(millis(5000))?;
+            self.everyone_resumes()?;
+            self.await_normal_operation()?;
+        }
+        let uncaught = self.those(|status| !status.drops_syncs && class.past == Past::OutagesWithNeighbours);
+        uncaught.iter().try_for_each(|node| self.warn_of_drops(node))
     }
 
     fn darken(&mut self, node: NodeId, class: Class, drops: bool, is_damaged: bool) -> Check {

@@ -11,8 +11,14 @@ impl Oracle {
         let known = &mut self.nodes[member];
         known.has_run_since_going_back = known.has_ever_gone_back;
         known.is_known_to_drop |= known.has_ever_gone_back && status.proven;
-        require!(known.has_ever_gone_back || !status.drops_syncs, "{member:?} blames an honest disk");
+        let may_be_blamed = known.has_ever_gone_back || known.is_known_to_drop;
+        require!(may_be_blamed || !status.drops_syncs, "{member:?} blames an honest disk");
         Ok(())
+    }
+
+    /// A person, or a neighbour on the same disk, has put it on record.
+    pub fn handle_declared(&mut self, member: NodeId) {
+        self.nodes[member].is_known_to_drop = true;
     }
 
     pub fn on_mended(&mut self, member: NodeId) {

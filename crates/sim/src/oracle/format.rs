@@ -51,6 +51,14 @@ pub fn entry(
     Some((entry, caulk_storage::configurations(&batch).pop().map(|logged| logged.configuration)))
 }
 
+/// If `entry` began a leader's write: a bit for each voter that had acknowledged the log, up to so many bytes before it.
+pub fn stamp(cluster: ClusterId, entry: &super::Written) -> Option<(u64, Offset)> {
+    let field = Header::read(cluster, entry.start(), &entry.bytes)?.time;
+    let (places, code) = (field >> 52 & 0x1f, field >> 57);
+    let units = if code < 4 { code } else { (4 + code % 4) << (code / 4 - 1) };
+    (field & 1 == 1).then_some((places, units * 512))
+}
+
 /// What unwritten space holds.
 pub fn fill(cluster: ClusterId, at: Offset) -> [u8; 8] {
     Rng::scramble((cluster.0 >> 64) as u64 ^ at).to_le_bytes()

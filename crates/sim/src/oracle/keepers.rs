@@ -55,6 +55,7 @@ impl Oracle {
     pub fn handle_keeper_harm(&mut self, keeper: NodeId) {
         self.keepers.entry(keeper).or_default().harmed_at = Some(self.now);
         self.kept.forgive(keeper);
+        self.signs.handle_keeper_harm(keeper);
     }
 
     /// The world says this before each step and after each kill, if it has keepers.
@@ -86,8 +87,12 @@ impl Oracle {
 
     /// Those that any recovery must have heard, if it began after `time`.
     pub(super) fn keepers_at_hand_since(&self, time: Duration) -> NodeSet {
-        let at_hand = self.keepers_that(|known| known.at_hand_since.is_some_and(|since| since <= time));
-        at_hand.filter(|keeper| {
+        self.listed(self.keepers_that(|known| known.at_hand_since.is_some_and(|since| since <= time)))
+    }
+
+    /// Those of `keepers` that the voters know of, whichever configuration is in force.
+    pub(super) fn listed(&self, keepers: NodeSet) -> NodeSet {
+        keepers.filter(|keeper| {
             let member = Member::at(&address(keeper));
             self.possible_configurations()
                 .iter()

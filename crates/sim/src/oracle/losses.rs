@@ -120,6 +120,9 @@ impl Oracle {
         if let Cause::DiskDamage(DiskDamage::Unreadable(_)) = cause {
             self.nodes[member].unreadable.extend(lost.iter().cloned());
         }
+        if is_silent {
+            self.note_drop(member, &lost);
+        }
         let known = &mut self.nodes[member];
         known.has_ever_gone_back |= is_silent || is_copy;
         let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.id.term_index());
@@ -278,6 +281,7 @@ impl Oracle {
     /// Finds the committed entries of which a silent disk has left neither a copy nor a witness.
     pub(super) fn find_excusable_loss(&mut self) {
         self.possible_voter_sets().into_iter().for_each(|voters| self.find_excusable_loss_among(voters));
+        self.look_for_signs();
     }
 
     fn find_excusable_loss_among(&mut self, voters: NodeSet) {

@@ -51,6 +51,7 @@ impl Story {
         let (world, forget) = (&mut self.world, args.time("forget")?.unwrap_or_default());
         match args.0.name.as_str() {
             "crash" => world.kill(member, Kill::Crash)?,
+            "warn-of-drops" => world.warn_of_drops(member)?,
             "stop" => world.stop(member)?,
             "crash-after-next-write" => world.light_fuse(member, 1, Kill::Crash),
             "crash-in-next-write" => {

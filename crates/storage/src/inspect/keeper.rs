@@ -1,7 +1,7 @@
 //! `caulk inspect` on a keeper's directory.
 
 use super::Inspection;
-use crate::keeper::{read_state, shelf};
+use crate::keeper::{commit, read_state, shelf};
 use crate::keeper_names::{self as names, Name, STATE_COPIES};
 use crate::{Disk, Unsupported, version};
 use caulk_consensus::{Version, Versions};
@@ -30,7 +30,7 @@ pub fn inspect(disk: &dyn Disk, files: &[(String, u64)], supported: Versions) ->
     Unsupported::check("this data directory", report.version, supported).map_err(io::Error::other)?;
     let (name, state) =
         copies.into_iter().max_by_key(|file| file.sequence).map(|it| (it.name, it.state)).unzip();
-    let mut state = state.unwrap_or_default();
+    let mut state = commit::add_to(state.unwrap_or_default(), disk, cluster);
 
     let mut first = None;
     for (shelf, length) in names::shelves(files, cluster) {
