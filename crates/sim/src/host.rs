@@ -75,6 +75,9 @@ pub struct Activity {
     pub lengthened: bool,
     pub writes: Vec<(u64, Range<u64>)>,
     pub synced: bool,
+    /// The runs of writes to the log that no sync comes between, and whether one is under way.
+    pub log_writes: usize,
+    is_writing_log: bool,
     pub sync_failed: bool,
     /// The name and the bytes of each segment whose sync failed, from before that spoiled them.
     pub spoiled: Vec<(String, Vec<u8>)>,
@@ -232,7 +235,12 @@ impl HostState {
             }
             _ => {}
         }
+        if matches!(call, Call::Write { inode, .. } if !self.activity.is_writing_log && is_named(disk, inode, "log-"))
+        {
+            (self.activity.log_writes, self.activity.is_writing_log) = (self.activity.log_writes + 1, true);
+        }
         if call.is_sync() {
+            self.activity.is_writing_log = false;
             self.time += self.rng.up_to(self.sync_time) + self.faults.latency;
             self.activity.synced = true;
         }

@@ -65,6 +65,12 @@ impl Draft {
         self.after.end + self.bytes.len() as u64
     }
 
+    /// Where its batch would lie, if it were finished now.
+    pub fn span(&self) -> std::ops::Range<Offset> {
+        let seal = if self.is_empty() { HEADER_BYTES as u64 } else { 0 };
+        self.after.end..(self.end() + seal).next_multiple_of(self.block_bytes)
+    }
+
     /// The draft's size so far.
     pub fn bytes(&self) -> usize {
         self.bytes.len()
@@ -93,10 +99,11 @@ impl Draft {
     /// Pads the batch to whole blocks, and hashes its entries. The next batch then shares no block with this one, and
     /// cannot harm it by tearing. An empty draft becomes one seal. `time` is from [`crate::WriteDate`].
     pub fn finish(mut self, mut time: u64) -> Batch {
+        let end = self.span().end;
         if self.is_empty() {
             self.place(Kind::Seal, &[]);
         }
-        self.pad_to(self.end().next_multiple_of(self.block_bytes));
+        self.pad_to(end);
         let mut last = self.after;
         for header in &mut self.headers {
             (header.parent_hash, header.time) = (last.hash, time);

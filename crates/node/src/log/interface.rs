@@ -430,16 +430,17 @@ impl Open {
     }
 
     pub(super) fn propose(&mut self, context: &mut Context, draft: Draft) -> Result<Option<Batch>, Failure> {
-        let batch = draft.finish(
-            self.write_date
-                .for_batch(self.consensus.ack_stamp().with_date(context.machine.clock.wall_clock())),
-        );
         // Making room may sync, and so give consensus a turn.
-        if !self.make_room(context, batch.range.span())?
+        if !self.make_room(context, draft.span())?
             || self.consensus.role() != caulk_consensus::RoleName::Leader
         {
             return Ok(None);
         }
+        // Only now is it known which write will carry the batch.
+        let batch = draft.finish(
+            self.write_date
+                .for_batch(self.consensus.ack_stamp().with_date(context.machine.clock.wall_clock())),
+        );
         self.consensus.propose(context.now(), batch.clone());
         Ok(Some(batch))
     }
