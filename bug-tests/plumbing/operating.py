@@ -11,7 +11,8 @@ from .etcd import PROGRAM
 from .machine import CAULK, PROGRAMS, SCRATCH, launch, until
 from .power import need
 
-BACKUP_OF_0_1 = Path(__file__).parents[2] / "crates/fixtures/version-1/backup"
+FIXTURES = Path(__file__).parents[2] / "crates/fixtures"
+BACKUP_OF_0_1 = FIXTURES / "version-1/backup"
 
 
 def etcdctl(n: int, *words: str) -> tuple[bool, str]:
