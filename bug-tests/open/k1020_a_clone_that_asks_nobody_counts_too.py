@@ -1,5 +1,5 @@
-"""Disks are declared honest. A clone of n3's machine boots, with its machine id. A partition leaves each of the two with
-one other member.
+"""Disks are declared honest. A clone of n3's machine boots, with its machine id, and no UUID that differs. A partition
+leaves each of the two with one other member.
 
 What happens: the clone looks like n3 after a reboot, so it asks nobody. Both sides take writes.
 What should: at most one side serves.

@@ -10,7 +10,8 @@ use crate::handle::{Handle, Input};
 use crate::hints::Hints;
 use crate::host::process::{self, StopSignals};
 use crate::host::{
-    Budget, DiskRecorder, Jobs, Keepsake, MeteredDisk, Monotonic, Naps, NoMemo, RunDir, WatchedMemo, data_dir,
+    Budget, DiskRecorder, Hardware, Jobs, Keepsake, MeteredDisk, Monotonic, Naps, NoMemo, RunDir,
+    WatchedMemo, data_dir,
 };
 use crate::migrating::Migration;
 use crate::net::{Names, Port};
@@ -105,11 +106,16 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let mut recorder = recorder.transpose().context("cannot identify the data's disk")?;
     // The next look reports a failure.
     _ = recorder.as_mut().map(DiskRecorder::start);
+    let hardware = Hardware::of(&data_dir, &run_dir.path, has_own_files(&data_dir))?;
     let metrics = handle.0.metrics.clone();
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
     let machine = Machine {
         disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), metrics, budget: budget.clone() }),
-        memory: if has_node { memory(&run_dir, &data_dir, &roster)? } else { Box::new(NoMemo) },
+        memory: if has_node {
+            memory(&run_dir, &data_dir, &roster, hardware.clone())?
+        } else {
+            Box::new(NoMemo)
+        },
         clock: Arc::new(Monotonic),
         seed: rand::random(),
     };
@@ -157,6 +163,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     }
     if let Some(remembering) = remembering.filter(|_| !args.keeper) {
         runtime.spawn(remembering);
+        runtime.spawn(hardware.keep_noted(node_thread.handle.clone()));
     }
     all_tls.into_iter().for_each(|tls| drop(runtime.spawn(tls.follow_revocations())));
     if let Some(settings) = auto_compaction {
@@ -184,12 +191,17 @@ fn take_over_process(args: &ServeArgs) -> Result<()> {
     Ok(())
 }
 
-fn memory(run_dir: &RunDir, data_dir: &Path, roster: &Roster) -> Result<Box<dyn Memory>> {
+fn memory(
+    run_dir: &RunDir,
+    data_dir: &Path,
+    roster: &Roster,
+    hardware: Arc<Hardware>,
+) -> Result<Box<dyn Memory>> {
     if roster.is_keeper {
         return Ok(Box::new(NoMemo));
     }
     let memo = run_dir.memory(data_dir)?.at_address(&roster.token, &roster.address).reserved();
-    Ok(Box::new(WatchedMemo::new(memo).context("cannot start a thread")?))
+    Ok(Box::new(WatchedMemo::new(memo, hardware).context("cannot start a thread")?))
 }
 
 /// For the client port, and for the peer port.
@@ -237,10 +249,12 @@ pub fn open_memo(run_dir: &Path, data_dir: &Path) -> Result<impl Memory + use<>>
 /// Such a directory would pass for a blank one, and an empty cluster would be founded where the keys seem to be.
 fn holds_only_etcds_data(path: &Path) -> bool {
     let has = |name: &str| path.join(name).is_dir();
+    (has("member/wal") || has("member/snap") || has("wal") && has("snap")) && !has_own_files(path)
+}
+
+fn has_own_files(path: &Path) -> bool {
     let is_ours = |name: &str| name.starts_with("meta-") || name.starts_with("log-");
-    let mut files = path.read_dir().into_iter().flatten().flatten();
-    (has("member/wal") || has("member/snap") || has("wal") && has("snap"))
-        && !files.any(|file| is_ours(&file.file_name().to_string_lossy()))
+    path.read_dir().into_iter().flatten().flatten().any(|file| is_ours(&file.file_name().to_string_lossy()))
 }
 
 fn connection_limits(args: &ServeArgs) -> Result<ConnectionLimits> {

@@ -82,6 +82,10 @@ pub trait Memory: Send {
     /// Identifies the machine, so that a node can tell that its disk has been on another. It is the same after a
     /// reboot.
     fn machine(&self) -> u64;
+    /// Whether this is a copy of that machine, on which the node has not been proven yet. Its disk has then moved.
+    fn is_clone(&self) -> bool {
+        false
+    }
     /// What was last stored since the machine booted. Zeros, or the end of a longer, earlier memo, may follow it.
     fn load(&mut self) -> Option<Vec<u8>>;
     /// Whether that was stored by whoever last ran at this node's address, on a directory at another path. It is evidence about its

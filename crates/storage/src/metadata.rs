@@ -32,6 +32,11 @@ pub fn names_another_machine(copies: &[Copy], machine: u64) -> bool {
     newest.is_some_and(|copy| ![machine, MAYBE_IN_TRANSIT].contains(&copy.stored.machine))
 }
 
+/// A clone has its original's [`crate::Memory::machine`], so the copies that name it mean another.
+pub fn take_for_moved(copies: &mut [Copy]) {
+    copies.iter_mut().for_each(|copy| copy.stored.machine = IN_TRANSIT);
+}
+
 /// The node that uses a directory. The default is nobody, which admits any node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod authority;
+mod clones;
 mod commands;
 mod etcd_settings;
 mod fleet;

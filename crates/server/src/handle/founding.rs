@@ -1,15 +1,13 @@
 //! The way by which a founding reaches the node, past the machine's [`Keepsake`].
 
 use super::{Handle, Input};
-use crate::host::Keepsake;
+use crate::host::{Keepsake, RENEW_EVERY};
 use caulk_node::{Founding, FoundingError, Introduction, State};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-/// Systems delete what has lain untouched in `/var/tmp` for some weeks.
-const RENEW_EVERY: Duration = Duration::from_secs(3600);
 const LOOK_FOR_A_CLUSTER_EVERY: Duration = Duration::from_millis(500);
 
 impl Handle {

@@ -4,19 +4,16 @@
 //! its disk. So a *keepsake* has the two facts that a founding could not find out: the members that it would not ask, and the
 //! mount that the data was on. With neither there is none, so people who empty every directory can begin anew as ever.
 
+use super::cache_file::CacheFile;
 use super::mounts::{self, is_mounted};
-use super::private_dir::PrivateDir;
 use caulk_node::Member;
 use serde::{Deserialize, Serialize};
-use std::io::{self, Read, Write};
-use std::os::unix::ffi::OsStrExt;
+use std::io;
 use std::path::{Path, PathBuf};
-use xxhash_rust::xxh3::xxh3_128;
 
 /// One data directory's.
 pub(crate) struct Keepsake {
-    folder: PathBuf,
-    name: String,
+    file: CacheFile,
     data_dir: PathBuf,
     /// The addresses in `--initial-cluster`.
     listed: Vec<String>,
@@ -31,20 +28,10 @@ struct Facts {
     mounts: Vec<PathBuf>,
 }
 
-/// systemd's `CacheDirectory`, or else this user's folder in `/var/tmp`.
-pub(super) fn cache_folder() -> PathBuf {
-    let default = || format!("/var/tmp/caulk-{}", rustix::process::geteuid().as_raw()).into();
-    std::env::var_os("CACHE_DIRECTORY").map_or_else(default, PathBuf::from)
-}
-
 impl Keepsake {
-    /// Containers can share its folder, and have one path for different directories. As for the memo, `--run-dir` then tells
-    /// them apart.
     pub fn of(data_dir: &Path, run_dir: &Path, listed: Vec<String>) -> io::Result<Keepsake> {
         let data_dir = PathBuf::from_iter(std::path::absolute(data_dir)?.components());
-        let paths = [&data_dir, run_dir].map(|path| path.as_os_str().as_bytes());
-        let name = format!("member-{:032x}", xxh3_128(&paths.join(&0)));
-        Ok(Keepsake { folder: cache_folder(), name, data_dir, listed })
+        Ok(Keepsake { file: CacheFile::of("member", &data_dir, run_dir), data_dir, listed })
     }
 
     /// Fails with the objection, if there is one. Otherwise the mount is noted, before any write can rest on it. Blocks on a disk.
@@ -67,7 +54,7 @@ impl Keepsake {
                 unlisted.join(", ")
             ),
         };
-        let file = self.folder.join(&self.name);
+        let file = self.file.path();
         Some(format!(
             "{reason}. If that cluster is gone for good, delete {} and restart this node",
             file.display()
@@ -80,28 +67,15 @@ impl Keepsake {
         if facts == Facts::default() {
             return self.forget();
         }
-        let (folder, next) = (PrivateDir::open(&self.folder)?, format!("{}.part", self.name));
-        let mut file = folder.write(&next)?;
-        file.set_len(0)?;
-        file.write_all(&serde_json::to_vec(&facts)?)?;
-        file.sync_data()?;
-        folder.rename_durably(&next, &self.name)
+        self.file.replace(&serde_json::to_vec(&facts)?)
     }
 
     pub fn forget(&self) -> io::Result<()> {
-        if self.exists() { PrivateDir::open(&self.folder)?.remove(&self.name) } else { Ok(()) }
-    }
-
-    fn exists(&self) -> bool {
-        self.folder.join(&self.name).exists()
+        self.file.remove()
     }
 
     fn read(&self) -> io::Result<Facts> {
-        let mut bytes = Vec::new();
-        if self.exists() {
-            PrivateDir::open(&self.folder)?.read(&self.name)?.take(1 << 16).read_to_end(&mut bytes)?;
-        }
-        Ok(serde_json::from_slice(&bytes)?)
+        Ok(serde_json::from_slice(&self.file.read()?)?)
     }
 
     pub fn unlisted(&self, mut members: Vec<String>) -> Vec<String> {
@@ -119,10 +93,9 @@ mod tests {
 
     fn keepsake(root: &Path, listed: &[&str]) -> Keepsake {
         let listed = listed.iter().map(|it| it.to_string()).collect();
-        Keepsake {
-            folder: root.join("cache"),
-            ..Keepsake::of(&root.join("disk/data"), root, listed).unwrap()
-        }
+        let mut keepsake = Keepsake::of(&root.join("disk/data"), root, listed).unwrap();
+        keepsake.file.folder = root.join("cache");
+        keepsake
     }
 
     #[test]

@@ -2,9 +2,11 @@
 //! nodes share.
 
 mod budget;
+mod cache_file;
 mod crowding;
 pub(crate) mod data_dir;
 mod disk_record;
+mod hardware;
 mod homes;
 mod jobs;
 mod keepsake;
@@ -20,8 +22,10 @@ mod time;
 mod watched_memo;
 
 pub(crate) use budget::Budget;
+pub(crate) use cache_file::RENEW_EVERY;
 pub(crate) use crowding::Crowding;
 pub(crate) use disk_record::DiskRecorder;
+pub(crate) use hardware::Hardware;
 pub(crate) use jobs::Jobs;
 pub(crate) use keepsake::Keepsake;
 pub(crate) use metered::MeteredDisk;

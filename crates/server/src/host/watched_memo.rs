@@ -2,6 +2,7 @@
 //!
 //! Safety does not wait for this. Without its memo, a node only takes a crash for a power loss.
 
+use super::Hardware;
 use super::run_dir::Memo;
 use caulk_node::storage::Memory;
 use parking_lot::Mutex;
@@ -11,15 +12,15 @@ use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-pub(crate) struct WatchedMemo(Arc<Mutex<Memo>>);
+pub(crate) struct WatchedMemo(Arc<Mutex<Memo>>, Arc<Hardware>);
 
 impl WatchedMemo {
     /// This takes a thread, since an idle node may not write its memo for days.
-    pub fn new(memo: Memo) -> io::Result<WatchedMemo> {
+    pub fn new(memo: Memo, hardware: Arc<Hardware>) -> io::Result<WatchedMemo> {
         let memo = Arc::new(Mutex::new(memo));
         let watched = memo.clone();
         std::thread::Builder::new().name("memo".into()).spawn(move || watch(&watched))?;
-        Ok(WatchedMemo(memo))
+        Ok(WatchedMemo(memo, hardware))
     }
 }
 
@@ -48,6 +49,10 @@ fn watch(memo: &Mutex<Memo>) {
 impl Memory for WatchedMemo {
     fn machine(&self) -> u64 {
         self.0.lock().machine()
+    }
+
+    fn is_clone(&self) -> bool {
+        self.1.is_clone()
     }
 
     fn load(&mut self) -> Option<Vec<u8>> {

@@ -8,7 +8,7 @@
 //!
 //! A missing copy clears nothing. A person clears the record by deleting that file and restarting its node.
 
-use super::keepsake::cache_folder;
+use super::cache_file::cache_folder;
 use super::private_dir::PrivateDir;
 use super::{RunDir, wall_clock};
 use caulk_node::DiskRecord;
