@@ -5,7 +5,10 @@ Without the fix: its calls halt the successor.
 What should: the successor goes on.
 """
 
+import shutil
+
 from plumbing import judge, until
+from plumbing.machine import KEEPSAKES
 from plumbing.power import need, needing
 from plumbing.racks import Racks
 
@@ -16,6 +19,8 @@ halted = []
 for voters in ("--", "-"):
     c = Racks(voters, flags="--init-if-blank --fsync-window=0")
     c.wipe(*c.all)
+    # As the flag asks, before it founds on these paths again.
+    shutil.rmtree(KEEPSAKES, ignore_errors=True)
     c.start(*c.all)
     c.write(1, "precious")
     if voters == "-":

@@ -1,6 +1,6 @@
 # K890: a machine that remembers nothing founds a second cluster
 
-**Status: open.** It is what the fixes of [W791](w791-an-empty-cluster-serves-until-it-is-called.md) and
+**Status: open.** It is fixed for a flag on a machine that keeps its files, and for a flag with a deadline. It is what the fixes of [W791](w791-an-empty-cluster-serves-until-it-is-called.md) and
 [W794](w794-init-founds-a-second-cluster-out-of-reach.md) leave, as their author noted.
 
 **How it shows.** A cluster has outgrown its founder's `--initial-cluster`. The founder starts on an empty directory in a new container, while
@@ -13,6 +13,9 @@ data directories deleted. `caulk init` then founds an empty cluster. Without the
 **Cause.** The keepsake has gone with the machine's own files, or could not be written. There is none either if the flags list every member, and
 all their directories were emptied in place.
 
-**Why no fix can close it.** Every byte that the process can read, and the silence, are those of a first founding, which must succeed.
+**Fix.** [The flag founds only once](../founding-only-once.md). The tests are `a_flag_that_was_left_founds_nothing_more_and_a_person_still_can` and
+`a_flag_with_a_deadline_founds_only_in_the_week_before_it`.
+
+**Why no fix can close the rest.** That is a bare flag on a machine that has lost its note, or a person's `init`. Every byte that the process can read, and the silence, are those of a first founding, which must succeed.
 
 **Test,** expected to fail: [`k890_a_new_machine_founds_a_second_cluster`](../../bug-tests/open/k890_a_new_machine_founds_a_second_cluster.py).

@@ -11,6 +11,7 @@ it founded an empty cluster, and denied an acknowledged key.
 missed a bind mount from the same file system.
 
 **What is left.** In a container, a volume is a mount whatever the host has behind it. A disk that the host lacks is not noticed from there.
+But [the flag founds only once](../founding-only-once.md), so that matters only with the bare flag in a new container, which is [K890](k890-a-new-machine-founds-a-second-cluster.md).
 
 **Tests.** [`w1290_a_units_own_mount_passes_for_the_disk.py`](../../bug-tests/fixed/w1290_a_units_own_mount_passes_for_the_disk.py), which
 imitates systemd, and `only_a_bind_of_the_same_directory_repeats_the_mount_around_it`.

@@ -11,7 +11,9 @@ const MOST_ARRIVING_SEEDS: usize = 2;
 pub(crate) fn check_settable(name: &str) -> Result<(), String> {
     let why = match name.strip_prefix("peer-").unwrap_or(name) {
         "cert-file" | "key-file" | "trusted-ca-file" => "give it under `tls`",
-        "init-if-blank" => "only `caulk fleet apply --found` founds a cluster of a fleet",
+        "init-if-blank" | "init-if-blank-until" => {
+            "only `caulk fleet apply --found` founds a cluster of a fleet"
+        }
         "keeper" => "give a cluster `keepers`",
         "config-file" => "it would override the lock",
         "name" | "data-dir" | "rack" | "route" | "initial-cluster" | "initial-cluster-state" => {

@@ -375,8 +375,8 @@ pub enum FoundingError {
         "this node is a keeper; found the cluster with the voters alone, and then run `caulk keeper add`"
     )]
     Keeper,
-    /// Its machine remembers a cluster on this directory. The text says what of it, and what to do.
-    #[error("nothing was changed, since this data directory has belonged to a cluster: {0}")]
+    /// Its machine remembers a cluster on this directory, or cannot rule one out. The text says why, and what to do.
+    #[error("nothing was changed, since this data directory may have belonged to a cluster: {0}")]
     Remembered(String),
 }
 

@@ -100,7 +100,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     handle.recall_client_urls(hints.client_urls.clone());
     let keeping_hints = hints.keep(directory.clone(), names.clone(), args.token_to_keep(), handle.clone());
     let listed = roster.seeds().into_iter().map(|(_, address)| address).collect();
-    let keepsake = Keepsake::of(&data_dir, &run_dir.path, listed)?;
+    let keepsake = Keepsake::of(&data_dir, &run_dir.path, listed, roster.init_if_blank.is_some())?;
     let remembering = has_node.then(|| handle.heed(keepsake));
     let recorder = has_node.then(|| DiskRecorder::new(&data_dir, &run_dir));
     let mut recorder = recorder.transpose().context("cannot identify the data's disk")?;

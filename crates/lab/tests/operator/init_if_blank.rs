@@ -1,9 +1,12 @@
-//! `--init-if-blank` founds a cluster exactly when `caulk init` would.
+//! `--init-if-blank` founds a cluster only when `caulk init` would, and only once.
 
-use crate::{post, wait_for_words};
-use anyhow::{Result, ensure};
-use caulk_lab::cluster::{Cluster, Options};
+use crate::{Running, endpoints, post, succeeds, wait_for_words};
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll, status_at};
 use caulk_node::State;
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 fn cluster() -> Result<Cluster> {
     Cluster::new(&Options { args: vec!["--init-if-blank".into()], ..Options::default() })
@@ -51,6 +54,9 @@ fn blank_members_never_found_anew_while_another_has_data() -> Result<()> {
     // With etcd's rule, these four would found an empty cluster, whether or not the fifth answered.
     cluster.power_loss(&all)?;
     (0..4).try_for_each(|i| cluster[i].wipe())?;
+    // Their machines remember nothing either.
+    let cache = format!("CACHE_DIRECTORY={}", cluster.dir().join("new").display());
+    (0..4).for_each(|i| cluster[i].launcher = vec!["env".into(), cache.clone()]);
     std::fs::write(&cluster[0].log, "")?;
     cluster.start(&[0, 1, 2, 3])?;
     wait_for_words(&cluster[0].log, "waits: n5: ")?;
@@ -58,5 +64,49 @@ fn blank_members_never_found_anew_while_another_has_data() -> Result<()> {
     cluster.wait_for(&all, "the old cluster", caulk_lab::cluster::PROMISED_RECOVERY, |status| {
         status.cluster_id == id
     })?;
+    Ok(())
+}
+
+/// A start of a lone member after a reboot, on an empty directory. Its machine keeps its notes in `cache`.
+fn start_blank(cluster: &mut Cluster, flag: &str, cache: &Path, expected: &str) -> Result<Running> {
+    cluster.power_loss(&[0])?;
+    _ = fs::remove_dir_all(&cluster[0].data_dir);
+    let (mut command, log) = (cluster[0].command()?, &cluster[0].log);
+    let running =
+        Running(command.arg(flag).env("CACHE_DIRECTORY", cache).stderr(fs::File::create(log)?).spawn()?);
+    wait_for_words(log, expected)?;
+    ensure!(expected == FOUNDED || status_at(&cluster[0].endpoint())?.state == State::Blank);
+    Ok(running)
+}
+
+const FOUNDED: &str = "founded an empty cluster";
+
+/// K890.
+#[test]
+fn a_flag_that_was_left_founds_nothing_more_and_a_person_still_can() -> Result<()> {
+    let cluster = &mut Cluster::new(&Options { nodes: 1, ..Options::default() })?;
+    let (flag, cache) = ("--init-if-blank", &cluster.dir().join("cache"));
+    start_blank(cluster, flag, Path::new("/dev/null/cache"), "would not remember a founding")?;
+    let founder = start_blank(cluster, flag, cache, FOUNDED)?;
+    let notes =
+        || fs::read_dir(cache).into_iter().flatten().flatten().flat_map(|it| fs::read_to_string(it.path()));
+    poll(PROMISED_RECOVERY, || notes().find(|it| it.contains(r#""is_flag_spent":true"#)))
+        .context("no note")?;
+    drop(founder);
+    let _refusing = start_blank(cluster, flag, cache, "founds only once")?;
+    succeeds(&format!("init {}", endpoints(cluster))).map(drop)
+}
+
+/// K890 and W1290. The machine remembers nothing, like a new container.
+#[test]
+fn a_flag_with_a_deadline_founds_only_in_the_week_before_it() -> Result<()> {
+    let cluster = &mut Cluster::new(&Options { nodes: 1, ..Options::default() })?;
+    let (now, hour) = (SystemTime::now(), Duration::from_secs(3600));
+    for (end, expected) in
+        [(now + hour, FOUNDED), (now - hour, "has passed"), (now + 200 * hour, "over a week away")]
+    {
+        let flag = format!("--init-if-blank-until={}", humantime::format_rfc3339_seconds(end));
+        start_blank(cluster, &flag, Path::new("/dev/null/cache"), expected)?;
+    }
     Ok(())
 }

@@ -84,7 +84,7 @@ async fn route(
     match (request.method(), request.uri().path()) {
         (&Method::POST, FOUNDING) => {
             let (founding, _claim) = decode(account, request, MAX_FOUNDING_BYTES).await?;
-            Ok(encode(&handle.found(founding).await))
+            Ok(encode(&handle.found(founding, None).await))
         }
         // Nor this large one by a node that waits or is lost, and so has no state to know it from.
         (&Method::POST, RECOVER) if !is_proven && handle.is_guarded() => {

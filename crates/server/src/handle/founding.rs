@@ -2,6 +2,7 @@
 
 use super::{Handle, Input};
 use crate::host::{Keepsake, RENEW_EVERY};
+use crate::settings::InitIfBlank;
 use caulk_node::{Founding, FoundingError, Introduction, State};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,11 +12,16 @@ use tokio::task::spawn_blocking;
 const LOOK_FOR_A_CLUSTER_EVERY: Duration = Duration::from_millis(500);
 
 impl Handle {
-    pub(crate) async fn found(&self, founding: Founding) -> Result<Introduction, FoundingError> {
+    /// It is `by` the flag, or else by a person.
+    pub(crate) async fn found(
+        &self,
+        founding: Founding,
+        by: Option<InitIfBlank>,
+    ) -> Result<Introduction, FoundingError> {
         self.has_listened().await;
         if let Some(keepsake) = self.0.keepsake.get().cloned()
             && self.status().await.commit_index == 0
-            && let Ok(Err(objection)) = spawn_blocking(move || keepsake.admit_founding()).await
+            && let Ok(Err(objection)) = spawn_blocking(move || keepsake.admit_founding(by)).await
         {
             return Err(FoundingError::Remembered(objection));
         }

@@ -1,11 +1,13 @@
 //! What a machine remembers of a data directory, outside it and across reboots, so that nobody founds a second cluster there (R7).
 //!
 //! An empty directory and silence are all that a first founding has to go by. They are also what a member sees that has lost
-//! its disk. So a *keepsake* has the two facts that a founding could not find out: the members that it would not ask, and the
-//! mount that the data was on. With neither there is none, so people who empty every directory can begin anew as ever.
+//! its disk. So a *keepsake* has the facts that a founding could not find out: the members that it would not ask, the mounts that
+//! the data was on, and that `--init-if-blank` has had its turn. With none of those there is none, so people who empty every
+//! directory can begin anew as ever.
 
 use super::cache_file::CacheFile;
 use super::mounts::{self, is_mounted};
+use crate::settings::InitIfBlank;
 use caulk_node::Member;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -17,6 +19,7 @@ pub(crate) struct Keepsake {
     data_dir: PathBuf,
     /// The addresses in `--initial-cluster`.
     listed: Vec<String>,
+    has_init_if_blank: bool,
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -26,29 +29,52 @@ struct Facts {
     unlisted: Vec<String>,
     /// All that the directory is on.
     mounts: Vec<PathBuf>,
+    /// It was in a cluster while it had `--init-if-blank`, so that flag is a leftover.
+    is_flag_spent: bool,
 }
 
 impl Keepsake {
-    pub fn of(data_dir: &Path, run_dir: &Path, listed: Vec<String>) -> io::Result<Keepsake> {
+    pub fn of(
+        data_dir: &Path,
+        run_dir: &Path,
+        listed: Vec<String>,
+        has_init_if_blank: bool,
+    ) -> io::Result<Keepsake> {
         let data_dir = PathBuf::from_iter(std::path::absolute(data_dir)?.components());
-        Ok(Keepsake { file: CacheFile::of("member", &data_dir, run_dir), data_dir, listed })
+        Ok(Keepsake {
+            file: CacheFile::of("member", &data_dir, run_dir),
+            data_dir,
+            listed,
+            has_init_if_blank,
+        })
     }
 
-    /// Fails with the objection, if there is one. Otherwise the mount is noted, before any write can rest on it. Blocks on a disk.
-    pub fn admit_founding(&self) -> Result<(), String> {
-        self.objection().map_or(Ok(()), Err)?;
-        // The next renewal reports a failure.
-        _ = self.record(Vec::new());
-        Ok(())
+    /// Fails with the objection, if there is one. Otherwise the mounts are noted, before any write can rest on them. A founding is
+    /// `by` the flag, or else by a person. Blocks on a disk.
+    pub fn admit_founding(&self, by: Option<InitIfBlank>) -> Result<(), String> {
+        self.objection(by).map_or(Ok(()), Err)?;
+        let is_flag_spent = self.read().is_ok_and(|facts| facts.is_flag_spent);
+        match self.write(Facts { unlisted: Vec::new(), mounts: self.mounts(), is_flag_spent }) {
+            Err(error) if by == Some(InitIfBlank::Once) => Err(format!(
+                "this machine would not remember a founding, since it cannot write in {} ({error}). Set CACHE_DIRECTORY, or \
+                 give --init-if-blank-until",
+                self.file.folder.display()
+            )),
+            // The next renewal reports a failure.
+            _ => Ok(()),
+        }
     }
 
     /// Why no cluster may be founded on the directory, and what to do instead.
-    fn objection(&self) -> Option<String> {
-        let Facts { unlisted, mounts } = self.read().ok()?;
+    fn objection(&self, by: Option<InitIfBlank>) -> Option<String> {
+        let Facts { unlisted, mounts, is_flag_spent } = self.read().ok()?;
         let unlisted = self.unlisted(unlisted);
         let reason = match mounts.iter().find(|mount| !is_mounted(mount)) {
             Some(mount) => format!("its data was on {}, which is not mounted. Mount it", mount.display()),
-            None if unlisted.is_empty() => return None,
+            None if unlisted.is_empty() && !(is_flag_spent && by.is_some()) => return None,
+            None if unlisted.is_empty() => {
+                "--init-if-blank founds only once. Look for a missing disk, or restore a backup".into()
+            }
             None => format!(
                 "it had members that --initial-cluster lacks: {}. Start those, and this node rejoins them",
                 unlisted.join(", ")
@@ -63,15 +89,27 @@ impl Keepsake {
 
     /// The directory is in use, in a cluster with these `members`. Blocks on a disk.
     pub fn record(&self, members: Vec<String>) -> io::Result<()> {
-        let facts = Facts { unlisted: self.unlisted(members), mounts: mounts::on_the_way_to(&self.data_dir) };
-        if facts == Facts::default() {
-            return self.forget();
-        }
-        self.file.replace(&serde_json::to_vec(&facts)?)
+        self.write(Facts {
+            unlisted: self.unlisted(members),
+            mounts: self.mounts(),
+            is_flag_spent: self.has_init_if_blank,
+        })
     }
 
+    /// Its member has been removed. That cluster goes on, so the flag must still found no other.
     pub fn forget(&self) -> io::Result<()> {
-        self.file.remove()
+        self.write(Facts { is_flag_spent: self.has_init_if_blank, ..Facts::default() })
+    }
+
+    fn mounts(&self) -> Vec<PathBuf> {
+        mounts::on_the_way_to(&self.data_dir)
+    }
+
+    fn write(&self, facts: Facts) -> io::Result<()> {
+        match facts == Facts::default() && !self.has_init_if_blank {
+            true => self.file.remove(),
+            false => self.file.replace(&serde_json::to_vec(&facts)?),
+        }
     }
 
     fn read(&self) -> io::Result<Facts> {
@@ -93,7 +131,7 @@ mod tests {
 
     fn keepsake(root: &Path, listed: &[&str]) -> Keepsake {
         let listed = listed.iter().map(|it| it.to_string()).collect();
-        let mut keepsake = Keepsake::of(&root.join("disk/data"), root, listed).unwrap();
+        let mut keepsake = Keepsake::of(&root.join("disk/data"), root, listed, false).unwrap();
         keepsake.file.folder = root.join("cache");
         keepsake
     }
@@ -102,12 +140,12 @@ mod tests {
     fn a_founding_must_ask_every_member_that_the_directory_last_had() {
         let root = tempfile::tempdir().unwrap();
         let founder = keepsake(root.path(), &[N1]);
-        assert_eq!(founder.objection(), None);
+        assert_eq!(founder.objection(None), None);
         founder.record(vec![N1.into(), N2.into()]).unwrap();
-        assert!(founder.objection().unwrap().contains(N2));
-        assert_eq!(keepsake(root.path(), &[N1, N2]).objection(), None);
+        assert!(founder.objection(None).unwrap().contains(N2));
+        assert_eq!(keepsake(root.path(), &[N1, N2]).objection(None), None);
         founder.record(vec![N1.into()]).unwrap();
-        assert_eq!(founder.objection(), None);
+        assert_eq!(founder.objection(None), None);
     }
 
     /// W1406.
@@ -126,8 +164,8 @@ mod tests {
         let (founder, disk) = (keepsake(root.path(), &[N1]), root.path().join("disk"));
         std::os::unix::fs::symlink("/proc", &disk).unwrap();
         founder.record(vec![N1.into()]).unwrap();
-        assert_eq!(founder.objection(), None);
+        assert_eq!(founder.objection(None), None);
         std::fs::remove_file(&disk).and_then(|()| std::fs::create_dir(&disk)).unwrap();
-        assert!(founder.objection().unwrap().contains("is not mounted"));
+        assert!(founder.objection(None).unwrap().contains("is not mounted"));
     }
 }

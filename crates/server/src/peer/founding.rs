@@ -12,7 +12,7 @@ use caulk_node::{ClusterId, Configuration, Founding, FoundingError, Introduction
 use futures_util::future::join_all;
 use std::io;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -30,7 +30,7 @@ enum Setback {
 /// Tries until the cluster is founded, or any member turns out to have data.
 pub(super) async fn found_if_blank(links: Rc<Links>) {
     let roster = &links.handshaker.roster;
-    if !roster.init_if_blank || roster.address != roster.members[0].1 {
+    if roster.init_if_blank.is_none() || roster.address != roster.members[0].1 {
         return;
     }
     links.handle.has_listened().await;
@@ -104,7 +104,7 @@ async fn ask_all(
 async fn ask(links: &Links, url: &Url, founding: &Founding) -> io::Result<Answer> {
     let roster = &links.handshaker.roster;
     if *url == roster.address {
-        return Ok(Some(links.handle.found(founding.clone()).await));
+        return Ok(obey(links, founding.clone()).await);
     }
     net::within(TIMEOUT, async {
         let mut stream = links.call(url, Lane::Founding).await??;
@@ -118,12 +118,18 @@ async fn ask(links: &Links, url: &Url, founding: &Founding) -> io::Result<Answer
 pub(super) async fn answer(links: &Links, mut stream: Box<dyn Stream>) -> io::Result<()> {
     net::within(TIMEOUT, async {
         let (seeds, founding): (Vec<(String, String)>, _) = receive(&mut stream).await?;
-        let roster = &links.handshaker.roster;
-        let answer: Answer = match roster.init_if_blank && seeds == roster.seeds() {
-            true => Some(links.handle.found(founding).await),
-            false => None,
-        };
+        let answer =
+            if seeds == links.handshaker.roster.seeds() { obey(links, founding).await } else { None };
         send(&mut stream, &answer).await
     })
     .await
+}
+
+async fn obey(links: &Links, founding: Founding) -> Answer {
+    let flag = links.handshaker.roster.init_if_blank?;
+    // A founding that has been reserved in time is finished.
+    if let (Founding::Reserve(_), Err(why)) = (&founding, flag.check(SystemTime::now())) {
+        return Some(Err(FoundingError::Remembered(why)));
+    }
+    Some(links.handle.found(founding, Some(flag)).await)
 }

@@ -103,13 +103,16 @@ pub struct AddressArgs {
     /// `existing` turns --init-if-blank off. `new` founds nothing by itself
     #[arg(long, value_name = "STATE", value_parser = ["new", "existing"])]
     pub initial_cluster_state: Option<String>,
-    /// Found the cluster without `caulk init`, once every member answers, is blank and has this flag. If all disks are
-    /// ever lost or not mounted, clients then get an empty store in place of an error
+    /// Found the cluster without `caulk init`, once every member answers, is blank and has this flag. The machine notes
+    /// that, and never founds again on this path. A container forgets it, so give --init-if-blank-until there
     // Saves the step of `caulk init`; no time was measured. Off because blank disks may also be lost or unmounted ones.
-    // Turn it on for an installer that cannot run that command, such as kubeadm, and off again once the cluster is
-    // founded. See journal/etcds-settings.md.
+    // Turn it on for an installer that cannot run that command, such as kubeadm. See journal/founding-only-once.md.
     #[arg(long)]
     pub init_if_blank: bool,
+    /// As --init-if-blank, but only in the week before this time in UTC, such as 2027-01-05T06:15:00Z. After that it is
+    /// harmless, even in a new container
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
+    pub init_if_blank_until: Option<std::time::SystemTime>,
 }
 
 impl AddressArgs {

@@ -5,6 +5,7 @@ mod auth;
 mod compaction;
 mod config_file;
 mod etcd_flags;
+mod init_if_blank;
 mod record;
 mod sources;
 pub mod units;
@@ -14,6 +15,7 @@ pub use args::ServeArgs;
 pub(crate) use args::{LoggingArgs, SecurityArgs, parse_member};
 pub use auth::AuthArgs;
 pub(crate) use compaction::{AutoCompaction, Retention};
+pub(crate) use init_if_blank::InitIfBlank;
 pub(crate) use record::{Learnt, Record};
 pub use sources::{CommandLine, Environment, misspelt_variables};
 pub use url::Url;
@@ -49,7 +51,7 @@ pub(crate) struct Roster {
     pub lacks_token: bool,
     pub fsync_window: Duration,
     pub survives: caulk_node::Outage,
-    pub init_if_blank: bool,
+    pub init_if_blank: Option<InitIfBlank>,
     pub is_keeper: bool,
     /// `--migrate`.
     pub migrates: bool,
@@ -230,7 +232,7 @@ impl ServeArgs {
                 && (is_existing || addresses.initial_cluster.is_empty()),
             fsync_window: self.storage.fsync_window,
             survives: self.storage.survive_power_loss_of,
-            init_if_blank: addresses.init_if_blank && !is_existing,
+            init_if_blank: InitIfBlank::of(addresses).filter(|_| !is_existing),
             is_keeper: self.keeper,
             migrates: self.migrate,
             members,
