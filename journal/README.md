@@ -47,6 +47,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A member counts on one directory only](directory-ids.md)
 - [Telling a clone from its original](telling-a-clone.md)
 - [`--init-if-blank` founds only once](founding-only-once.md)
+- [Trying a new certificate before it is needed](rehearsing-certificates.md)
 - [Moving a member: `caulk replace`, and who may connect](moving-a-member.md)
 - [Upgrades: one version in the log, and a stamp on every message](upgrades.md)
 - [Migrating a cluster of version 1 or 2 in place](migrating-in-place.md)

@@ -195,6 +195,10 @@ pub struct Status {
     pub token_digest: String,
     /// Of the certificates and authorities that it needs, the one that expires first.
     pub certificate: Option<CertificateLife>,
+    /// The files of its certificates that would fail a new connection or a restart, each with the reason.
+    pub certificate_troubles: std::collections::BTreeMap<String, String>,
+    /// Those files have just changed, and it has yet to try them on its peers.
+    pub certificate_untried: bool,
 }
 
 impl Status {

@@ -32,7 +32,20 @@ impl About {
         let first_to_end = tls.iter().flat_map(|tls| needed_certificates(tls)).min_by_key(|life| life.end);
         let certificate = first_to_end
             .map(|life| CertificateLife { left_s: life.end - now, whole_s: life.end - life.start });
-        Status { build, data_dir, settings, token_digest, certificate, ..status }
+        // First, or a rehearsal that fails in between would be missed.
+        let certificate_untried = tls.iter().any(|tls| tls.is_unrehearsed());
+        let troubles = tls.iter().map(|tls| tls.trouble());
+        let certificate_troubles = troubles.filter_map(|(file, why)| Some((file, why?))).collect();
+        Status {
+            build,
+            data_dir,
+            settings,
+            token_digest,
+            certificate,
+            certificate_troubles,
+            certificate_untried,
+            ..status
+        }
     }
 }
 

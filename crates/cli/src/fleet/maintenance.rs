@@ -8,6 +8,7 @@ use super::leading;
 use super::scope::{Exit, Scope, count};
 use super::vacant::Vacancies;
 use super::work::{Hindrance, Work, WorkArgs};
+use crate::status::drift::certificate_trouble;
 use anyhow::{Result, anyhow, ensure};
 use caulk_fleet::{Founding, Lock, Member};
 use caulk_server::units::parse_duration;
@@ -187,6 +188,7 @@ impl HoldArgs {
         first.leader().ok_or_else(Hindrance::no_writes)?;
         let holds = holds::list(work, &first).await?;
         let seen = part.see(work).await;
+        check_certificates(&seen)?;
         let rest = Remainder::of(&seen, &holds, &part.members, stored)?;
         let (left, voters) = (rest.sound.len(), rest.voters);
         // Keepers make up for speed, but not for a spare. So they excuse only what this one hold takes away.
@@ -227,6 +229,21 @@ impl HoldArgs {
         }
         Ok(Granted::default())
     }
+}
+
+/// Whoever stops must make new links to come back, so one bad certificate anywhere in the cluster may keep it out.
+fn check_certificates(seen: &Seen) -> Result<(), Hindrance> {
+    let answers = seen.answers.iter().chain(&seen.keepers);
+    for (member, status) in answers.filter_map(|(member, status)| Some((member, status.as_ref().ok()?))) {
+        let untried = status.certificate_untried.then(|| "new certificates have yet to be tried".into());
+        if let Some(why) = certificate_trouble(status).or(untried) {
+            return Err(Hindrance::for_now(format!(
+                "a member that stops may not get back in: on {}, {why}",
+                member.machine
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// The evidence that a cluster can do without some members.

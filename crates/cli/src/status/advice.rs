@@ -70,6 +70,9 @@ pub enum Advice {
     RenewCertificate {
         members: Vec<String>,
     },
+    MendCertificate {
+        members: Vec<String>,
+    },
     /// These do not hear a leader that others do.
     CheckLinks {
         members: Vec<String>,
@@ -183,6 +186,12 @@ impl fmt::Display for Advice {
                  --quota-backend-bytes on every member."
             ),
             Advice::CheckNetwork => write!(f, "If this lasts, check the network between the peer ports."),
+            Advice::MendCertificate { members } => write!(
+                f,
+                "Mend the certificates or authorities on {}, or on the peers that fail them. That needs no restart. Restart \
+                 no member until then, since it may not get its links back.",
+                list(members)
+            ),
             Advice::RenewCertificate { members } => {
                 write!(f, "Replace the certificate's files on {}. That needs no restart.", list(members))
             }

@@ -1,7 +1,7 @@
 //! From what each node says to what is wrong with the cluster, and what a person must do about it.
 
 use super::advice::Advice;
-use super::drift::{drift, is_renewal_overdue};
+use super::drift::{certificate_trouble, drift, is_renewal_overdue};
 use super::split::{leaves_out, rivals};
 use super::warning::{Warning, warnings};
 use super::{Answer, keepers, list};
@@ -111,6 +111,21 @@ impl Finding {
         self.sentences.push(sentence);
     }
 
+    /// Links that are up hide this, and any that are down may be so for this reason.
+    fn with_certificates(mut self, nodes: &[&Status]) -> Finding {
+        let troubled =
+            Vec::from_iter(nodes.iter().filter_map(|it| Some((&it.name, certificate_trouble(it)?))));
+        if let Some((name, trouble)) = troubled.first() {
+            let members = Vec::from_iter(troubled.iter().map(|(name, _)| name.to_string()));
+            self.note_trouble(format!(
+                "Certificates do not work on {}. On {name}, {trouble}.",
+                list(&members)
+            ));
+            self.advice.insert(0, Advice::MendCertificate { members });
+        }
+        self
+    }
+
     /// It is no trouble if the operator has asked for it.
     fn note_slow_writes(&mut self, SlowWrites { delay_ms, cause }: SlowWrites) {
         let why = match cause {
@@ -139,8 +154,9 @@ pub fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
     // What a removed node believes of the cluster is out of date.
     let (removed, members): (Vec<&Status>, _) = everyone.0.iter().partition(|node| everyone.is_removed(node));
     let heard = Heard(members);
-    let Finding { condition, sentences, mut advice } =
-        heard.with_overloads(heard.with_misplaced(heard.finding()));
+    let Finding { condition, sentences, mut advice } = heard
+        .with_overloads(heard.with_misplaced(heard.finding()))
+        .with_certificates(&[&heard.0[..], &keepers].concat());
     // One look cannot tell a cluster that is slow from one that is stuck.
     if condition < Condition::Degraded && advice.is_empty() {
         advice.push(Advice::Wait { absent: heard.absent() });

@@ -15,6 +15,11 @@ pub fn is_renewal_overdue(node: &Status) -> bool {
     expires_soon(node) && node.certificate.is_some_and(|life| life.left_s < life.whole_s / 4)
 }
 
+/// Such as "/etc/caulk/n1.pem is of no use: ...".
+pub fn certificate_trouble(node: &Status) -> Option<String> {
+    node.certificate_troubles.first_key_value().map(|(file, why)| format!("{file} {why}"))
+}
+
 /// A keeper has no use for most settings, and is refused if it differs in the others.
 pub(super) fn drift(others: &[&Status], keepers: &[&Status]) -> Vec<Warning> {
     let nodes = [others, keepers].concat();

@@ -24,6 +24,8 @@ pub struct Pair {
 pub enum Kind {
     Member(IpAddr),
     ExpiredMember(IpAddr),
+    /// It lacks `clientAuth`.
+    Server(IpAddr),
     Client,
     ExpiredClient,
     /// Its subject has this second common name, after the first.
@@ -55,6 +57,10 @@ impl Authority {
             Kind::Member(ip) | Kind::ExpiredMember(ip) => {
                 params.subject_alt_names = vec![rcgen::SanType::IpAddress(ip)];
                 params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+            }
+            Kind::Server(ip) => {
+                params.subject_alt_names = vec![rcgen::SanType::IpAddress(ip)];
+                params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
             }
             // rcgen keeps one value for each type, so the second goes by the same type's number.
             Kind::ClientAlsoNamed(second) => {

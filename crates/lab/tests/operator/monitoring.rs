@@ -150,6 +150,14 @@ fn the_metrics_say_when_each_certificate_expires() -> Result<()> {
         ends[0].contains(r#"/cert.pem",subject="CN=root"}"#) && ends[1].contains("/trusted-ca.pem"),
         "{ends:?}"
     );
+    let unusable = |page: &str| {
+        page.lines().find_map(|it| it.strip_prefix("caulk_certificate_unusable{file=\"").map(String::from))
+    };
+    let sample = unusable(&page).context("it is not said whether the certificate works")?;
+    let file = sample.strip_suffix("\"} 0").context("it does not work")?;
+    std::fs::write(file, "")?;
+    let page = ureq::get(format!("{url}/metrics")).call()?.body_mut().read_to_string()?;
+    ensure!(unusable(&page) == Some(format!("{file}\"}} 1")));
     Ok(())
 }
 

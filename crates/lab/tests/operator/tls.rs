@@ -501,3 +501,41 @@ fn plain_text_does_not_administer_a_node_that_can_check_certificates() -> Result
     ensure!(status == Some(403), "{status:?}");
     Ok(())
 }
+
+/// W1462. The links stay up throughout.
+#[test]
+fn a_renewal_that_cannot_work_is_reported_until_it_is_mended() -> Result<()> {
+    let mut secured = Secured::new()?;
+    let (ip, stranger) = (secured.cluster[0].client_address.ip(), Authority::new()?);
+    let Pair { certificate, key } = secured.authority.issue("live", Kind::Member(ip))?;
+    let bundle = secured.cluster.dir().join("bundle.pem");
+    fs::write(&bundle, [fs::read(secured.authority.file())?, fs::read(stranger.file())?].concat())?;
+    let live = Pair { certificate: certificate.clone(), key: key.clone() };
+    secured.start(0, Some(live), &format!("--peer-trusted-ca-file={}", bundle.display()))?;
+    (1..3).try_for_each(|node| secured.start(node, None, ""))?;
+    let root = secured.client("root")?;
+    succeeds(&format!("init {root}"))?;
+    let comes_to_say = |words: &str| {
+        let mut said = String::new();
+        let says_it = || {
+            said = succeeds(&format!("status {root}")).ok()?.split_whitespace().collect::<Vec<_>>().join(" ");
+            said.contains(words).then(|| said.clone())
+        };
+        poll(PROMISED_RECOVERY, says_it).with_context(|| format!("no {words:?} in: {said}"))
+    };
+    let mismatched = Pair { key: key.clone(), ..secured.authority.issue("keyless", Kind::Member(ip))? };
+    for (renewal, reason) in [
+        (secured.authority.issue("server", Kind::Server(ip))?, "as a client's"),
+        (stranger.issue("unknown", Kind::Member(ip))?, "UnknownCA"),
+        (secured.authority.issue("expired", Kind::ExpiredMember(ip))?, "is not valid after"),
+        (mismatched, "would fail a restart"),
+    ] {
+        comes_to_say("healthy")?;
+        fs::write(&key, fs::read(renewal.key)?)?;
+        fs::copy(renewal.certificate, &certificate)?;
+        let said = comes_to_say(reason)?;
+        ensure!(said.contains("degraded") && said.contains(&format!("On n1, {certificate} ")), "{said}");
+        secured.authority.issue("live", Kind::Member(ip))?;
+    }
+    comes_to_say("healthy").map(drop)
+}

@@ -242,6 +242,17 @@ fn certificates(page: &mut Page, tls: &[Arc<Tls>]) {
     }
     page.family("caulk_certificate_expiry_timestamp_seconds", "When a certificate that is in use expires.");
     ends.iter().for_each(|(labels, end)| page.sample(labels, end));
+    let mut files = BTreeMap::<_, bool>::new();
+    tls.iter()
+        .map(|tls| tls.trouble())
+        .for_each(|(file, why)| *files.entry(file).or_default() |= why.is_some());
+    page.family(
+        "caulk_certificate_unusable",
+        "Whether this certificate would fail a new connection, or a restart.",
+    );
+    files
+        .iter()
+        .for_each(|(file, &fails)| page.sample(&format!(r#"file="{}""#, escape(file)), u8::from(fails)));
 }
 
 fn escape(label: &str) -> String {

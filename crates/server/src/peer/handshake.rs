@@ -155,7 +155,7 @@ impl From<Refusal> for io::Error {
 pub(crate) struct Handshaker {
     pub(super) roster: Roster,
     pub(super) handle: Handle,
-    tls: Option<Arc<Tls>>,
+    pub(super) tls: Option<Arc<Tls>>,
     allowed_names: Vec<String>,
     /// Tells this process from earlier ones of the same member.
     process: u64,

@@ -19,6 +19,7 @@ mod lessons;
 mod migrating;
 mod outbound;
 mod queue;
+mod rehearsal;
 mod removal;
 mod restoring;
 mod state;
@@ -91,6 +92,8 @@ pub(crate) struct Links {
     removal: Removal,
     /// This process founded a cluster of one by `--init-if-blank`, perhaps for want of a mount, and nobody has added a voter.
     has_founded_alone: Cell<bool>,
+    /// Since the last rehearsal, and perhaps for a certificate.
+    is_a_dial_refused: Cell<bool>,
 }
 
 impl Links {
@@ -116,11 +119,13 @@ impl Links {
             log_end: Cell::default(),
             removal: Removal::default(),
             has_founded_alone: Cell::default(),
+            is_a_dial_refused: Cell::default(),
         });
         inbound::listen(&links, ports, limits);
         spawn_local(door::listen(links.clone()));
         spawn_local(farewell::keep_calling(links.clone()));
         spawn_local(door::knock(links.clone()));
+        spawn_local(rehearsal::keep_rehearsing(links.clone()));
         spawn_local(founding::found_if_blank(links.clone()));
         links
     }

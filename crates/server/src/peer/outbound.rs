@@ -42,6 +42,7 @@ pub(super) async fn maintain(links: &Links, peer: &Peer, lane: Lane) {
         // That a peer is down is ordinary, and said once. That it is not who it should be needs a person.
         if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidData) {
             links.handle.refusals().log("dial", format_args!("cannot link to {}: {error}", peer.url));
+            links.is_a_dial_refused.set(true);
         }
         let was_connected = outbound.process.take().is_some();
         if lane == Lane::Prompt {

@@ -4,6 +4,7 @@
 
 mod chain;
 mod ecdsa;
+mod fitness;
 mod hosts;
 mod revocation;
 #[cfg(test)]
@@ -59,6 +60,9 @@ pub(crate) struct Tls {
     loaded: Mutex<Arc<Loaded>>,
     revocations: Option<Revocations>,
     complaints: Throttle,
+    /// Only the peer port's files are tried on others.
+    rehearsed: Mutex<Option<fitness::Rehearsed>>,
+    has_changed: tokio::sync::Notify,
 }
 
 struct Loaded {
@@ -167,6 +171,8 @@ impl Tls {
             allowed_hosts: Vec::new(),
             loaded: Mutex::new(Arc::new(nothing)),
             complaints: Throttle::default(),
+            rehearsed: Mutex::default(),
+            has_changed: Default::default(),
         };
         tls.reload()?;
         Ok(tls)
@@ -254,7 +260,10 @@ impl Tls {
 
     /// Each certificate that is in use, the authorities' included: its file, its subject, and its life in Unix time.
     pub fn expiries(&self) -> Vec<(PathBuf, String, std::ops::Range<i64>)> {
-        let loaded = self.current();
+        self.expiries_in(&self.current())
+    }
+
+    fn expiries_in(&self, loaded: &Loaded) -> Vec<(PathBuf, String, std::ops::Range<i64>)> {
         let [own, _, authorities] = &loaded.contents;
         let mut found = Vec::new();
         for (path, pem) in [(&self.files.certificate, own), (&self.files.authorities, authorities)] {

@@ -25,6 +25,8 @@ pub(super) struct Revocations {
     algorithms: &'static [&'static dyn SignatureVerificationAlgorithm],
     /// As the file last was when it could be used.
     lists: watch::Sender<Arc<Lists>>,
+    /// Of the last reading.
+    failure: parking_lot::Mutex<Option<String>>,
 }
 
 #[derive(Default)]
@@ -53,7 +55,7 @@ impl Signed {
 
 impl Revocations {
     pub fn new(path: PathBuf, algorithms: &'static [&dyn SignatureVerificationAlgorithm]) -> Revocations {
-        Revocations { path, algorithms, lists: watch::Sender::default() }
+        Revocations { path, algorithms, lists: watch::Sender::default(), failure: Default::default() }
     }
 
     /// Reads the file, and breaks the streams of those whom it has come to list.
@@ -66,7 +68,13 @@ impl Revocations {
             }
             Ok::<_, anyhow::Error>(())
         };
-        refresh().with_context(|| self.unusable())
+        let result = refresh().with_context(|| self.unusable());
+        *self.failure.lock() = result.as_ref().err().map(|error| format!("{error:#}"));
+        result
+    }
+
+    pub fn failure(&self) -> Option<String> {
+        self.failure.lock().clone()
     }
 
     fn unusable(&self) -> String {

@@ -260,6 +260,7 @@ async fn a_garbled_or_forged_list_of_a_lower_authority_admits_nobody() {
         node.write("revoked", &list);
         assert_refused(&call(&revoked, &node).await[1], "until the list of revoked ones");
     }
+    assert!(node.tls.trouble().1.is_some_and(|it| it.contains("garbled")));
     node.write("revoked", format!("A remark\n{first}Another\n{second}").as_bytes());
     assert_refused(&call(&revoked, &node).await[1], "has been revoked");
 }

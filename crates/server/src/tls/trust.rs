@@ -47,7 +47,7 @@ impl Trust {
     /// Whether a party's certificate is itself in the file, and good now for its role. `openssl req -x509` marks a self-signed one as an
     /// authority's, and the library would refuse it for that.
     pub fn lists(&self, own: &CertificateDer, role: Role, now: UnixTime) -> bool {
-        self.all.contains(own) && parse(own).and_then(|own| check_use(&own, role, now)).is_ok()
+        self.all.contains(own) && check_alone(own, role, now).is_ok()
     }
 
     /// Verifies a chain in full. Some path through it must be good for `role`, and have only signers that were allowed to sign.
@@ -91,6 +91,11 @@ impl Trust {
             })
         })
     }
+}
+
+/// What can be said of a party's certificate without knowing whom the other side trusts.
+pub(super) fn check_alone(own: &CertificateDer, role: Role, now: UnixTime) -> Result<()> {
+    check_use(&parse(own)?, role, now)
 }
 
 fn parse(certificate: &[u8]) -> Result<X509Certificate<'_>> {

@@ -77,3 +77,18 @@ fn an_empty_machine_is_not_used_until_its_hold_is_released() -> Result<()> {
     trial.caulk(0, &format!("fleet release m6 {WAIT}"))?;
     trial.caulk(0, &format!("fleet apply {WAIT}")).map(drop)
 }
+
+/// W1462.
+#[test]
+fn no_machine_is_held_while_a_certificate_cannot_work() -> Result<()> {
+    let trial = &Trial::found(&FILE.replace("  cell", "#"))?;
+    let (key, good) = (trial.path("tls/key.pem"), trial.path("good.pem"));
+    let machine = &trial.members()?["small"][0].0;
+    let hold = format!("fleet hold {machine} --allow-slow --cert tls/cert.pem --key good.pem");
+    fs::rename(&key, &good)?;
+    trial.says(1, &format!("{hold} --wait 0s"), "tls/cert.pem would fail a restart")?;
+    trial.says(1, "fleet status --cert tls/cert.pem --key good.pem", "tls/cert.pem would fail a restart")?;
+    // The same key, but not the same bytes.
+    fs::write(&key, fs::read_to_string(&good)? + "\n")?;
+    trial.says(0, &format!("{hold} {WAIT}"), "It is safe")
+}
