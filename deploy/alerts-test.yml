@@ -136,6 +136,8 @@ tests:
       - { series: 'caulk_slow_writes{cluster="passes"}', values: 0x27 1x2 }
       - { series: 'caulk_overloaded{cluster="lasts"}', values: 1x30 }
       - { series: 'caulk_overloaded{cluster="passes"}', values: 0x27 1x2 }
+      - { series: 'caulk_certificate_unusable{cluster="lasts"}', values: 1x30 }
+      - { series: 'caulk_certificate_unusable{cluster="passes"}', values: 0x27 1x2 }
       - { series: 'caulk_certificate_expiry_timestamp_seconds{cluster="lasts"}', values: 1000000x30 }
       - { series: 'caulk_certificate_expiry_timestamp_seconds{cluster="passes"}', values: 1000000x10 9000000x19 }
       - { series: 'etcd_server_leader_changes_seen_total{cluster="lasts"}', values: 0+1x30 }
@@ -159,6 +161,7 @@ tests:
           - { labels: '{alertname="CaulkSlowWrites", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkSlowDisk", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkOverloaded", cluster="lasts"}', value: 1 }
+          - { labels: '{alertname="CaulkCertificateUnusable", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkCertificateExpires", cluster="lasts"}', value: 1 }
   - name: a first pass of the scrubber may take hours, but not six
     interval: 1m

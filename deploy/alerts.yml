@@ -191,6 +191,13 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} keeps turning clients away on {{ $labels.instance }}."
           action: "`caulk status` names the cause and the client's address."
+      - alert: CaulkCertificateUnusable
+        expr: caulk_certificate_unusable == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has a certificate on {{ $labels.instance }}, {{ $labels.file }}, that fails new connections."
+          action: "Restart no member. `caulk status` says what is wrong with the files."
       - alert: CaulkCertificateExpires
         expr: min by (cluster, subject) (caulk_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
         for: 10m
