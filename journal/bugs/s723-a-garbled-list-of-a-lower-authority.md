@@ -13,6 +13,9 @@ or half of a block's frame, is garbled.
 
 Its first form also demanded the key of a root above the trusted authority, and so refused valid callers.
 
-**What remains.** A file that has lost one whole list, or whose damage is in that list's issuer's name, looks like one that never had it.
+A node also remembers whose lists the file has had, and refuses the callers of an authority whose list has gone. To demand a list from every
+authority would need no memory, but would shut out, in an upgrade, everybody whose file has only the root's.
 
-**Test.** `a_garbled_or_forged_list_of_a_lower_authority_admits_nobody`.
+**What remains.** After a restart, a file that has lost one whole list, or whose damage is in that list's issuer's name, looks like one that never had it.
+
+**Tests.** `a_garbled_or_forged_list_of_a_lower_authority_admits_nobody` and `a_file_that_loses_a_whole_list_admits_nobody_of_that_authority`.

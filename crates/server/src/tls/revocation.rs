@@ -38,6 +38,10 @@ struct Lists {
     has_trusted: bool,
     /// The others, which may be from authorities below a trusted one. Only a caller's chain has their keys.
     others: Vec<Signed>,
+    /// The names on all of them.
+    issuers: HashSet<String>,
+    /// Those that an earlier reading had, and this one lacks. An authority that has been retired signs no caller's certificate.
+    lost: HashSet<String>,
 }
 
 /// A list, or a certificate.
@@ -63,7 +67,9 @@ impl Revocations {
         let refresh = || {
             let read_from = [std::fs::read(&self.path)?, authorities.to_vec()];
             if self.lists.borrow().read_from.as_ref() != Some(&read_from) {
-                let lists = self.parse(&read_from[0], authorities)?;
+                let (mut lists, last) =
+                    (self.parse(&read_from[0], authorities)?, self.lists.borrow().clone());
+                lists.lost = &(&last.issuers | &last.lost) - &lists.issuers;
                 self.lists.send_replace(Arc::new(Lists { read_from: Some(read_from), ..lists }));
             }
             Ok::<_, anyhow::Error>(())
@@ -102,6 +108,7 @@ impl Revocations {
                 (rest, list) = x509_parser::parse_x509_crl(rest).ok().context("it is no such list")?;
                 lists.serials.extend(list.iter_revoked_certificates().map(|it| number(it.raw_serial())));
                 let list = Signed::new(list.issuer(), &list.tbs_cert_list, &list.signature_value.data);
+                lists.issuers.insert(list.issuer.clone());
                 if trusted.iter().any(|authority| self.has_signed(authority, &list)) {
                     lists.has_trusted = true;
                 } else {
@@ -125,11 +132,16 @@ impl Revocations {
 
     /// Some list must be from an authority of the caller's. Where lists bear the name of one, it must have signed one of them.
     fn check_issuers(&self, lists: &Lists, chain: &[CertificateDer]) -> Result<()> {
-        let chain =
-            Vec::from_iter(chain.iter().filter(|_| !lists.others.is_empty()).filter_map(|it| parse(it)));
+        let matters = !lists.others.is_empty() || !lists.lost.is_empty();
+        let chain = Vec::from_iter(chain.iter().filter(|_| matters).filter_map(|it| parse(it)));
         let mut is_covered = lists.has_trusted;
         for (at, own) in chain.iter().enumerate() {
             let own = Signed::new(own.issuer(), &own.tbs_certificate, &own.signature_value.data);
+            ensure!(
+                !lists.lost.contains(&own.issuer),
+                "it has lost the list of {:?}. Put that back, or restart this node if it is meant to be gone",
+                own.issuer
+            );
             let named = Vec::from_iter(lists.others.iter().filter(|list| list.issuer == own.issuer));
             let issuers =
                 chain.iter().filter(|it| it.subject().to_string() == own.issuer && self.has_signed(it, &own));

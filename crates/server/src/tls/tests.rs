@@ -265,6 +265,25 @@ async fn a_garbled_or_forged_list_of_a_lower_authority_admits_nobody() {
     assert_refused(&call(&revoked, &node).await[1], "has been revoked");
 }
 
+/// S723.
+#[tokio::test]
+async fn a_file_that_loses_a_whole_list_admits_nobody_of_that_authority() {
+    let root = Authority::new("root", None);
+    let lower = Authority::new("lower", Some(&root));
+    let (node, revoked) = (Party::new(&root, &[&root], 1), Party::new(&root, &[&lower], 2));
+    let whole = [root.revoking(&[]), lower.revoking(&[2])].concat();
+    for (file, refusal) in [
+        (whole.clone(), "has been revoked"),
+        (root.revoking(&[]), "has lost the list"),
+        (root.revoking(&[9]), "has lost the list"),
+        (whole, "has been revoked"),
+    ] {
+        node.write("revoked", &file);
+        assert_refused(&call(&revoked, &node).await[1], refusal);
+        assert_eq!(call(&node, &node).await.map(|end| end.err()), [None, None]);
+    }
+}
+
 #[tokio::test]
 async fn a_list_may_come_from_an_authority_above_the_trusted_one() {
     let root = Authority::new("root", None);
