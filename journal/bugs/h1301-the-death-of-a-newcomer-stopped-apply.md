@@ -6,11 +6,9 @@
 
 **Cause.** The next plan has one member replace both the newcomer and the old voter. A move removes only one, and none begins while there is a voter too many.
 
-**Fix.** `apply` first removes such a newcomer, or one that is still a learner, if its machine is retired as dead, and it is silent or does not count. Any other half-done move to a retired
-machine is still for a person to undo, with `etcdctl member remove`.
+**Fix.** `apply` first removes such a newcomer, or one that is still a learner. If only the old voter has died, it removes that one instead. One that still counts is held
+first, as in any move. One that is silent, and whose machine is only drained, is left for a person, who can retire it as dead.
 
 **Cost.** None.
 
-**Test.** [`h1301_the_death_of_a_newcomer_stops_apply`](../../bug-tests/fixed/h1301_the_death_of_a_newcomer_stops_apply.py).
-
-**What is left.** A test of this fix found no wrong removal in 15 cases. But `apply` still asks whether the lock is the newest if a promoted newcomer's machine is drained, or is retired as dead while it runs.
+**Tests.** `a_move_that_was_left_half_done_is_undone_if_its_newcomer_is_drained`, and [`h1301_the_death_of_a_newcomer_stops_apply`](../../bug-tests/fixed/h1301_the_death_of_a_newcomer_stops_apply.py).

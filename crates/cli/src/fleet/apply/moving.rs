@@ -50,32 +50,45 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
     if seen.has_moved(new) {
         return Ok(());
     }
-    if let Some(stray) = dead_newcomer(&seen, new) {
+    if let Some(stray) = left_half_way(&seen, new) {
         let remove =
             async |session, id| ClusterClient::new(session).member_remove(MemberRemoveRequest { id }).await;
-        work.call_about(&seen, stray, remove).await?;
+        let removal = async {
+            Ok(work.call_about(&see(&work.asker, lock, name).await, stray, remove).await.map(drop)?)
+        };
+        take_away(work, &seen, stray, new, removal).await?;
         seen = see(&work.asker, lock, name).await;
     }
     let old = check(&seen, new)?;
     if seen.record_of(new).is_none() {
         check_free(work, lock, &new.machine).await?;
     }
-    let replacement = replace(work, &seen, old, new);
-    if does_without(&seen, old) {
-        return replacement.await;
+    take_away(work, &seen, old, new, replace(work, &seen, old, new)).await
+}
+
+/// Runs `steps`, which remove `old`, only while the cluster can do without it.
+async fn take_away<'a>(
+    work: &Work<'_>,
+    seen: &Seen<'a>,
+    old: &'a Member,
+    new: &Member,
+    steps: impl Future<Output = Result<(), Hindrance>>,
+) -> Result<(), Hindrance> {
+    if does_without(seen, old) {
+        return steps.await;
     }
     let mut taken = None;
     let guarded = async {
-        set_aside(work, &seen, old, new, &mut taken).await?;
-        let mut replacement = std::pin::pin!(replacement);
+        set_aside(work, seen, old, new, &mut taken).await?;
+        let mut steps = std::pin::pin!(steps);
         loop {
-            match tokio::time::timeout(FOR_A_DEPARTURE / 3, &mut replacement).await {
+            match tokio::time::timeout(FOR_A_DEPARTURE / 3, &mut steps).await {
                 Ok(result) => return result,
-                Err(_) => set_aside(work, &seen, old, new, &mut taken).await?,
+                Err(_) => set_aside(work, seen, old, new, &mut taken).await?,
             }
         }
     };
-    let (result, seen) = (guarded.await, see(&work.asker, lock, name).await);
+    let (result, seen) = (guarded.await, see(&work.asker, seen.lock, seen.name).await);
     if let Some(hold) = taken {
         // Otherwise it runs out.
         _ = hold.end(work, &seen).await;
@@ -83,13 +96,23 @@ async fn move_member(work: &Work<'_>, lock: &Lock, name: &String, new: &Member) 
     result
 }
 
-/// The newcomer of an interrupted move, if it died as a learner, or beside the voter that it was to replace.
-fn dead_newcomer<'a>(seen: &Seen<'a>, new: &'a Member) -> Option<&'a Member> {
+/// If an interrupted move has left its newcomer as a learner, or beside the voter that it was to replace, and `new` is to replace both:
+/// the one to remove first. That is the newcomer, unless only the other has died.
+fn left_half_way<'a>(seen: &Seen<'a>, new: &'a Member) -> Option<&'a Member> {
     let mut on_record = seen.cluster.predecessors(new).filter(|it| seen.record_of(it).is_some());
     let learns = |it| seen.record_of(it).is_some_and(|record| record.kind == MemberKind::Learner);
-    let stray = on_record.next().filter(|&it| learns(it) || on_record.next().is_some())?;
-    let is_dead = seen.lock.machine_of(stray).retired == Some(Retirement::Dead) && does_without(seen, stray);
-    (is_dead && seen.identity() == Identity::AsRecorded && seen.lock_knows_every_member()).then_some(stray)
+    let is_dead = |it| seen.lock.machine_of(it).retired == Some(Retirement::Dead);
+    let stray = match (on_record.next()?, on_record.next()) {
+        (newcomer, _) if learns(newcomer) => newcomer,
+        (newcomer, Some(old)) if is_dead(old) && does_without(seen, old) && !does_without(seen, newcomer) => {
+            old
+        }
+        (newcomer, Some(_)) => newcomer,
+        (_, None) => return None,
+    };
+    // One that is only drained may be silent for a moment, and have what the others lack.
+    let is_known = is_dead(stray) || !does_without(seen, stray);
+    (is_known && seen.identity() == Identity::AsRecorded && seen.lock_knows_every_member()).then_some(stray)
 }
 
 /// A cluster loses nothing with a member that it already does without.

@@ -1,11 +1,13 @@
 //! A move comes to an end although a person, or a blackout, has come in between.
 
 use super::five_machines;
-use super::trial::{Trial, WAIT};
+use super::trial::{FILE, Trial, WAIT};
 use anyhow::{Context, Result};
 use caulk_lab::cluster::{BACKGROUND, poll};
 use caulk_lab::grpc::{Pool, Request};
-use caulk_server::proto::etcdserverpb::{Member, MemberAddRequest, MemberListRequest, MemberRemoveRequest};
+use caulk_server::proto::etcdserverpb::{
+    Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest, MemberRemoveRequest,
+};
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -55,4 +57,29 @@ fn a_learner_that_has_no_name_yet_is_named_by_its_machine_after_a_blackout() -> 
     trial.order("power-on m[1-4]")?;
     trial.comes_to_say(3, "fleet recover", "waiting for m6.")?;
     trial.comes_to_say(3, "fleet recover --without m6", "1 cluster can be recovered").map(drop)
+}
+
+/// H1301. A move from m3 to m4 has stopped after the promotion, and the next plan has m5 replace both.
+#[test]
+fn a_move_that_was_left_half_done_is_undone_if_its_newcomer_is_drained() -> Result<()> {
+    let file = |machines: &str, retired: &str| {
+        let racks = format!("racks:\n  r1: m1.example\n  r2: m2.example\n  r3: {machines}.example\nmachine:");
+        let rest = FILE.split_once("machine:").map_or("", |(_, rest)| rest);
+        racks
+            + &rest.replace("  cell-", "#").replace("small: {voters: 3", "cell: {voters: 3, keepers: 0")
+            + retired
+    };
+    let trial = &Trial::found(&file("m3", ""))?;
+    trial.plan(&file("m[3-4]", "retire: {m3: drain}\n"), "1 member to move")?;
+    let members = trial.members()?.remove("cell").context("no cluster")?;
+    let address = members.iter().find(|it| it.0 == "m4").context("no m4")?.1.replace(":30000", ":30001");
+    let add = || MemberAddRequest { peer_ur_ls: vec![address.clone()], is_learner: true };
+    amend(trial, |members| (members.len() == 3).then(add))?;
+    amend(trial, |members| {
+        members.iter().find(|it| it.is_learner).map(|it| MemberPromoteRequest { id: it.id })
+    })?;
+
+    trial.plan(&file("m[3-5]", "retire: {m3: drain, m4: drain}\n"), "Wrote")?;
+    trial.says(0, &format!("fleet apply {WAIT}"), "moved 1 member")?;
+    trial.says(0, &format!("fleet status {WAIT}"), "All is well")
 }
