@@ -6,11 +6,9 @@
 
 **Cause.** Replacements count only if the dead leave no majority of the voters that any member lists. The removed member still ran and listed itself, which made five.
 
-**Fix.** That is also judged by the list of the member whose log goes furthest.
+**Fix.** That is also judged by the list of the member whose log goes furthest, by term and then by index. By index alone, that was a removed leader with an
+uncommitted tail. To pass over members that say they are removed would miss one that has not heard.
 
 **Cost.** None.
 
-**Test.** [`h1302_a_removed_member_defeats_fleet_recover`](../../bug-tests/fixed/h1302_a_removed_member_defeats_fleet_recover.py).
-
-**What is left.** A test of this fix found that a removed leader with an uncommitted tail has the log that goes furthest. Its list is then believed, and the command still refuses.
-To pass over members that say they are removed should cure that, but was not tried.
+**Tests.** `a_deposed_leaders_long_tail_does_not_make_its_list_the_newest`, and [`h1302_a_removed_member_defeats_fleet_recover`](../../bug-tests/fixed/h1302_a_removed_member_defeats_fleet_recover.py).

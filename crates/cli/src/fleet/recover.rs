@@ -147,8 +147,7 @@ fn stand_ins(seen: &Seen) -> BTreeMap<String, String> {
     let is_dead = |it: &&Member| lock.machine_of(it).retired == Some(Retirement::Dead);
     // The lock does not say how far a move has come.
     let voting = cluster.members.iter().filter(|it| records_of(it).any(|on| on.kind != MemberKind::Learner));
-    // A member that has been removed may still list itself.
-    let furthest = seen.heard().map(|(_, status)| status).max_by_key(|status| status.last_index);
+    let furthest = best_informed(seen.heard().map(|(_, status)| status));
     let still_voting = voting.clone().filter(|it| {
         furthest.is_some_and(|status| status.members.iter().any(|on| on.address == lock.peer_url(it)))
     });
@@ -166,6 +165,11 @@ fn stand_ins(seen: &Seen) -> BTreeMap<String, String> {
         cluster.planned().any(|it| it == new).then(|| (lock.peer_url(new), old.name.clone()))
     };
     blank.filter_map(stand_in).collect()
+}
+
+/// A member that has been removed may still list itself. If it has led, its log may also be the longest, but ends in an earlier term.
+fn best_informed<'a>(members: impl Iterator<Item = &'a Status>) -> Option<&'a Status> {
+    members.max_by_key(|status| (status.last_term, status.last_index))
 }
 
 fn read_review(path: &Path) -> Result<Review> {
@@ -285,4 +289,12 @@ fn changed() -> Hindrance {
     Hindrance::for_a_person(
         "its evidence has changed since the plan was made, so it was left alone. Review it again",
     )
+}
+
+/// H1302.
+#[test]
+fn a_deposed_leaders_long_tail_does_not_make_its_list_the_newest() {
+    let ending = |last_term, last_index| Status { last_term, last_index, ..Status::default() };
+    let members = [ending(2, 90), ending(3, 15), ending(3, 14)];
+    assert_eq!(best_informed(members.iter()).map(|it| it.last_index), Some(15));
 }
