@@ -47,7 +47,7 @@ pub struct Summary {
     #[serde(default)]
     pub keepers_relied_on: Vec<String>,
     /// The keepers that are given new addresses.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moved_keepers: Vec<String>,
     /// The keepers that may have the last copy of a write, on a disk that the voters have not wholly heard.
     #[serde(default)]
