@@ -77,3 +77,6 @@ keeper's disk says that it stopped cleanly, so we see no way to do better.
 
 `crates/fixtures/clusters/make.py` has a released program write a cluster, and packs it in three scenes: stopped cleanly, killed with three disks that dropped
 their last writes, and killed while three voters ran alone. The three archives take 0.9 MB with xz, and took 4.8 MB with gzip. `crates/lab/tests/migrate` runs them.
+
+We also ran it against live clusters of the real 0.1 and 0.2, with and without their memos. One member was started alone, was unchanged byte for byte, and went back to its
+release. Then all migrated, ran on 0.3, and were finalized to version 4. The first write came 2.3 to 2.9 s after the last voter's start, on a busy machine. Only 0.1 without its memos skipped revisions.

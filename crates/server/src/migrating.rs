@@ -49,6 +49,7 @@ pub(crate) struct Migration {
     version: Option<Version>,
     /// Its name and address.
     me: Owner,
+    rack: Option<String>,
     has_flag: bool,
     /// `--migrate-without`.
     gone: Vec<String>,
@@ -100,6 +101,7 @@ impl Migration {
             cluster_id,
             version: old.version(),
             me,
+            rack: args.rack.clone(),
             has_flag: roster.migrates,
             gone,
             voters,
@@ -148,16 +150,18 @@ impl Migration {
         let member = |(name, address)| MemberStatus { name, address, ..MemberStatus::default() };
         (status.state, status.migrating, status.restart_is_safe) = (State::Waiting, true, Some(true));
         (status.cluster_id, status.cluster_version) = (self.cluster_id, self.version);
-        status.supported_versions = Versions::SUPPORTED;
+        (status.supported_versions, status.rack) = (Versions::SUPPORTED, self.rack.clone());
         status.members = self.voters.all.iter().cloned().map(member).collect();
         status.waiting_for = awaited.iter().map(|(name, _)| name.clone()).collect();
         let reasons = Vec::from_iter(awaited.iter().map(|(name, why)| format!("{name} ({why})")));
         status.detail = match &reasons[..] {
-            _ if !self.has_flag => "nothing has been changed: damage hides this directory's version, and no member is heard \
-                 at version 3 or later. If the cluster is older, stop all its members and start each with --migrate. Or \
-                 upgrade them one at a time to release 0.3, and run `caulk finalize`"
+            _ if !self.has_flag => format!(
+                "nothing has been changed: damage hides this directory's version, and no member is heard at version 3 or \
+                 later. The cluster may be older. {}",
+                Unsupported::WAYS_ON
+            ),
+            [] => "nothing has been changed yet: it asks the voters whether they were started with --migrate"
                 .into(),
-            [] => "nothing has been changed yet: it asks the voters whether they were started with --migrate".into(),
             _ => format!("nothing has been changed yet: the migration waits for {}", reasons.join(", ")),
         };
     }
@@ -180,6 +184,7 @@ mod tests {
             cluster_id: 1,
             version: Some(Version::SECOND),
             me,
+            rack: None,
             has_flag: true,
             gone,
             voters: voters(5, names),

@@ -317,7 +317,12 @@ impl Heard<'_> {
         if !failing.is_empty() {
             finding.advice.push(Advice::ReplaceDisk { members: failing });
         }
-        let cut_off = self.names(|node| node.waiting_for.contains(&leader.name));
+        let unmigrated = self.names(|node| node.migrating);
+        if !unmigrated.is_empty() {
+            finding.note_trouble(format!("A migration has been begun on {} alone.", list(&unmigrated)));
+            finding.advice.push(Advice::FinishMigration);
+        }
+        let cut_off = self.names(|node| node.waiting_for.contains(&leader.name) && !node.migrating);
         if !cut_off.is_empty() {
             finding.note_trouble(format!("The leader is not heard by {}.", list(&cut_off)));
             finding.advice.push(Advice::CheckLinks { members: cut_off });

@@ -157,6 +157,10 @@ fn link_troubles(nodes: &[&Status]) -> impl Iterator<Item = Warning> {
 fn unfinished_upgrade(nodes: &[&Status], members: &[MemberStatus]) -> Option<Warning> {
     let from = nodes.iter().filter_map(|node| node.cluster_version).max()?;
     let to = nodes.iter().map(|node| node.supported_versions.newest).max().filter(|&to| to > from)?;
+    // There is nothing to finalize yet, and the finding says what to do instead.
+    if nodes.iter().any(|node| node.migrating) {
+        return None;
+    }
     let supports = |member: &&MemberStatus| {
         let own =
             nodes.iter().find(|node| node.address == member.address).map(|node| node.supported_versions);

@@ -90,15 +90,14 @@ fn a_directory_without_metadata_is_not_taken_for_a_new_one(release: &str) -> Res
     scene.cluster[0].ruin_metadata(&mut Rng::new())?;
     (0..4).try_for_each(|copy| fs::remove_file(scene.cluster[1].data_dir.join(format!("meta-{copy}"))))?;
     [0, 1].into_iter().try_for_each(|node| empty(&scene.cluster[node].run_dir))?;
-    let before = scene.contents(&[2, 3, 4])?;
+    let before = scene.contents(&VOTERS)?;
     scene.start(&[0, 1], "")?;
     scene.start(&[2, 3, 4], "--migrate")?;
     scene.expect_wait(&[2, 3, 4], &["n1", "n2"])?;
     let says_so = |status: &caulk_node::Status| status.migrating && status.detail.contains("caulk finalize");
     scene.cluster.wait_for(&[0, 1], "both ways on", PROMISED_RECOVERY, says_so)?;
     std::thread::sleep(A_WHILE);
-    scene.expect_unchanged(&[2, 3, 4], &before)?;
-    ensure!([0, 1].iter().all(|&node| !scene.cluster[node].data_dir.join("version-3").exists()));
+    scene.expect_unchanged(&VOTERS, &before)?;
 
     scene.cluster.crash(&[0, 1]);
     scene.start(&[[0, 1].into(), scene.cluster.keepers()].concat(), "--migrate")?;

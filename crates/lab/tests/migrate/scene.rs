@@ -106,7 +106,9 @@ impl Scene {
         for (folder, prefix) in folders {
             for file in fs::read_dir(folder).into_iter().flatten() {
                 let file = file?;
-                if file.file_name().to_string_lossy().starts_with(prefix) {
+                let name = file.file_name().to_string_lossy().into_owned();
+                // A memo's lock is empty, and is made again after a reboot.
+                if name.starts_with(prefix) && !name.ends_with(".lock") {
                     contents.insert(file.path(), (fs::read(file.path())?, file.metadata()?.modified()?));
                 }
             }

@@ -183,6 +183,15 @@ fn a_restore_is_not_finished_by_a_blank_node_or_a_recovery() {
 }
 
 #[test]
+fn a_member_that_waits_to_migrate_is_not_taken_for_one_that_is_cut_off() {
+    let report = report(5, |nodes| {
+        (nodes[1].migrating, nodes[1].state, nodes[1].waiting_for) =
+            (true, State::Waiting, vec!["n1".into()]);
+    });
+    assert_eq!((report.condition, report.advice), (Condition::Degraded, vec![Advice::FinishMigration]));
+}
+
+#[test]
 fn a_wait_offers_a_blank_node_before_a_recovery() {
     let report =
         report(4, |nodes| (nodes[0].takes_writes, nodes[2].waiting_for) = (false, vec!["n5".into()]));
