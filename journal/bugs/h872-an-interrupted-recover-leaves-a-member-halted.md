@@ -1,14 +1,15 @@
-# H872: an interrupted `recover` leaves a member halted
+# H872: an interrupted `recover` left a member halted
 
-**Status: open.** The fix of [H13](h13-a-stale-fence-halted-the-cluster.md) leaves it, as its author noted.
+**Status: fixed.** The fix of [H13](h13-a-stale-fence-halted-the-cluster.md) left it, as its author noted.
 
-**How it shows.** `recover` is interrupted when it has fenced a minority. The rest resume by themselves, and the fenced members stay halted until their disks are emptied.
+**How it showed.** `recover` was interrupted when it had fenced a minority. The rest resumed by themselves, and the fenced members stayed halted until their disks were emptied.
 
-**Cause.** A fence is a promise to the command, which may still be running, and may count on it.
+**Cause.** A fence is a promise to the command, which may still be running, and may count on it. A leader of the old era is no proof that the run has ended: it may lead the very machines that the run is replacing.
 
-**Lead.** A leader of the old era is no proof that the run has ended: it may lead the very machines that the run is replacing. So only a new step of the command could lift a fence.
+**Fix.** The command has a step that lifts a fence. A run with `--accept-loss` takes it if a leader of the member's own era takes writes, and a quorum confirms that. The member refuses if it has been fenced
+afresh since it was asked, or is halted for another reason. It then recovers as an unproven node, so it counts no sooner than it would on the empty directory that the runbook used to ask for.
 
-**Tried.** Letting a restart end a fence's halt. The test passed. But `a_fence_outlasts_a_power_loss` and `a_fence_is_in_every_copy_of_the_metadata` failed: a member that a
+**Tried.** Letting a restart end a fence's halt. But `a_fence_outlasts_a_power_loss` and `a_fence_is_in_every_copy_of_the_metadata` failed: a member that a
 recovery had counted on went back to surveying in the old era.
 
-**Test,** expected to fail: [`h872_an_interrupted_recover_leaves_a_member_halted`](../../crates/sim/open-bugs/h872_an_interrupted_recover_leaves_a_member_halted).
+**Tests.** The script `forced_recovery/h872_a_second_run_lets_a_halted_member_rejoin`. The simulator's operator no longer empties such a disk, so every seed that leaves one relies on the new step.

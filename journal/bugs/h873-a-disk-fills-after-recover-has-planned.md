@@ -1,12 +1,13 @@
-# H873: a disk fills after `recover` has planned
+# H873: a disk filled after `recover` had planned
 
-**Status: open.** The fix of [H95](h95-recover-keeps-more-log-than-fits.md) leaves it, as its author noted.
+**Status: fixed.** The fix of [H95](h95-recover-keeps-more-log-than-fits.md) left it, as its author noted.
 
-**How it shows.** A plan keeps the log before a lost entry, and most members then turn out to have no room for it. No write is taken until space is freed, and a second run
-with `--accept-few-copies` does not help. Nothing is lost.
+**How it showed.** A plan kept the log before a lost entry, and most members then turned out to have no room for it. No write was taken until space was freed, and a second run
+with `--accept-few-copies` was refused. Nothing was lost.
 
-**Cause.** Members that lack room count as repairing.
+**Cause.** Members that lack room counted as repairing.
 
-**Tried.** To let the second run through, for H95. Writes resumed in only one of two runs.
+**Fix.** Each member says whether it lacks room. If too few voters are left for a majority, and there is log before a gap to give up, a run with `--accept-few-copies` goes on.
+Without that flag it changes nothing and names both ways on, since those members need no second recovery once they are given room.
 
-**Test,** expected to fail: [`h873_a_disk_fills_after_recover_has_planned`](../../crates/sim/open-bugs/h873_a_disk_fills_after_recover_has_planned).
+**Test.** The script `forced_recovery/h873_a_second_run_makes_room`.

@@ -16,5 +16,8 @@ recovery that it missed. What it finds is kept, or listed and set aside, like an
 asks for `--keep` ([K6](k06-which-branch-was-committed.md)). A disk that is short of room, or cannot tell, still deletes the old log soon after a jump
 ([H1041](h1041-new-log-crowds-out-a-fetched-checkpoint.md)).
 
+**Tried.** To list first the branch of which most is left. But the disks look the same if those entries were overruled, and the order would then lead with a dead branch, even where a ruined header
+shows which is likelier. `a_branch_that_may_be_dead_is_not_kept_wherever_it_ends` and `the_header_of_a_ruined_entry_shows_which_branch_is_likelier` failed, so the order stays.
+
 **Tests.** [`w1280_recover_gives_up_the_log_from_before_a_jump`](../../bug-tests/fixed/w1280_recover_gives_up_the_log_from_before_a_jump.py), which fails without the fix,
 and the scripts `forced_recovery/w1280_*`.

@@ -837,4 +837,5 @@ No second reader has checked these yet.
 | A refused write may have no entry in any branch, and a forced recovery no longer excuses one that takes effect | It allowed [W528](../bugs/w528-a-failed-write-takes-effect-after-recover.md) | Stricter |
 | The program for W528 takes an unknown outcome for Alice | It needed the refusal that was the bug | Yes. It fails if she is refused and then holds the lock |
 | Receipts are compared apart from their stamps, and no append may follow one that was given up | A receipt now names its era | Stricter about appends. The stamp has unit tests of its own |
+| The simulator's operator no longer empties the disk of a member that an interrupted run has halted | The command now lets it rejoin | Stricter |
 | The audit waits for every lease to expire only if none lasts 30 s | In one draw of four it gave a script's lease of 40 s only 30 | **Looser** for such scripts alone. The load's leases last 3 s |

@@ -151,7 +151,6 @@ impl World {
             if goal(self) && self.clients.newest_acknowledged_write() >= Some(start) {
                 return Ok(true);
             }
-            self.refill_stale_fences(present)?;
             self.refill_bypassed(present)?;
             self.return_misplaced(present)?;
             let options = self.draw_options();
@@ -194,21 +193,6 @@ impl World {
                 self.kill(node, Kill::Crash)?;
                 self[node].address = record.address.clone();
                 self.start_all(NodeSet::default().with(node))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// As the runbook says, of a member that an interrupted run has halted, if the rest have gone on without it.
-    fn refill_stale_fences(&mut self, present: NodeSet) -> Check {
-        let leaders = self.those(|status| status.takes_writes).filter(|node| present.contains(node));
-        let Some(leader) = leaders.iter().next() else { return Ok(()) };
-        let fenced =
-            self.those(|status| status.loss.as_ref().is_some_and(|it| it.cause == LossCause::ForcedRecovery));
-        for node in fenced.filter(|node| present.contains(node)).iter() {
-            if self.eras().of_member.get(&node).copied() == self.eras().of_member.get(&leader).copied() {
-                self.tally.add("members refilled after an interrupted recover", 1);
-                self.refill(node)?;
             }
         }
         Ok(())
@@ -298,6 +282,12 @@ impl World {
         note!(self, Story, "== recover on {endpoints:?} with {options:?}; it {fate:?}");
         let ending = self.run_command(fate, async |console| {
             let judge = |news: News| {
+                if let News::Lifted(names) = news {
+                    console
+                        .world()
+                        .tally
+                        .add("fences lifted after an interrupted recover", names.len() as u64);
+                }
                 if let News::Applying(plan) = news {
                     console.require(console.world().judge_decision(plan, options.consent));
                 }

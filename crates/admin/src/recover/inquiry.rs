@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// For a member to say what it holds. One that is slower counts as absent.
-const ANSWER_TIME: Duration = Duration::from_secs(5);
+pub(super) const ANSWER_TIME: Duration = Duration::from_secs(5);
 /// A cluster that refuses only for a moment, as its members start, has moved on after this.
 const SECOND_LOOK: Duration = Duration::from_secs(1);
 /// How long a leader that no majority answers is given to step down.
@@ -337,7 +337,7 @@ async fn has_quorum<D: Driver>(driver: &D, endpoints: &[D::Endpoint]) -> bool {
     answers.any(std::future::ready).await
 }
 
-async fn take_step<D: Driver>(
+pub(super) async fn take_step<D: Driver>(
     driver: &D,
     endpoint: &D::Endpoint,
     step: &RecoverStep,

@@ -3,6 +3,7 @@
 mod failure;
 mod inquiry;
 mod run;
+mod stale_fences;
 mod summary;
 
 pub use failure::{Failure, Reason};

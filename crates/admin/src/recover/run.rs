@@ -2,10 +2,11 @@
 
 use super::failure::{Failure, Reason};
 use super::inquiry::{GivenUp, Inquiry};
+use super::stale_fences::StaleFences;
 use super::summary::{PlanHash, Summary, name_of};
 use crate::Driver;
 use anyhow::{Context, Result, bail, ensure};
-use caulk_node::{EntryId, Plan, Secret};
+use caulk_node::{EntryId, Plan, RecoverError, Secret};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -78,6 +79,8 @@ pub enum News<'a> {
     Revised(&'a Proposal),
     /// This is about to be applied.
     Applying(&'a Plan),
+    /// The cluster takes writes, and these members, which an earlier run had halted, are let go. Nothing is given up.
+    Lifted(&'a [String]),
 }
 
 /// How a run ended, short of a [`Failure`].
@@ -100,8 +103,17 @@ pub async fn recover<D: Driver>(
     options: &Options,
     mut tell: impl FnMut(News) -> Result<()>,
 ) -> Result<Outcome, Failure> {
-    let mut inquiry =
-        Inquiry::open(driver, endpoints, &options.stand_ins).await.map_err(Failure::without_a_plan)?;
+    let opened = Inquiry::open(driver, endpoints, &options.stand_ins).await;
+    if opened.as_ref().is_err_and(|error| error.downcast_ref() == Some(&RecoverError::InService))
+        && let Some(stale) = StaleFences::find(driver, endpoints).await
+    {
+        stale.check_consent(options.consent)?;
+        stale.lift(driver).await.map_err(Failure::half_way)?;
+        _ = tell(News::Lifted(&stale.names()));
+        return Ok(Outcome::Recovered { leader: stale.leader });
+    }
+    let mut inquiry = opened.map_err(Failure::without_a_plan)?;
+    options.check_room(&inquiry.plan)?;
     inquiry.silences.iter().try_for_each(|silence| tell(News::Silent(silence)))?;
     check_silent(&inquiry.plan, inquiry.silences.len(), inquiry.members_asked())?;
     options.check_out_of_reach(&inquiry.plan)?;
@@ -158,6 +170,18 @@ impl Options {
                  changed. Restart each on its own directory, under its own name, with the new --initial-cluster. If it has a new \
                  address too, give its client URL in --endpoints. If each is gone for good, or this is a rehearsal on copies, add --gone {keepers}"
             ))
+        );
+        Ok(())
+    }
+
+    fn check_room(&self, plan: &Plan) -> Result<()> {
+        ensure!(
+            self.accept_few_copies || plan.is_stuck(),
+            Reason::FewCopies.because(
+                "most members have no room for the log that the last recovery kept. Nothing was changed. Free some space, and \
+                 they go on by themselves. Or copy the data directories and add --accept-few-copies, which gives up the log \
+                 service's records before a lost entry."
+            )
         );
         Ok(())
     }

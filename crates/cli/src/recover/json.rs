@@ -28,7 +28,7 @@ impl Report {
                 self.plan["touches"] = self.touches(given_up);
                 self.plan["unconfirmed"] = json!(unconfirmed.as_ref().map(|it| self.touches(it)));
             }
-            News::Applying(_) => {}
+            News::Applying(_) | News::Lifted(_) => {}
         }
     }
 

@@ -11,6 +11,10 @@ const GAPS_SHOWN: usize = 20;
 pub fn news(news: News, keys_shown: usize) -> String {
     match news {
         News::Silent(why) => format!("{why:#}\n"),
+        News::Lifted(names) => format!(
+            "An interrupted run had halted {}. Each now rejoins, and nothing is given up.\n",
+            list(names)
+        ),
         News::Foreseen(it) => proposal(it, keys_shown),
         News::Revised(it) => {
             format!("Now that the members have halted, it stands like this:\n{}", proposal(it, keys_shown))

@@ -14,6 +14,6 @@ pub(crate) use branches::TERM_JUMP;
 pub(crate) use fence::Fence;
 pub use plan::{RecoveryPlan, next_era, plan_recovery};
 pub use report::MemberReport;
-pub(crate) use report::{Added, Told};
+pub(crate) use report::{Added, Latest};
 pub use tails::KeeperHeard;
 pub(crate) use tails::Tails;

@@ -29,14 +29,17 @@ pub struct MemberReport {
     #[serde(flatten)]
     pub(crate) added: Added,
     #[serde(flatten)]
-    pub(crate) told: Told,
+    pub(crate) latest: Latest,
 }
 
-/// What the command has told the member. Release 0.3 neither says nor reads it.
+/// What release 0.3 neither says nor reads.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub(crate) struct Told {
+pub(crate) struct Latest {
     pub moved_keepers: MovedKeepers,
+    /// It is halted by a fence and by nothing else, whether or not it has restarted since.
+    pub is_fenced: bool,
+    pub is_full: bool,
 }
 
 /// What release 0.2 neither says nor reads. A report travels as JSON, which allows for both.
@@ -61,7 +64,23 @@ impl MemberReport {
 
     /// See [`crate::Consensus::meet_keepers`].
     pub fn moved_keepers(&self) -> &MovedKeepers {
-        &self.told.moved_keepers
+        &self.latest.moved_keepers
+    }
+
+    /// Its disk lacks room for what it needs.
+    pub fn note_full(&mut self) {
+        self.latest.is_full = true;
+    }
+
+    /// See [`MemberReport::note_full`].
+    pub fn is_full(&self) -> bool {
+        self.latest.is_full
+    }
+
+    /// Whether only a fence keeps it from following `leader`.
+    pub fn is_fenced_beside(&self, leader: &MemberReport) -> bool {
+        let era = |report: &MemberReport| report.forced_recovery.as_ref().map(|forced| forced.era);
+        self.latest.is_fenced && era(self) == era(leader)
     }
 
     /// Whether it has entries or a checkpoint that a trim at this index makes useless.

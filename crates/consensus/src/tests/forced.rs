@@ -21,7 +21,7 @@ pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
         may_forget_fence,
         inventory,
         added: Default::default(),
-        told: Default::default(),
+        latest: Default::default(),
     })
 }
 
@@ -321,7 +321,7 @@ fn a_keeper_takes_its_new_address_unless_it_also_answers_at_the_old() {
     let plan_hearing = |addresses: &[&str]| {
         let configurations = Configurations::starting_with(logged(0, known.clone()));
         let mut first = report(Answer { configurations, ..whole(4) }, chain(4)).unwrap();
-        first.told.moved_keepers.insert("k1".into(), "new".into());
+        first.latest.moved_keepers.insert("k1".into(), "new".into());
         let heard = addresses.iter().map(|it| (crate::Member::at(it), crate::KeeperHeard::Whole));
         first.added.keepers = Some(heard.collect());
         plan([Some(first), None, None], LeaderId::default())

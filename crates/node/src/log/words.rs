@@ -245,10 +245,7 @@ pub fn report_loss(contacts: &Contacts, loss: &consensus::Loss) -> Loss {
 pub fn with_next_step(loss: &Loss) -> String {
     match loss.cause {
         status::LossCause::ForcedRecovery => {
-            format!(
-                "{}; if that was interrupted, run it again, or if the others take writes, start this one on an empty directory",
-                loss.reason
-            )
+            format!("{}; if that was interrupted, run it again, even if the others take writes", loss.reason)
         }
         status::LossCause::OtherDirectories => {
             format!("{}; mount their own disks, or if those are gone see `caulk recover`", loss.reason)

@@ -52,6 +52,10 @@ impl Replica {
                     open.flush(context).map(|()| fenced)
                 })
             }
+            RecoverStep::Lift(seen) => self.with_open(|open, context| {
+                let lifted = open.consensus.lift_fence(context.now(), seen);
+                open.flush(context).map(|()| lifted)
+            }),
             RecoverStep::Search(manifest) => self.with_open(|open, context| {
                 let searching = open.consensus.search_by(context.now(), manifest);
                 open.flush(context).map(|()| searching)
@@ -111,7 +115,13 @@ impl Replica {
                 _ => Members::default(),
             },
             unvoided: self.consensus().map(|it| it.unvoided(self.now())).unwrap_or_default(),
-            report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
+            report: self.opened().map(|open| {
+                let mut report = open.consensus.report(applied);
+                if open.is_disk_full(&self.context) {
+                    report.note_full();
+                }
+                (open.storage.cluster(), report)
+            }),
         })
     }
 

@@ -81,6 +81,8 @@ pub enum RecoverStep {
     Apply(ForcedRecovery),
     /// As `Ask`, and has it ask these keepers at their new addresses from now on. It saves nothing of that.
     Meet(MovedKeepers),
+    /// Ends the halt of a member that an earlier run has fenced, unless it has been fenced for another era than this since.
+    Lift(Option<LeaderId>),
     /// Has a fenced member go on record for dropping syncs, if it is one of these.
     Blame(Members),
 }
@@ -116,6 +118,18 @@ pub struct RecoverReply {
 }
 
 impl RecoverReply {
+    /// Whether it leads, and takes writes.
+    pub fn takes_writes(&self) -> bool {
+        self.outlook == Outlook::TakesWrites
+    }
+
+    /// The step that lets this member follow `leader`, if only a fence keeps it from that.
+    pub fn lift_beside(&self, leader: &RecoverReply) -> Option<RecoverStep> {
+        let ((cluster, own), (leaders_cluster, leaders)) = (self.report.as_ref()?, leader.report.as_ref()?);
+        (cluster == leaders_cluster && own.is_fenced_beside(leaders))
+            .then_some(RecoverStep::Lift(own.fenced_for))
+    }
+
     /// Whether it would ask the keepers elsewhere than `moved` says. A member forgets that whenever it opens its disk afresh.
     pub fn has_yet_to_meet(&self, moved: &MovedKeepers) -> bool {
         self.report.as_ref().is_some_and(|(_, report)| report.moved_keepers() != moved)
@@ -257,10 +271,20 @@ impl Plan {
         let reports = replies.iter().filter_map(|reply| Some(&reply.report.as_ref()?.1));
         let era = consensus::next_era(reports, clocks[clocks.len() / 2]);
         let plan = Plan::for_era(replies, era, Wishes::default())?;
-        let count = |outlook| replies.iter().filter(|reply| reply.outlook == outlook).count();
+        let is_led = replies.iter().any(|reply| reply.outlook == Outlook::Led);
+        if !is_led && (plan.is_stuck() || plan.waits_for_room()) {
+            Ok(plan)
+        } else {
+            Err(RecoverError::Repairing)
+        }
+    }
+
+    /// Whether the members would not go on by themselves, even if they had room.
+    pub fn is_stuck(&self) -> bool {
+        let replies = &self.replies;
         let has_blank = replies.iter().any(|reply| reply.report.is_none());
         // A node at another address or on another directory may be serving by its own log, and counts for nobody else.
-        let RecoveryPlan { absent, moved, needed, forced_recovery, .. } = &plan.recovery;
+        let RecoveryPlan { absent, moved, needed, forced_recovery, .. } = &self.recovery;
         let is_voter =
             |reply: &RecoverReply| forced_recovery.configuration.voters().contains(reply.own.member());
         let votes = |reply: &&RecoverReply| !moved.contains(&reply.own.name) && is_voter(reply);
@@ -275,9 +299,19 @@ impl Plan {
         let gives_hope = |reply: &RecoverReply| {
             reply.outlook == Outlook::Repairing && is_voter(reply) && (votes(&reply) || !waits_in_vain)
         };
-        let stuck =
-            count(Outlook::Lost) > 0 || lacks_someone && !can_elect && !replies.iter().any(gives_hope);
-        if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Repairing) }
+        replies.iter().any(|reply| reply.outlook == Outlook::Lost)
+            || lacks_someone && !can_elect && !replies.iter().any(gives_hope)
+    }
+
+    /// Whether too few voters have room to repair themselves, and there is log before a gap that could be given up to make some.
+    fn waits_for_room(&self) -> bool {
+        let forced = &self.recovery.forced_recovery;
+        let voters = forced.configuration.voters();
+        let is_held_up = |reply: &&RecoverReply| {
+            reply.outlook != Outlook::Serving && reply.report.as_ref().is_some_and(|(_, it)| it.is_full())
+        };
+        let held_up = self.replies.iter().filter(is_held_up).map(|reply| reply.own.member()).collect();
+        !forced.retained_gaps().is_empty() && voters.except(held_up).len() < voters.majority()
     }
 
     /// By how much this plan is too early, and should be made again. A member that did not answer may be frozen, with the last
@@ -515,7 +549,7 @@ impl Plan {
         {
             return Err(RecoverError::Mixed);
         }
-        if replies.iter().any(|reply| reply.outlook == Outlook::TakesWrites) {
+        if replies.iter().any(RecoverReply::takes_writes) {
             return Err(RecoverError::InService);
         }
         let report = |reply: &RecoverReply| {
