@@ -4,7 +4,7 @@
 //! half of the digest is a *stamp*: four bytes that name the era, and four that show this to be a stamp.
 
 use crate::veil::veil;
-use caulk_consensus::{EntryId, EraRecord, Hash, Index, LeaderId};
+use caulk_consensus::{EntryId, EraRecord, Hash, Index};
 use serde::{Deserialize, Serialize};
 
 /// A client's proof that an entry was committed.
@@ -25,8 +25,8 @@ impl From<EntryId> for Receipt {
 impl Receipt {
     /// The receipt of an `entry` in the history that has been through these `eras`.
     pub(crate) fn of(entry: EntryId, eras: &[EraRecord]) -> Receipt {
-        let own = eras.iter().rfind(|record| record.era.term <= entry.leader_id.term);
-        own.map_or(entry.into(), |record| Receipt::from(entry).stamped(name_of(record.era)))
+        let own = eras.iter().rfind(|record| record.term <= entry.leader_id.term.0);
+        own.map_or(entry.into(), |record| Receipt::from(entry).stamped(name_of(record)))
     }
 
     /// Whether this is the `unstamped` receipt, with any stamp or none.
@@ -36,9 +36,9 @@ impl Receipt {
 
     /// Whether its entry, which has been trimmed, is known to have outlasted all of these `eras` that came after it.
     pub(crate) fn has_outlasted(self, eras: &[EraRecord]) -> bool {
-        let position = |name| eras.iter().position(|record| name_of(record.era) == name).map(|own| own + 1);
+        let position = |name| eras.iter().position(|record| name_of(record) == name).map(|own| own + 1);
         let first_later = self.era().map_or(Some(0), position).filter(|_| !eras.is_empty());
-        first_later.is_some_and(|first| eras[first..].iter().all(|record| record.has_kept(self.index)))
+        first_later.is_some_and(|first| eras[first..].iter().all(|record| record.has_kept(self.index.0)))
     }
 
     fn stamped(mut self, era: [u8; 4]) -> Receipt {
@@ -55,8 +55,8 @@ impl Receipt {
 }
 
 /// Two forced recoveries that know nothing of each other can have the same term.
-fn name_of(era: LeaderId) -> [u8; 4] {
-    let digest = veil((u128::from(era.term.0) << 64 | u128::from(era.nonce)).to_le_bytes());
+fn name_of(era: &EraRecord) -> [u8; 4] {
+    let digest = veil((u128::from(era.term) << 64 | u128::from(era.nonce)).to_le_bytes());
     *digest.first_chunk().expect("it has 16 bytes")
 }
 
@@ -74,7 +74,7 @@ pub enum Verdict {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use caulk_consensus::Term;
+    use caulk_consensus::{LeaderId, Term};
 
     fn entry(term: u32, index: u64) -> EntryId {
         let leader_id = LeaderId { term: Term(term), nonce: 1 };
@@ -82,7 +82,7 @@ mod tests {
     }
 
     fn era(term: u32, nonce: u64, kept_to: u64) -> EraRecord {
-        EraRecord { era: LeaderId { term: Term(term), nonce }, kept_to: Index(kept_to), unreadable: None }
+        EraRecord { term, nonce, kept_to, unreadable: None }
     }
 
     #[test]
@@ -101,7 +101,7 @@ mod tests {
 
     #[test]
     fn a_receipt_outlasts_only_the_recoveries_that_kept_its_entry() {
-        let second = EraRecord { unreadable: Some((Index(20), Index(22))), ..era(200, 2, 70) };
+        let second = EraRecord { unreadable: Some((20, 22)), ..era(200, 2, 70) };
         let eras = [era(100, 1, 50), second];
         let outlasts = |term, index| Receipt::of(entry(term, index), &eras).has_outlasted(&eras);
         assert_eq!(

@@ -107,7 +107,7 @@ pub async fn recover<D: Driver>(
     if opened.as_ref().is_err_and(|error| error.downcast_ref() == Some(&RecoverError::InService))
         && let Some(stale) = StaleFences::find(driver, endpoints).await
     {
-        stale.check_consent(options.consent)?;
+        stale.check_consent(options.consent != Consent::Withheld)?;
         stale.lift(driver).await.map_err(Failure::half_way)?;
         _ = tell(News::Lifted(&stale.names()));
         return Ok(Outcome::Recovered { leader: stale.leader });

@@ -4,7 +4,6 @@
 
 use super::failure::Reason;
 use super::inquiry::{ANSWER_TIME, take_step};
-use super::run::Consent;
 use crate::Driver;
 use anyhow::{Result, ensure};
 use caulk_node::{RecoverReply, RecoverStep};
@@ -35,9 +34,9 @@ impl<'a, D: Driver> StaleFences<'a, D> {
         self.halted.iter().map(|(_, name, _)| name.clone()).collect()
     }
 
-    pub fn check_consent(&self, consent: Consent) -> Result<()> {
+    pub fn check_consent(&self, is_given: bool) -> Result<()> {
         ensure!(
-            consent != Consent::Withheld,
+            is_given,
             Reason::InService.because(format!(
                 "the cluster takes writes, but a run that was interrupted has halted {}. Nothing was changed. If that run has \
                  ended, add --accept-loss to let each rejoin. No write is given up for that.",

@@ -99,14 +99,21 @@ impl RecoveryPlan {
     pub fn put_on_record(&mut self) {
         let ForcedRecovery { era, chain, configuration, .. } = &self.forced_recovery;
         let (recorded, term) = (&self.recorded_eras, chain.end().leader_id.term);
-        let newest = recorded.last().map_or(0, |record| record.era.term.0);
-        let is_recorded = |era: &LeaderId| recorded.iter().any(|record| record.era == *era);
+        let newest = recorded.last().map_or(0, |record| record.term);
+        let is_recorded = |era: &LeaderId| {
+            recorded.iter().any(|record| (record.term, record.nonce) == (era.term.0, era.nonce))
+        };
         let knows_all =
             self.earlier_eras.iter().all(is_recorded) && term.0.saturating_sub(newest) < TERM_JUMP / 2;
         let before_fork = self.supplanted.map_or(self.known_commit.index, |(first, _)| Index(first.0 - 1));
-        let kept_to = if knows_all { self.known_commit.index.min(before_fork) } else { Index(0) };
-        let unreadable = self.unreadable().into_iter().reduce(|first, last| (first.0, last.1));
-        let next = configuration.entering(recorded, EraRecord { era: *era, kept_to, unreadable }, term);
+        let kept_to = if knows_all { self.known_commit.index.min(before_fork).0 } else { 0 };
+        let unreadable =
+            self.unreadable().into_iter().map(|(first, last)| (first.0, last.0)).reduce(|a, b| (a.0, b.1));
+        let next = configuration.entering(
+            recorded,
+            EraRecord { term: era.term.0, nonce: era.nonce, kept_to, unreadable },
+            term.0,
+        );
         self.forced_recovery.configuration = next.into();
     }
 
