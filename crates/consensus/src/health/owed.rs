@@ -38,5 +38,9 @@ fn shown_beyond(end: EntryId, loss: Loss, answers: &Answers) -> Option<TermIndex
     let named = all(answers).flat_map(|it| [it.written_at_least, it.commit.term_index(), it.remembered]);
     // Of the entries past a gap, the highest may be of a write that was torn.
     let held = all(answers).flat_map(Answer::intact).map(|range| range.last.term_index());
-    named.filter(|&it| it > end).max().or(held.filter(|&it| it > end).min()).filter(|_| is_shown)
+    let shown = named.filter(|&it| it > end).max().or(held.filter(|&it| it > end).min());
+    // The report names the whole gap, and must not end while any of that is missing.
+    let before_held = all(answers).flat_map(Answer::intact).map(|range| range.after.term_index());
+    let last = before_held.filter(|it| Some(it.index) == loss.last).max();
+    shown.filter(|_| is_shown).map(|shown| shown.max(last.unwrap_or_default()))
 }

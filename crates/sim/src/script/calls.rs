@@ -167,6 +167,7 @@ impl Story {
         let member = self.server(nodes)?;
         for (key, value) in args.pairs() {
             let value = signed(self.world.clients.next_id(), format!("{value:.<1200}").as_bytes());
+            self.values.insert(key.into(), value.clone());
             let put = Op::Put(Put { key: key.to_owned().into(), value, ..Put::default() });
             let input = self.world.clients.send(member, linearizable(put), self.world.now);
             self.world.submit(member, input);
