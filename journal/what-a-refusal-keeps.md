@@ -20,7 +20,8 @@ Three bad disks beside an honest laggard leave the same logs as four bad ones, s
 |---|---|
 | Catch it when `caulk recover` fences it | Built, and caught nobody. The node opens its disk afresh just before, and has no answers |
 | Catch it at any verdict | Three caught now and one caught earlier would need a person whenever a voter boots late |
-| **Catch it when the survey needs a person** | Chosen. We wrongly thought that enough: a dead voter is the usual reason for `caulk recover`, and the survey then only waits |
+| Catch it at a wait for a missing disk too | Built, and taken out. The node soon opens its disk again, and the record then counted against the same outage. That refused 1 of about 900 `ragged` seeds with keepers needlessly. A process now also carries over that it was not on record |
+| **Catch it at a report** | Chosen. We wrongly thought that enough: a dead voter is the usual reason for `caulk recover`, and the survey then only waits |
 | **Have `caulk recover` tell it too** | Added for that case ([L1407](bugs/l1407-recover-without-a-dead-voter-forgot-caught-disks.md)). The command has every stamp, from disks that were searched whole |
 | Have a node on record sit out W after each recovery | It adds W to every rack outage on such disks |
 | Save whether a target has settled the outage | That takes a new bit, or the one which keeps a deleted record in force |

@@ -6,8 +6,8 @@
 
 **Cause.** Only a target from a survey put a disk on record.
 
-**Fix.** A report does too, and so does a wait for a missing disk. [The design](../what-a-refusal-keeps.md) has the options.
+**Fix.** A report does too. [The design](../what-a-refusal-keeps.md) has the options.
 
-**Cost.** The record counts from the node's next boot, and a node that reports a loss opens its disk again every few seconds. So a doubt about four caught disks no longer ends when a late keeper answers. A survey that waits for a dead voter is [L1407](l1407-recover-without-a-dead-voter-forgot-caught-disks.md).
+**Cost.** The record counts once the process restarts. So a report that would have ended by itself can stay, if four such members restart during it. A survey that only waits is [L1407](l1407-recover-without-a-dead-voter-forgot-caught-disks.md).
 
-**Tests.** Scripts `drops/disks_that_a_reported_blackout_catches_go_on_record` and `drops/disks_that_are_caught_during_a_wait_go_on_record`. Planted bug `a-refusal-catches-nobody`. Model `RefusalsCatchNobody`.
+**Tests.** Scripts `drops/disks_that_a_reported_blackout_catches_go_on_record` and `drops/a_catch_does_not_count_against_its_own_outage`. Planted bugs `a-refusal-catches-nobody` and `a-catch-counts-at-a-second-look`. Model `RefusalsCatchNobody`.

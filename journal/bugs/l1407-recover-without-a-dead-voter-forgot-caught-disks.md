@@ -10,4 +10,4 @@
 
 **Cost.** One more call to each member, if any is caught. A member that runs 0.3 refuses it, and stays off the record.
 
-**Tests.** Script `drops/recover_puts_the_disks_that_it_catches_on_record`. Planted bug `recover-catches-nobody`.
+**Tests.** Scripts `drops/recover_puts_the_disks_that_it_catches_on_record` and `drops/disks_that_are_caught_during_a_wait_go_on_record`. Planted bug `recover-catches-nobody`.

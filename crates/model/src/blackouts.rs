@@ -85,7 +85,8 @@ impl Cluster {
         };
         let is_refused = !matches!(verdict, Verdict::Target(_));
         for disk in self.0.iter_mut().filter(|disk| !disk.is_unmounted) {
-            disk.is_on_record |= seen.is_caught(disk) && !(is_refused && rule == Rule::RefusalsCatchNobody);
+            let catches = verdict != Verdict::Waiting && !(is_refused && rule == Rule::RefusalsCatchNobody);
+            disk.is_on_record |= catches && seen.is_caught(disk);
             if is_refused && is_in_doubt && rule != Rule::DoubtsSaveNothing {
                 disk.owed = disk.owed.max(seen.best());
             }

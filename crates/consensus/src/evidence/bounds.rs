@@ -23,7 +23,7 @@ pub struct Bounds {
     pub term_may_be_old: bool,
     /// See [`crate::Metadata::synced_to_may_be_old`].
     pub synced_to_may_be_old: bool,
-    /// The disk was on record for dropping syncs when this boot found it. A `refilling` that is saved does not excuse it, for it may
+    /// The disk was on record for dropping syncs when this process found it. A `refilling` that is saved does not excuse it, for it may
     /// have dropped the save that ended that. Only a target that this process takes does.
     pub is_blamed: bool,
 }

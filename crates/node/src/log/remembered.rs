@@ -13,6 +13,8 @@ pub struct Remembered {
     passed_on: TermIndex,
     /// The most that it may have acknowledged, from that directory. What the disk shows after a failure is a looser bound.
     bound: Option<(DirectoryId, AckBound)>,
+    /// See [`caulk_consensus::Consensus::is_blameless`]. It goes with `bound`.
+    is_blameless: bool,
 }
 
 impl Remembered {
@@ -20,6 +22,7 @@ impl Remembered {
     pub(super) fn keep_bound_of(&mut self, open: &Open) {
         let bound = open.consensus.unproven_ack_bound().or(open.storage.remembered_bound());
         self.bound = bound.map(|bound| (open.storage.directory(), bound));
+        self.is_blameless = open.consensus.is_blameless();
     }
 
     /// `open` has failed, and may not have saved its commit.
@@ -32,6 +35,9 @@ impl Remembered {
     pub(super) fn hand_to(&mut self, open: &mut Open) {
         if let Some((_, bound)) = self.bound.take().filter(|(of, _)| *of == open.storage.directory()) {
             open.consensus.handle_known_ack_bound(bound);
+            if self.is_blameless {
+                open.consensus.handle_blameless();
+            }
         }
         open.consensus.remember(self.passed_on);
     }
