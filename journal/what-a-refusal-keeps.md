@@ -75,3 +75,6 @@ Each cell is of 20 seeds of `crates/sim/src/study.rs`, from 7,000,000: silent lo
 
 So the cost falls on blackouts that spread over time: a quarter of those with three bad disks now need a person. The gain does not show in so few seeds,
 since [the earlier study](stamps.md) had 3 such silent losses in 100.
+
+With every fix, 1,000 `ragged` seeds with keepers from 7,400,700 had no violation and no needless refusal, and 30 were excused for a lost write. K1001 had failed about one such seed in 900, so that run
+alone does not show it gone. Its scripts do.
