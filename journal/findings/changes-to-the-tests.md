@@ -839,3 +839,11 @@ No second reader has checked these yet.
 | Receipts are compared apart from their stamps, and no append may follow one that was given up | A receipt now names its era | Stricter about appends. The stamp has unit tests of its own |
 | The simulator's operator no longer empties the disk of a member that an interrupted run has halted | The command now lets it rejoin | Stricter |
 | The audit waits for every lease to expire only if none lasts 30 s | In one draw of four it gave a script's lease of 40 s only 30 | **Looser** for such scripts alone. The load's leases last 3 s |
+
+## With [one record for a disk](../one-record-for-a-disk.md)
+
+| Change | Why the old test was wrong | Is the new one as strict? |
+|---|---|---|
+| The oracle fails a silent loss for which the manual promises a report | It excused every commit that all disks had dropped | Stricter |
+| A disk that the run itself has put on record may be blamed, and excuses a report that says so | No run had done that | Yes. Only `aftermath`, the study and one script do it |
+| `chaos` and the audit delete the cache's copy of the record too, and each node has a cache of its own | The copy would bring the file back | Yes. Each round still chooses afresh which disks drop syncs |

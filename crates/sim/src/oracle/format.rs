@@ -51,9 +51,9 @@ pub fn entry(
     Some((entry, caulk_storage::configurations(&batch).pop().map(|logged| logged.configuration)))
 }
 
-/// If `entry` began a leader's write: a bit for each voter that had acknowledged the log, up to so many bytes before it.
-pub fn stamp(cluster: ClusterId, entry: &super::Written) -> Option<(u64, Offset)> {
-    let field = Header::read(cluster, entry.start(), &entry.bytes)?.time;
+/// If the entry at `start` began a leader's write: a bit for each voter that had acknowledged the log, up to so many bytes before it.
+pub fn stamp(cluster: ClusterId, start: Offset, header: &[u8]) -> Option<(u64, Offset)> {
+    let field = Header::read(cluster, start, header)?.time;
     let (places, code) = (field >> 52 & 0x1f, field >> 57);
     let units = if code < 4 { code } else { (4 + code % 4) << (code / 4 - 1) };
     (field & 1 == 1).then_some((places, units * 512))

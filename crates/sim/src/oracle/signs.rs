@@ -165,7 +165,9 @@ impl Oracle {
         let recent = &before[before.len() - before.iter().rev().take_while(is_recent).count()..];
         let mut acknowledged = PerNode::default();
         for entry in recent {
-            let Some((places, distance)) = format::stamp(self.cluster(), entry) else { continue };
+            let Some((places, distance)) = format::stamp(self.cluster(), entry.start(), &entry.bytes) else {
+                continue;
+            };
             let upto = entry.start().saturating_sub(distance);
             let Some(acked) = before.iter().rfind(|it| it.id.end <= upto).filter(is_held) else { continue };
             for (_, &voter) in voters.iter().enumerate().filter(|(place, _)| places >> place & 1 == 1) {

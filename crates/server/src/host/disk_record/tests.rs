@@ -1,3 +1,5 @@
+//! What takes a disk off the record, and what must not.
+
 use super::*;
 use tempfile::TempDir;
 
