@@ -163,7 +163,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     }
     if let Some(remembering) = remembering.filter(|_| !args.keeper) {
         runtime.spawn(remembering);
-        runtime.spawn(hardware.keep_noted(node_thread.handle.clone()));
+        runtime.spawn(hardware.keep_noted(until_proven(node_thread.handle.clone())));
     }
     all_tls.into_iter().for_each(|tls| drop(runtime.spawn(tls.follow_revocations())));
     if let Some(settings) = auto_compaction {
@@ -458,6 +458,12 @@ async fn wait_until_saved(handle: &Handle) {
             }
             _ => return tracing::warn!("the disk still lacks some of that state; stopping all the same"),
         }
+    }
+}
+
+async fn until_proven(handle: Handle) {
+    while !handle.status().await.proven {
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 

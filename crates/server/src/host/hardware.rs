@@ -5,16 +5,13 @@
 //! both a note and a UUID, and finds that they differ, is a move.
 
 use super::cache_file::{CacheFile, RENEW_EVERY};
-use crate::handle::Handle;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Only root may read the first, so the shipped units copy it to the second.
 const SOURCES: [&str; 2] = ["/sys/class/dmi/id/product_uuid", "/run/caulk-product_uuid"];
-const LOOK_FOR_THE_MOVES_END_EVERY: Duration = Duration::from_millis(100);
 
 type Fingerprint = [u8; 16];
 
@@ -46,15 +43,15 @@ impl Hardware {
     }
 
     /// The old note stays until the node is proven here, since until then the disk could forget that it has moved.
-    pub async fn keep_noted(self: Arc<Self>, handle: Handle) {
+    pub async fn keep_noted(self: Arc<Self>, is_proven: impl Future<Output = ()>) {
         let Some(own) = self.own else { return };
         if self.is_clone() {
             tracing::warn!(
                 "this machine has a new product_uuid, as a clone has, so its disk counts as moved"
             );
         }
-        while self.has_changed && !handle.status().await.proven {
-            tokio::time::sleep(LOOK_FOR_THE_MOVES_END_EVERY).await;
+        if self.has_changed {
+            is_proven.await;
         }
         self.is_clone.store(false, Relaxed);
         loop {
