@@ -303,3 +303,24 @@ and 7,000 of the 20,000 ragged seeds of each kind. In 784 of those with keepers,
 | Rack 6206000499, 6206000760 | Two proven voters and three that lost power wait for a disk that is gone, which the oracle calls needless. Both fail at both commits |
 | Harsh 6105000304 | Of three voters, one has lost power and one is an old copy, and they wait for that one's disk |
 | Usual 6204000587 | Writes on three voters and two keepers did not become quick |
+
+## After the removal of versions 1 and 2
+
+The aim was 5,000 fresh seeds of each climate, and no climate reached it. These ran from seed 8000010000 on, beside other work, at ten builds up to 0751f3d6. So most of them predate some of the fixes. One `unruly` seed met H647.
+
+| Climate | Seeds | Crashes | Excused for a lost write | Failures |
+|---|---:|---:|---:|---:|
+| `blackout` | 2,440 | 157,829 | 0 | 1 |
+| `drill` | 4,600 | 20,634 | 0 | 0 |
+| `harsh` | 3,400 | 59,615 | 3 | 3 |
+| `rack` | 2,800 | 54,134 | 0 | 0 |
+| `ragged` | 4,400 | 35,885 | 174 | 2 |
+| `unruly` | 4,000 | 412,032 | 0 | 0 |
+| `usual` | 2,700 | 154,961 | 8 | 0 |
+
+| Seed | Commit | What it was |
+|---|---|---|
+| Blackout 8000390023 | 922b23c7 | [H1503](../bugs/h1503-a-new-segment-marked-a-second-write.md), fixed |
+| Ragged 8000420312 | 922b23c7 | [L1504](../bugs/l1504-a-report-ended-with-part-of-what-it-named.md), fixed |
+| Harsh 8000550376 | 091f80bd | Disks were blamed for an earlier outage because of this one. 63f8d587 fixed that, and the seed passes there |
+| Ragged 8000610382, harsh 8000620182 and 8000620191 | 0751f3d6 | [Not mended](../bugs/suspected.md#failing-seeds-at-0751f3d6) |
