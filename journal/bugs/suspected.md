@@ -98,7 +98,7 @@ And the elections of npm's etcd3 stalled. That did not come back in 123 kills of
 
 Each replays there with `caulk-sim --climate C --first-seed N --seeds 1 --trace`. Their traces were only skimmed, and none has a script.
 
-- **Ragged 8000610382 loses a write in silence, where the oracle says that a report is due.** Five voters and a keeper all drop their last second. The oracle finds that stamps catch four voters, and that only n3 has entry 150.
-  The product catches only n5, and goes on from entry 159 without 160. Which of the two reads the stamps rightly is not known.
-- **Harsh 8000620182** panics with "too many members", in the simulator's `peers_of`. During `caulk recover` at new addresses, a node lists more than 16 peers. Whether the server could overflow too was not checked.
+- **Ragged 8000610382 loses a write in silence, where a report is due. This is the product's fault.** Five voters and a keeper all drop their last second. The stamps in n3's log catch the other four, but the survey catches only n5,
+  and goes on from entry 159 without 160. An answer carries only the newest stamp for each voter, and four of n3's are in entry 156, which states the configuration. `acknowledged` in `health/drops.rs` passes over the stamp of any such
+  entry, in case it changes the voters, though a trim states them too. A fix would read that stamp by the configuration before the entry, or keep the stamp before it. Neither was tried.
 - **Harsh 8000620191** says that n5 serves and has not repaired entry 1. n5 came back as a learner, fetched a checkpoint and the log, and said that no damage was left. It may be the oracle's fault, as harsh 4400182032 above probably was.

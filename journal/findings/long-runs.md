@@ -323,4 +323,5 @@ The aim was 5,000 fresh seeds of each climate, and no climate reached it. These 
 | Blackout 8000390023 | 922b23c7 | [H1503](../bugs/h1503-a-new-segment-marked-a-second-write.md), fixed |
 | Ragged 8000420312 | 922b23c7 | [L1504](../bugs/l1504-a-report-ended-with-part-of-what-it-named.md), fixed |
 | Harsh 8000550376 | 091f80bd | Disks were blamed for an earlier outage because of this one. 63f8d587 fixed that, and the seed passes there |
-| Ragged 8000610382, harsh 8000620182 and 8000620191 | 0751f3d6 | [Not mended](../bugs/suspected.md#failing-seeds-at-0751f3d6) |
+| Harsh 8000620182 | 0751f3d6 | The simulator kept a node's peers in a set of at most 16, which `caulk recover` at new addresses exceeded. It now keeps a list, and the seed passes |
+| Ragged 8000610382, harsh 8000620191 | 0751f3d6 | [Not mended](../bugs/suspected.md#failing-seeds-at-0751f3d6) |

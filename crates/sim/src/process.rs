@@ -4,7 +4,7 @@ use super::network::Packet;
 use super::oracle::Observation;
 use crate::countdowns::Countdowns;
 use crate::nodes::NodeId;
-use caulk_consensus::{EntryId, LeaderId, Link, Member, Members};
+use caulk_consensus::{EntryId, LeaderId, Link, Member};
 use caulk_node::kv::WatchRequest;
 use caulk_node::{Done, Node, Output, Request, RequestId, Role, State, Status, StreamId, kv};
 use std::ops::Range;
@@ -14,7 +14,7 @@ pub struct Process {
     pub node: Node,
     pub status: Status,
     /// As in the server, messages pass only to and from these.
-    pub peers: Members,
+    pub peers: Vec<Member>,
     pub paused: bool,
     /// It has said that it is about to stop.
     pub is_stopping: bool,
@@ -74,7 +74,7 @@ impl Process {
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message(Packet { sender, .. }) | Input::Link(sender, _)
-                    if !self.peers.contains(sender) => {}
+                    if !self.peers.contains(&sender) => {}
                 Input::Message(packet) => {
                     node.handle_message(packet.sender, packet.message.clone());
                     messages += 1;
@@ -142,7 +142,8 @@ pub fn milestones(before: &Status, after: &Status, asker: Option<NodeId>, synced
     milestones.into_iter().flatten().collect()
 }
 
-pub fn peers_of(node: &Node) -> Members {
+/// They may be more than a set of members holds, while `caulk recover` moves every member.
+pub fn peers_of(node: &Node) -> Vec<Member> {
     node.peers().iter().map(|(member, _)| *member).collect()
 }
 

@@ -44,7 +44,8 @@ impl World {
 
     /// One that has missed a change of voters does not admit the new ones. Real links mend that with a card, and here new flags do.
     pub fn restart_outdated_keepers(&mut self) -> Check {
-        let is_outdated = |it: &Process| !self.setup.everyone().except(self.nodes_at(it.peers)).is_empty();
+        let is_outdated =
+            |it: &Process| self.setup.everyone().iter().any(|node| !it.peers.contains(&self.member(node)));
         let outdated = self.setup.keepers.filter(|keeper| self[keeper].process.iter().any(is_outdated));
         outdated.iter().try_for_each(|keeper| self.kill(keeper, Kill::Crash))?;
         self.start_keepers(self.setup.keepers)
