@@ -142,6 +142,25 @@ fn only_the_named_directory_votes() {
     }
 }
 
+/// R4. The request may be from a leader whose term everybody has forgotten since, so withholding the reply is not enough.
+#[test]
+fn a_request_with_an_old_nonce_changes_nothing() {
+    let last = EntryId { leader_id: LeaderId { term: Term(2), nonce: 2 }, ..e(3) };
+    let Request::Append(append) = heartbeat(e(2)) else { unreachable!() };
+    let (range, bytes) = (EntryRange { after: e(2), last }, vec![0; 100].into());
+    let payload = AppendPayload::Entries(Batch { range, bytes, configurations: Vec::new() });
+    let append = Append { leader_id: last.leader_id, payload, commit: last, ..*append };
+    let (request, now) = (Request::Append(Box::new(append)), Time::from_secs(5));
+
+    let mut n1 = boot(disk(), Some(memo(3)));
+    let stale =
+        Body::Request { round: Default::default(), receiver: Default::default(), request: request.clone() };
+    tell_in(Term(2), &mut n1, now, 2, stale);
+    assert_eq!(n1.log().end(), e(3));
+    ask_in(Term(2), &mut n1, now, request);
+    assert_eq!(n1.log().end(), last, "with the right nonce it replaces the entry");
+}
+
 /// R5. A leader of term 2 replaces entry 3, which n1 has recorded as synced.
 #[test]
 fn a_follower_cuts_only_once_that_cannot_look_like_a_loss() {
