@@ -793,7 +793,7 @@ Two conditions in `chaos/refusal.rs` could hide a needless report of a possible 
 
 ## With [the removal of versions 1 and 2](../one-protocol.md)
 
-No second reader has checked these yet.
+[A second reading](#a-second-reading-of-that-removal) follows the table.
 
 | Change | Why | Is the new one as strict? |
 |---|---|---|
@@ -808,6 +808,28 @@ No second reader has checked these yet.
 | W563's and W801's programs compute the revision that 0.1 would take. H55's has a stranger answer `recover` | They ran 0.1 | The same verdicts |
 | The model's early variants have rosters, and new seeds | Permits are gone | `ObeyStale` has no counterexample now. The others of rules that remain all have one |
 | Seeds at an old version have no excuse for a keeper that cannot vouch, and keepers also run the old program | Version 3 has gates | Stricter |
+
+### A second reading of that removal
+
+Somebody who wrote none of it ran twelve of the changed scripts, in their old and their new form, on the simulators of 0.3 and of this release. The old forms ran
+without their old version. **The twelve new forms pass on 0.3 too, and the twelve old forms fail on both.** So each change follows from version 3, and none hides a
+regression. Times differed by 50 ms at most. Two changes had left something unguarded, and each has a new test.
+
+| Change | On 0.3, at version 3 | Is the new one as strict? |
+|---|---|---|
+| `a_racks_switch_dies_first` allows 4.5 s | The old form takes 5.1 s | As version 3 allows: the write takes 4.23 s. `one_of_a_rack_whose_switch_died_first_is_enough` has the story without holds |
+| `one_of_a_racks_three_is_enough_if_it_had_the_leader` allows 3.6 s | The old form takes 3.54 s | As version 3 allows. It takes 3.59 s now |
+| Five keeper scripts take holds first | Without holds, the first write takes 2.1 to 3.2 s | Their limits are the same. They now show announced failures only |
+| `a_slow_leader_makes_way_once` expects 33 ms, and not 27 | 33 ms | Yes. That is a measurement in a message, and no limit |
+| `a_mark_that_comes_back_denies_no_commit` | A report | Yes. It still demands the wait, and the write |
+| `three_that_move_unseen_cannot_vouch_for_each_other` | The three take no write | As version 3 allows. It would fail if they took one, or if the cluster went on |
+| Three disks drop syncs in the scripts of a branch that comes back | Four are reported | **It was looser.** The commit was no longer on one disk alone, where `caulk recover` had once given it up. `row5_recover_keeps_the_commit_when_four_bring_back_a_branch` has that again |
+| `permits_age_while_two_nodes_are_repaired` is gone | No write is taken at that moment | Version 3 never had what it showed |
+| The test of a second start passes over a lone member's torn end | Not run | Yes. It allows only that the first start sees one and the second does not, and the one rule that reads this needs two other members |
+| Ten planted bugs are gone, and three have new names | Not run | Yes. The code that the ten changed is gone. Seven were of permits, and three of older programs |
+| The model's `ObeyStale` has no counterexample | Not run | **It was looser.** With the rule taken out of caulk, all 194 unit tests of consensus passed. `a_request_with_an_old_nonce_changes_nothing` now fails, for the planted bug `stale-requests-are-obeyed`. Whether safety still needs the rule is not known |
+
+The reader did not check the ported programs of `bug-tests`, or the model's other new seeds.
 
 ## With the fixes of L1401 to L1405 and K1001
 
