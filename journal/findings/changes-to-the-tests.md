@@ -852,6 +852,13 @@ The reader did not check the ported programs of `bug-tests`, or the model's othe
 | `chaos` accepts that a report begins earlier once it has wiped the harmed disks | A report begins where the best log ends, which the wipe can lower. That fits the one round of 297 staged blackouts that failed. It is from reading, and was not staged again | Yes. No unharmed node may hold any of the entries, as for the first report, and `caulk recover` must keep every write |
 | CI runs only the programs of fixed bugs | An open one that broke failed CI | `cargo xtask bug-tests` still runs both |
 
+Somebody who wrote none of these read the code of each, and ran nothing. None touches the judgement of a lost write or of a key's value.
+
+- H647 is recognised broadly: any write that takes 30 to 60 s while a healthy member has the slowest disk. Another bug of that shape would be counted as H647, but a hang still fails.
+- H1502 is recognised only while commits go on under a leader whose links are that slow.
+- The oracle's lease clock still never outruns real time, so a lease that ends before its time to live still fails.
+- `chaos` passes the earlier report only if every unharmed node answers and lacks its entries.
+
 ## With the fixes to `caulk recover`
 
 | Change | Why the old test was wrong | Is the new one as strict? |

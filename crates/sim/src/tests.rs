@@ -217,14 +217,13 @@ fn fixed_seeds_of_ragged_outages_with_keepers_lose_no_write_that_has_a_copy_or_r
 #[test]
 fn a_blackout_that_leaves_a_sign_of_its_loss_is_reported() {
     let report = simulate(Climate::Aftermath, 0, 150);
-    for kind in [
+    let kinds = [
         "blackouts after a forced recovery",
         "blackouts after a voter had gone dark",
         "blackouts just after a rack's return",
         "last copies destroyed while a loss was reported",
-    ] {
-        assert!(report.tally.contains_key(kind), "there were no {kind}");
-    }
+    ];
+    reach(&report, &kinds);
     simulate_with_keepers(Climate::Aftermath, 100, &["lost writes that a keeper had to show afterwards"]);
 }
 
