@@ -14,6 +14,7 @@ use super::{RunDir, wall_clock};
 use caulk_node::DiskRecord;
 use caulk_node::storage::DROPS_SYNCS;
 use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Metadata};
@@ -54,6 +55,13 @@ struct Note {
     directory: u128,
     /// There too: it was not this node that was caught.
     is_warning: bool,
+}
+
+impl Note {
+    /// For one in a data directory.
+    fn is_new_catch(self) -> bool {
+        self.verdict == Verdict::default()
+    }
 }
 
 /// That a data directory has had its file since the machine started.
@@ -106,8 +114,8 @@ impl DiskRecorder {
     pub fn look(&mut self) -> (Option<DiskRecord>, io::Result<()>) {
         let shared = self.share(false);
         let record = match (self.own(), self.verdict.drops_syncs) {
-            (None, false) => Some(DiskRecord::Clear),
-            (Some(own), true) if own.verdict == self.verdict => {
+            (Ok(None), false) => Some(DiskRecord::Clear),
+            (Ok(Some(own)), true) if own.verdict == self.verdict => {
                 Some(if own.is_warning { DiskRecord::Warned } else { DiskRecord::Caught })
             }
             _ => None,
@@ -117,9 +125,13 @@ impl DiskRecorder {
 
     /// Brings the data directory into line. A file that a person has deleted stays so, for the next start to find.
     pub fn follow(&self) -> io::Result<()> {
+        let own = self.own()?;
         if self.verdict.drops_syncs {
             let is_due = self.metadata().is_some() && !self.was_deleted();
-            return if is_due { self.save_own(self.own().is_none_or(|own| own.is_warning)) } else { Ok(()) };
+            return if is_due { self.save_own(own.is_none_or(|own| own.is_warning)) } else { Ok(()) };
+        }
+        if own.is_some_and(Note::is_new_catch) {
+            return Ok(());
         }
         match fs::remove_file(self.data_dir.join(DROPS_SYNCS)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -130,10 +142,10 @@ impl DiskRecorder {
     /// Finds the latest verdict, or reaches a new one, and gives it to each shared place that lacks it.
     fn share(&mut self, clears: bool) -> io::Result<()> {
         let (own, in_memory, cached) =
-            (self.own(), read(&self.run_dir.path, &self.name), read(&self.cache, &self.name));
+            (self.own()?, read(&self.run_dir.path, &self.name), read(&self.cache, &self.name));
         let known = [own, in_memory, cached].into_iter().flatten().map(|note| note.verdict);
         self.verdict = known.fold(self.verdict, Verdict::max);
-        let is_caught = own.is_some_and(|own| own.verdict == Verdict::default());
+        let is_caught = own.is_some_and(Note::is_new_catch);
         let is_new = clears || is_caught && !self.verdict.drops_syncs;
         if is_new {
             let at = wall_clock().max(self.verdict.at.saturating_add(1));
@@ -155,21 +167,31 @@ impl DiskRecorder {
         results.into_iter().collect()
     }
 
-    /// A file that says nothing has been made by the node or by a person, or is damaged.
-    fn own(&self) -> Option<Note> {
+    /// A file that says nothing has been made by the node or by a person, or is damaged. A look that fails shows nothing.
+    fn own(&self) -> io::Result<Option<Note>> {
+        match fs::symlink_metadata(self.data_dir.join(DROPS_SYNCS)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            found => found?,
+        };
+        let is_passing = |error: &io::Error| {
+            matches!(
+                Errno::from_io_error(error),
+                Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOENT)
+            )
+        };
         let file = match self.open_own(OFlags::RDONLY) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+            Err(error) if is_passing(&error) => return Err(error),
             file => file,
         };
-        let Some(note) = file.ok().and_then(parse::<Note>) else { return Some(Note::default()) };
+        let Some(note) = file.ok().and_then(parse::<Note>) else { return Ok(Some(Note::default())) };
         let is_copied = fs::metadata(&self.data_dir).is_ok_and(|found| identity(&found) != note.directory);
-        (!is_copied).then_some(note)
+        Ok((!is_copied).then_some(note))
     }
 
     fn save_own(&self, is_warning: bool) -> io::Result<()> {
         let directory = identity(&fs::metadata(&self.data_dir)?);
         let note = Note { verdict: self.verdict, boot: None, directory, is_warning };
-        if self.own() != Some(note) {
+        if self.own()? != Some(note) {
             // No sync: the shared copies bring back a file that a power loss takes, and one that it empties still counts.
             self.open_own(OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?
                 .write_all(&serde_json::to_vec(&note)?)?;
@@ -187,7 +209,7 @@ impl DiskRecorder {
         let has_changed_since =
             |time| fs::metadata(&self.data_dir).and_then(|it| it.modified()).is_ok_and(|it| it >= time);
         let reminder = read::<Reminder>(&self.run_dir.path, &self.reminder);
-        self.own().is_none()
+        matches!(self.own(), Ok(None))
             && reminder
                 .is_some_and(|it| has_changed_since(it.written) && self.reminder(it.written) == Some(it))
     }

@@ -132,3 +132,27 @@ fn a_damaged_file_still_counts() {
     fs::write(machine.file("b"), [0xff; 4096]).unwrap();
     assert_eq!(settle(&mut machine.start("b")), Some(DiskRecord::Caught));
 }
+
+/// Each open fails here, as it does in a process that is out of descriptors.
+#[test]
+fn a_directory_that_cannot_be_read_is_no_catch() {
+    let machine = Machine::new();
+    let [mut a, mut b] = ["a", "b"].map(|node| machine.start(node));
+    fs::rename(machine.path("a"), machine.path("away"))
+        .and_then(|()| File::create(machine.path("a")))
+        .unwrap();
+    assert!(matches!(a.look(), (None, Err(_))));
+    fs::remove_file(machine.path("a"))
+        .and_then(|()| fs::rename(machine.path("away"), machine.path("a")))
+        .unwrap();
+    assert_eq!([settle(&mut a), settle(&mut b)], [Some(DiskRecord::Clear); 2]);
+}
+
+#[test]
+fn a_catch_that_no_look_has_seen_is_not_tidied_away() {
+    let machine = Machine::new();
+    let mut a = machine.start("a");
+    File::create(machine.file("a")).unwrap();
+    a.follow().unwrap();
+    assert_eq!(settle(&mut a), Some(DiskRecord::Caught));
+}
