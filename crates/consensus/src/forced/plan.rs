@@ -10,7 +10,7 @@ use super::branches::{Branch, TERM_JUMP, Tree};
 use super::roll_call::call_roll;
 use super::{KeeperHeard, MemberReport};
 use crate::answer::{Answer, lacking_everywhere};
-use crate::health::answers::{Answers, who};
+use crate::health::answers::{Answers, distrust_images, who};
 use crate::health::drops::{caught_dropping, has_dropped_its_end};
 use crate::revision::first_of_era;
 use crate::{
@@ -283,8 +283,12 @@ fn heard_of<'a>(
 fn answers_of(present: &[(Introduction, Option<MemberReport>)]) -> Answers {
     let mut answers = Answers::default();
     for (own, report) in present {
-        answers[own.member()] =
-            report.as_ref().map(|report| Answer { stamps: report.added.stamps, ..report.answer.clone() });
+        answers[own.member()] = report.as_ref().map(|report| Answer {
+            stamps: report.added.stamps,
+            aged_logs: report.latest.aged_logs.clone(),
+            last_saved: report.latest.last_saved,
+            ..report.answer.clone()
+        });
     }
     answers
 }
@@ -294,7 +298,9 @@ fn to_put_on_record(present: &[(Introduction, Option<MemberReport>)], kept: &Cha
     let is_bound_true = |report: &MemberReport| {
         report.forced_recovery.as_ref().is_none_or(|it| it.era.term <= report.answer.acked_at_most.term)
     };
-    let answers = answers_of(present);
+    let mut answers = answers_of(present);
+    // An old image says nothing of the disk's cache.
+    distrust_images(&mut answers);
     let judged = present.iter().filter(|(_, report)| report.as_ref().is_some_and(is_bound_true));
     judged
         .map(|(own, _)| own.member())

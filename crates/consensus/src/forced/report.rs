@@ -40,6 +40,10 @@ pub(crate) struct Latest {
     /// It is halted by a fence and by nothing else, whether or not it has restarted since.
     pub is_fenced: bool,
     pub is_full: bool,
+    /// See [`Answer::aged_logs`].
+    pub aged_logs: crate::AgedLogs,
+    /// See [`Answer::last_saved`].
+    pub last_saved: Option<TermIndex>,
 }
 
 /// What release 0.2 neither says nor reads. A report travels as JSON, which allows for both.
