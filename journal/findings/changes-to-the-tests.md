@@ -840,6 +840,19 @@ The reader did not check the ported programs of `bug-tests`, or the model's othe
 | K1001's script is replaced | It demanded a report of a write that no disk shows. The new one demands that no report is made and taken back |
 | `power_loss_during_a_refill` restarts its nodes once more | One more save makes its planned power loss strike n3, which it had never reached. The expected output is the same |
 
+A second reader, who wrote none of this, checked those four, and each change to the simulator's `oracle`, `world` and `lib.rs` since release 0.3.
+**No excuse for a lost write is wider.** The rules that grant one are unchanged, `broken_promise` has two more violations, and a late keeper must now show the loss.
+
+| Change | What the second reader found |
+|---|---|
+| `OneHonestDisk` | **Looser**, for refusals only. It still needs a blackout and two disks that really dropped, and `caulk recover` must then keep every write. It excused 20 of 400 `ragged` seeds with keepers |
+| The blank keeper's script and unit tests | As strict. Nothing is written while they wait, and the script still ends with the write read back. A keeper on its own disk that cannot vouch is still reported |
+| K1001's script | The oracle still fails a report that ends without its write. The old script no longer meets that check: nothing is reported, and its write is lost under the excuse for K1, as it is with no late mount. Neither new script loses a write, so only seeds cover that form |
+| `power_loss_during_a_refill` | As strict. The old bug gave a report, which would outlast the added restart. The script's second half is unchanged |
+| A disk that the simulator warns may be on record, though it never went back | **Looser** for such disks, and for refusals only. Only `aftermath`, the study and scripts warn any |
+| The oracle lets a node blame any disk that has gone back, also to an old image | Not new, and so it missed [L1571](../bugs/l1571-recover-put-an-old-image-on-record.md). That has a script |
+| The lease clock after a renewal, and the two open bugs that are counted | **Looser**, as the next section says. Neither touches a write |
+
 ## With [the nineteen failing seeds](../failing-seeds.md)
 
 | Change | Why the old test was wrong | Is the new one as strict? |
