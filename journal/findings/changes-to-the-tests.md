@@ -848,7 +848,7 @@ A second reader, who wrote none of this, checked those four, and each change to 
 | `OneHonestDisk` | **Looser**, for refusals only. It still needs a blackout and two disks that really dropped, and `caulk recover` must then keep every write. It excused 20 of 400 `ragged` seeds with keepers |
 | The blank keeper's script and unit tests | As strict. Nothing is written while they wait, and the script still ends with the write read back. A keeper on its own disk that cannot vouch is still reported |
 | K1001's script | The oracle still fails a report that ends without its write. The old script no longer meets that check: nothing is reported, and its write is lost under the excuse for K1, as it is with no late mount. Neither new script loses a write, so only seeds cover that form |
-| `power_loss_during_a_refill` | As strict. The old bug gave a report, which would outlast the added restart. The script's second half is unchanged |
+| `power_loss_during_a_refill` | As strict, by reading. The old bug gave a report, which would outlast the added restart. The script's second half is unchanged |
 | A disk that the simulator warns may be on record, though it never went back | **Looser** for such disks, and for refusals only. Only `aftermath`, the study and scripts warn any |
 | The oracle lets a node blame any disk that has gone back, also to an old image | Not new, and so it missed [L1571](../bugs/l1571-recover-put-an-old-image-on-record.md). That has a script |
 | The lease clock after a renewal, and the two open bugs that are counted | **Looser**, as the next section says. Neither touches a write |

@@ -82,7 +82,9 @@ impl KeeperState {
     /// R10: an operator has accepted the loss of all that `forced` leaves out, so that must not show a loss again.
     pub(super) fn enter_era(&mut self, forced: ForcedRecovery) {
         let kept = |entry| if forced.admits(entry) { entry } else { EntryId::GENESIS };
-        (self.end, self.commit, self.released) = (kept(self.end), kept(self.commit), TermIndex::default());
+        // Its commit is of another era, even if that had the same terms.
+        let commit = if forced.chain.contains(self.commit) { self.commit } else { EntryId::GENESIS };
+        (self.end, self.commit, self.released) = (kept(self.end), commit, TermIndex::default());
         let first = LoggedConfiguration {
             at: forced.chain.end(),
             configuration: forced.configuration.without_eras().into(),
