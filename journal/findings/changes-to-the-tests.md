@@ -880,7 +880,14 @@ Somebody who wrote none of these read the code of each, and ran nothing. None to
 | The program for W528 takes an unknown outcome for Alice | It needed the refusal that was the bug | Yes. It fails if she is refused and then holds the lock |
 | Receipts are compared apart from their stamps, and no append may follow one that was given up | A receipt now names its era | Stricter about appends. The stamp has unit tests of its own |
 | The simulator's operator no longer empties the disk of a member that an interrupted run has halted | The command now lets it rejoin | Stricter |
-| The audit waits for every lease to expire only if none lasts 30 s | In one draw of four it gave a script's lease of 40 s only 30 | **Looser** for such scripts alone. The load's leases last 3 s |
+| The audit waits for every lease to expire only if none lasts 30 s | In one draw of four it gave a script's lease of 40 s only 30 | It was looser for such scripts. See below |
+
+A second reader checked these.
+
+- The audit again waits for those leases, for 30 s more than their time to live. All else is still due within 30 s. With that wait forced, every script that has such a lease passes.
+- The program for W528 is as strict about that bug. It would also pass if Alice's call failed for another reason, so the scripts `calls/w528_*` pin her answer.
+- A receipt is matched by its index and the 64 bits that a stamp leaves, and the stamp must be well formed. No seed checks that it names the right era. The script `k874_*` does, by what is taken and refused.
+- P31 now allows the lifting of fences and nothing more. The audit still demands that `recover --accept-loss` refuses a cluster that takes writes and has no halted member.
 
 ## With [one record for a disk](../one-record-for-a-disk.md)
 

@@ -429,16 +429,24 @@ impl World {
     pub fn audit(&mut self) -> Check {
         note!(self, Story, "== audit");
         let (everyone, start) = (self.setup.everyone(), self.now);
-        // A script's lease may be meant to outlast the audit.
-        self.clients.wind_down(self.rng.percent(25) && self.clients.longest_ttl < RESUME_WITHIN);
-        while let Some(debt) = self.clients.debt().or_else(|| self.laggard()) {
-            require!(self.now < start + RESUME_WITHIN, "in the end, {debt}: {}", self.describe(everyone));
-            self.run_for(self.setup.config.heartbeat_interval + millis(1))?;
-        }
+        let (awaits_expiry, ttl) = (self.rng.percent(25), self.clients.longest_ttl);
+        self.clients.wind_down(awaits_expiry && ttl < RESUME_WITHIN);
+        self.settle_debts(start + RESUME_WITHIN)?;
+        // A script's lease may last longer than that.
+        self.clients.wind_down(awaits_expiry);
+        self.settle_debts(start + RESUME_WITHIN + ttl)?;
         for member in everyone.iter() {
             let status = self.status(member).cloned().expect("everyone serves");
             self.end_process(member);
             self.oracle.audit(member, &status)?;
+        }
+        Ok(())
+    }
+
+    fn settle_debts(&mut self, by: Duration) -> Check {
+        while let Some(debt) = self.clients.debt().or_else(|| self.laggard()) {
+            require!(self.now < by, "in the end, {debt}: {}", self.describe(self.setup.everyone()));
+            self.run_for(self.setup.config.heartbeat_interval + millis(1))?;
         }
         Ok(())
     }
