@@ -12,4 +12,7 @@ afresh since it was asked, or is halted for another reason. It then recovers as 
 **Tried.** Letting a restart end a fence's halt. But `a_fence_outlasts_a_power_loss` and `a_fence_is_in_every_copy_of_the_metadata` failed: a member that a
 recovery had counted on went back to surveying in the old era.
 
-**Tests.** The script `forced_recovery/h872_a_second_run_lets_a_halted_member_rejoin`. The simulator's operator no longer empties such a disk, so every seed that leaves one relies on the new step.
+**If the first run is not over.** No check by the second can rule that out, since the first may fence the rest of a majority just after it. The lifted member then refuses that run's plan, and one that has
+written since halts when it hears of the new era. `lifted_fences.rs` in the model loses a write without either rule. It has no stand-ins, and no disk that forgets.
+
+**Tests.** The scripts `forced_recovery/h872_*`. The simulator's operator no longer empties such a disk, but no random seed has been seen to reach the new step.
