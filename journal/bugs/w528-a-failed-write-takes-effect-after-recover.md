@@ -9,7 +9,7 @@ failed. Every disk but that follower's is then lost. After `caulk recover` Alice
 entries were committed or overruled: had a third voter had the claim too, it would have the same bytes. Alice's node sent her claim again, and passed on the second leader's refusal.
 
 **Fix.** A node remembers that an attempt's leader was replaced. If a later attempt fails, it answers that the outcome is unknown, at once. A retry that succeeds is answered as before.
-So is one whose comparison names a revision of its key that was out of date before the first attempt, and one whose old leader says that it made no entry.
+So is one whose comparison names a revision of its key that was out of date before the first attempt, and one whose old leader says that it made no entry, or [has stopped cleanly](h1590-a-clean-stop-made-a-failed-comparison-unknown.md).
 A deposed leader no longer says that of an entry that was replaced. A write that waits to be sent again when a forced recovery comes is not sent, since its first attempt may have been kept.
 
 **Cost.** Some failed comparisons in a failover are now unknown. Nothing waits longer. [The journal](../overruled-writes.md) has the numbers, and the other options.

@@ -8,6 +8,8 @@ use std::collections::BTreeSet;
 /// Of each leadership.
 const TERMS: [u8; 4] = [1, 2, 2, 3];
 
+const LEFT_BEHIND: &str = "a forced recovery could keep a refused write";
+
 /// A leadership's first entry, or else the write.
 type Entry = (usize, bool);
 type Log = Vec<Entry>;
@@ -19,6 +21,10 @@ enum Rule {
     NoLooking,
     /// That leader's refusal is passed on before it has committed anything.
     RefusalsCountAtOnce,
+    /// It is passed on whatever became of the earlier attempts (W528).
+    ForgetsEarlierAttempts,
+    /// An earlier leader's word that it has ended is enough, whether or not its writes are committed.
+    TrustsAnyEnd,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +37,10 @@ struct State {
     /// Where it was sent last, and whether that one has refused it.
     asked: usize,
     is_refused: bool,
+    /// Where it was sent before that.
+    overruled: BTreeSet<usize>,
+    /// Those of them that have stepped down, and named their last entries. What is still on its way to one is never answered.
+    ended: BTreeSet<usize>,
     /// The client has been told that it had no effect.
     has_failed: bool,
 }
@@ -41,6 +51,7 @@ fn copies(log: &Log) -> usize {
 
 impl State {
     fn send(&mut self, to: usize) {
+        self.overruled.extend((to != self.asked).then_some(self.asked));
         self.in_flight.insert(to);
         (self.asked, self.is_refused) = (to, false);
     }
@@ -71,8 +82,19 @@ impl State {
                 });
             }
         }
+        for &leader in &self.overruled {
+            step(&|it| {
+                it.in_flight.remove(&leader);
+                it.ended.insert(leader);
+            });
+        }
+        let has_left_nothing = |leader: &usize| {
+            let is_committed = self.committed.starts_with(&self.logs[*leader]) || rule == Rule::TrustsAnyEnd;
+            self.ended.contains(leader) && is_committed || rule == Rule::ForgetsEarlierAttempts
+        };
+        let may_refuse = self.is_refused && self.overruled.iter().all(has_left_nothing);
         let is_confirmed = self.committed.last().is_some_and(|&(leader, _)| leader == self.asked);
-        if self.is_refused && (is_confirmed || rule == Rule::RefusalsCountAtOnce) {
+        if may_refuse && (is_confirmed || rule == Rule::RefusalsCountAtOnce) {
             step(&|it| it.has_failed = true);
         }
         for (leader, log) in self.logs.iter().enumerate().filter(|(_, log)| !log.is_empty()) {
@@ -95,6 +117,7 @@ fn search(rule: Rule) -> Result<usize, &'static str> {
         match copies(&state.committed) {
             2.. => return Err("the write took effect twice"),
             1 if state.has_failed => return Err("a refused write took effect"),
+            _ if state.has_failed && state.logs.iter().any(|log| copies(log) > 0) => return Err(LEFT_BEHIND),
             _ => {}
         }
         most = most.max((0..TERMS.len()).filter(|&it| state.logs[it].contains(&(it, true))).count());
@@ -108,4 +131,10 @@ fn a_write_may_go_to_any_later_leader_that_has_not_inherited_it() {
     assert_eq!(search(Rule::Whole), Ok(3));
     assert!(search(Rule::NoLooking).is_err());
     assert_eq!(search(Rule::RefusalsCountAtOnce), Err("a refused write took effect"));
+}
+
+#[test]
+fn a_write_is_refused_only_if_its_earlier_leaders_have_left_nothing_uncommitted() {
+    assert_eq!(search(Rule::ForgetsEarlierAttempts), Err(LEFT_BEHIND));
+    assert_eq!(search(Rule::TrustsAnyEnd), Err(LEFT_BEHIND));
 }

@@ -224,8 +224,9 @@ impl Node {
 
     /// The first call of a clean stop. The last should wait while [`Status::awaits_gates`].
     pub fn announce_stop(&mut self) {
-        if let Kind::Full(replica, _) = &mut self.0 {
+        if let Kind::Full(replica, service) = &mut self.0 {
             replica.announce_stop();
+            service.announce_stop();
         }
     }
 

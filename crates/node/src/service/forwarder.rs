@@ -33,6 +33,9 @@ pub(super) struct CallId {
     pub attempt: u32,
 }
 
+/// The number of no call, and of no request to settle.
+pub(super) const UNASKED: u64 = 0;
+
 impl CallId {
     /// What the call's entry carries. No log has entries of two attempts, so that need not say which.
     pub fn write_id(self) -> kv::WriteId {
@@ -65,7 +68,7 @@ pub(super) enum ForwardResponse {
         response: kv::Response,
         led_for: Duration,
     },
-    /// The answer to `Settle`, of this leadership.
+    /// The answer to `Settle`, of this leadership. See also [`Forwarder::announce_end`].
     Settled(LeaderId, Index),
 }
 
@@ -199,6 +202,13 @@ impl Forwarder {
         self.send(id.member, ForwardMessage::Response { id, response });
     }
 
+    /// Tells whichever process `member` runs that this leadership is over, and that its writes after `last` have no entries.
+    /// Release 0.3 takes that for an answer to another process, and drops it.
+    pub fn announce_end(&mut self, member: Member, leader_id: LeaderId, last: Index) {
+        let id = CallId { member, process: 0, number: UNASKED, attempt: 0 };
+        self.respond(id, ForwardResponse::Settled(leader_id, last));
+    }
+
     fn send(&mut self, to: Member, message: ForwardMessage) {
         if to == self.me { self.own.push_back(message) } else { self.outgoing[to].push(message) }
     }
@@ -237,6 +247,11 @@ impl Forwarder {
         });
         let is_ours = |message: &ForwardMessage| match message {
             ForwardMessage::Request { id, .. } => id.member == from,
+            ForwardMessage::Response { id, response: ForwardResponse::Settled(..) }
+                if id.number == UNASKED =>
+            {
+                true
+            }
             ForwardMessage::Response { id, .. } => id.process == self.process,
         };
         messages.filter(is_ours).collect()

@@ -14,7 +14,7 @@ use super::state::Fate;
 use super::write_request::WriteRequest;
 use crate::api::Error;
 use crate::status::LeaseKeeping;
-use caulk_consensus::{EntryId, LeaderId, Time};
+use caulk_consensus::{EntryId, Index, LeaderId, Time};
 use caulk_kv::{Effects, Outcome, Response};
 use std::collections::VecDeque;
 
@@ -26,6 +26,7 @@ pub(super) struct Leader {
     proposer: Option<Proposer>,
     /// The last leaderships of this process, newest first.
     former: VecDeque<PastLeadership>,
+    is_stopping: bool,
 }
 
 struct PastLeadership {
@@ -33,6 +34,8 @@ struct PastLeadership {
     pending: VecDeque<PendingReply>,
     /// By then, whoever asked has given up.
     until: Time,
+    /// Its last write that was not committed when it ended, or 0. Taken when the members are told.
+    last_write: Option<Index>,
 }
 
 impl Leader {
@@ -103,7 +106,14 @@ impl Leader {
         }
         for former in &mut self.former {
             former.settle(cx);
+            if self.is_stopping {
+                former.announce_end(cx);
+            }
         }
+    }
+
+    pub fn announce_stop(&mut self) {
+        self.is_stopping = true;
     }
 
     pub fn is_leading(&self) -> bool {
@@ -141,7 +151,9 @@ impl Leader {
         if let Some(proposer) = self.proposer.take() {
             let (leader_id, until) = (proposer.leader_id, cx.now + cx.config.call_timeout());
             self.former.truncate(LEADERSHIPS_KEPT - 1);
-            self.former.push_front(PastLeadership { leader_id, pending: proposer.close(cx), until });
+            let pending = proposer.close(cx);
+            let last_write = Some(pending.iter().map(|pending| pending.index).max().unwrap_or(Index(0)));
+            self.former.push_front(PastLeadership { leader_id, pending, until, last_write });
         }
     }
 }
@@ -156,6 +168,15 @@ fn tells_a_time_to_live(result: &Result<WireReply, Error>) -> bool {
 }
 
 impl PastLeadership {
+    /// A process that stops will not be there to turn away the writes that are still on their way to it.
+    fn announce_end(&mut self, cx: &mut Context) {
+        let Some(last) = self.last_write.take().filter(|_| cx.now < self.until) else { return };
+        let members = cx.replica.configuration().map(|it| it.voters().union(it.learners()));
+        for member in members.unwrap_or_default().iter() {
+            cx.forwarder.announce_end(member, self.leader_id, last);
+        }
+    }
+
     fn settle(&mut self, cx: &mut Context) {
         if cx.now >= self.until {
             self.pending = VecDeque::new();

@@ -191,6 +191,10 @@ impl Service {
         self.watches.starved_clients()
     }
 
+    pub fn announce_stop(&mut self) {
+        self.leader.announce_stop();
+    }
+
     pub fn end_watches(&mut self) {
         self.watches.end();
     }

@@ -19,7 +19,7 @@ pub(super) use effort::ReadResult;
 pub(super) use in_doubt::Searched;
 
 use super::Context;
-use super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
+use super::forwarder::{CallId, ForwardRequest, ForwardResponse, UNASKED, WireReply};
 use super::lost_revisions::Evidence;
 use super::write_request::WriteRequest;
 use crate::api::{ClientAddress, Error, Reply, Request, RequestId, Verdict};
@@ -55,6 +55,7 @@ pub(super) struct Calls {
     abandoned: BTreeSet<RequestId>,
     reads: Reads,
     searches: Searches,
+    ends: overruled::Ends,
     usual_margin: lateness::UsualMargin,
     changes: Changes,
     /// The leader as last seen, and since when.
@@ -169,7 +170,10 @@ impl Calls {
             return self.handle_read_index(id.number, index, cx);
         }
         if let ForwardResponse::Settled(leader_id, end) = response {
-            return self.handle_settled(id.number, leader_id, end);
+            return match id.number {
+                UNASKED => self.ends.note(leader_id, end),
+                request => self.handle_settled(request, leader_id, end),
+            };
         }
         if let ForwardResponse::Promised { response, led_for } = response {
             return self.handle_promise(id, response, led_for, cx);
@@ -427,7 +431,7 @@ impl Calls {
             command
                 .visit_revisions(&mut |revision| cx.out.note_seen(revision, Evidence::Command, &state.store));
         }
-        if call.may_be_belied(&result, cx) {
+        if call.may_be_belied(&result, &self.ends, cx) {
             result = Err(Error::OutcomeUnknown);
         }
         let result = match call.kind {

@@ -2,7 +2,7 @@
 
 use crate::service::forwarder::{CallId, ForwardResponse};
 use crate::service::history::Committed;
-use caulk_consensus::{EntryId, Index};
+use caulk_consensus::{EntryId, Index, LeaderId};
 use caulk_kv::{HistoricalView, Revision};
 
 pub(in crate::service::calls) struct Write {
@@ -18,8 +18,8 @@ pub(in crate::service::calls) struct Write {
     pub is_ahead: bool,
     /// That leader has refused it meanwhile, which says nothing of the earlier one.
     pub refusal: Option<Box<(CallId, ForwardResponse)>>,
-    /// The earlier attempts that can no longer commit, and may have left an entry on some disk.
-    pub overruled: Vec<u32>,
+    /// The earlier attempts that can no longer commit, and may have left an entry on some disk. Each is given with its leadership.
+    pub overruled: Vec<(u32, LeaderId)>,
     /// A revision that was committed before any attempt ran, and in whose history they all did.
     pub first_sent_at: Option<Revision>,
     /// Once it has been found in the log.
