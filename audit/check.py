@@ -7,8 +7,9 @@ revision". The claims of all answers give one history, or contradict each other.
 import bisect
 import collections
 import itertools
+from typing import Any
 
-from clients import ALL, TTL, Kv
+from clients import ALL, TTL, Kv, Op
 
 NEVER = float("inf")
 LINEARIZABLE = ("write", "read", "old", "final")
@@ -310,11 +311,24 @@ def check_nodes(record, judge):
             same = before and before.damaged & sample.damaged and (before.run, before.found) == (sample.run, sample.found)
             judge("P4", sample.role in ("follower", "keeper") and not (same and sample.votes > before.votes), sample.time,
                   f"n{sample.node + 1} reports damage, and leads, campaigns or votes")
+
+
+def overruled_conflicts(ops: list[Op], history: History) -> set[str]:
+    """The guarded writes of unknown outcome that had no effect, and whose guards' keys did change."""
+    made = {kv.id for changes in history.changes.values() for kv in changes.values() if kv}
+    return {op.id for op in ops if "previous leader failure" in (op.error or "") and op.id not in made
+            and any(rev > mod for key, mod in op.guards for rev in history.changes.get(key, ()))}
+
+
+def check_windows(record: dict[str, Any], overruled: set[str], judge: Verdicts) -> None:
     for promises, began, ended, nodes, serve in record["windows"]:
+        # Only a leader that fails can leave an attempt behind. A clean restart (P44) has no such excuse.
+        excused = overruled if promises == "P12" else set()
         for op in record["ops"]:
             if began < op.start and op.node in nodes and op.kind in ("write", "append") and op.user is None:
                 if serve and op.start < ended:
-                    judge(promises, not op.error or "lease not found" in op.error or op.impatient, op.end, lambda: f"{name(op)} failed: {op.error}")
+                    judge(promises, not op.error or "lease not found" in op.error or op.impatient or op.id in excused, op.end,
+                          lambda: f"{name(op)} failed: {op.error}")
                 elif not serve and op.end < ended:
                     judge(promises, op.error, op.end, lambda: f"{name(op)} succeeded {op.end - began:.2f} s into a time when it must not")
 
@@ -323,6 +337,7 @@ def check(record):
     judge, ops = Verdicts(record["began"]), record["ops"]
     writes = {op.id: op for op in ops if op.id}
     check_nodes(record, judge)
+    overruled = set()
     for recovery in [*record["recoveries"], None]:  # each forced recovery or restore begins a history of its own
         def earlier(op):
             rev = op.span[1] if op.kind == "watch" else op.rev if op.views else 0
@@ -330,10 +345,12 @@ def check(record):
         era, ops = [op for op in ops if earlier(op)], [op for op in ops if not earlier(op)]
         era = before_any_fork(era, record["vanishing"], judge)
         history = History(era, writes, judge)
+        overruled |= overruled_conflicts(era, history)
         check_keys(era, history, judge)
         check_leases(era, history, judge)
         check_log(era, writes, record["vanishing"], judge)
         check_users(era, writes, judge)
         if recovery:
             check_recovery(era, writes, history, recovery, judge)
+    check_windows(record, overruled, judge)
     return judge

@@ -42,3 +42,6 @@ The first plan looked only at writes that a node finds missing from the log. A d
 
 The last option. No key gets an old revision again, so a comparison with one that was out of date when the write was first sent fails on every branch. That is the usual conflict of a client with a stale cache.
 It spares only 3 answers here, where clients compare with the newest revision that any of them has seen.
+
+A later test on real processes showed that this also failed calls in a clean stop, so [a leader that stops now names its last write](bugs/h1590-a-clean-stop-made-a-failed-comparison-unknown.md).
+With thirty clients on three keys and one follower frozen for 150 ms, 35 stops gave 12 unknowns before that, and 70 stops gave none after.

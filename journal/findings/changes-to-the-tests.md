@@ -889,6 +889,12 @@ A second reader checked these.
 - A receipt is matched by its index and the 64 bits that a stamp leaves, and the stamp must be well formed. No seed checks that it names the right era. The script `k874_*` does, by what is taken and refused.
 - P31 now allows the lifting of fences and nothing more. The audit still demands that `recover --accept-loss` refuses a cluster that takes writes and has no halted member.
 
+That reader also found a test that W528's fix had broken, and changed it. This change has had no second reader yet.
+
+| Change | Why the old test was wrong | Is the new one as strict? |
+|---|---|---|
+| When a leader is killed or cut off, the audit takes an unknown outcome for a guarded write that had no effect, and whose guard's key changed. P12 says so | It demanded the refusal that is W528, and `failover` broke on one call | **Looser** by those calls. Plain writes, and every call in a clean restart, must still be answered |
+
 ## With [one record for a disk](../one-record-for-a-disk.md)
 
 | Change | Why the old test was wrong | Is the new one as strict? |
