@@ -106,7 +106,8 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let mut recorder = recorder.transpose().context("cannot identify the data's disk")?;
     // The next look reports a failure.
     _ = recorder.as_mut().map(DiskRecorder::start);
-    let hardware = Hardware::of(&data_dir, &run_dir.path, has_own_files(&data_dir))?;
+    let hardware =
+        Hardware::of(&data_dir, &run_dir.path, &roster.address.authority(), has_own_files(&data_dir))?;
     let metrics = handle.0.metrics.clone();
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
     let machine = Machine {

@@ -25,9 +25,14 @@ pub(crate) struct Hardware {
 
 impl Hardware {
     /// An empty directory has not moved, whatever machine this one was made from. Blocks on a disk.
-    pub fn of(data_dir: &Path, run_dir: &Path, has_data: bool) -> std::io::Result<Arc<Hardware>> {
+    pub fn of(
+        data_dir: &Path,
+        run_dir: &Path,
+        address: &str,
+        has_data: bool,
+    ) -> std::io::Result<Arc<Hardware>> {
         let own = SOURCES.iter().find_map(|path| fingerprint(&std::fs::read_to_string(path).ok()?));
-        let note = CacheFile::of("hardware", &data_dir.canonicalize()?, run_dir);
+        let note = note(&data_dir.canonicalize()?, run_dir, address);
         Ok(Arc::new(Hardware::new(note, own, has_data)))
     }
 
@@ -72,6 +77,11 @@ impl Hardware {
     }
 }
 
+/// Machines can share their cache directory and their paths, but only a clone has its original's peer `address` too.
+fn note(data_dir: &Path, run_dir: &Path, address: &str) -> CacheFile {
+    CacheFile::of(&format!("hardware-{:032x}", xxh3_128(address.as_bytes())), data_dir, run_dir)
+}
+
 /// Kernels and firmware have differed on the case of a UUID, and on the order of the bytes in its fields.
 fn fingerprint(uuid: &str) -> Option<Fingerprint> {
     let (uuid, mut bytes) = (uuid.trim().to_ascii_lowercase(), Vec::new());
@@ -83,17 +93,36 @@ fn fingerprint(uuid: &str) -> Option<Fingerprint> {
     (bytes.len() == 32 && bytes.iter().all(u8::is_ascii_hexdigit)).then(|| xxh3_128(&bytes).to_le_bytes())
 }
 
-#[test]
-fn only_a_uuid_that_differs_from_a_noted_one_makes_a_clone() {
+#[cfg(test)]
+mod tests {
+    use super::*;
+
     const ORIGINAL: &str = "4c4c4544-0051-3510-8052-b4c04f395032\n";
     const OTHER: &str = "ec2a1b37-9c1f-44d2-a0e1-5b7f3c9d8e60\n";
-    let root = tempfile::tempdir().unwrap();
-    let note = || CacheFile { folder: root.path().join("cache"), name: "hardware".into() };
-    let is_clone = |uuid, has_data| Hardware::new(note(), fingerprint(uuid), has_data).is_clone();
-    assert!(!is_clone(OTHER, true), "an upgrade, or the first start that can read it");
-    note().replace(&fingerprint(ORIGINAL).unwrap()).unwrap();
-    assert!(is_clone(OTHER, true) && !is_clone(OTHER, false));
-    for same_or_unknown in [ORIGINAL, "44454C4C-5100-1035-8052-B4C04F395032", "", "Not Settable"] {
-        assert!(!is_clone(same_or_unknown, true), "{same_or_unknown}");
+
+    #[test]
+    fn only_a_uuid_that_differs_from_a_noted_one_makes_a_clone() {
+        let root = tempfile::tempdir().unwrap();
+        let note = || CacheFile { folder: root.path().join("cache"), name: "hardware".into() };
+        let is_clone = |uuid, has_data| Hardware::new(note(), fingerprint(uuid), has_data).is_clone();
+        assert!(!is_clone(OTHER, true), "an upgrade, or the first start that can read it");
+        note().replace(&fingerprint(ORIGINAL).unwrap()).unwrap();
+        assert!(is_clone(OTHER, true) && !is_clone(OTHER, false));
+        for same_or_unknown in [ORIGINAL, "44454C4C-5100-1035-8052-B4C04F395032", "", "Not Settable"] {
+            assert!(!is_clone(same_or_unknown, true), "{same_or_unknown}");
+        }
+    }
+
+    /// H1580.
+    #[test]
+    fn members_that_share_a_cache_and_their_paths_are_no_clones_of_each_other() {
+        let root = tempfile::tempdir().unwrap();
+        let at = |address| CacheFile {
+            folder: root.path().join("cache"),
+            ..note(Path::new("/data"), Path::new("/run"), address)
+        };
+        at("n1:2380").replace(&fingerprint(ORIGINAL).unwrap()).unwrap();
+        let is_clone = |address| Hardware::new(at(address), fingerprint(OTHER), true).is_clone();
+        assert!(is_clone("n1:2380") && !is_clone("n2:2380"));
     }
 }
