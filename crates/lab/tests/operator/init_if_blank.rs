@@ -67,6 +67,25 @@ fn blank_members_never_found_anew_while_another_has_data() -> Result<()> {
     Ok(())
 }
 
+/// H1581. Only the first member asks, so only its log can say it.
+#[test]
+fn a_refused_founding_names_each_member_that_refuses_and_the_one_to_restart() -> Result<()> {
+    let mut cluster = cluster()?;
+    for node in [1, 2] {
+        cluster[node].launcher = vec!["env".into(), "CACHE_DIRECTORY=/dev/null/cache".into()];
+    }
+    cluster.start(&[1, 2, 3, 4])?;
+    cluster.wait_for(&[1, 2, 3, 4], "blank", PROMISED_RECOVERY, |status| status.state == State::Blank)?;
+    cluster.start(&[0])?;
+    for words in ["founds nothing: n2", "founds nothing: n3", "only once n1 is restarted"] {
+        wait_for_words(&cluster[0].log, words)?;
+    }
+    cluster.crash(&[0, 1, 2]);
+    [1, 2].into_iter().for_each(|node| cluster[node].launcher.clear());
+    cluster.start(&[0, 1, 2])?;
+    cluster.wait_until_whole().map(drop)
+}
+
 /// A start of a lone member after a reboot, on an empty directory. Its machine keeps its notes in `cache`.
 fn start_blank(cluster: &mut Cluster, flag: &str, cache: &Path, expected: &str) -> Result<Running> {
     cluster.power_loss(&[0])?;

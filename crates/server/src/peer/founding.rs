@@ -22,6 +22,8 @@ type Answer = Option<Result<Introduction, FoundingError>>;
 /// Why a round did not found the cluster.
 enum Setback {
     AlreadyFounded,
+    /// It is not asked again, since a disk that is mounted later is not the one that the member has open.
+    Refused,
     /// An earlier round, perhaps of an earlier process, founded some members with this id.
     Interrupted(ClusterId),
     Waiting(String),
@@ -42,6 +44,12 @@ pub(super) async fn found_if_blank(links: Rc<Links>) {
                 return tracing::warn!("every member was blank, so --init-if-blank founded an empty cluster");
             }
             Err(Setback::AlreadyFounded) => return,
+            Err(Setback::Refused) => {
+                let name = &roster.members[0].0;
+                return tracing::warn!(
+                    "--init-if-blank tries again only once {name} is restarted, whichever member has refused"
+                );
+            }
             Err(Setback::Interrupted(earlier)) => cluster = earlier,
             Err(Setback::Waiting(reason)) if reason != reported => {
                 tracing::info!("--init-if-blank needs every member, and waits: {reason}");
@@ -74,7 +82,7 @@ async fn ask_all(
     founding: &Founding,
 ) -> Result<Vec<Introduction>, Setback> {
     let answers = join_all(members.iter().map(|(_, url)| ask(links, url, founding))).await;
-    let (mut introductions, mut setback) = (Vec::new(), None);
+    let (mut introductions, mut setback, mut is_refused) = (Vec::new(), None, false);
     for ((name, _), answer) in members.iter().zip(answers) {
         let waiting = |reason: &dyn std::fmt::Display| Some(Setback::Waiting(format!("{name}: {reason}")));
         match answer {
@@ -84,7 +92,7 @@ async fn ask_all(
                 error @ (FoundingError::Called(_) | FoundingError::HasRemains | FoundingError::Remembered(_)),
             ))) => {
                 tracing::warn!("--init-if-blank founds nothing: {name}: {error}");
-                return Err(Setback::AlreadyFounded);
+                is_refused = true;
             }
             Ok(Some(Err(FoundingError::Interrupted(earlier)))) => {
                 setback = Some(Setback::Interrupted(earlier))
@@ -98,7 +106,7 @@ async fn ask_all(
             Err(error) => setback = waiting(&error),
         }
     }
-    setback.map_or(Ok(introductions), Err)
+    if is_refused { Err(Setback::Refused) } else { setback.map_or(Ok(introductions), Err) }
 }
 
 async fn ask(links: &Links, url: &Url, founding: &Founding) -> io::Result<Answer> {
