@@ -43,16 +43,32 @@ impl CacheFile {
         Ok(bytes)
     }
 
+    /// Containers that share the folder and their paths may do this at the same time.
     pub fn replace(&self, bytes: &[u8]) -> io::Result<()> {
-        let (folder, next) = (PrivateDir::open(&self.folder)?, format!("{}.part", self.name));
+        let folder = PrivateDir::open(&self.folder)?;
+        let next = format!("{}.{:x}.part", self.name, rand::random::<u64>());
         let mut file = folder.write(&next)?;
-        file.set_len(0)?;
-        file.write_all(bytes)?;
-        file.sync_data()?;
-        folder.rename_durably(&next, &self.name)
+        file.write_all(bytes)
+            .and_then(|()| file.sync_data())
+            .and_then(|()| folder.rename_durably(&next, &self.name))
+            .inspect_err(|_| _ = folder.remove(&next))
     }
 
     pub fn remove(&self) -> io::Result<()> {
         if self.path().exists() { PrivateDir::open(&self.folder)?.remove(&self.name) } else { Ok(()) }
     }
+}
+
+/// H1582.
+#[test]
+fn several_can_replace_one_file_at_once() {
+    let root = tempfile::tempdir().unwrap();
+    let file = CacheFile { folder: root.path().join("cache"), name: "member".into() };
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| (0..25).for_each(|_| file.replace(b"facts").unwrap()));
+        }
+    });
+    assert_eq!(file.read().unwrap(), b"facts");
+    assert_eq!(file.folder.read_dir().unwrap().count(), 1);
 }
