@@ -902,3 +902,10 @@ That reader also found a test that W528's fix had broken, and changed it. This c
 | The oracle fails a silent loss for which the manual promises a report | It excused every commit that all disks had dropped | Stricter |
 | A disk that the run itself has put on record may be blamed, and excuses a report that says so | No run had done that | Yes. Only `aftermath`, the study and one script do it |
 | `chaos` and the audit delete the cache's copy of the record too, and each node has a cache of its own | The copy would bring the file back | Yes. Each round still chooses afresh which disks drop syncs |
+
+## With [founding only once](../founding-only-once.md)
+
+| Change | Why the old test was wrong | Verdict |
+|---|---|---|
+| In `blank_members_never_found_anew_while_another_has_data`, the four wiped members get an empty cache | Their notes would refuse the founding before the fifth member was missed | Sound. The test is of the rule that every member must answer, and the notes would hide a break in it. Every check is kept |
+| The program for H821 deletes the notes before each successor is founded | Its second successor reuses the first one's paths, which the flag now refuses | Sound. That is the manual's step, and only staging. The notes play no part in a halt, and the judgement is unchanged |
