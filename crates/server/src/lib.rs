@@ -19,6 +19,7 @@ pub mod archive;
 mod auto_compaction;
 pub mod backup;
 pub mod dial;
+mod disk_work;
 mod etcd_snapshot;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;

@@ -1,5 +1,6 @@
 //! What the server counts around the node, for `/metrics`.
 
+use crate::disk_work::DiskWork;
 use caulk_node::{Member, Priority};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,6 +15,7 @@ pub struct Metrics {
     pub fsync: Histogram,
     pub disk_read_bytes: Counter,
     pub disk_written_bytes: Counter,
+    pub disk_work: DiskWork,
     /// Those that the node has now.
     pub peers: Mutex<Vec<(Member, Arc<PeerMetrics>)>>,
     /// Connections that were turned away: strangers, failed handshakes, and those past the limit.

@@ -5,6 +5,7 @@
 
 use super::services::ETCD_VERSION;
 use super::transport::{Call, Transports};
+use crate::disk_work::Tally;
 use crate::handle::member_id;
 use crate::metrics::{Counter, Histogram, Metrics, PRIORITY_NAMES, PeerMetrics};
 use crate::tls::Tls;
@@ -28,6 +29,7 @@ pub async fn render(transports: &Transports) -> String {
     }
     any_node(&mut page, &status);
     machine(&mut page, handle.metrics());
+    disk_work(&mut page, handle.metrics());
     peers(&mut page, handle.metrics(), &status);
     calls(&mut page, &transports.calls);
     certificates(&mut page, &transports.settings.tls);
@@ -177,6 +179,19 @@ fn machine(page: &mut Page, metrics: &Metrics) {
     for (priority, micros) in PRIORITY_NAMES.iter().zip(&metrics.job_waited_micros) {
         page.sample(&format!(r#"priority="{priority}""#), micros.get() as f64 / 1e6);
     }
+}
+
+fn disk_work(page: &mut Page, metrics: &Metrics) {
+    let totals = metrics.disk_work.totals();
+    let mut family = |name, help, figure: fn(&Tally) -> f64| {
+        page.family(name, help);
+        for ((purpose, call), tally) in &totals {
+            page.sample(&format!(r#"call="{call}",purpose="{purpose}""#), figure(tally));
+        }
+    };
+    family("caulk_disk_calls_total", "Reads, writes and syncs, by purpose.", |tally| tally.calls as f64);
+    family("caulk_disk_call_bytes_total", "What they moved.", |tally| tally.bytes as f64);
+    family("caulk_disk_call_seconds_total", "How long they took.", |tally| tally.time.as_secs_f64());
 }
 
 fn peers(page: &mut Page, metrics: &Metrics, status: &Status) {

@@ -6,6 +6,7 @@
 
 use super::Budget;
 use super::schedule::{CLASSES, class_of};
+use crate::disk_work::as_job;
 use caulk_node::{Done, Job, Priority};
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -52,7 +53,7 @@ impl Jobs {
 
     pub fn start(&self, job: Job, finish: impl FnOnce(Done) + Send + 'static) {
         let (priority, budget) = (job.priority, self.budget.clone());
-        let run = move || finish(job.run(&mut budget.claim(priority)));
+        let run = move || finish(as_job(job.name, || job.run(&mut budget.claim(priority))));
         if priority == Priority::Batch {
             return self.batches.send(Box::new(run)).expect("a panic ends the process");
         }

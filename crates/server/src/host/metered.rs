@@ -1,6 +1,7 @@
 //! A wrapper around the disk that counts its bytes, charges them to the budget, and times its calls.
 
 use super::Budget;
+use crate::disk_work::{OTHER_FILES, purpose_of_file};
 use crate::metrics::Metrics;
 use caulk_node::storage::{Disk, File, Origin, Subvolume};
 use std::io;
@@ -15,20 +16,24 @@ pub(crate) struct MeteredDisk {
 
 struct MeteredFile {
     file: Box<dyn File>,
+    purpose: &'static str,
     metrics: Arc<Metrics>,
     budget: Budget,
 }
 
 impl MeteredDisk {
-    fn wrap(&self, file: Box<dyn File>) -> Box<dyn File> {
-        Box::new(MeteredFile { file, metrics: self.metrics.clone(), budget: self.budget.clone() })
+    fn wrap(&self, name: &str, file: Box<dyn File>) -> Box<dyn File> {
+        let purpose = purpose_of_file(name);
+        Box::new(MeteredFile { file, purpose, metrics: self.metrics.clone(), budget: self.budget.clone() })
     }
 }
 
-fn timed(metrics: &Metrics, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+fn timed(metrics: &Metrics, purpose: &'static str, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     let began = Instant::now();
     let result = metrics.disk_wait.during(sync);
-    metrics.fsync.observe(began.elapsed());
+    let took = began.elapsed();
+    metrics.fsync.observe(took);
+    metrics.disk_work.note(purpose, "sync", 0, took);
     result
 }
 
@@ -50,11 +55,11 @@ impl Disk for MeteredDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(self.wrap(self.metrics.disk_wait.during(|| self.disk.open(name))?))
+        Ok(self.wrap(name, self.metrics.disk_wait.during(|| self.disk.open(name))?))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(self.wrap(self.metrics.disk_wait.during(|| self.disk.create(name))?))
+        Ok(self.wrap(name, self.metrics.disk_wait.during(|| self.disk.create(name))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -66,25 +71,29 @@ impl Disk for MeteredDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        timed(&self.metrics, || self.disk.sync())
+        timed(&self.metrics, OTHER_FILES, || self.disk.sync())
     }
 }
 
 impl File for MeteredFile {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         self.budget.note_read(into.len());
+        let began = Instant::now();
         self.metrics
             .disk_wait
             .during(|| self.file.read(offset, into))
             .inspect(|&bytes| self.metrics.disk_read_bytes.add(bytes as u64))
+            .inspect(|&bytes| self.metrics.disk_work.note(self.purpose, "read", bytes, began.elapsed()))
     }
 
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         self.budget.note_moved(blocks.len());
+        let began = Instant::now();
         self.metrics
             .disk_wait
             .during(|| self.file.write(offset, blocks))
             .inspect(|()| self.metrics.disk_written_bytes.add(blocks.len() as u64))
+            .inspect(|()| self.metrics.disk_work.note(self.purpose, "write", blocks.len(), began.elapsed()))
     }
 
     fn set_len(&self, bytes: u64) -> io::Result<()> {
@@ -96,7 +105,7 @@ impl File for MeteredFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        timed(&self.metrics, || self.file.sync())
+        timed(&self.metrics, self.purpose, || self.file.sync())
     }
 
     fn origin(&self) -> io::Result<Origin> {
