@@ -23,6 +23,9 @@ const BURST: Duration = Duration::from_millis(10);
 pub struct Rates {
     pub disk: u64,
     pub link: u64,
+    /// The disk takes each call whole, in the order of their coming, and a sync waits for all that came before it. So
+    /// large calls hold up small ones, as in a full queue. Otherwise they go by turns.
+    pub is_in_order: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -42,6 +45,32 @@ struct Schedule {
     bytes: [u64; 4],
 }
 
+impl Schedule {
+    fn reserve(&mut self, purpose: Use, bytes: usize, now: Duration) -> Duration {
+        self.bytes[purpose as usize] += bytes as u64;
+        let (rate, free_at) = match purpose {
+            Use::Read | Use::Write => (self.rates.disk, &mut self.free_at[0]),
+            Use::Receive => (self.rates.link, &mut self.free_at[1]),
+            Use::Send => (self.rates.link, &mut self.free_at[2]),
+        };
+        if rate > 0 {
+            *free_at = (*free_at).max(now - BURST) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+        }
+        free_at.saturating_sub(now)
+    }
+
+    /// Queues as many of the bytes that are `left` of a call as the disk takes at once.
+    fn take_turn(&mut self, purpose: Use, left: &mut usize, now: Duration) -> Duration {
+        let bytes = if self.rates.is_in_order { *left } else { TURN_BYTES.min(*left) };
+        *left -= bytes;
+        self.reserve(purpose, bytes, now)
+    }
+
+    fn sync_wait(&self, now: Duration) -> Duration {
+        if self.rates.is_in_order { self.free_at[0].saturating_sub(now) } else { Duration::ZERO }
+    }
+}
+
 pub struct Cap(Mutex<fs::File>);
 
 impl Cap {
@@ -55,6 +84,11 @@ impl Cap {
         self.update(|schedule| *schedule = Schedule { rates, bytes: schedule.bytes, ..Schedule::default() })
     }
 
+    /// What is in the queue already keeps its time.
+    pub fn change_disk(&self, rate: u64) -> io::Result<()> {
+        self.update(|schedule| schedule.rates.disk = rate)
+    }
+
     /// All that the group has moved, for each [`Use`].
     pub fn totals(&self) -> io::Result<[u64; 4]> {
         self.update(|schedule| schedule.bytes)
@@ -62,25 +96,20 @@ impl Cap {
 
     /// Takes a turn, and returns how long it is until that ends.
     pub fn reserve(&self, purpose: Use, bytes: usize, now: Duration) -> io::Result<Duration> {
-        self.update(|schedule| {
-            schedule.bytes[purpose as usize] += bytes as u64;
-            let (rate, free_at) = match purpose {
-                Use::Read | Use::Write => (schedule.rates.disk, &mut schedule.free_at[0]),
-                Use::Receive => (schedule.rates.link, &mut schedule.free_at[1]),
-                Use::Send => (schedule.rates.link, &mut schedule.free_at[2]),
-            };
-            if rate > 0 {
-                *free_at = (*free_at).max(now - BURST) + Duration::from_secs_f64(bytes as f64 / rate as f64);
-            }
-            free_at.saturating_sub(now)
-        })
+        self.update(|schedule| schedule.reserve(purpose, bytes, now))
     }
 
-    fn spend(&self, purpose: Use, bytes: usize) -> io::Result<()> {
-        for done in (0..bytes).step_by(TURN_BYTES) {
-            std::thread::sleep(self.reserve(purpose, TURN_BYTES.min(bytes - done), wall_clock())?);
+    fn spend(&self, purpose: Use, mut bytes: usize) -> io::Result<()> {
+        while bytes > 0 {
+            std::thread::sleep(
+                self.update(|schedule| schedule.take_turn(purpose, &mut bytes, wall_clock()))?,
+            );
         }
         Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.update(|schedule| schedule.sync_wait(wall_clock())).map(std::thread::sleep)
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut Schedule) -> T) -> io::Result<T> {
@@ -138,7 +167,7 @@ impl Disk for Capped<Arc<dyn Disk>> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.inner.sync()
+        self.cap.sync().and_then(|()| self.inner.sync())
     }
 }
 
@@ -158,7 +187,7 @@ impl File for Capped<Box<dyn File>> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.inner.sync()
+        self.cap.sync().and_then(|()| self.inner.sync())
     }
 
     fn origin(&self) -> io::Result<Origin> {
@@ -181,10 +210,33 @@ mod tests {
         let (now, second) = (Duration::from_secs(100), Duration::from_secs(1));
         assert_eq!(one.reserve(Use::Read, 1000, now).unwrap(), Duration::ZERO, "no limit yet");
 
-        one.set(Rates { disk: 1000, link: 1000 }).unwrap();
+        one.set(Rates { disk: 1000, link: 1000, is_in_order: false }).unwrap();
         assert_eq!(one.reserve(Use::Read, 1000, now).unwrap(), second - BURST);
         assert_eq!(other.reserve(Use::Write, 1000, now).unwrap(), 2 * second - BURST);
         assert_eq!(other.reserve(Use::Send, 1000, now).unwrap(), second - BURST);
         assert_eq!(one.totals().unwrap(), [2000, 1000, 0, 1000]);
+    }
+
+    #[test]
+    fn only_on_a_disk_that_goes_in_order_does_a_sync_wait_for_a_whole_large_call() {
+        let now = Duration::from_secs(100);
+        let after_one_turn = |is_in_order| {
+            let rates = Rates { disk: TURN_BYTES as u64, link: 0, is_in_order };
+            let (mut schedule, mut left) = (Schedule { rates, ..Schedule::default() }, 4 * TURN_BYTES);
+            schedule.take_turn(Use::Read, &mut left, now);
+            (left, schedule.sync_wait(now))
+        };
+        assert_eq!(after_one_turn(true), (0, Duration::from_secs(4) - BURST));
+        assert_eq!(after_one_turn(false), (3 * TURN_BYTES, Duration::ZERO));
+    }
+
+    #[test]
+    fn a_disk_that_slows_keeps_its_queue() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (cap, now) = (Cap::open(file.path()).unwrap(), Duration::from_secs(100));
+        cap.set(Rates { disk: 1000, link: 0, is_in_order: true }).unwrap();
+        cap.reserve(Use::Read, 1000, now).unwrap();
+        cap.change_disk(500).unwrap();
+        assert_eq!(cap.reserve(Use::Write, 1000, now).unwrap(), Duration::from_secs(3) - BURST);
     }
 }

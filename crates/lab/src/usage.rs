@@ -120,9 +120,31 @@ fn threads(pids: &[u32]) -> impl Iterator<Item = fs::DirEntry> {
 
 /// For how long this virtual machine's processors have wanted to run, and its host has not let them.
 pub fn stolen_seconds() -> Result<f64> {
-    let stat = fs::read_to_string("/proc/stat")?;
-    let ticks: u64 = stat.split_whitespace().nth(8).context("/proc/stat is too short")?.parse()?;
+    machine_seconds(&[8])
+}
+
+/// For how long this machine's processors have run programs, the kernel and its interrupts.
+pub fn busy_seconds() -> Result<f64> {
+    machine_seconds(&[1, 2, 3, 6, 7])
+}
+
+fn machine_seconds(columns: &[usize]) -> Result<f64> {
+    let (stat, mut ticks) = (fs::read_to_string("/proc/stat")?, 0);
+    for &column in columns {
+        ticks += stat.split_whitespace().nth(column).context("/proc/stat is too short")?.parse::<u64>()?;
+    }
     Ok(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// The requests, bytes and seconds of the reads, writes and discards of the device that holds `dir`, if it is on one.
+pub fn device_totals(dir: &Path) -> Option<[[f64; 3]; 3]> {
+    let device = rustix::fs::stat(dir).ok()?.st_dev;
+    let number = [rustix::fs::major(device), rustix::fs::minor(device)].map(|part| part.to_string());
+    let stats = fs::read_to_string("/proc/diskstats").ok()?;
+    let line = stats.lines().find(|line| line.split_whitespace().take(2).eq(&number))?;
+    let figure =
+        |column| line.split_whitespace().nth(column).and_then(|word| word.parse().ok()).unwrap_or(0.0);
+    Some([3, 7, 14].map(|first| [figure(first), figure(first + 2) * 512.0, figure(first + 3) / 1e3]))
 }
 
 fn cpu_seconds(stat: &str) -> Result<f64> {

@@ -21,6 +21,7 @@ const USUAL_DISK: Faults = Faults {
     read_only: false,
     stalled: false,
     latency: Duration::ZERO,
+    unjournalled: false,
 };
 
 /// What a node still knows after a harm.

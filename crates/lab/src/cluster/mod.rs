@@ -14,7 +14,7 @@ pub mod tls;
 pub use crate::proxy::Link;
 pub use address::Subnet;
 pub use children::{ProcessGroup, built, caulk, program};
-pub use node::{Node, Program, empty, status_at};
+pub use node::{Node, Program, empty, metrics_at, status_at};
 
 use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
 use anyhow::{Context, Result, bail, ensure};

@@ -243,7 +243,7 @@ impl Node {
 
     /// These series of `GET /metrics`, each named with its labels.
     pub fn metrics<const N: usize>(&self, series: [&str; N]) -> Result<[f64; N]> {
-        let page = HTTP.get(format!("{}/metrics", self.endpoint())).call()?.body_mut().read_to_string()?;
+        let page = metrics_at(&self.endpoint())?;
         let mut values = [0.0; N];
         for (name, value) in series.iter().zip(&mut values) {
             let found =
@@ -394,6 +394,11 @@ impl Drop for Node {
 
 pub(super) fn peer_address(client_address: SocketAddr) -> SocketAddr {
     SocketAddr::new(client_address.ip(), client_address.port() + 1)
+}
+
+/// `GET /metrics`.
+pub fn metrics_at(endpoint: &str) -> Result<String> {
+    Ok(HTTP.get(format!("{endpoint}/metrics")).call()?.body_mut().read_to_string()?)
 }
 
 /// `GET /status`.

@@ -2,9 +2,9 @@
 
 use super::full_rate::FullRate;
 use super::layout::Layout;
-use super::plan::{Plan, is_keeper, name};
+use super::plan::{MAJORITY, Plan, is_keeper, name};
 use super::progress::Progress;
-use super::record::{ClientRecord, Sequel};
+use super::record::{ClientRecord, Second, Sequel, since};
 use crate::cluster::program;
 use crate::grpc::{self, Endpoint};
 use crate::load::{self, Checks, Keys, Load, Pace, Stretch, Threads};
@@ -30,9 +30,6 @@ const TIMEOUT: Duration = Duration::from_secs(7);
 const WINDOW: Duration = Duration::from_millis(500);
 /// Once the full rate is back, it is looked at this often.
 const LATER_WINDOW: Duration = Duration::from_secs(1);
-const USUAL_WINDOW: Duration = Duration::from_secs(4);
-/// The usual latency is measured until so long before the first switch may fail.
-const USUAL_MARGIN: Duration = Duration::from_secs(1);
 /// The bystander is judged on the worst of the recovery, and not on the long scrubbing after it.
 const BYSTANDER_WINDOW: Duration = Duration::from_secs(30);
 
@@ -42,6 +39,8 @@ struct Client {
     endpoints: Vec<Endpoint>,
     keys: Arc<Keys>,
     record: Mutex<ClientRecord>,
+    /// Kept only for a busy cluster, and apart from the record, which is copied at every look.
+    seconds: Option<Mutex<Vec<Second>>>,
 }
 
 pub struct Clients<'a> {
@@ -61,6 +60,7 @@ impl<'a> Clients<'a> {
                 urls: dial.endpoints,
                 keys,
                 record: Mutex::default(),
+                seconds: plan.is_busy(cluster).then(Mutex::default),
             })
         };
         let clients = plan.all_clusters().filter(|&cluster| layout.drives(cluster)).map(client);
@@ -76,7 +76,9 @@ impl<'a> Clients<'a> {
         progress.begin("founding and filling", self.clients.len());
         let prepare = async |client: &Client| {
             client.found().await?;
-            if !self.plan.is_bystander(client.cluster) {
+            if self.plan.fill_like_load && self.plan.is_busy(client.cluster) {
+                load::fill_log_like(&client.endpoints, self.plan.log_size, self.plan.shape()).await?;
+            } else if !self.plan.is_bystander(client.cluster) {
                 load::fill_log(&client.endpoints, self.plan.log_size).await?;
             }
             load::populate(&client.endpoints, &client.keys).await.map(|()| progress.advance())
@@ -130,15 +132,18 @@ impl<'a> Clients<'a> {
             let mut load = Load::start(&running, &client.keys, plan, &self.threads).await;
             let last_sent = load.newest_write_by(cut + self.plan.dark - self.skew);
 
-            let calm_until = cut - self.plan.switch_first - USUAL_MARGIN;
-            sleep_until((calm_until - USUAL_WINDOW).into()).await;
-            load.take_window();
-            sleep_until(calm_until.into()).await;
-            client.record.lock().usual = load.take_stretch().latencies().clone();
-            let last_sent = last_sent.await.saturating_duration_since(cut + self.skew);
-            client.record.lock().last_sent = last_sent.as_secs_f64();
-            sleep_until((cut + self.plan.dark).into()).await;
-            load.take_window();
+            let before = async {
+                let [from, until] = self.plan.usual_window().map(|lead| cut - lead);
+                client.measure_until(&mut load, cut, from).await;
+                let usual = client.measure_until(&mut load, cut, until).await;
+                client.record.lock().usual = usual.latencies().clone();
+                client.measure_until(&mut load, cut, cut).await;
+                client.measure_until(&mut load, cut, cut + self.plan.dark).await.window()
+            };
+            let (last_sent, dark) = join(last_sent, before).await;
+            client.record.lock().last_sent =
+                last_sent.saturating_duration_since(cut + self.skew).as_secs_f64();
+            client.record.lock().longest_dark_gap = dark.longest_gap_ms / 1e3;
             let mut ended = ended.clone();
             if self.plan.is_bystander(client.cluster) {
                 let _ = tokio::time::timeout(BYSTANDER_WINDOW, ended.wait_for(|&ended| ended)).await;
@@ -147,7 +152,7 @@ impl<'a> Clients<'a> {
                 let full =
                     FullRate::of(&client.record.lock(), self.plan.ageing_after(outage, client.cluster));
                 let rate = async {
-                    let next = client.watch_recovery(&mut load, cut, self.plan.dark, full).await;
+                    let next = client.watch_recovery(&mut load, cut, self.plan, full).await;
                     client.watch_sequel(&mut load, cut, next, self.plan.lasting, full).await
                 };
                 let watches =
@@ -185,6 +190,15 @@ impl<'a> Clients<'a> {
     pub fn records(&self) -> Vec<ClientRecord> {
         self.clients.iter().map(|client| client.record.lock().clone()).collect()
     }
+
+    /// With the seconds of the busy clusters, which then begin afresh.
+    pub fn final_records(&self) -> Vec<ClientRecord> {
+        let record = |client: &Client| {
+            let seconds = client.seconds.as_ref().map(|seconds| std::mem::take(&mut *seconds.lock()));
+            ClientRecord { seconds: seconds.unwrap_or_default(), ..client.record.lock().clone() }
+        };
+        self.clients.iter().map(record).collect()
+    }
 }
 
 impl Client {
@@ -193,15 +207,43 @@ impl Client {
         admin::init(&Dialer::plain(), &self.urls, GATHERING).await.map(drop)
     }
 
+    fn take_stretch(&self, load: &mut Load, cut: Instant) -> Stretch {
+        let (stretch, until) = (load.take_stretch(), since(cut, Instant::now()));
+        if let Some(seconds) = &self.seconds {
+            let (from, micros) = (until - stretch.length().as_secs_f64(), stretch.latencies().clone().into());
+            seconds.lock().push(Second { from, until, micros });
+        }
+        stretch
+    }
+
+    async fn measure_until(&self, load: &mut Load, cut: Instant, end: Instant) -> Stretch {
+        let mut whole = Stretch::default();
+        loop {
+            let next = Instant::now() + LATER_WINDOW;
+            let is_last = next + WINDOW > end;
+            sleep_until(if is_last { end } else { next }.into()).await;
+            whole.extend(&self.take_stretch(load, cut));
+            if is_last {
+                return whole;
+            }
+        }
+    }
+
     /// The full rate counts from the end of the first of two full windows in a row. Returns the second.
-    async fn watch_recovery(&self, load: &mut Load, cut: Instant, dark: Duration, full: FullRate) -> Stretch {
-        let mut full_since = None;
+    async fn watch_recovery(&self, load: &mut Load, cut: Instant, plan: &Plan, full: FullRate) -> Stretch {
+        let (dark, mut full_since) = (plan.dark, None);
         loop {
             sleep(WINDOW).await;
-            let (stretch, mut record) = (load.take_stretch(), self.record.lock());
-            // Acknowledgements that were on their way at the cut have long arrived when the power has been off for a while.
-            let resumed = load.take_gaps().into_iter().find(|gap| gap.until > cut + dark * 3 / 4);
-            record.first_write = record.first_write.or(resumed.map(|gap| (gap.until - cut).as_secs_f64()));
+            let (stretch, mut record) = (self.take_stretch(load, cut), self.record.lock());
+            let mut gaps = load.take_gaps().into_iter();
+            let resumed = if plan.survivors(self.cluster) >= MAJORITY {
+                let across = gaps.find(|gap| (gap.from..gap.until).contains(&(cut + dark)));
+                across.map(|gap| gap.until).or((stretch.latencies().count() > 0).then_some(cut + dark))
+            } else {
+                // Acknowledgements that were on their way at the cut have long arrived when the power has been off for a while.
+                gaps.map(|gap| gap.until).find(|&until| until > cut + dark * 3 / 4)
+            };
+            record.first_write = record.first_write.or(resumed.map(|at| since(cut, at)));
             let is_full = record.first_write.is_some() && full.is_shown_by(&stretch.window());
             if is_full && full_since.is_some() {
                 record.full_rate = full_since;
@@ -222,7 +264,7 @@ impl Client {
     ) {
         loop {
             sleep(LATER_WINDOW).await;
-            let (stretch, mut record) = (load.take_stretch(), self.record.lock());
+            let (stretch, mut record) = (self.take_stretch(load, cut), self.record.lock());
             full.note_any_fall(&stretch.window(), cut.elapsed().as_secs_f64(), &mut record.falls);
             if record.sequel.seconds < lasting.as_secs_f64() {
                 next.extend(&stretch);

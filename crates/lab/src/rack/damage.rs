@@ -1,5 +1,6 @@
 //! Deals a dead node the damage that the plan has for it, and says what it hit.
 
+use super::plan::Damage;
 use super::record::Metadata;
 use crate::disk::damage::{self, Files, Harm, Spot};
 use crate::disk::drill::{PlannedDamage, last_append, segments_to_lose};
@@ -26,6 +27,7 @@ impl Damager<'_> {
     pub fn deal(
         disk: &Folder,
         planned: PlannedDamage,
+        kind: Damage,
         cut: Duration,
         random: Rng,
     ) -> Result<(Vec<String>, Metadata)> {
@@ -35,7 +37,7 @@ impl Damager<'_> {
             return Ok((vec!["wiped".into()], Metadata::Lost));
         }
         let torn = damager.lose_power(planned, cut)?;
-        damager.lose_segments(planned.missing_segments)?;
+        damager.lose_segments(planned.missing_segments, kind)?;
         for _ in 0..planned.flipped_bits {
             let bit = damager.random.u8(..8);
             damager.harm("flipped", Harm::Flip(bit))?;
@@ -66,8 +68,17 @@ impl Damager<'_> {
         Ok(aftermath.torn as usize)
     }
 
-    fn lose_segments(&mut self, count: usize) -> Result<()> {
-        for name in &segments_to_lose(self.disk, count, &mut self.random)? {
+    fn lose_segments(&mut self, count: usize, kind: Damage) -> Result<()> {
+        let names = if kind == Damage::LostSegments {
+            // They neither hold the log's end, nor are about to be trimmed.
+            let all = Files::Segments.on(self.disk)?;
+            let mut middle = all[all.len() / 4..all.len() * 2 / 3].to_vec();
+            self.random.shuffle(&mut middle);
+            middle.into_iter().take(count).map(|(name, _)| name).collect()
+        } else {
+            segments_to_lose(self.disk, count, &mut self.random)?
+        };
+        for name in &names {
             self.disk.remove(name)?;
             self.dealt.push(format!("lost {}", short_name(name)));
         }

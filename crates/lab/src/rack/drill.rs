@@ -7,9 +7,10 @@ use super::clients::Clients;
 use super::coordination::Coordination;
 use super::hosts::Hosts;
 use super::layout::{Layout, SKEW};
-use super::plan::Plan;
+use super::plan::{JOURNAL_LEAD, Plan};
 use super::progress::Progress;
 use super::record::{Outage, Share};
+use super::trace;
 use super::verdict::{Outcome, judge_all};
 use crate::cluster::PROMISED_RECOVERY;
 use anyhow::{Result, ensure};
@@ -20,9 +21,6 @@ use tokio::sync::watch;
 
 /// The nodes are asked for their status this long before the first switch may fail.
 const LAST_LOOK: Duration = Duration::from_secs(3);
-const LOOK_INTERVAL: Duration = Duration::from_millis(500);
-/// Or this much for each node that is asked, if that is longer. Thousands of questions a second would slow the recovery that they time.
-const LOOK_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 /// Long enough for a cluster that should refuse to show that it does not.
 const SHORTEST_WATCH: Duration = Duration::from_secs(10);
 /// For the nodes that stayed down to catch up, and then for every key to be read back.
@@ -50,9 +48,11 @@ pub fn run(
     layout.check(plan)?;
     let runtime = &tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let (clients, progress) = (&Clients::new(plan, layout)?, Progress::new());
-    let hosts = Hosts::start(plan, layout, dirs, memory)?;
+    let mut hosts = Hosts::start(plan, layout, dirs, memory)?;
     runtime.block_on(clients.found_and_fill(&progress))?;
     runtime.block_on(clients.add_keepers(layout))?;
+    progress.begin("letting the filling settle", 0);
+    hosts.wait_for_calm(dirs, SETTLING)?;
     progress.begin("filled", 0);
     let first_cut = coordination.map(Coordination::first_cut).transpose()?;
 
@@ -73,6 +73,11 @@ pub fn run(
     // Other machines may still be reading back from this one's nodes.
     drill.timetabled(plan.outages).inspect(|&end| sleep_until(end - plan.warm_up()));
     Ok(share)
+}
+
+/// A few nodes are timed closely. But thousands of questions a second would slow the recovery that they time.
+fn look_interval(nodes: u32) -> Duration {
+    Duration::from_millis((10 * nodes).clamp(100, 500).max(2 * nodes).into())
 }
 
 fn sleep_until(moment: Instant) {
@@ -108,16 +113,19 @@ impl Drill<'_> {
         self.runtime.block_on(self.clients.write_doomed_entries(number))?;
         let cut = self.timetabled(number).unwrap_or_else(|| Instant::now() + self.plan.warm_up());
         sleep_until(cut - self.plan.warm_up());
-        self.hosts.prepare(number)?;
+        self.hosts.prepare()?;
 
         let (runtime, clients, (end, ended)) = (self.runtime, self.clients, watch::channel(false));
-        let (outage, loads) = std::thread::scope(|scope| {
+        let (nodes, dir) = (self.hosts.endpoints(), self.dir);
+        let (outage, loads, trace) = std::thread::scope(|scope| {
+            let tracing = self.plan.trace.then(|| scope.spawn(|| trace::follow(&nodes, dir, cut, &ended)));
             let driving = scope.spawn(|| runtime.block_on(clients.drive(number, cut, &ended)));
             let outage = self.cut_and_restore(number, cut).and_then(|()| self.watch(number, cut));
             end.send_replace(true);
-            (outage, driving.join().expect("the clients panicked"))
+            let trace = tracing.map(|tracing| tracing.join().expect("the trace panicked"));
+            (outage, driving.join().expect("the clients panicked"), trace.unwrap_or_default())
         });
-        let mut outage = outage?;
+        let mut outage = Outage { trace, ..outage? };
         self.keep_evidence(number, &outage)?;
 
         self.progress.begin("bringing all nodes back", 0);
@@ -127,11 +135,13 @@ impl Drill<'_> {
         self.hosts.bring_back_all(cut)?;
         outage.problems = self.hosts.settle(&doomed, SETTLING);
         outage.problems.extend(runtime.block_on(clients.check(loads, &doomed, &self.progress)));
-        outage.clients = clients.records();
+        outage.clients = clients.final_records();
         Ok(outage)
     }
 
     fn cut_and_restore(&mut self, number: u32, cut: Instant) -> Result<()> {
+        sleep_until(cut - self.plan.switch_first - JOURNAL_LEAD);
+        self.hosts.arm_disks(number, cut)?;
         sleep_until(cut - self.plan.switch_first - LAST_LOOK);
         let at = self.hosts.cut_power(number, cut)?;
         self.progress.begin("dealing damage", 0);
@@ -147,9 +157,10 @@ impl Drill<'_> {
         self.progress.begin(&format!("outage {}: taking writes", number + 1), struck);
         outage.traffic.push(self.hosts.traffic(cut)?);
         while cut.elapsed() < self.plan.dark + self.longest_watch(number) {
-            let asked = self.hosts.records().iter().filter(|node| node.whole.is_none()).count();
-            std::thread::sleep(LOOK_INTERVAL.max(LOOK_INTERVAL_PER_NODE * asked as u32));
-            self.hosts.observe(cut)?;
+            let asked = self.hosts.records().iter().filter(|node| node.is_on_its_way()).count();
+            std::thread::sleep(look_interval(asked as u32));
+            self.hosts.change_disk(cut)?;
+            self.hosts.observe(number, cut)?;
             outage.traffic.push(self.hosts.traffic(cut)?);
             (outage.nodes, outage.clients) = (self.hosts.records(), self.clients.records());
             self.show(&outage);
@@ -186,8 +197,9 @@ impl Drill<'_> {
     fn is_over(&self, number: u32, outage: &Outage) -> bool {
         judge_all(self.plan, number, outage).iter().all(|verdict| match verdict.outcome {
             Outcome::Recovered => {
-                let is_all_back =
-                    verdict.whole_s.and(verdict.watches_s).and(verdict.wiped_watches_s).is_some();
+                let mut own = outage.nodes.iter().filter(|node| node.cluster == verdict.cluster);
+                let is_all_back = verdict.watches_s.and(verdict.wiped_watches_s).is_some()
+                    && !own.any(|node| node.is_on_its_way());
                 let has_lasted = verdict.lasted_s >= self.plan.lasting.as_secs_f64();
                 verdict.full_rate_s.is_some() && has_lasted && (is_all_back || !self.plan.is_last(number))
             }

@@ -1,12 +1,12 @@
 //! The nodes that run on this machine, grouped into the smaller machines that the drill pretends they stand in.
 
+use super::caps::Caps;
 use super::damage::{Damager, ruin_recent};
 use super::layout::Layout;
 use super::network::{Network, proxy_between};
-use super::plan::{NODES_PER_MACHINE, Plan, is_keeper, name};
+use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan, is_keeper, name};
 use super::record::{Metadata, NodeRecord, Stalled, Traffic};
-use crate::cap::{Cap, Rates};
-use crate::cluster::{Node, ProcessGroup, Program, empty, poll};
+use crate::cluster::{Node, ProcessGroup, Program, empty, poll, status_at};
 use crate::disk::damage::Files;
 use crate::disk::{Faults, wall_clock};
 use crate::usage::evict;
@@ -14,12 +14,16 @@ use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{State, Status};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// Threads for work on many nodes at once. Most of it waits for a process or a disk.
 const WORKERS: usize = 16;
+/// The longest that a disk may forget, which its journal must cover.
+const FORGETTING: Duration = Duration::from_secs(2);
+/// A member acknowledges new entries once it is no further behind its leader's commit than the writes of this long.
+const NEAR: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Place {
@@ -40,17 +44,11 @@ struct Host {
     has_lost_segments: bool,
 }
 
-struct Group {
-    run_dir: PathBuf,
-    cap: Cap,
-    /// The cap's totals at the cut.
-    moved_before: [u64; 4],
-}
-
 pub struct Hosts<'a> {
     plan: &'a Plan,
     hosts: Vec<Host>,
-    groups: Vec<Group>,
+    layout: Layout,
+    caps: Caps<'a>,
     network: Network,
     /// Has the nodes that will die at the next cut, and no others.
     process_group: Arc<ProcessGroup>,
@@ -85,7 +83,7 @@ impl<'a> Hosts<'a> {
         let (mut hosts, mut in_rack, mut elsewhere, mut keeping) = (Vec::new(), 0.., 0.., 0..);
         let next_group =
             |count: &mut std::ops::RangeFrom<usize>| count.next().unwrap_or(0) / NODES_PER_MACHINE;
-        let cap_file = |group: usize| memory.join(format!("cap-{group}"));
+        let mut caps = Caps::new(plan, memory);
         let members =
             plan.all_clusters().flat_map(|cluster| plan.nodes().map(move |member| (cluster, member)));
         for (cluster, member) in members.filter(|&(cluster, member)| layout.hosts(cluster, member)) {
@@ -104,41 +102,58 @@ impl<'a> Hosts<'a> {
                 let group = next_group(&mut in_rack);
                 (Place::Rack(group), "rack", group)
             };
-            node.run_dir = memory.join(format!("{machine}-{group}"));
-            node.side_dir = memory.join(format!("side-{cluster}-{member}"));
-            if place != Place::Elsewhere {
+            let own = format!("{cluster}-{member}");
+            let sharers = if plan.private_shares { own.clone() } else { group.to_string() };
+            node.run_dir = memory.join(format!("{machine}-{sharers}"));
+            node.side_dir = memory.join(format!("side-{own}"));
+            if let Some(cap) = caps.disk_for(&own, (place != Place::Elsewhere).then_some(group))? {
                 node.program = Program::Lab;
-                node.args.push(format!("--cap={}", cap_file(group).display()));
+                node.args.push(format!("--cap={}", cap.display()));
             }
             let record = NodeRecord { cluster, member, ..NodeRecord::default() };
             hosts.push(Host { node, place, record, fetched_by: Instant::now(), has_lost_segments: false });
         }
-        let group = |number| {
-            let cap = Cap::open(&cap_file(number))?;
-            Ok(Group { run_dir: memory.join(format!("rack-{number}")), cap, moved_before: [0; 4] })
-        };
-        let groups: Vec<_> =
-            (0..in_rack.start.div_ceil(NODES_PER_MACHINE).max(1)).map(group).collect::<Result<_>>()?;
-        let mut network = Network::start((0..groups.len()).map(cap_file))?;
+        let groups = in_rack.start.div_ceil(NODES_PER_MACHINE).max(1);
+        let mut network = Network::start(caps.open_groups(groups)?.into_iter())?;
         for host in &hosts {
             if let Some(group) = host.group() {
                 network.wire(plan, layout, group, host.record.cluster, host.record.member)?;
             }
         }
-        let mut hosts = Hosts { plan, hosts, groups, network, process_group: Arc::default() };
+        let mut hosts =
+            Hosts { plan, hosts, layout: layout.clone(), caps, network, process_group: Arc::default() };
         hosts.start_where(|_| true, false, Instant::now())?;
         Ok(hosts)
     }
 
     /// Gives each group the disk and link that are due to those of its nodes that `runs`.
     fn set_caps(&self, runs: impl Fn(&Host) -> bool) -> Result<()> {
-        for (number, group) in self.groups.iter().enumerate() {
-            let shares = |host: &&Host| host.group() == Some(number);
-            group
-                .cap
-                .set(self.plan.cap_for(self.hosts.iter().filter(shares).filter(|host| runs(host)).count()))?;
-        }
-        Ok(())
+        self.caps
+            .set(|group| self.hosts.iter().filter(|host| host.group() == Some(group) && runs(host)).count())
+    }
+
+    /// Gives the machine's disk the speed that is due by now.
+    pub fn change_disk(&self, cut: Instant) -> Result<()> {
+        self.caps.change_disk(cut.elapsed().saturating_sub(self.plan.dark))
+    }
+
+    /// Each node's, and whether it loses power.
+    pub fn endpoints(&self) -> Vec<(String, bool)> {
+        self.hosts.iter().map(|host| (host.node.endpoint(), host.loses_power())).collect()
+    }
+
+    /// Waits for the checkpoints and the applying that the filling has left, and then for the file systems. Any of those would
+    /// pass for the usual latency. Where other machines are still filling, it may go on before they have ended.
+    pub fn wait_for_calm(&mut self, dirs: &[&Path], patience: Duration) -> Result<()> {
+        let until = Instant::now() + patience;
+        let is_calm =
+            |status: Status| !status.writing_checkpoint && status.applied_index >= status.commit_index;
+        each(&mut self.hosts, |host| {
+            let is_calm = || is_keeper(host.record.member) || host.node.status().is_ok_and(is_calm);
+            poll(until.saturating_duration_since(Instant::now()), || is_calm().then_some(()));
+            Ok(())
+        })?;
+        dirs.iter().try_for_each(|dir| Ok(rustix::fs::syncfs(std::fs::File::open(dir)?)?))
     }
 
     /// Starts the nodes that are down and `wanted`, and tells them the budget of the machine that they make up.
@@ -157,6 +172,9 @@ impl<'a> Hosts<'a> {
             }
             let neighbours = run_dirs.iter().filter(|&dir| *dir == host.node.run_dir).count();
             let (verify, budget) = if naive { ("full", 0) } else { ("budget", plan.budget_for(neighbours)) };
+            if host.node.has_faulty_disk() {
+                host.node.steer(Faults { unjournalled: true, ..Faults::default() })?;
+            }
             let usual = host.node.args.clone();
             host.node
                 .args
@@ -175,8 +193,8 @@ impl<'a> Hosts<'a> {
         })
     }
 
-    /// Puts the caps on, takes down the members that are to be down already, and has some disks drop their fsyncs.
-    pub fn prepare(&mut self, outage: u32) -> Result<()> {
+    /// Puts the caps on, and takes down the members that are to be down already.
+    pub fn prepare(&mut self) -> Result<()> {
         let plan = self.plan;
         self.set_caps(|_| true)?;
         self.network.show_running(plan, |cluster, member| !plan.is_already_down(cluster, member))?;
@@ -187,10 +205,23 @@ impl<'a> Hosts<'a> {
                 host.node.check_alive()?;
                 host.node.crash();
             }
-            let drops = plan.planned_damage(outage, cluster, member).dropped_fsyncs;
+            Ok(())
+        })
+    }
+
+    /// Has the rack's disks journal their changes, so that a power loss can undo those, and has some drop their fsyncs.
+    pub fn arm_disks(&mut self, outage: u32, cut: Instant) -> Result<()> {
+        let plan = self.plan;
+        each(&mut self.hosts, |host| {
+            let drops = plan.planned_damage(outage, host.record.cluster, host.record.member).dropped_fsyncs;
             let faults = Faults { dropped_syncs: drops.into(), ..Faults::default() };
             if host.loses_power() { host.node.steer(faults) } else { Ok(()) }
-        })
+        })?;
+        ensure!(
+            Instant::now() + FORGETTING < cut,
+            "this machine is too busy: its disks could not forget all that they should"
+        );
+        Ok(())
     }
 
     /// Takes a last look at the nodes, and cuts the power when it is `due`, however long that look takes.
@@ -233,7 +264,7 @@ impl<'a> Hosts<'a> {
                 let random = plan.random("damage", [outage as usize, cluster, member]);
                 let planned = plan.planned_damage(outage, cluster, member);
                 host.has_lost_segments = planned.missing_segments > 0;
-                let (damage, metadata) = Damager::deal(&disk, planned, cut, random)?;
+                let (damage, metadata) = Damager::deal(&disk, planned, plan.damage, cut, random)?;
                 host.record.damage.extend(damage);
                 host.record.metadata = metadata;
             }
@@ -244,11 +275,11 @@ impl<'a> Hosts<'a> {
             host.node.note(format_args!("rack outage: {:?}", host.record.damage));
             evict(&host.node.data_dir)
         })?;
-        for group in &mut self.groups {
-            empty(&group.run_dir)?;
-            group.moved_before = group.cap.totals()?;
-        }
-        Ok(())
+        let struck = self.hosts.iter().filter(|host| host.loses_power());
+        BTreeSet::from_iter(struck.map(|host| &host.node.run_dir))
+            .into_iter()
+            .try_for_each(|dir| empty(dir))?;
+        self.caps.count_from_now()
     }
 
     pub fn restore_power(&mut self, outage: u32, cut: Instant) -> Result<()> {
@@ -259,14 +290,23 @@ impl<'a> Hosts<'a> {
         self.start_where(returns, plan.naive, cut)
     }
 
-    /// Asks each returned node how it is, until it is whole. One that does not answer is asked next time.
-    pub fn observe(&mut self, cut: Instant) -> Result<()> {
+    /// Asks each returned node how it is, until it has got everywhere. One that does not answer is asked next time.
+    pub fn observe(&mut self, outage: u32, cut: Instant) -> Result<()> {
+        let (plan, layout) = (self.plan, &self.layout);
         each(&mut self.hosts, |host| {
             if host.loses_power()
-                && host.record.whole.is_none()
+                && host.record.is_on_its_way()
                 && let Ok(status) = host.node.status()
             {
-                host.record.update(status, cut.elapsed().as_secs_f64());
+                let (now, cluster) = (cut.elapsed().as_secs_f64(), host.record.cluster);
+                let slack = (f64::from(plan.rate_of(outage, cluster)) * NEAR.as_secs_f64()) as u64;
+                let is_near = || {
+                    leaders_commit(layout, cluster, &status).is_some_and(|it| status.last_index + slack >= it)
+                };
+                if host.record.acknowledges.is_none() && status.proven && is_near() {
+                    host.record.acknowledges = Some(now);
+                }
+                host.record.update(status, now);
             }
             Ok(())
         })
@@ -296,14 +336,8 @@ impl<'a> Hosts<'a> {
     }
 
     pub fn traffic(&self, cut: Instant) -> Result<Traffic> {
-        let mut traffic = Traffic { at: cut.elapsed().as_secs_f64(), ..Traffic::default() };
-        for group in &self.groups {
-            let totals = group.cap.totals()?;
-            let fields = [&mut traffic.read, &mut traffic.written, &mut traffic.received, &mut traffic.sent];
-            (0..)
-                .zip(fields)
-                .for_each(|(purpose, field)| *field += totals[purpose] - group.moved_before[purpose]);
-        }
+        let ([read, written, received, sent], at) = (self.caps.moved()?, cut.elapsed().as_secs_f64());
+        let mut traffic = Traffic { at, read, written, received, sent, ..Traffic::default() };
         for counters in self.hosts.iter().map(|host| &host.record.counters) {
             traffic.read_at_start += counters.bytes_read_at_start;
             traffic.scrubbed += counters.bytes_scrubbed;
@@ -314,7 +348,7 @@ impl<'a> Hosts<'a> {
 
     /// Lifts the caps, and starts the nodes that stayed down or were down already.
     pub fn bring_back_all(&mut self, cut: Instant) -> Result<()> {
-        self.groups.iter().try_for_each(|group| group.cap.set(Rates::default()))?;
+        self.caps.lift()?;
         self.network.show_running(self.plan, |_, _| true)?;
         self.start_where(|_| true, false, cut)
     }
@@ -393,7 +427,7 @@ impl Host {
             }
             _ => bail!("before the outage it is {}", self.node.describe()),
         }
-        let trio = BTreeSet::from(plan.in_rack(self.record.cluster).map(name));
+        let trio = BTreeSet::from_iter(plan.in_rack(self.record.cluster).into_iter().map(name));
         if status.permits.into_iter().any(|permit| BTreeSet::from_iter(permit) == trio) {
             self.record.damage.push("held a permit for the rack's trio".into());
         }
@@ -401,14 +435,28 @@ impl Host {
     }
 }
 
+/// Asked after the `follower`, so a slow answer can only make that seem further behind.
+fn leaders_commit(layout: &Layout, cluster: usize, follower: &Status) -> Option<u64> {
+    let leader = (0..MEMBERS).find(|&member| follower.leader == Some(name(member)))?;
+    status_at(&layout.endpoints(cluster)[leader]).ok().map(|status| status.commit_index)
+}
+
 fn is_serving(status: &Status) -> bool {
     status.state == State::Serving && status.damage.is_empty()
 }
 
 impl NodeRecord {
+    /// It has returned, and has yet to get somewhere.
+    pub fn is_on_its_way(&self) -> bool {
+        self.started.is_some() && self.acknowledges.and(self.votes).and(self.ready).and(self.whole).is_none()
+    }
+
     fn update(&mut self, status: Status, now: f64) {
-        self.serving = self.serving.or(is_serving(&status).then_some(now));
-        self.whole = (is_serving(&status) && status.verified).then_some(now);
+        let note = |time: &mut Option<f64>, holds: bool| *time = time.or(holds.then_some(now));
+        note(&mut self.serving, is_serving(&status));
+        note(&mut self.votes, is_serving(&status) && !status.learner);
+        note(&mut self.ready, status.counts && status.loaded);
+        note(&mut self.whole, is_serving(&status) && status.verified && status.lacking_bytes == 0);
         (self.state, self.detail, self.counters) = (status.state, status.detail, status.counters);
     }
 }

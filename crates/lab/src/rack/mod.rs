@@ -4,9 +4,11 @@
 //! `rack-outage` runs it on one machine. For several, each runs `rack-share` with the same plan and start time,
 //! and `rack-merge` judges the files that they leave. The machines never talk, except as nodes and clients.
 
+mod caps;
 mod clients;
 mod coordination;
 mod damage;
+mod disk_speed;
 mod drill;
 mod full_rate;
 mod hosts;
@@ -17,7 +19,9 @@ mod plan;
 mod progress;
 mod record;
 mod report;
+mod returning;
 mod switch;
+mod trace;
 mod verdict;
 
 pub use switch::{SwitchArgs, run_switch};
@@ -48,7 +52,7 @@ struct Local {
     dir: Vec<PathBuf>,
 }
 
-/// Cut the power of three nodes in every cluster, damage them, and time the recovery
+/// Cut the power of three nodes in every cluster, or of --down many, damage them, and time the recovery
 #[derive(clap::Args)]
 pub struct OutageArgs {
     #[command(flatten)]

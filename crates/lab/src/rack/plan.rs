@@ -1,5 +1,6 @@
 //! Everything about a drill that follows from its settings and seed, so that machines agree without talking.
 
+use super::disk_speed::DiskSpeed;
 use crate::cap::Rates;
 use crate::disk::drill::PlannedDamage;
 use crate::load::{Shape, State};
@@ -11,25 +12,44 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 pub const MEMBERS: usize = 5;
+pub const MAJORITY: usize = 3;
 /// The nodes' default.
 const FSYNC_WINDOW: Duration = Duration::from_secs(2);
 /// The reference machine: this many nodes share this disk and link.
 pub const NODES_PER_MACHINE: usize = 45;
-const MACHINE: Rates = Rates { disk: 1_000_000_000, link: 1_250_000_000 };
+const MACHINE: Rates = Rates { disk: 1_000_000_000, link: 1_250_000_000, is_in_order: false };
 /// What caulk's default is, which is meant for the reference machine.
 const MACHINE_BUDGET: u64 = 900_000_000;
 const LIGHTEST_RATE: u32 = 10;
 const FEWEST_KEYS: u32 = 200;
 /// What every node verifies as it starts.
 const NEWEST_BYTES: u64 = 8_000_000;
-/// The load runs for this long before anything fails.
-const WARM_UP: Duration = Duration::from_secs(8);
-/// And for this much longer if members are down beforehand, so that even two absences are settled by then.
+/// The faulty disks keep their journals from so long before anything fails, which is twice what they may forget. That costs
+/// them a read for each write, so the usual latency is measured until then.
+pub const JOURNAL_LEAD: Duration = Duration::from_secs(4);
+const SHORTEST_USUAL_WINDOW: Duration = Duration::from_secs(4);
+const SHORTEST_WARM_UP: Duration = Duration::from_secs(11);
+/// The load runs for this much longer before the cut if members are down beforehand, so that even two absences are settled by then.
 const ABSENCE: Duration = Duration::from_secs(7);
 /// Twice what the load may add to the log for each write, which is a block.
 const BYTES_PER_WRITE: u64 = 10_000;
 /// With more down, a cluster would take no writes even before the outage.
 const MOST_ALREADY_DOWN: usize = 2;
+/// With `--damage lost-segments`, what the members of a rack lose.
+const LOST_SEGMENTS: [usize; 3] = [3, 2, 0];
+
+/// What the outage does to the nodes of the rack. With any but the standard damage, they all return.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum Damage {
+    /// A random mix of torn tails, dropped fsyncs, flipped bits and worse. A few nodes stay down
+    Standard,
+    /// They lose only what was not synced
+    None,
+    /// In each cluster, the first loses three old segments, and the second two
+    LostSegments,
+    /// In each cluster, the first has an empty disk
+    Wiped,
+}
 
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Plan {
@@ -50,6 +70,36 @@ pub struct Plan {
     /// Chooses the nodes that lose power, and their damage
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// How many members of each cluster, in turn, stand in the rack, such as 3,2,1. Clusters that keep a majority go on
+    /// writing in the dark
+    #[arg(long, value_name = "N,...", default_value = "3", value_delimiter = ',',
+        value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..=MAJORITY as u64))]
+    pub down: Vec<usize>,
+    /// What the outage does to them
+    #[arg(long, value_enum, default_value_t = Damage::Standard, conflicts_with_all = ["worst_case", "all_drop_fsyncs"])]
+    pub damage: Damage,
+    /// No node may borrow another's share of the disk, or of the budget
+    // Shows what a member can do on a machine whose other nodes all need their shares too. Off because the nodes of a real
+    // machine do share. Turn it on with few clusters, after a change to catching up. See journal/harder-drills.md.
+    #[arg(long, conflicts_with_all = ["no_cap", "disk"])]
+    pub private_shares: bool,
+    /// All nodes on this machine, survivors too, queue for one disk that moves so much in a second, in place of the rack's
+    /// share. Later speeds have their time since the power came back, as in 1GB,500MB@10s. The real disk must be quicker
+    #[arg(long, value_name = "SIZE[,SIZE@TIME...]", conflicts_with = "no_cap")]
+    pub disk: Option<DiskSpeed>,
+    /// Fill the busy clusters' logs with values of the load's sizes, as a long run would. Otherwise they hold large values
+    // A segment that held large values has to be written twice when it is recycled. Off because filling then takes longer,
+    // and the drill is easier. Turn it on to see what a cluster in its steady state costs. See journal/full-machine-trace.md.
+    #[arg(long)]
+    pub fill_like_load: bool,
+    /// How long the load runs before anything fails. The usual latency is that of the later half, but for the last 4 s
+    #[arg(long = "warm-up", value_name = "TIME", default_value = "11s", value_parser = parse_warm_up)]
+    calm: Duration,
+    /// Report the disk's calls by purpose, and who uses the processors. With --json, for each second too
+    // There is no gain to measure. Off because it reads every node's metrics each second. Turn it on to find out why a
+    // rate falls. See journal/full-machine-trace.md.
+    #[arg(long)]
+    pub trace: bool,
     /// One after the other, on the same clusters
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub outages: u32,
@@ -160,11 +210,16 @@ impl Plan {
         (0..64).map(|_| random.alphanumeric()).collect()
     }
 
-    /// The three members that stand in the rack.
-    pub fn in_rack(&self, cluster: usize) -> [usize; 3] {
+    /// How many of its members stand in the rack. A doomed cluster must not go on writing, so it has three, like the bystander.
+    pub fn down_of(&self, cluster: usize) -> usize {
+        if self.suffers_beforehand(cluster) { self.down[cluster % self.down.len()] } else { MAJORITY }
+    }
+
+    /// Those members.
+    pub fn in_rack(&self, cluster: usize) -> Vec<usize> {
         let mut members: [usize; MEMBERS] = std::array::from_fn(|member| member);
         self.random("rack", [0, cluster, 0]).shuffle(&mut members);
-        [members[0], members[1], members[2]]
+        members[..self.down_of(cluster)].to_vec()
     }
 
     /// The numbers of a cluster's nodes. Its keepers follow the members.
@@ -238,7 +293,17 @@ impl Plan {
 
     /// How long the load runs before the power is cut.
     pub fn warm_up(&self) -> Duration {
-        WARM_UP + self.switch_first + if self.already_down > 0.0 { ABSENCE } else { Duration::ZERO }
+        self.calm + self.switch_first + if self.already_down > 0.0 { ABSENCE } else { Duration::ZERO }
+    }
+
+    /// From and until how long before the cut the usual latency is measured.
+    pub fn usual_window(&self) -> [Duration; 2] {
+        let until = self.switch_first + JOURNAL_LEAD;
+        [until + SHORTEST_USUAL_WINDOW.max((self.calm / 2).saturating_sub(JOURNAL_LEAD)), until]
+    }
+
+    pub fn is_busy(&self, cluster: usize) -> bool {
+        cluster < self.busy && !self.is_bystander(cluster)
     }
 
     /// What the peers of a node without power find its links to be.
@@ -279,7 +344,7 @@ impl Plan {
     /// The part of the reference machine that is due to this many nodes.
     pub fn cap_for(&self, nodes: usize) -> Rates {
         let share = |rate| if self.no_cap { 0 } else { share(rate, nodes) };
-        Rates { disk: share(MACHINE.disk), link: share(MACHINE.link) }
+        Rates { disk: share(MACHINE.disk), link: share(MACHINE.link), ..MACHINE }
     }
 
     /// What an operator would tell caulk of a machine of that size.
@@ -308,14 +373,25 @@ impl Plan {
         } else if self.all_drop_fsyncs {
             return PlannedDamage::dropping_fsyncs();
         } else if self.worst_case {
-            let returns = self.in_rack(cluster)[outage as usize % 3] == member;
+            let returns = self.in_rack(cluster)[outage as usize % self.down_of(cluster)] == member;
             return PlannedDamage {
                 missing_segments: if returns { 3 } else { 0 },
                 stays_down: !returns,
                 ..PlannedDamage::default()
             };
         }
-        PlannedDamage::standard(&mut self.random("fate", [outage as usize, cluster, member]))
+        let (place, none) =
+            (self.in_rack(cluster).iter().position(|&it| it == member), PlannedDamage::default());
+        match self.damage {
+            Damage::Standard => {
+                PlannedDamage::standard(&mut self.random("fate", [outage as usize, cluster, member]))
+            }
+            Damage::None => none,
+            Damage::LostSegments => {
+                PlannedDamage { missing_segments: place.map_or(0, |it| LOST_SEGMENTS[it]), ..none }
+            }
+            Damage::Wiped => PlannedDamage { wiped: place == Some(0), ..none },
+        }
     }
 
     pub fn random(&self, purpose: &str, place: [usize; 3]) -> Rng {
@@ -351,8 +427,23 @@ fn parse_percent(text: &str) -> Result<f64, String> {
     percent.ok_or_else(|| "expected a number from 0 to 100".into())
 }
 
+fn parse_warm_up(text: &str) -> Result<Duration, String> {
+    let time = Some(parse_duration(text)?).filter(|&time| time >= SHORTEST_WARM_UP);
+    time.ok_or_else(|| format!("the usual latency cannot be measured in less than {SHORTEST_WARM_UP:?}"))
+}
+
 fn share(rate: u64, nodes: usize) -> u64 {
     rate * nodes.max(1) as u64 / NODES_PER_MACHINE as u64
+}
+
+#[test]
+fn clusters_take_their_numbers_down_in_turn_but_for_the_doomed_and_the_bystander() {
+    let plan = Plan::parse("--clusters=6 --down=3,2,1 --doomed=1 --bystander");
+    assert_eq!(
+        Vec::from_iter(plan.all_clusters().map(|cluster| plan.in_rack(cluster).len())),
+        [3, 2, 1, 3, 2, 3, 3]
+    );
+    assert_eq!([0, 1, 2].map(|cluster| plan.survivors(cluster)), [2, 3, 4]);
 }
 
 #[test]

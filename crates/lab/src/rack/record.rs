@@ -1,10 +1,17 @@
 //! What one machine did and saw, with no judgement. Times are seconds since the power was cut.
 
 use super::plan::Plan;
+use super::trace::Sample;
 use crate::load::{Checks, Latencies, Window};
 use caulk_node::{Counters, State, Status};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Instant;
+
+/// Negative for a moment before the cut.
+pub fn since(cut: Instant, moment: Instant) -> f64 {
+    (moment - cut).as_secs_f64() - (cut - moment).as_secs_f64()
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Share {
@@ -20,6 +27,7 @@ pub struct Outage {
     pub nodes: Vec<NodeRecord>,
     pub clients: Vec<ClientRecord>,
     pub traffic: Vec<Traffic>,
+    pub trace: Vec<Sample>,
     /// Survivors included: those that ran, and knew of no leader or did not serve, when the watch ended.
     pub stalled: Vec<Stalled>,
     /// What went wrong that no figure shows, such as a process that ended by itself.
@@ -52,9 +60,15 @@ pub struct NodeRecord {
     pub killed: f64,
     pub started: Option<f64>,
     pub serving: Option<f64>,
+    /// Proven, and holding all that its leader had committed a quarter of a second before.
+    pub acknowledges: Option<f64>,
+    /// Serving, and no learner.
+    pub votes: Option<f64>,
+    /// Counting in quorums, with its state loaded.
+    pub ready: Option<f64>,
     /// Serving, with every byte verified and no damage left.
     pub whole: Option<f64>,
-    /// The rest is as of its last status, which is taken until it is whole.
+    /// The rest is as of its last status, which is taken until it has got everywhere.
     pub state: State,
     pub detail: String,
     pub counters: Counters,
@@ -67,6 +81,8 @@ pub struct ClientRecord {
     /// Of the writes that were acknowledged before the power came back, the newest was sent no sooner than this.
     /// It allows for other machines' clocks.
     pub last_sent: f64,
+    /// The longest time without an acknowledged write while the power was off.
+    pub longest_dark_gap: f64,
     pub first_write: Option<f64>,
     pub full_rate: Option<f64>,
     /// Of the writes shortly before anything failed.
@@ -79,6 +95,23 @@ pub struct ClientRecord {
     /// The bystander's figures while the others recover.
     pub meanwhile: Option<Window>,
     pub checks: Checks,
+    /// All its writes, if it is one of the busy clusters.
+    pub seconds: Vec<Second>,
+}
+
+/// The writes that were acknowledged in about a second.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Second {
+    pub from: f64,
+    pub until: f64,
+    /// Each latency, with how often it occurred. That takes far less memory than [`Latencies`].
+    pub micros: Vec<(u64, u64)>,
+}
+
+impl Second {
+    pub fn latencies(&self) -> Latencies {
+        self.micros.clone().into()
+    }
 }
 
 /// The writes of the time just after the full rate was back.

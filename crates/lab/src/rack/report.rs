@@ -3,6 +3,8 @@
 use super::lasting::Lasting;
 use super::plan::Plan;
 use super::record::{ClientRecord, Outage, Share, Traffic};
+use super::returning::Returning;
+use super::trace::Trace;
 use super::verdict::{Outcome, Verdict, judge_all};
 use crate::Findings;
 use crate::cluster::PROMISED_RECOVERY;
@@ -108,7 +110,7 @@ impl fmt::Display for FirstWrites {
     }
 }
 
-/// The times of the clusters in which at least four nodes run, or of those that are left with three.
+/// The times of some of the clusters.
 #[derive(Serialize)]
 struct Recoveries {
     #[serde(flatten)]
@@ -117,12 +119,21 @@ struct Recoveries {
 }
 
 impl Recoveries {
+    fn of<'a>(plan: &Plan, some: impl Iterator<Item = &'a Verdict> + Clone) -> Recoveries {
+        let full_rate_s = slowest(&times(plan, some.clone(), |verdict| verdict.full_rate_s));
+        Recoveries { first_write: FirstWrites::of(plan, some), full_rate_s }
+    }
+
+    /// Of the clusters in which at least four nodes run, and of those that are left with three.
     fn by_nodes_running(plan: &Plan, verdicts: &[Verdict]) -> [Recoveries; 2] {
-        [true, false].map(|four| {
-            let some = verdicts.iter().filter(|one| plan.has_four_after(one.outage, one.cluster) == four);
-            let full_rate_s = slowest(&times(plan, some.clone(), |verdict| verdict.full_rate_s));
-            Recoveries { first_write: FirstWrites::of(plan, some), full_rate_s }
-        })
+        let has_four = |one: &Verdict| plan.has_four_after(one.outage, one.cluster);
+        [true, false].map(|four| Recoveries::of(plan, verdicts.iter().filter(|one| has_four(one) == four)))
+    }
+
+    fn by_members_down(plan: &Plan, verdicts: &[Verdict]) -> BTreeMap<usize, Recoveries> {
+        let with =
+            |down| Recoveries::of(plan, verdicts.iter().filter(move |one| plan.down_of(one.cluster) == down));
+        plan.down.iter().map(|&down| (down, with(down))).collect()
     }
 }
 
@@ -148,6 +159,10 @@ pub struct Report {
     slowest_full_rate_s: f64,
     with_four_running: Recoveries,
     with_three_running: Recoveries,
+    /// By how many members of a cluster stood in the rack.
+    with_down: BTreeMap<usize, Recoveries>,
+    #[serde(flatten)]
+    returning: Returning,
     /// Every cluster got there, kept its p99 within the limit, and never fell again.
     full_rate_lasts: bool,
     #[serde(flatten)]
@@ -171,6 +186,8 @@ pub struct Report {
     /// In the outage where its p99 rose most.
     bystander: Option<Bystander>,
     problems: Vec<String>,
+    /// Of each outage, with `--trace`.
+    traces: Vec<Trace>,
     #[serde(skip)]
     plan: Plan,
     /// The worst first.
@@ -238,6 +255,8 @@ impl Report {
             slowest_full_rate_s: slowest(&full_rate),
             with_four_running,
             with_three_running,
+            with_down: Recoveries::by_members_down(&plan, &verdicts),
+            returning: Returning::of(&plan, &outages[completed - 1]),
             full_rate_lasts: lasting.held() && never_at_full_rate == 0,
             lasting,
             slowest_watches_s: slowest(&times(&plan, &verdicts, |verdict| verdict.watches_s)),
@@ -254,6 +273,7 @@ impl Report {
             checks: all_checks(&outages),
             bystander: bystander.max_by(|a, b| a.rise().total_cmp(&b.rise())),
             problems: outages.iter().flat_map(|outage| outage.problems.clone()).collect(),
+            traces: outages.iter().filter(|_| plan.trace).map(|outage| Trace::of(&plan, outage)).collect(),
             plan,
             verdicts,
             shares,
@@ -366,6 +386,10 @@ impl Report {
             lines.push(format!("  with four nodes or more: {}", self.with_four_running));
             lines.push(format!("  with three: {}", self.with_three_running));
         }
+        for (&down, recoveries) in self.with_down.iter().rev() {
+            lines.push(format!("with {down} in the rack: {recoveries}"));
+            lines.extend(self.returning.lines(down));
+        }
         lines.extend(self.lasting.lines());
         lines.extend([
             format!(
@@ -391,6 +415,7 @@ fn whole_outage(shares: &[Share], number: usize) -> Outage {
     for part in shares.iter().map(|share| share.outages[number].clone()) {
         whole.nodes.extend(part.nodes);
         whole.clients.extend(part.clients);
+        whole.trace.extend(part.trace);
         whole.stalled.extend(part.stalled);
         whole.problems.extend(part.problems);
     }
@@ -450,6 +475,7 @@ fn row(verdict: &Verdict) -> [String; 11] {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.traces.iter().try_for_each(|trace| writeln!(f, "{trace}"))?;
         for verdict in self.verdicts.iter().take(STORIES).rev() {
             let [outage, cluster, _, outcome, first_write, full_rate, ..] = row(verdict);
             writeln!(

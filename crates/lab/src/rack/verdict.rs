@@ -4,18 +4,18 @@
 //!   The survivor has forgotten nothing, and the metadata of the others rules out any quorum without it.
 //! - **It must not** if three members are down or have lost their metadata, because those three may have committed
 //!   something that no one else knows of. It must not either if the drill ruined every copy of an entry.
+//! - If a majority survived, it must also go on in the dark, with no longer a pause than is promised.
 //! - With all five running, it must take writes or report a loss.
 //! - Otherwise it may do either.
 //!
 //! Whichever it does, the clients check that no acknowledged write is lost.
 
-use super::plan::{MEMBERS, Plan};
+use super::plan::{MAJORITY, MEMBERS, Plan};
 use super::record::{ClientRecord, Metadata, NodeRecord, Outage, Stalled};
+use crate::cluster::PROMISED_RECOVERY;
 use caulk_node::State;
 use serde::Serialize;
 use std::collections::BTreeMap;
-
-const MAJORITY: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,7 +31,8 @@ pub enum Outcome {
     UnreportedLoss,
 }
 
-/// Times run from the start of the returning node that made recovery possible.
+/// Times run from the start of the returning node that made recovery possible. Where a majority survived, that is the first to
+/// return, since a fourth member makes writes quick.
 #[derive(Clone, Debug, Serialize)]
 pub struct Verdict {
     pub outage: u32,
@@ -62,8 +63,14 @@ pub fn judge_all(plan: &Plan, number: u32, outage: &Outage) -> Vec<Verdict> {
     outage.nodes.iter().for_each(|node| nodes.entry(node.cluster).or_default().push(node));
     let judge_one = |client: &ClientRecord| {
         let doomed = plan.is_doomed(number, client.cluster);
-        let mut verdict =
-            judge(number, client, nodes.get(&client.cluster)?, plan.survivors(client.cluster), doomed);
+        let mut verdict = judge(
+            number,
+            client,
+            nodes.get(&client.cluster)?,
+            plan.survivors(client.cluster),
+            doomed,
+            plan.dark.as_secs_f64(),
+        );
         let already_down = plan.already_down(client.cluster).into_iter();
         verdict.story.extend(already_down.map(|member| format!("n{} was down already", member + 1)));
         let lead = plan.switch_lead(number, client.cluster);
@@ -78,13 +85,14 @@ pub fn judge_all(plan: &Plan, number: u32, outage: &Outage) -> Vec<Verdict> {
     outage.clients.iter().filter_map(judge_one).collect()
 }
 
-/// `nodes` are the three of the rack.
+/// `nodes` are those of the rack, and the power came `back` so long after the cut.
 fn judge(
     outage: u32,
     client: &ClientRecord,
     nodes: &[&NodeRecord],
     survivors: usize,
     doomed: bool,
+    back: f64,
 ) -> Verdict {
     let returned: Vec<_> = nodes.iter().filter(|node| node.started.is_some()).collect();
     let starts = |counts: fn(Metadata) -> bool| {
@@ -100,17 +108,27 @@ fn judge(
     let must_write = (survivors > 0 && survivors + readable.len() >= MAJORITY) || (all_five && !reports_loss);
     let must_refuse = survivors + perhaps_readable.len() < MAJORITY && !all_five;
 
+    let kept_majority = survivors >= MAJORITY;
+
     // The start that made three, or else the last.
-    let possible_at = perhaps_readable.get(MAJORITY - survivors - 1).or(all.last()).copied().unwrap_or(0.0);
+    let decisive = if kept_majority { all.first() } else { perhaps_readable.get(MAJORITY - survivors - 1) };
+    let possible_at = decisive.or(all.last()).copied().unwrap_or(if kept_majority { back } else { 0.0 });
     let outcome = match client.first_write {
-        _ if nodes.iter().all(|node| node.killed < client.last_sent) => Outcome::WroteWithoutQuorum,
+        _ if kept_majority && client.longest_dark_gap > PROMISED_RECOVERY.as_secs_f64() => {
+            Outcome::NeedlessRefusal
+        }
+        _ if !kept_majority && nodes.iter().all(|node| node.killed < client.last_sent) => {
+            Outcome::WroteWithoutQuorum
+        }
         Some(_) if doomed || must_refuse => Outcome::ShouldHaveRefused,
         Some(_) => Outcome::Recovered,
         None if doomed && !reports_loss => Outcome::UnreportedLoss,
         None if !doomed && must_write => Outcome::NeedlessRefusal,
         None => Outcome::CorrectRefusal,
     };
-    let since = |at: Option<f64>| at.map(|at| at - possible_at);
+    // A cluster with a majority may be there already.
+    let since =
+        |at: Option<f64>| at.map(|at| if kept_majority { at.max(possible_at) } else { at } - possible_at);
     let whole = returned.iter().try_fold(possible_at, |latest, node| Some(latest.max(node.whole?)));
     let watches = |wiped: bool| {
         let mut nodes = returned.iter().filter(|node| (node.metadata == Metadata::Lost) == wiped);
@@ -182,6 +200,7 @@ mod tests {
             &nodes.each_ref(),
             survivors,
             doomed,
+            5.0,
         )
     }
 
@@ -225,7 +244,7 @@ mod tests {
         let times = |watches: &[(usize, f64)]| {
             let client =
                 ClientRecord { watches: watches.iter().copied().collect(), ..ClientRecord::default() };
-            let verdict = judge(0, &client, &nodes.each_ref(), 2, false);
+            let verdict = judge(0, &client, &nodes.each_ref(), 2, false, 5.0);
             [verdict.watches_s, verdict.wiped_watches_s]
         };
         assert_eq!(times(&[(1, 9.0)]), [Some(3.0), None]);
@@ -252,10 +271,29 @@ mod tests {
     fn two_survivors_acknowledge_nothing_that_was_sent_after_the_cut() {
         let nodes = [0.1, 0.1, 0.3].map(|killed| NodeRecord { killed, ..NodeRecord::default() });
         let outcome = |last_sent| {
-            judge(0, &ClientRecord { last_sent, ..ClientRecord::default() }, &nodes.each_ref(), 2, false)
+            judge(0, &ClientRecord { last_sent, ..ClientRecord::default() }, &nodes.each_ref(), 2, false, 5.0)
                 .outcome
         };
         assert_eq!([0.2, 0.4].map(outcome), [Outcome::CorrectRefusal, Outcome::WroteWithoutQuorum]);
+    }
+
+    #[test]
+    fn a_majority_must_write_in_the_dark_and_is_timed_from_the_start_of_a_fourth() {
+        let nodes = [61.0, 60.5].map(|at| NodeRecord { started: Some(at), ..NodeRecord::default() });
+        let judged = |longest_dark_gap| {
+            let (first_write, full_rate) = (Some(60.0), Some(64.0));
+            let client = ClientRecord {
+                last_sent: 58.0,
+                longest_dark_gap,
+                first_write,
+                full_rate,
+                ..Default::default()
+            };
+            let verdict = judge(0, &client, &nodes.each_ref(), 3, false, 60.0);
+            (verdict.outcome, verdict.first_write_s, verdict.full_rate_s)
+        };
+        assert_eq!(judged(7.0), (Outcome::Recovered, Some(0.0), Some(3.5)));
+        assert_eq!(judged(31.0).0, Outcome::NeedlessRefusal);
     }
 
     #[test]

@@ -26,6 +26,9 @@ pub struct Faults {
     pub stalled: bool,
     /// Added to each read, write and sync.
     pub latency: Duration,
+    /// Changes are not journalled, and so outlast any power loss. A journalled write is first read from the device, which a
+    /// benchmark must not take for the node's own work.
+    pub unjournalled: bool,
 }
 
 impl Faults {

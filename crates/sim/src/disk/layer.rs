@@ -76,6 +76,10 @@ pub trait FaultInjector: Send + Sync {
     fn capacity(&self) -> Option<u64> {
         None
     }
+    /// See [`Faults::unjournalled`](super::Faults::unjournalled).
+    fn is_journalled(&self) -> bool {
+        true
+    }
 }
 
 #[derive(Clone)]
@@ -105,6 +109,9 @@ impl FaultyDisk {
     }
 
     fn note(&self, file: Option<u64>, change: Change) -> io::Result<()> {
+        if !self.injector.is_journalled() {
+            return Ok(());
+        }
         self.medium.note(Record { at: self.injector.now(), file, change })
     }
 
@@ -159,6 +166,9 @@ impl Disk for FaultyDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.admit(Call::Rename(from, to))?;
+        if !self.injector.is_journalled() {
+            return self.device.rename(from, to);
+        }
         let (inode, replaced) = (self.inode(from)?, self.inode(to).ok());
         if replaced.is_some() {
             self.medium.hold(to)?;
@@ -169,7 +179,8 @@ impl Disk for FaultyDisk {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.admit(Call::Remove(name))?;
-        let Ok(inode) = self.inode(name) else { return self.device.remove(name) };
+        let inode = self.injector.is_journalled().then(|| self.inode(name));
+        let Some(Ok(inode)) = inode else { return self.device.remove(name) };
         self.medium.hold(name)?;
         self.device.remove(name)?;
         self.note(None, Change::Removed { name: name.into(), inode })
@@ -202,6 +213,9 @@ impl FaultyFile {
 
     /// The old bytes are journalled first: undoing a write that never happened is harmless.
     fn write_through(&self, offset: u64, blocks: &[u8], old_len: u64) -> io::Result<()> {
+        if !self.disk.injector.is_journalled() {
+            return self.file.write(offset, blocks);
+        }
         let bytes = blocks.len() as u64;
         let old = self.present(offset, old_len.min(offset + bytes))?;
         self.disk.note(Some(self.inode), Change::Wrote { offset, bytes, old, old_len })?;
@@ -236,6 +250,9 @@ impl File for FaultyFile {
     fn set_len(&self, len: u64) -> io::Result<()> {
         let old_len = (self.len)()?;
         self.disk.admit(Call::Resize { inode: self.inode, growth: len.saturating_sub(old_len) })?;
+        if !self.disk.injector.is_journalled() {
+            return self.file.set_len(len);
+        }
         let cut = self.present(len, old_len)?;
         self.disk.note(Some(self.inode), Change::Resized { len, cut, old_len })?;
         self.file.set_len(len)

@@ -49,6 +49,10 @@ impl FaultInjector for Steered {
         faults.fate(call, &*self.folder, &mut Rng::new())
     }
 
+    fn is_journalled(&self) -> bool {
+        !self.faults().unjournalled
+    }
+
     fn now(&self) -> Duration {
         wall_clock()
     }
