@@ -186,6 +186,47 @@ fn after_a_silent_outage_of_a_labelled_rack_only_the_cluster_that_lost_an_entry_
     Ok(())
 }
 
+fn rows<'a>(report: &'a Value, list: &str) -> impl Iterator<Item = &'a Value> {
+    report[list].as_array().expect("a list").iter()
+}
+
+#[test]
+fn clusters_that_keep_a_majority_write_in_the_dark_and_each_member_is_timed() -> Result<()> {
+    if !can_stage(&[Need::SocketFilters]) {
+        return Ok(());
+    }
+    let report = fleet_outage("--clusters 3 --down 3,2,1 --dark 20s --damage wiped --private-shares")?;
+    assert_eq!(["3", "2", "1"].map(|down| &report["with_down"][down]["recoveries"]), [1, 1, 1]);
+    let wrote =
+        rows(&report, "busy_clusters").map(|writes| writes["dark_writes_per_s"].as_f64() > Some(10.0));
+    assert_eq!(Vec::from_iter(wrote), [false, true, true], "{report}");
+    let members = || rows(&report, "returning_members");
+    assert_eq!(Vec::from_iter(members().map(|member| &member["down"])), [3, 3, 3, 2, 2, 1]);
+    assert_eq!(members().filter(|member| member["wiped"] == true).count(), 3);
+    for milestone in ["acknowledges_s", "votes_s", "ready_s", "verified_s"] {
+        assert!(members().all(|member| member[milestone].is_number()), "{milestone}: {report}");
+    }
+    Ok(())
+}
+
+#[test]
+fn on_one_disk_that_slows_lost_segments_are_fetched_and_the_trace_shows_who_read() -> Result<()> {
+    if !can_stage(&[Need::SocketFilters]) {
+        return Ok(());
+    }
+    let report =
+        fleet_outage("--clusters 1 --damage lost-segments --fill-like-load --disk 200MB,100MB@1s --trace")?;
+    let fetched = rows(&report, "returning_members").filter_map(|member| member["fetched_bytes"].as_u64());
+    // Five segments of 512 KiB.
+    assert!(fetched.sum::<u64>() >= 5 << 19, "{report}");
+    let samples = || rows(&report["traces"][0], "samples");
+    for purpose in ["own-log write", "own-log sync", "own-metadata write", "serve read"] {
+        assert!(samples().any(|sample| sample["disk"][purpose][0].as_f64() > Some(0.0)), "no {purpose}");
+    }
+    assert!(samples().any(|sample| sample["cpu"]["survivors"].as_f64() > Some(0.0)));
+    Ok(())
+}
+
 /// Only one member of each rack returns, but for the doomed cluster's.
 #[test]
 fn three_and_their_keepers_take_writes_unless_an_entry_is_lost() -> Result<()> {
