@@ -140,6 +140,8 @@ impl Drill<'_> {
     }
 
     fn cut_and_restore(&mut self, number: u32, cut: Instant) -> Result<()> {
+        sleep_until(cut - self.plan.caps_lead());
+        self.hosts.put_caps_on()?;
         sleep_until(cut - self.plan.switch_first - JOURNAL_LEAD);
         self.hosts.arm_disks(number, cut)?;
         sleep_until(cut - self.plan.switch_first - LAST_LOOK);

@@ -132,6 +132,10 @@ impl<'a> Hosts<'a> {
             .set(|group| self.hosts.iter().filter(|host| host.group() == Some(group) && runs(host)).count())
     }
 
+    pub fn put_caps_on(&self) -> Result<()> {
+        self.set_caps(|_| true)
+    }
+
     /// Gives the machine's disk the speed that is due by now.
     pub fn change_disk(&self, cut: Instant) -> Result<()> {
         self.caps.change_disk(cut.elapsed().saturating_sub(self.plan.dark))
@@ -193,10 +197,9 @@ impl<'a> Hosts<'a> {
         })
     }
 
-    /// Puts the caps on, and takes down the members that are to be down already.
+    /// Takes down the members that are to be down already.
     pub fn prepare(&mut self) -> Result<()> {
         let plan = self.plan;
-        self.set_caps(|_| true)?;
         self.network.show_running(plan, |cluster, member| !plan.is_already_down(cluster, member))?;
         each(&mut self.hosts, |host| {
             let NodeRecord { cluster, member, .. } = host.record;

@@ -29,6 +29,11 @@ const NEWEST_BYTES: u64 = 8_000_000;
 pub const JOURNAL_LEAD: Duration = Duration::from_secs(4);
 const SHORTEST_USUAL_WINDOW: Duration = Duration::from_secs(4);
 const SHORTEST_WARM_UP: Duration = Duration::from_secs(11);
+/// A long log's first seconds are not usual. It lays in a stock of segments, and has none to recycle until it has been trimmed.
+const LONG_WARM_UP: Duration = Duration::from_secs(30);
+const LONG_LOG_BYTES: u64 = 500_000_000;
+/// The caps go on so long before the usual latency is measured.
+const CAPS_LEAD: Duration = Duration::from_secs(3);
 /// The load runs for this much longer before the cut if members are down beforehand, so that even two absences are settled by then.
 const ABSENCE: Duration = Duration::from_secs(7);
 /// Twice what the load may add to the log for each write, which is a block.
@@ -92,9 +97,10 @@ pub struct Plan {
     // and the drill is easier. Turn it on to see what a cluster in its steady state costs. See journal/full-machine-trace.md.
     #[arg(long)]
     pub fill_like_load: bool,
-    /// How long the load runs before anything fails. The usual latency is that of the later half, but for the last 4 s
-    #[arg(long = "warm-up", value_name = "TIME", default_value = "11s", value_parser = parse_warm_up)]
-    calm: Duration,
+    /// How long the load runs before anything fails. The usual latency is that of the later half, but for the last 4 s [default: 11s,
+    /// or 30s with a log of 500MB or more]
+    #[arg(long = "warm-up", value_name = "TIME", value_parser = parse_warm_up)]
+    calm: Option<Duration>,
     /// Report the disk's calls by purpose, and who uses the processors. With --json, for each second too
     // There is no gain to measure. Off because it reads every node's metrics each second. Turn it on to find out why a
     // rate falls. See journal/full-machine-trace.md.
@@ -293,13 +299,22 @@ impl Plan {
 
     /// How long the load runs before the power is cut.
     pub fn warm_up(&self) -> Duration {
-        self.calm + self.switch_first + if self.already_down > 0.0 { ABSENCE } else { Duration::ZERO }
+        self.calm() + self.switch_first + if self.already_down > 0.0 { ABSENCE } else { Duration::ZERO }
+    }
+
+    fn calm(&self) -> Duration {
+        self.calm.unwrap_or(if self.log_size >= LONG_LOG_BYTES { LONG_WARM_UP } else { SHORTEST_WARM_UP })
+    }
+
+    /// How long before the cut the caps go on. A backlog from the load's first seconds would otherwise outlast the warm-up.
+    pub fn caps_lead(&self) -> Duration {
+        self.usual_window()[0] + CAPS_LEAD
     }
 
     /// From and until how long before the cut the usual latency is measured.
     pub fn usual_window(&self) -> [Duration; 2] {
         let until = self.switch_first + JOURNAL_LEAD;
-        [until + SHORTEST_USUAL_WINDOW.max((self.calm / 2).saturating_sub(JOURNAL_LEAD)), until]
+        [until + SHORTEST_USUAL_WINDOW.max((self.calm() / 2).saturating_sub(JOURNAL_LEAD)), until]
     }
 
     pub fn is_busy(&self, cluster: usize) -> bool {
