@@ -179,6 +179,8 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A benchmark that checks every answer](checked-load.md)
 - [The rack drill: a fair share of a machine, and an outside judge](rack-drill.md)
 - [Judging whether the full rate lasts](the-full-rate-lasts.md)
+- [Harder drills: fewer members down, private shares and a disk that slows](harder-drills.md)
+- [Why a full machine falls below its rate](full-machine-trace.md)
 - [Testing failures that are silent](silent-failures.md)
 - [An outage when two members are down already](two-members-down.md)
 - [One schedule for all the tests](schedule-of-the-tests.md)
