@@ -1,7 +1,6 @@
 //! What one machine did and saw, with no judgement. Times are seconds since the power was cut.
 
 use super::plan::Plan;
-use super::trace::Sample;
 use crate::load::{Checks, Latencies, Window};
 use caulk_node::{Counters, State, Status};
 use serde::{Deserialize, Serialize};
@@ -131,6 +130,24 @@ pub struct Fall {
     pub lowest_share: f64,
     /// Of writes or events.
     pub highest_p99_ms: f64,
+}
+
+/// What the disk and the processors did: totals, or how those have grown.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Work {
+    /// Calls, bytes and seconds, by a name such as `scrub read`.
+    pub disk: BTreeMap<String, [f64; 3]>,
+    /// Seconds, by whose they are.
+    pub cpu: BTreeMap<String, f64>,
+}
+
+/// About a second of `--trace`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sample {
+    pub from: f64,
+    pub until: f64,
+    #[serde(flatten)]
+    pub work: Work,
 }
 
 /// Bytes that this machine's part of the rack has moved since the cut.

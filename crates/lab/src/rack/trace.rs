@@ -4,11 +4,11 @@
 //! they do not own up to shows as the difference.
 
 use super::plan::Plan;
-use super::record::{Outage, Second};
+use super::record::{Outage, Sample, Second, Work, since};
 use crate::cluster::metrics_at;
 use crate::page::{rounded, table};
 use crate::usage::{Usage, busy_seconds, device_totals, stolen_seconds};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
@@ -23,15 +23,6 @@ const FAMILIES: [&str; 3] =
 /// The text leaves out a purpose that stays under both of these.
 const NOTABLE_MB_PER_S: f64 = 0.5;
 const NOTABLE_CALLS_PER_S: f64 = 20.0;
-
-/// Totals, or how they have grown.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Work {
-    /// Calls, bytes and seconds, by a name such as `scrub read`.
-    disk: BTreeMap<String, [f64; 3]>,
-    /// Seconds, by whose they are.
-    cpu: BTreeMap<String, f64>,
-}
 
 impl Work {
     fn of_node(page: &str, side: &str) -> Work {
@@ -80,14 +71,6 @@ impl Work {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Sample {
-    from: f64,
-    until: f64,
-    #[serde(flatten)]
-    work: Work,
-}
-
 /// Samples until `ended`. Each of the `nodes` is an endpoint, and whether it loses power.
 pub fn follow(
     nodes: &[(String, bool)],
@@ -112,7 +95,7 @@ pub fn follow(
         for (last, totals) in last.iter_mut().zip(totals) {
             totals.into_iter().for_each(|totals| work.add_growth(last, totals));
         }
-        let until = super::record::since(cut, began);
+        let until = since(cut, began);
         samples.extend(from.replace(until).map(|from| Sample { from, until, work }));
         std::thread::sleep(INTERVAL.saturating_sub(began.elapsed()));
     }
