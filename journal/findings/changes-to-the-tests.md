@@ -909,3 +909,11 @@ That reader also found a test that W528's fix had broken, and changed it. This c
 |---|---|---|
 | In `blank_members_never_found_anew_while_another_has_data`, the four wiped members get an empty cache | Their notes would refuse the founding before the fifth member was missed | Sound. The test is of the rule that every member must answer, and the notes would hide a break in it. Every check is kept |
 | The program for H821 deletes the notes before each successor is founded | Its second successor reuses the first one's paths, which the flag now refuses | Sound. That is the manual's step, and only staging. The notes play no part in a halt, and the judgement is unchanged |
+
+## With [the harder drills](../harder-drills.md)
+
+| Change | Why the old test was wrong | Is the new one as strict? |
+|---|---|---|
+| The rack drill's disks keep their journals only for the 4 s before anything fails | Each write was first read from the real device, which no real node does | The damage is the same, and too short a window still loses writes. The real disk has less to do |
+| The drill warms up for 11 s or 30, and not 8. Its usual p99 ends 4 s before the cut, and the caps go on 3 s before that is measured | The usual p99 was up to twenty times too high | Stricter, since the limits are multiples of it |
+| A returning node is verified only if it lacks no log. The first such moment counts, and the watch also waits until it acknowledges, votes and is ready | A wiped member passed at once | Stricter |
