@@ -917,3 +917,13 @@ That reader also found a test that W528's fix had broken, and changed it. This c
 | The rack drill's disks keep their journals only for the 4 s before anything fails | Each write was first read from the real device, which no real node does | The damage is the same, and too short a window still loses writes. The real disk has less to do |
 | The drill warms up for 11 s or 30, and not 8. Its usual p99 ends 4 s before the cut, and the caps go on 3 s before that is measured | The usual p99 was up to twenty times too high | Stricter, since the limits are multiples of it |
 | A returning node is verified only if it lacks no log. The first such moment counts, and the watch also waits until it acknowledges, votes and is ready | A wiped member passed at once | Stricter |
+
+## With the first full run after these fixes
+
+| Change | Why the old test was wrong | Is the new one as strict? |
+|---|---|---|
+| A keeper must show a loss only if its disk names the commit that was given up, or a later one | In `ragged` seed 85 with keepers, at 717934eb, no voter had entries 79 to 84, and a keeper named 84. The cluster fetched those from the keepers. What it lost was 88 and 89, of which no disk knew | Yes. That loss is K1, which a1487ebf excused too |
+| The fleet's test expects the made-up version after `finalize`, and not 4 | That version is now 5 | Yes |
+| The ceilings of refusals were set afresh by `cargo xtask ceilings` | Every seed has been redrawn | See above. No ceiling of a lost write rose |
+
+The audit's new excuse for an unknown outcome was read by somebody who did not write it. It applies only after a leader has failed, to a guarded write that had no effect and whose key did change.

@@ -9,6 +9,7 @@ use crate::setup::address;
 use caulk_consensus::{AckBound, EntryId, Index, Member, TermIndex};
 use caulk_node::Status;
 use caulk_storage::DROPS_SYNCS;
+use std::cell::Cell;
 use std::rc::Rc;
 
 /// What the disks showed of a commit that no voter holds, when the first node came to look.
@@ -20,6 +21,10 @@ pub struct Signs {
     on_voters: Option<String>,
     /// Those whose disks name it as committed, or a later entry.
     on_keepers: NodeSet,
+    /// The commit that each of them names.
+    named: PerNode<Index>,
+    /// The first commit that the cluster has gone on without. That is after `gone` if keepers had copies of the ones between.
+    pub(super) given_up: Cell<Index>,
     looks: Looks,
     /// The highest entry that each disk has dropped while it was on record.
     dropped_on_record: PerNode<TermIndex>,
@@ -85,8 +90,10 @@ impl Oracle {
         let on_voters = self.sole_voters().and_then(|voters| {
             self.sign_in_stamps(&voters, gone).or_else(|| self.sign_on_record(&voters, gone))
         });
-        let (on_keepers, signs) = (self.keepers_that_name(gone), &mut self.signs);
+        let (naming, signs) = (self.keepers_that_name(gone), &mut self.signs);
         if signs.looks == Looks::Replace {
+            naming.iter().for_each(|&(keeper, commit)| signs.named[keeper] = commit);
+            let on_keepers = naming.iter().map(|&(keeper, _)| keeper).collect();
             (signs.gone, signs.on_voters, signs.on_keepers) = (gone.index, on_voters, on_keepers);
         } else {
             signs.on_voters = signs.on_voters.take().and(on_voters);
@@ -105,7 +112,7 @@ impl Oracle {
 
     /// Those who must bring a lost commit to light, however late they return.
     pub fn keepers_with_proof(&self) -> NodeSet {
-        self.signs.on_keepers
+        self.signs.on_keepers.filter(|keeper| self.signs.named[keeper] >= self.signs.given_up.get())
     }
 
     /// The voters, in the order of a stamp's bits. `None` during a change, or if disks are not suspected at all.
@@ -211,10 +218,14 @@ impl Oracle {
         voters.len() >= everyone.len().min(4) && !is_one_rack
     }
 
-    fn keepers_that_name(&self, gone: EntryId) -> NodeSet {
-        self.listed(self.keepers_that(|_| true)).filter(|keeper| {
+    /// Each with the commit that it names.
+    fn keepers_that_name(&self, gone: EntryId) -> Vec<(NodeId, Index)> {
+        let naming = self.listed(self.keepers_that(|_| true)).iter().filter_map(|keeper| {
             let saved = raw_disk::inspect(self.host(keeper));
-            saved.damage.is_empty() && saved.commit.is_some_and(|commit| self.leads_to(gone, commit))
-        })
+            let commit =
+                saved.commit.filter(|&commit| saved.damage.is_empty() && self.leads_to(gone, commit))?;
+            Some((keeper, commit.index))
+        });
+        naming.collect()
     }
 }

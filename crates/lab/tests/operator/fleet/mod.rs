@@ -81,7 +81,10 @@ fn a_fleet_loses_nothing_through_outages_moves_and_a_rolling_restart() -> Result
     })?;
     for name in trial.members()?.keys() {
         let status = trial.json(&format!("fleet status --only cluster={name} {WAIT}"))?;
-        ensure!(status.to_string().contains(r#""cluster_version":4"#), "{status}");
+        ensure!(
+            status.to_string().contains(&format!(r#""cluster_version":{}"#, caulk_node::Version::MADE_UP)),
+            "{status}"
+        );
     }
     let status = trial.json(&format!("fleet status --by machine {WAIT}"))?;
     let machines = status["machines"].as_object().context("no table")?;
