@@ -927,3 +927,12 @@ That reader also found a test that W528's fix had broken, and changed it. This c
 | The ceilings of refusals were set afresh by `cargo xtask ceilings` | Every seed has been redrawn | See above. No ceiling of a lost write rose |
 
 The audit's new excuse for an unknown outcome was read by somebody who did not write it. It applies only after a leader has failed, to a guarded write that had no effect and whose key did change.
+
+## With a memo on a member that was added
+
+In seed 1414 of `usual`, a lone voter had grown to two, both lost their disks, and the founder got a new address. The newcomer's memo counted the old one,
+so `recover` refused, and said that a reboot ends that. The product was right. The script is `a_newcomers_memo_has_the_old_address`.
+
+| Change | Why the old test was wrong | Is the new one as strict? |
+|---|---|---|
+| To clear memos with old addresses, the simulator's operator reboots every machine that has not moved | It took only founders to have stayed, so it never rebooted a member that was added, and called the refusal needless | Yes. It still does so only after that refusal, if no disk names the members and no majority has stayed. Added members now count towards that majority, so it does so in fewer cases. Service must still return |

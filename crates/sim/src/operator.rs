@@ -51,6 +51,10 @@ impl World {
         self.start_keepers(self.setup.keepers)
     }
 
+    fn has_moved(&self, node: NodeId) -> bool {
+        self[node].address != crate::setup::address(node)
+    }
+
     /// The manual's word on a loss that is none: with every member present, every acknowledged write is kept.
     pub fn recover_from_false_loss(&mut self) -> Check {
         let owed = self.oracle.newest_commit();
@@ -169,8 +173,8 @@ impl World {
     /// As the refusal says. If no disk names the members, and most have moved, the others' memos list addresses at which nothing
     /// will answer. Only a person knows that those are the older ones.
     fn clear_outdated_memos(&mut self) -> Check {
-        let (everyone, founding) = (self.setup.everyone(), self.oracle.founding.clone().unwrap_or_default());
-        let stayed = everyone.filter(|node| founding.get(self.member(node)).is_some());
+        let everyone = self.setup.everyone();
+        let stayed = everyone.filter(|node| !self.has_moved(node));
         let names_members = |node: NodeId| {
             let known = self[node].process.as_ref().and_then(|it| it.node.configuration());
             known.is_some_and(|known| !known.members().is_empty())
@@ -276,8 +280,8 @@ impl World {
     }
 
     pub fn recover_once(&mut self, present: NodeSet, fate: Fate, options: &Options) -> Check<Ending> {
-        let has_moved = |keeper: NodeId| self[keeper].address != crate::setup::address(keeper);
-        let mut endpoints = Vec::from_iter(present.union(self.running_keepers().filter(has_moved)).iter());
+        let moved_keepers = self.running_keepers().filter(|keeper| self.has_moved(keeper));
+        let mut endpoints = Vec::from_iter(present.union(moved_keepers).iter());
         self.rng.shuffle(&mut endpoints);
         note!(self, Story, "== recover on {endpoints:?} with {options:?}; it {fate:?}");
         let ending = self.run_command(fate, async |console| {
