@@ -205,3 +205,20 @@ The rows' names read as above. No commit that rested on keepers was lost in sile
 | four caught, none drops | 0 / 0 / 100 | 0 / 0 / 100 |
 | all caught, rack drops and is damaged | 0 / 0 / 0 | 0 / 0 / 1 |
 | three caught, three drop | 0 / 0 / 0 | 0 / 0 / 99 |
+
+## Which stamps can be read
+
+A stamp names voters by their place, in the configuration before its entry. Read by any other, it could catch an honest disk. A survey knows the newest committed
+configuration and all later ones. So it can read just the stamps *after* the committed one, also those in entries that state a later one. Before that entry the voters or their
+directories may have been others, and the entry does not say. The options for [L1600](bugs/l1600-a-trim-hid-the-stamps-that-followed-it.md):
+
+| Option | Result |
+|---|---|
+| Only read a stamp by the configuration before its entry | It mends the seed. But a stamp from before a committed trim still hides later ones that say less, as a script shows |
+| Read the committed entry's stamp by that entry | The model catches an honest disk |
+| Tell only of stamps after the last statement | In the model, a trim that is not committed then hides stamps that were read before |
+| The same, but carry an earlier stamp forward where the disk shows that nothing changed (chosen) | It passes the model, and needs no new format |
+| Say in the configuration since when the voters are the same | Not built. It needs a new format, and would let every stamp before a trim be read |
+
+**What is left.** If the best disk ends just at a committed trim, no stamp can be read. The manual says so. With logs of 4 kB, 4 of 150 staged blackouts still lost
+a write in silence, by all signs in that way. And by the model, a disk that has lost the trim itself, and does not know of it, may still tell of an earlier stamp. The oracle does not excuse that.

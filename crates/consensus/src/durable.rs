@@ -180,7 +180,7 @@ pub struct Found {
     /// The highest intact entry of which the dates in the log show that its leader had synced all before it.
     pub past_a_sync: Option<EntryRange>,
     /// What the entries that were read say of who acknowledged what.
-    pub stamps: crate::AckStamps,
+    pub stamps: crate::SeenStamps,
     /// The log ends in a write of which only a part has landed.
     pub is_torn: bool,
     /// See [`Write::MarkDropsSyncs`].

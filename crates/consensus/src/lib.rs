@@ -114,7 +114,7 @@ pub use revision::{
 pub use rng::Rng;
 pub use rules::Assumptions;
 pub use secrets::Secret;
-pub use stamp::{AckStamp, AckStamps};
+pub use stamp::{AckStamp, AckStamps, SeenStamps};
 pub use testimony::DiskRecord;
 pub use version::{Version, Versions};
 

@@ -6,7 +6,7 @@
 
 use crate::cursor::Intact;
 use crate::entry::headers;
-use caulk_consensus::{AckStamp, AckStamps, Batch, EntryId, EntryRange, Offset, Version};
+use caulk_consensus::{AckStamp, Batch, EntryId, EntryRange, Offset, SeenStamps, Version};
 
 const FIRST_OF_A_WRITE: u64 = 1;
 const MARKED_SINCE: Version = Version(2);
@@ -49,7 +49,7 @@ pub struct Writes {
     followed: Option<EntryRange>,
     /// The highest whose date says that it began a write.
     marked: Option<EntryRange>,
-    pub stamps: AckStamps,
+    pub stamps: SeenStamps,
 }
 
 impl Writes {

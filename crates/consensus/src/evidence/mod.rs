@@ -8,7 +8,7 @@ mod bounds;
 pub use bounds::{Bounds, kept_of};
 
 use crate::testimony::Testimony;
-use crate::{AckBound, AckStamps, DiskRecord, Found, Term, TermIndex};
+use crate::{AckBound, DiskRecord, Found, SeenStamps, Term, TermIndex};
 
 /// The default is of a proven node that has nothing to tell.
 #[derive(Default)]
@@ -36,7 +36,7 @@ pub(crate) struct Evidence {
     /// See [`Found::is_torn`].
     is_torn: bool,
     /// Of the entries that the boot read, and of all that have been written since.
-    pub stamps: AckStamps,
+    pub stamps: SeenStamps,
     /// R12: another machine has run on this directory, or on an image of it, and this node has not been proven since.
     pub is_moving: bool,
 }
@@ -60,7 +60,7 @@ impl Evidence {
             is_led,
             left_first: is_led,
             is_torn: found.is_torn,
-            stamps: found.stamps,
+            stamps: found.stamps.clone(),
             is_moving: false,
         }
     }

@@ -109,11 +109,9 @@ struct Acknowledged {
 fn acknowledged(best: &Chain, answers: &Answers) -> PerMember<Acknowledged> {
     let (configurations, mut acked) = (configurations(answers), PerMember::<Acknowledged>::default());
     let voter_at = |place, entry: EntryId| {
-        let logged = configurations.at_end_of(&best.contains(entry).then(|| best.up_to(entry))?)?;
+        let logged = configurations.before(entry, best).filter(|_| best.contains(entry))?;
         let voter = logged.configuration.voters().iter().nth(place)?;
-        // The stamp of an entry that changes the voters goes by the old ones.
-        let is_sure = logged.at.end < entry.end;
-        (is_sure && logged.configuration.names(voter, answers[voter].as_ref()?.directory)).then_some(voter)
+        logged.configuration.names(voter, answers[voter].as_ref()?.directory).then_some(voter)
     };
     for (place, stamp) in all(answers).flat_map(|it| it.stamps.0.into_iter().enumerate()) {
         if let Some((upto, entry)) = stamp

@@ -63,6 +63,19 @@ impl Configurations {
         self.pending.iter().rfind(|logged| chain.contains(logged.at)).or(self.committed.as_ref())
     }
 
+    /// The one by which the stamp of `entry`, which is in `chain`, names the voters: the last before it. The committed one has
+    /// replaced all that came before it, and does not say whether they were the same.
+    pub(crate) fn before(&self, entry: EntryId, chain: &Chain) -> Option<&LoggedConfiguration> {
+        let pending = self.pending.iter().rev().filter(|logged| chain.contains(logged.at));
+        pending.chain(&self.committed).find(|logged| logged.at.end < entry.end)
+    }
+
+    /// Where the lowest is, if all are the same.
+    pub(crate) fn unchanging_since(&self) -> Option<EntryId> {
+        let lowest = self.iter().last()?;
+        self.iter().all(|logged| logged.configuration == lowest.configuration).then_some(lowest.at)
+    }
+
     /// Only the committed one.
     pub(crate) fn without_pending(&self) -> Configurations {
         Configurations { committed: self.committed.clone(), pending: Vec::new() }

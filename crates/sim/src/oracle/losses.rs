@@ -174,6 +174,9 @@ impl Oracle {
         };
         let has_open_end =
             matches!(cause, Cause::DiskDamage(DiskDamage::Remount(_))) && self.has_saved_open_end(member);
+        // Damage that leaves no file at all is a wipe, and the node begins a new directory.
+        let mut is_emptied = is_damage;
+        raw_disk::visit(self.host(member), |_, _| is_emptied = false);
         let known = &mut self.nodes[member];
         known.end_hidden |= match cause {
             Cause::PowerLoss { lied, since, .. } => lied && known.end_hidden_at >= Some(since),
@@ -189,7 +192,7 @@ impl Oracle {
             known.reported_damage.clear();
             known.synced.clear();
         }
-        if matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(None))) {
+        if is_emptied {
             known.gone_with_directory = known.ruined.len();
         }
         // A copy is another directory, of which the memo knows nothing.
