@@ -93,14 +93,3 @@ And the elections of npm's etcd3 stalled. That did not come back in 123 kills of
 `consider_offer`, which might make a healthy leader resign. And `caulk recover` may now be let run while one voter is wiped and another is only rebooting.
 
 [The latest long runs](../findings/long-runs.md#after-the-fixes-since-02) list more failing seeds.
-
-## Failing seeds at 0751f3d6
-
-Each replays there with `caulk-sim --climate C --first-seed N --seeds 1 --trace`. Their traces were only skimmed, and none has a script.
-
-- **Ragged 8000610382 loses a write in silence, where a report is due. This is the product's fault.** Five voters and a keeper all drop their last second. The stamps in n3's log catch the other four, but the survey catches only n5,
-  and goes on from entry 159 without 160. An answer carries only the newest stamp for each voter, and four of n3's are in entry 156, which states the configuration. `acknowledged` in `health/drops.rs` passes over the stamp of any such
-  entry, in case it changes the voters, though a trim states them too. A fix would read that stamp by the configuration before the entry, or keep the stamp before it. Neither was tried.
-- **Harsh 8000620191** says that n5 serves and has not repaired entry 1. n5 came back as a learner, fetched a checkpoint and the log, and said that no damage was left. It may be the oracle's fault, as harsh 4400182032 above probably was.
-- **Harsh 869, `--keepers never`,** says the same of n4, at 717934eb and not at the commit above. n4 had lost its metadata and its first segment, and its disk dropped most syncs. It listed entries 1 to 3 as damaged,
-  fetched checkpoint 9, and then said that no damage was left. Whether it or the oracle is wrong was not traced.

@@ -936,3 +936,9 @@ so `recover` refused, and said that a reboot ends that. The product was right. T
 | Change | Why the old test was wrong | Is the new one as strict? |
 |---|---|---|
 | To clear memos with old addresses, the simulator's operator reboots every machine that has not moved | It took only founders to have stayed, so it never rebooted a member that was added, and called the refusal needless | Yes. It still does so only after that refusal, if no disk names the members and no majority has stayed. Added members now count towards that majority, so it does so in fewer cases. Service must still return |
+
+## With the fix of L1600
+
+| Change | Why |
+|---|---|
+| The check that a node repairs its damage before it serves treats damage that leaves neither a segment nor any readable metadata as a wipe | In harsh seed 8000620191 at 0751f3d6, faults removed a node's only segment and ruined all its metadata. It began a new directory, and rightly served once a checkpoint stood for what it skipped. The oracle took entry 1 for damage to that directory. Harsh seed 869 without keepers failed in the same way. No excuse for a lost write changes. Script `regressions/a_directory_that_damage_has_emptied_is_a_new_one` |

@@ -324,4 +324,4 @@ The aim was 5,000 fresh seeds of each climate, and no climate reached it. These 
 | Ragged 8000420312 | 922b23c7 | [L1504](../bugs/l1504-a-report-ended-with-part-of-what-it-named.md), fixed |
 | Harsh 8000550376 | 091f80bd | Disks were blamed for an earlier outage because of this one. 63f8d587 fixed that, and the seed passes there |
 | Harsh 8000620182 | 0751f3d6 | The simulator kept a node's peers in a set of at most 16, which `caulk recover` at new addresses exceeded. It now keeps a list, and the seed passes |
-| Ragged 8000610382, harsh 8000620191 | 0751f3d6 | [Not mended](../bugs/suspected.md#failing-seeds-at-0751f3d6) |
+| Ragged 8000610382, harsh 8000620191 | 0751f3d6 | [L1600](../bugs/l1600-a-trim-hid-the-stamps-that-followed-it.md), and [a fault of the oracle](changes-to-the-tests.md#with-the-fix-of-l1600) |

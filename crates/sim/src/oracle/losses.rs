@@ -174,9 +174,9 @@ impl Oracle {
         };
         let has_open_end =
             matches!(cause, Cause::DiskDamage(DiskDamage::Remount(_))) && self.has_saved_open_end(member);
-        // Damage that leaves no file at all is a wipe, and the node begins a new directory.
-        let mut is_emptied = is_damage;
-        raw_disk::visit(self.host(member), |_, _| is_emptied = false);
+        // Damage that leaves neither a segment nor any readable metadata is as good as a wipe: the node begins a new directory.
+        let mut is_emptied = is_damage && raw_disk::synced_to(self.host(member)).is_none();
+        raw_disk::visit(self.host(member), |name, _| is_emptied &= format::segment(name).is_none());
         let known = &mut self.nodes[member];
         known.end_hidden |= match cause {
             Cause::PowerLoss { lied, since, .. } => lied && known.end_hidden_at >= Some(since),
