@@ -222,3 +222,6 @@ directories may have been others, and the entry does not say. The options for [L
 
 **What is left.** If the best disk ends just at a committed trim, no stamp can be read. The manual says so. With logs of 4 kB, 4 of 150 staged blackouts still lost
 a write in silence, by all signs in that way. And by the model, a disk that has lost the trim itself, and does not know of it, may still tell of an earlier stamp. The oracle does not excuse that.
+
+**Measured** on 300 seeds of each climate, before and after. `rack` ended in 42 refusals both times, none of them for dropped syncs, `blackout` in none, and `aftermath` did not change.
+`ragged` has one more, in seed 8100000141, where four disks had dropped syncs and are now caught.
