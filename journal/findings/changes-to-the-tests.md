@@ -924,7 +924,7 @@ That reader also found a test that W528's fix had broken, and changed it. This c
 |---|---|---|
 | A keeper must show a loss only if its disk names the commit that was given up, or a later one | In `ragged` seed 85 with keepers, at 717934eb, no voter had entries 79 to 84, and a keeper named 84. The cluster fetched those from the keepers. What it lost was 88 and 89, of which no disk knew | Yes. That loss is K1, which a1487ebf excused too |
 | The fleet's test expects the made-up version after `finalize`, and not 4 | That version is now 5 | Yes |
-| The ceilings of refusals were set afresh by `cargo xtask ceilings` | Every seed has been redrawn | See above. No ceiling of a lost write rose |
+| The ceilings of refusals were set afresh by `cargo xtask ceilings` | Every seed has been redrawn | See above. No ceiling of a lost write rose. `ragged-with-keepers` gained a line of 3, which is what such an excuse gets without a line |
 
 The audit's new excuse for an unknown outcome was read by somebody who did not write it. It applies only after a leader has failed, to a guarded write that had no effect and whose key did change.
 
@@ -942,3 +942,6 @@ so `recover` refused, and said that a reboot ends that. The product was right. T
 | Change | Why |
 |---|---|
 | The check that a node repairs its damage before it serves treats damage that leaves neither a segment nor any readable metadata as a wipe | In harsh seed 8000620191 at 0751f3d6, faults removed a node's only segment and ruined all its metadata. It began a new directory, and rightly served once a checkpoint stood for what it skipped. The oracle took entry 1 for damage to that directory. Harsh seed 869 without keepers failed in the same way. No excuse for a lost write changes. Script `regressions/a_directory_that_damage_has_emptied_is_a_new_one` |
+
+Somebody who wrote none of them read three more changes, and found each as strict: which keeper must show a loss, the emptied directory, and the reboot of added members. With L1404 planted again,
+the same four `aftermath` seeds fail under the old check of keepers and the new.
