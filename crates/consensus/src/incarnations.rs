@@ -4,6 +4,7 @@
 //! which the peers that it surveys remember. A node gives its nonce (R4) only together with the incarnations that it knows, and takes
 //! none from a process whose own is not the newest. So no round counts both such a peer and the earlier process.
 
+use crate::write_number::Ageing;
 use crate::{Configuration, DirectoryId, Member, Members, PerMember, Time};
 use serde::{Deserialize, Serialize};
 
@@ -74,8 +75,8 @@ impl Lineage {
 #[derive(Default)]
 pub(crate) struct IncarnationsWriter {
     known: Incarnations,
-    /// When no power loss can take what is known of each member. It is `None` until that has been synced.
-    aged_at: PerMember<Option<Time>>,
+    /// When no power loss can take what is known of each member.
+    ageing: PerMember<Ageing>,
 }
 
 impl IncarnationsWriter {
@@ -109,18 +110,18 @@ impl IncarnationsWriter {
             members.contains(it.member) && kept[it.member] <= DIRECTORIES_PER_MEMBER
         });
         let is_kept = list.contains(&news);
-        self.aged_at.retain(if is_kept { members.without(news.member) } else { members });
+        self.ageing.retain(if is_kept { members.without(news.member) } else { members });
         is_kept
     }
 
-    pub fn on_synced(&mut self, aged_at: Time) {
-        self.known.0.iter().for_each(|it| _ = self.aged_at[it.member].get_or_insert(aged_at));
+    pub fn for_each_timer(&mut self, mut visit: impl FnMut(&mut Ageing)) {
+        self.known.0.iter().for_each(|it| visit(&mut self.ageing[it.member]));
     }
 
     /// Only a move is sure to be saved with the next sync, and so only a move is said to have aged.
     pub fn lineage(&self, directory: DirectoryId, now: Time) -> Lineage {
         let moved = self.known.iter().filter(|it| it.is_a_move()).map(|it| it.member);
-        let aged = moved.filter(|&member| self.aged_at[member].is_some_and(|at| at <= now)).collect();
+        let aged = moved.filter(|&member| self.ageing[member].is_done(now)).collect();
         Lineage { directory, known: self.known.clone(), aged }
     }
 }

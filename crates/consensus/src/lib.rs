@@ -76,6 +76,7 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 mod version;
+mod write_number;
 
 pub use self::core::{Card, Consensus, Farewell, Standing};
 pub use aged_logs::AgedLogs;
@@ -117,6 +118,7 @@ pub use secrets::Secret;
 pub use stamp::{AckStamp, AckStamps, SeenStamps};
 pub use testimony::DiskRecord;
 pub use version::{Version, Versions};
+pub use write_number::WriteNumber;
 
 /// A reading of the node's monotonic clock. Only differences mean anything.
 pub type Time = std::time::Duration;

@@ -23,8 +23,8 @@ impl WriteDate {
         date
     }
 
-    /// Every batch so far has been synced.
-    pub fn on_synced(&mut self) {
+    /// A write has taken every batch so far. The next begins only once that is synced.
+    pub fn on_write_begun(&mut self) {
         self.0 = None;
     }
 }

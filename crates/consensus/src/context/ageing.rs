@@ -1,5 +1,6 @@
 //! How far this node's log is beyond the reach of a power loss.
 
+use crate::write_number::Ageing;
 use crate::{EntryId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,8 +12,7 @@ const SPANS: u32 = 32;
 #[derive(Clone, Copy)]
 pub struct Retraction {
     pub kept: EntryId,
-    /// It is `None` until the metadata has been synced.
-    pub aged_at: Option<Time>,
+    pub ageing: Ageing,
 }
 
 #[derive(Default)]
@@ -21,12 +21,22 @@ pub struct LogAgeing {
     pub entries: Ends,
     /// What the metadata says of the log (R5).
     pub metadata: Ends,
-    /// The `synced_to` of metadata that is about to be synced.
+    /// The `synced_to` of metadata that the next write carries.
     pub named: Option<EntryId>,
+    pub in_flight: Carried,
+}
+
+/// The ends of the chain that one write makes durable.
+#[derive(Default)]
+pub struct Carried {
+    pub end: Option<EntryId>,
+    /// What then begins to age, as an entry and in the metadata.
+    pub entries: Option<EntryId>,
+    pub metadata: Option<EntryId>,
 }
 
 impl LogAgeing {
-    /// The chain has been replaced, and ages afresh.
+    /// The chain has been replaced, and ages afresh. What is in flight may be of the old one.
     pub fn reset(&mut self) {
         *self = LogAgeing::default();
     }

@@ -1,13 +1,13 @@
-//! The steps that change what is on disk, and Raft's one rule about them: no message leaves before the writes that came
-//! before it are synced.
+//! The steps that change what is on disk, and Raft's one rule about them: no promise leaves before the write that carries
+//! it is synced.
 
 use super::schedule::SaveSchedule;
-use super::{Context, Retraction};
+use super::{Carried, Context, Retraction};
 use crate::evidence::Bounds;
 use crate::hard_state::Halt;
 use crate::{
     AckBound, AgedLogs, Batch, Chain, Checkpoint, Configurations, EntryId, EntryRange, Member, Memo,
-    MemoFile, Message, Metadata, Offset, Stage, Task, TermIndex, Time, Write,
+    MemoFile, Message, Metadata, Offset, Stage, Task, TermIndex, Time, Write, WriteNumber,
 };
 use std::time::Duration;
 
@@ -70,13 +70,13 @@ impl Context {
 
     /// Lowers `synced_to` to `kept`.
     pub fn retract(&mut self, kept: EntryId) {
-        self.retraction = Some(Retraction { kept, aged_at: None });
+        self.retraction = Some(Retraction { kept, ageing: Default::default() });
         self.out.save();
     }
 
     /// Whether a power loss could still bring back a higher `synced_to`.
     pub fn is_retracting(&self) -> bool {
-        self.retraction.is_some_and(|it| it.aged_at.is_none_or(|at| self.now < at))
+        self.retraction.is_some_and(|it| !it.ageing.is_done(self.now))
     }
 
     /// Answers for `chain` from now on. What the disk lacks of it is a hole, and what it has besides must then be `cut`.
@@ -169,6 +169,9 @@ impl Context {
     /// Queues both as they are now, for when a later write must not overtake them.
     pub fn save_now(&mut self) {
         self.out.on_save_queued();
+        if self.hard.is_unsaved() {
+            self.hard_state_in = self.out.next_write();
+        }
         self.hard.on_save_queued();
         self.write_memo();
         let metadata = self.metadata_to_save();
@@ -275,7 +278,11 @@ impl Context {
 
 /// The way out.
 impl Context {
+    /// R5: a start takes the first entry of a write to show that all before it was synced. So none begins while another is in flight.
     pub fn poll_write(&mut self) -> Option<Write> {
+        if self.out.is_syncing() {
+            return None;
+        }
         if !self.out.has_queued_writes() {
             if self.needs_save() {
                 self.save_now();
@@ -286,43 +293,63 @@ impl Context {
         self.out.pop_write()
     }
 
-    pub fn on_synced(&mut self, now: Time) {
-        let is_proven = self.evidence.is_proven();
-        let took = now.saturating_sub(self.now);
-        self.lag.note(took, now, &self.config);
-        self.now = now;
-        if self.out.on_synced() {
-            self.schedule.on_synced(took);
-        }
+    /// Notes what the write carries, since all of that may have changed when it ends.
+    pub fn begin_sync(&mut self) -> WriteNumber {
+        let write = self.out.begin_sync(self.now, (self.hard.era(), self.term()));
+        self.schedule.on_sync_begun(write);
         // R13: a trio's logs may have to deny a commit (R5), and one that was misplaced shows only if `synced_to` names it.
         let named = self.ageing.named.take();
         let end = if self.hard.records().names_a_trio() { named } else { Some(self.log.end()) };
         // An unproven node's chain is only what it means to fetch.
-        if let Some(end) = end.filter(|_| is_proven) {
-            self.ageing.entries.on_synced(end, now, self.config.fsync_window);
-        }
-        if let Some(named) = named.filter(|_| is_proven) {
-            self.ageing.metadata.on_synced(named, now, self.config.fsync_window);
-        }
+        let [entries, metadata] = [end, named].map(|end| end.filter(|_| self.evidence.is_proven()));
+        self.ageing.in_flight = Carried { end: Some(self.log.end()), entries, metadata };
         // What a start has found ages only once it has saved that over the other copies.
         if !self.out.is_save_owed() {
-            self.hard.on_synced(now + self.config.fsync_window);
+            self.hard.on_sync_begun(write);
         }
-        if let Some(retraction) = &mut self.retraction {
-            retraction.aged_at.get_or_insert(now + self.config.fsync_window);
-        }
+        self.retraction.iter_mut().for_each(|it| it.ageing.on_sync_begun(write));
+        write
     }
 
-    pub fn has_writes(&self) -> bool {
+    /// Returns how long `write` took, and how far it has synced the chain, unless that has been replaced meanwhile.
+    pub fn on_synced(&mut self, now: Time, write: WriteNumber) -> (Duration, Option<EntryId>) {
+        let (sync, window) = (self.out.on_synced(write), self.config.fsync_window);
+        let took = now.saturating_sub(sync.began_at);
+        self.lag.note(took, now, &self.config);
+        self.now = now;
+        if sync.waits_for_disk {
+            self.schedule.note_sync_time(took);
+        }
+        self.schedule.on_synced(write, now);
+        let Carried { end, entries, metadata } = std::mem::take(&mut self.ageing.in_flight);
+        if let Some(end) = entries {
+            self.ageing.entries.on_synced(end, now, window);
+        }
+        if let Some(named) = metadata {
+            self.ageing.metadata.on_synced(named, now, window);
+        }
+        self.hard.on_synced(write, now + window);
+        self.retraction.iter_mut().for_each(|it| it.ageing.on_synced(write, now + window));
+        (took, end)
+    }
+
+    /// Whether anything has changed that no write carries yet.
+    pub fn has_unwritten(&self) -> bool {
         !self.out.is_settled() || self.hard.is_unsaved()
     }
 
-    pub fn poll_message(&mut self) -> Option<(Member, Message)> {
-        if self.has_writes() { None } else { self.out.pop_message() }
+    pub fn is_hard_state_synced(&self) -> bool {
+        !self.hard.is_unsaved() && self.out.is_synced(self.hard_state_in)
     }
 
-    /// Tasks are held like messages, so that one never reads what is not yet written.
+    pub fn poll_message(&mut self) -> Option<(Member, Message)> {
+        self.out.number_outputs(self.has_unwritten());
+        self.out.pop_message()
+    }
+
+    /// Tasks wait like messages, so that one never reads what is not yet written.
     pub fn poll_task(&mut self) -> Option<Task> {
-        if self.has_writes() { None } else { self.out.pop_task() }
+        self.out.number_outputs(self.has_unwritten());
+        self.out.pop_task()
     }
 }

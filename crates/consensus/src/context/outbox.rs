@@ -1,6 +1,8 @@
 //! The queues of all that leaves consensus: writes, messages, tasks and events.
 
-use crate::{Event, Member, Message, Task, Write};
+use super::Held;
+use crate::message::{Append, AppendPayload, Body, Request};
+use crate::{EntryRange, Event, LeaderId, Member, Message, Task, Term, Time, Write, WriteNumber};
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -11,13 +13,26 @@ pub struct Outbox {
     metadata_is_stale: bool,
     /// The metadata becomes stale with the next write to the disk.
     is_save_owed: bool,
-    /// Writes were handed out, and are not yet known to be synced.
-    is_unsynced: bool,
+    /// Writes were handed out, and their sync has not begun.
+    is_polled: bool,
     /// One of those makes that sync wait for the disk. The memo is in memory, and deletions are left to a job.
     waits_for_disk: bool,
-    messages: VecDeque<(Member, Message)>,
-    tasks: VecDeque<Task>,
+    in_flight: Option<InFlight>,
+    synced: WriteNumber,
+    /// The era and the term as of that write.
+    synced_term: Option<(LeaderId, Term)>,
+    /// The entries that count as held, each with the write that has yet to make that true.
+    unsynced: VecDeque<(WriteNumber, EntryRange)>,
+    messages: Held<(Member, Message)>,
+    tasks: Held<Task>,
     events: VecDeque<Event>,
+}
+
+/// The write after the last that was synced.
+pub(super) struct InFlight {
+    pub began_at: Time,
+    pub waits_for_disk: bool,
+    term: (LeaderId, Term),
 }
 
 impl Outbox {
@@ -25,6 +40,13 @@ impl Outbox {
         if !matches!(write, Write::Memo(_)) {
             self.make_owed_save();
         }
+        let ranges = match &write {
+            Write::Put(batch) => std::slice::from_ref(&batch.range),
+            Write::Claim(ranges) => ranges,
+            _ => &[],
+        };
+        let number = self.next_write();
+        self.unsynced.extend(ranges.iter().map(|&range| (number, range)));
         self.writes.push_back(write);
     }
 
@@ -52,11 +74,11 @@ impl Outbox {
     }
 
     pub fn send(&mut self, to: Member, message: Message) {
-        self.messages.push_back((to, message));
+        self.messages.push((to, message));
     }
 
     pub fn start(&mut self, task: Task) {
-        self.tasks.push_back(task);
+        self.tasks.push(task);
     }
 
     pub fn tell(&mut self, event: Event) {
@@ -68,7 +90,28 @@ impl Outbox {
     }
 
     pub fn has_messages_or_tasks(&self) -> bool {
-        !self.messages.is_empty() || !self.tasks.is_empty()
+        self.messages.is_worth_polling(self.synced) || self.tasks.is_worth_polling(self.synced)
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    pub fn is_synced(&self, write: WriteNumber) -> bool {
+        write <= self.synced
+    }
+
+    /// The write that will carry whatever changes now.
+    pub fn next_write(&self) -> WriteNumber {
+        self.last_begun().next()
+    }
+
+    fn last_begun(&self) -> WriteNumber {
+        if self.is_syncing() { self.synced.next() } else { self.synced }
+    }
+
+    pub fn unsynced_entries(&self) -> impl Iterator<Item = &EntryRange> {
+        self.unsynced.iter().map(|(_, range)| range)
     }
 
     pub(super) fn has_queued_writes(&self) -> bool {
@@ -89,28 +132,73 @@ impl Outbox {
 
     pub(super) fn pop_write(&mut self) -> Option<Write> {
         let write = self.writes.pop_front()?;
-        self.is_unsynced = true;
+        self.is_polled = true;
         self.waits_for_disk |= matches!(write, Write::Put(_) | Write::Save(_) | Write::SaveOneCopy { .. });
         Some(write)
     }
 
-    /// Returns whether the sync had to wait for the disk.
-    pub(super) fn on_synced(&mut self) -> bool {
-        self.is_unsynced = false;
+    pub(super) fn begin_sync(&mut self, now: Time, term: (LeaderId, Term)) -> WriteNumber {
+        assert!(!self.is_syncing(), "one sync is in flight at a time");
+        self.is_polled = false;
         assert!(self.is_settled(), "every write must be polled before the sync");
-        std::mem::take(&mut self.waits_for_disk)
+        let waits_for_disk = std::mem::take(&mut self.waits_for_disk);
+        self.in_flight = Some(InFlight { began_at: now, waits_for_disk, term });
+        self.number_outputs(false);
+        self.last_begun()
     }
 
+    pub(super) fn on_synced(&mut self, write: WriteNumber) -> InFlight {
+        let sync = self.in_flight.take().filter(|_| write == self.synced.next());
+        let sync = sync.expect("only the write in flight can end");
+        (self.synced, self.synced_term) = (write, Some(sync.term));
+        self.unsynced.retain(|&(number, _)| number > write);
+        sync
+    }
+
+    /// Whether no write is left to begin.
     pub(super) fn is_settled(&self) -> bool {
-        self.writes.is_empty() && !self.memo_is_stale && !self.metadata_is_stale && !self.is_unsynced
+        self.writes.is_empty() && !self.memo_is_stale && !self.metadata_is_stale && !self.is_polled
+    }
+
+    /// Has the new messages and tasks wait for the write that carries the last change.
+    pub(super) fn number_outputs(&mut self, has_unwritten: bool) {
+        let write = if has_unwritten { self.next_write() } else { self.last_begun() };
+        self.messages.number(write);
+        self.tasks.number(write);
     }
 
     pub(super) fn pop_message(&mut self) -> Option<(Member, Message)> {
-        self.messages.pop_front()
+        self.messages.pop(self.synced).or_else(|| self.pop_heartbeat())
+    }
+
+    /// A heartbeat promises only its term. If it passes entries, it names the one before them, or it would not join the follower's log.
+    fn pop_heartbeat(&mut self) -> Option<(Member, Message)> {
+        let (place, after) = self.messages.waiting().enumerate().find_map(|(place, (to, message))| {
+            let beat = append_in(message).filter(|it| matches!(it.payload, AppendPayload::Nothing))?;
+            let mut to_same_peer = self.messages.waiting().filter(|(peer, _)| peer == to);
+            let first = to_same_peer.find_map(|(_, message)| append_in(message))?;
+            let may_pass =
+                first.leader_id == beat.leader_id && !matches!(first.payload, AppendPayload::Jump(_));
+            (may_pass && self.synced_term == Some((message.era, message.term)))
+                .then_some((place, first.after))
+        })?;
+        let (to, mut message) = self.messages.take(place)?;
+        if let Body::Request { request: Request::Append(beat), .. } = &mut message.body {
+            beat.after = after;
+        }
+        Some((to, message))
     }
 
     pub(super) fn pop_task(&mut self) -> Option<Task> {
-        self.tasks.pop_front()
+        self.tasks.pop(self.synced)
+    }
+}
+
+fn append_in(message: &Message) -> Option<&Append> {
+    if let Body::Request { request: Request::Append(append), .. } = &message.body {
+        Some(append)
+    } else {
+        None
     }
 }
 
@@ -124,7 +212,8 @@ fn a_write_of_the_memo_alone_says_nothing_of_the_disk() {
     let mut waits = |writes: Vec<Write>| {
         writes.into_iter().for_each(|write| out.write(write));
         while out.pop_write().is_some() {}
-        out.on_synced()
+        let write = out.begin_sync(Time::ZERO, Default::default());
+        out.on_synced(write).waits_for_disk
     };
     assert!(waits(vec![Write::Save(Box::new(crate::Metadata::blank())), memo()]));
     assert!(!waits(vec![memo()]));

@@ -4,6 +4,7 @@
 //! it with every batch would double the syncs, so it may lag a little. The same timer runs the other chores: ageing
 //! checkpoints, and deleting what is no longer needed.
 
+use crate::WriteNumber;
 use crate::{Config, Time};
 use std::time::Duration;
 
@@ -33,8 +34,8 @@ pub struct SaveSchedule {
     /// How many of the metadata's resting copies are behind, and when the next may be refreshed.
     copies_behind: u8,
     refresh_at: Time,
-    /// The sync that is under way writes to one of them.
-    is_writing_copies: bool,
+    /// When a write to one of them was queued, and its number once it has begun. `None` once it is synced.
+    writing_copies: Option<(Time, Option<WriteNumber>)>,
 }
 
 impl SaveSchedule {
@@ -46,7 +47,7 @@ impl SaveSchedule {
             syncs: Default::default(),
             copies_behind: 0,
             refresh_at: now,
-            is_writing_copies: false,
+            writing_copies: None,
         }
     }
 
@@ -69,11 +70,12 @@ impl SaveSchedule {
 
     /// If a lazy save is due, returns whether it should refresh a resting copy too.
     pub fn take_save(&mut self, now: Time, config: &Config) -> Option<bool> {
-        let refresh = self.copies_behind > 0 && self.refresh_at <= now;
+        let is_behind = self.copies_behind > 0 && self.writing_copies.is_none();
+        let refresh = is_behind && self.refresh_at <= now;
         if refresh {
             self.copies_behind -= 1;
             self.rest(now, config);
-        } else if self.copies_behind > 0 {
+        } else if is_behind {
             self.look_at(self.refresh_at);
         }
         if self.is_stale {
@@ -109,11 +111,20 @@ impl SaveSchedule {
         self.sync_time().saturating_sub(PROMPT_SYNC)
     }
 
-    pub(super) fn on_synced(&mut self, took: Duration) {
+    pub(super) fn note_sync_time(&mut self, took: Duration) {
         self.syncs = [self.syncs[1], took];
+    }
+
+    pub(super) fn on_sync_begun(&mut self, write: WriteNumber) {
+        self.writing_copies.iter_mut().for_each(|(_, number)| *number = Some(write));
+    }
+
+    pub(super) fn on_synced(&mut self, write: WriteNumber, now: Time) {
         // A copy begins to age only once it is written. Nor may a slow disk spend most of its time on refreshes.
-        if std::mem::take(&mut self.is_writing_copies) {
+        if let Some((queued_at, _)) = self.writing_copies.take_if(|(_, number)| *number == Some(write)) {
+            let took = now.saturating_sub(queued_at);
             self.refresh_at += (took.saturating_sub(SLOW_SAVE) * REST_PER_SAVE).min(LONGEST_EXTRA_REST);
+            self.look_at(self.refresh_at);
         }
     }
 
@@ -126,7 +137,7 @@ impl SaveSchedule {
     /// left alone until it has aged.
     fn rest(&mut self, now: Time, config: &Config) {
         self.refresh_at = now + config.fsync_window * 5 / 4 + SAVE_LAG * 2;
-        self.is_writing_copies = true;
+        self.writing_copies = Some((now, None));
         self.look_at(self.refresh_at);
     }
 }
@@ -136,7 +147,7 @@ fn a_congested_disk_hardly_puts_off_a_save_that_a_commit_waits_for() {
     let (config, ms) = (crate::tests::config(), Time::from_millis);
     let due_at = |ask: fn(&mut SaveSchedule, Time)| {
         let mut schedule = SaveSchedule::new(ms(0));
-        (0..2).for_each(|_| schedule.on_synced(ms(120)));
+        (0..2).for_each(|_| schedule.note_sync_time(ms(120)));
         schedule.save_soon(ms(0));
         assert!(schedule.take_due(ms(0)) && schedule.take_save(ms(0), &config).is_some());
         ask(&mut schedule, ms(200));

@@ -4,6 +4,7 @@
 //! state, and waits until no power loss can bring it back. Safety does not depend on when a leader asks for that.
 
 use super::Keeper;
+use crate::write_number::{Ageing, WriteNumber};
 use crate::{TermIndex, Time};
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ pub(super) enum Gate {
     Shut,
     Open {
         until: Time,
-        /// `None` while a copy of the state may still say that it is shut.
-        aged_at: Option<Time>,
+        /// Until it is synced, a copy of the state may still say that it is shut.
+        ageing: Ageing,
     },
 }
 
@@ -22,7 +23,7 @@ impl Gate {
     pub fn lets_count(self, now: Time) -> bool {
         match self {
             Gate::Shut => false,
-            Gate::Open { aged_at, .. } => aged_at.is_some_and(|at| at <= now),
+            Gate::Open { ageing, .. } => ageing.is_done(now),
         }
     }
 }
@@ -42,13 +43,23 @@ impl Keeper {
 
     /// Whether the gate waits for the state to be saved in every copy, whatever those are thought to hold.
     pub fn must_save_every_copy(&self) -> bool {
-        matches!(self.gate, Gate::Open { aged_at: None, .. })
+        matches!(self.gate, Gate::Open { ageing, .. } if !ageing.is_synced())
     }
 
-    /// That has just been done.
-    pub fn handle_every_copy_saved(&mut self, now: Time) {
-        if let Gate::Open { aged_at, .. } = &mut self.gate {
-            aged_at.get_or_insert(now + self.config.fsync_window);
+    /// `write` does that. It is the one that has just begun.
+    pub fn handle_saving_every_copy(&mut self, write: WriteNumber) {
+        if let Gate::Open { ageing, .. } = &mut self.gate {
+            // An earlier attempt may have failed.
+            if !ageing.is_synced() {
+                *ageing = Ageing::InFlight(write);
+            }
+        }
+    }
+
+    /// It has. A gate that was shut and opened again meanwhile waits for a later one.
+    pub fn handle_every_copy_saved(&mut self, now: Time, write: WriteNumber) {
+        if let Gate::Open { ageing, .. } = &mut self.gate {
+            ageing.on_synced(write, now + self.config.fsync_window);
         }
     }
 
@@ -58,7 +69,7 @@ impl Keeper {
             Gate::Open { until, .. } => *until = now.saturating_add(time).max(*until),
             Gate::Shut if !time.is_zero() => {
                 self.state.past.erase_shut(self.run);
-                self.gate = Gate::Open { until: now.saturating_add(time), aged_at: None };
+                self.gate = Gate::Open { until: now.saturating_add(time), ageing: Ageing::default() };
             }
             Gate::Shut => {}
         }

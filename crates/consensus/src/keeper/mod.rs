@@ -11,13 +11,13 @@ mod tests;
 
 pub use state::{KeeperState, KeptBatch};
 
-use crate::context::AddressBook;
+use crate::context::{AddressBook, Held};
 use crate::keeping::{Keep, Kept, LONGEST_QUIET, Tail};
 use crate::message::{Body, Note, Reply, Request};
 use crate::nonces::{Nonces, ReceiverNonce};
 use crate::{
     Batch, Card, Config, Configurations, EntryId, EntryRange, FetchRequest, FetchResponse, LeaderId, Link,
-    Member, Message, Rng, RunId, Standing, Term, TermIndex, Time, Unchained,
+    Member, Message, Rng, RunId, Standing, Term, TermIndex, Time, Unchained, WriteNumber,
 };
 use gate::Gate;
 use succession::Succession;
@@ -37,7 +37,11 @@ pub struct Keeper {
     leader: Option<Following>,
     disk: KeeperDisk,
     is_partly_unread: bool,
+    /// Replies and entries, which rest on the disk.
+    held: Held<(Member, Message)>,
     outbox: Vec<(Member, Message)>,
+    begun: WriteNumber,
+    ended: WriteNumber,
 }
 
 #[derive(Clone, Copy)]
@@ -85,6 +89,9 @@ impl Keeper {
             disk,
             is_partly_unread,
             outbox,
+            held: Held::default(),
+            begun: WriteNumber::default(),
+            ended: WriteNumber::default(),
         };
         keeper.begin_run();
         keeper.update_book();
@@ -110,6 +117,7 @@ impl Keeper {
         self.stream = None;
         self.nonces.draw_own(&mut self.rng);
         self.outbox.clear();
+        self.held.clear();
         if let Some(following) = self.leader.take() {
             self.send(following.leader, Body::Stale(self.nonces.own()));
         }
@@ -202,8 +210,24 @@ impl Keeper {
         }
     }
 
-    /// What is to be sent, once all work is synced, and so is the state if it [must be](KeeperState::must_replace).
+    /// Begins a write of all work so far, and of the state if it [must be](KeeperState::must_replace) saved. Each reply waits for one,
+    /// though it may have nothing to write.
+    pub fn begin_sync(&mut self) -> WriteNumber {
+        assert_eq!(self.begun, self.ended, "one sync is in flight at a time");
+        self.begun = self.begun.next();
+        self.held.number(self.begun);
+        self.begun
+    }
+
+    /// The `write` that was in flight is durable, or else the replies have been made void.
+    pub fn handle_synced(&mut self, write: WriteNumber) {
+        assert_eq!(write, self.begun, "only the write in flight can end");
+        self.ended = write;
+    }
+
+    /// What may be sent now.
     pub fn take_messages(&mut self) -> Vec<(Member, Message)> {
+        self.outbox.extend(std::iter::from_fn(|| self.held.pop(self.ended)));
         std::mem::take(&mut self.outbox)
     }
 
@@ -304,7 +328,11 @@ impl Keeper {
     fn send(&mut self, to: Member, body: Body) {
         let message = Message { era: self.state.era(), term: self.state.term, body, lineage: None };
         if message.only_asks() || !self.book.keeps_secret_from(to, &self.state.configurations) {
-            self.outbox.push((to, message));
+            if matches!(message.body, Body::Reply { .. }) || message.batch().is_some() {
+                self.held.push((to, message));
+            } else {
+                self.outbox.push((to, message));
+            }
         }
     }
 }

@@ -44,6 +44,8 @@ impl Rig {
         {
             self.held.push(KeptBatch { range: batch.range, configurations: batch.configurations });
         }
+        let write = self.keeper.begin_sync();
+        self.keeper.handle_synced(write);
         self.keeper.take_messages().pop().map(|(_, reply)| reply)
     }
 
@@ -149,7 +151,10 @@ fn it_counts_only_once_no_copy_of_its_state_has_shown_a_shut_gate_for_a_window()
     assert_eq!((rig.knock(2, 2, window * 4), shut_at(&rig)), (false, None));
     rig.now = window * 2;
     assert!(!rig.knock(2, 2, window) && rig.keeper.must_save_every_copy());
-    rig.keeper.handle_every_copy_saved(rig.now);
+    let write = rig.keeper.begin_sync();
+    rig.keeper.handle_saving_every_copy(write);
+    rig.keeper.handle_every_copy_saved(rig.now, write);
+    rig.keeper.handle_synced(write);
     for (now, counts) in [(window * 3 - Time::from_millis(1), false), (window * 3, true), (window * 4, false)]
     {
         rig.now = now;

@@ -33,8 +33,8 @@ impl MarkWriter {
         self.0
     }
 
-    pub fn on_synced(&mut self, aged_at: Time) {
-        self.1.on_synced(aged_at);
+    pub fn timer(&mut self) -> &mut Ageing {
+        &mut self.1
     }
 
     /// Whether a power loss could leave this disk with the mark.

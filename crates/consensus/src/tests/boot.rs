@@ -85,7 +85,8 @@ fn bound(node: &Consensus) -> AckBound {
 /// Carries out the node's writes, and returns the metadata that they leave.
 fn saved(node: &mut Consensus) -> Metadata {
     let writes: Vec<Write> = std::iter::from_fn(|| node.poll_write()).collect();
-    node.handle_synced(Time::ZERO);
+    let write = node.begin_sync();
+    node.handle_synced(Time::ZERO, write);
     let record = |write| if let Write::Save(record) = write { Some(*record) } else { None };
     writes.into_iter().rev().find_map(record).expect("it saves")
 }

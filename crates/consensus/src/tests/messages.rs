@@ -18,7 +18,8 @@ fn tell_in(term: Term, n1: &mut Consensus, now: Time, peer: usize, body: Body) -
     n1.handle_message(now, n(peer), Message { era: LeaderId::default(), term, body, lineage: None });
     n1.advance(now);
     while n1.poll_write().is_some() {}
-    n1.handle_synced(now);
+    let write = n1.begin_sync();
+    n1.handle_synced(now, write);
     let sent = std::iter::from_fn(|| n1.poll_message()).filter(|(to, _)| *to == n(peer));
     sent.map(|(_, message)| message.body).collect()
 }
@@ -203,7 +204,8 @@ fn opened_after(frozen_for: u64) -> Consensus {
     for _ in 0..3 {
         n1.advance(now);
         while n1.poll_write().is_some() {}
-        n1.handle_synced(now);
+        let write = n1.begin_sync();
+        n1.handle_synced(now, write);
         for (peer, message) in Vec::from_iter(std::iter::from_fn(|| n1.poll_message())) {
             if let Body::Request { round, request: Request::Vote(vote), .. } = message.body {
                 let reply = Reply::Granted { pre_vote: vote.pre_vote, conditions: Default::default() };

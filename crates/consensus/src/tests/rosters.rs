@@ -33,14 +33,14 @@ pub struct Node(RosterWriter);
 impl Node {
     pub fn boot(records: Records, now: u64) -> Node {
         let mut list = RosterWriter::new(records);
-        list.on_synced(at(now + 2));
+        list.timers().for_each(|timer| timer.sync(at(now + 2)));
         Node(list)
     }
 
     /// Its log then ends at entry `now`. Returns what is in force.
     pub fn follow(&mut self, wanted: Roster, now: u64) -> Roster {
         _ = self.0.follow(wanted, e(now).term_index(), at(now));
-        self.0.on_synced(at(now + 2));
+        self.0.timers().for_each(|timer| timer.sync(at(now + 2)));
         self.0.in_force(at(now))
     }
 
@@ -125,7 +125,7 @@ fn a_vote_ages_only_in_every_copy_of_the_metadata() {
     let before = node.saved();
     assert!(node.0.make_lasting(Term(7)) && !before.may_stand_for(&node.saved()));
     assert!(!node.0.is_aged(Term(7), Time::MAX));
-    node.0.on_synced(at(5));
+    node.0.timers().for_each(|timer| timer.sync(at(5)));
     assert_eq!(
         [(7, 4), (7, 5), (8, 5)].map(|(term, now)| node.0.is_aged(Term(term), at(now))),
         [false, true, false]

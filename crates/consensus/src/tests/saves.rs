@@ -20,7 +20,8 @@ fn append(cx: &mut Context, seconds: u64, index: u64) -> Vec<Write> {
 
 fn sync(cx: &mut Context) -> Vec<Write> {
     let writes = std::iter::from_fn(|| cx.poll_write()).collect();
-    cx.on_synced(cx.now);
+    let write = cx.begin_sync();
+    cx.on_synced(cx.now, write);
     writes
 }
 

@@ -7,6 +7,7 @@ use crate::api::Level;
 use crate::packet::Packet;
 use caulk_consensus::{
     Batch, FetchRequest, Keeper, KeeperDisk, KeeperState, KeeperWork, Member, Message, TermIndex, Time,
+    WriteNumber,
 };
 use caulk_storage::{self as storage, BadBatch, Failure, KeeperStore};
 
@@ -102,9 +103,7 @@ impl Joined {
 
     pub fn step(&mut self, context: &mut Context) {
         self.keeper.review_gate(context.now());
-        if let Err(failure) = self.flush(context) {
-            self.fail(context, failure);
-        }
+        self.flush(context);
         self.review_unread(context);
         self.tidy(context);
         self.review_disk();
@@ -120,7 +119,15 @@ impl Joined {
         self.step(context);
     }
 
-    fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
+    fn flush(&mut self, context: &mut Context) {
+        let write = self.keeper.begin_sync();
+        if let Err(failure) = self.carry_out(context, write) {
+            self.fail(context, failure);
+        }
+        self.keeper.handle_synced(write);
+    }
+
+    fn carry_out(&mut self, context: &mut Context, write: WriteNumber) -> Result<(), Failure> {
         let commit = self.keeper.state().commit.term_index();
         if std::mem::take(&mut self.has_put) {
             self.store.sync()?;
@@ -131,8 +138,9 @@ impl Joined {
         if self.save_at <= now || self.failure.is_none() && is_urgent {
             // A quiet keeper may not save again, and damage to one copy must not make it forget a shut gate or a clean stop.
             if opens_gate || self.keeper.state().past != self.saved.past {
+                self.keeper.handle_saving_every_copy(write);
                 self.store.save_every_copy(self.keeper.state())?;
-                self.keeper.handle_every_copy_saved(context.now());
+                self.keeper.handle_every_copy_saved(context.now(), write);
             } else {
                 self.store.save(self.keeper.state())?;
             }
@@ -195,9 +203,7 @@ impl Joined {
     fn read(&mut self, context: &mut Context, request: &FetchRequest) -> Option<Batch> {
         let FetchRequest::Entries { leader_id, span } = request else { return None };
         // What was put in this very step has yet to be written.
-        if let Err(failure) = self.flush(context) {
-            self.fail(context, failure);
-        }
+        self.flush(context);
         loop {
             let (range, fault) = match self.store.read(*leader_id, span) {
                 Ok(batch) => return batch,

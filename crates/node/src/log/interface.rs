@@ -426,7 +426,7 @@ impl Replica {
 
 impl Open {
     pub(super) fn reader(&self) -> Reader {
-        self.storage.reader(self.consensus.log().holdings())
+        self.storage.reader(&self.consensus.synced_part(self.consensus.log().holdings()))
     }
 
     pub(super) fn propose(&mut self, context: &mut Context, draft: Draft) -> Result<Option<Batch>, Failure> {

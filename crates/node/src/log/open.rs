@@ -141,14 +141,15 @@ impl Open {
                 }
                 self.storage.write(write, &mut *context.machine.memory)?;
             }
+            let write = self.consensus.begin_sync();
+            self.write_date.on_write_begun();
             self.storage.sync()?;
-            self.consensus.handle_synced(context.now());
+            self.consensus.handle_synced(context.now(), write);
             if was_cut {
                 self.look_before_rewriting(context, self.consensus.log().end().end)?;
             }
         }
         context.unsaved_damage = UnsavedDamage::default();
-        self.write_date.on_synced();
         self.unchained.clone_from(self.consensus.log().unchained());
         context.term = context.term.max(self.consensus.term());
         context.commit = self.consensus.log().commit();

@@ -80,7 +80,8 @@ impl Open {
     pub(super) fn send_answers(&mut self, context: &mut Context) {
         while self.consensus.has_writes() {
             while self.consensus.poll_write().is_some() {}
-            self.consensus.handle_synced(context.now());
+            let write = self.consensus.begin_sync();
+            self.consensus.handle_synced(context.now(), write);
         }
         while self.consensus.poll_event().is_some() {}
         while let Some((to, message)) = self.consensus.poll_message() {

@@ -80,7 +80,7 @@ impl Open {
         let (log, io_unit) = (self.reader(), context.config.io_unit_bytes);
         let reader = match request {
             FetchRequest::Entries { leader_id, .. } => {
-                self.storage.reader(&self.consensus.log().intact_of(leader_id))
+                self.storage.reader(&self.consensus.synced_part(&self.consensus.log().intact_of(leader_id)))
             }
             _ => self.reader(),
         };
