@@ -104,7 +104,7 @@ pub use log::{
     Spans, Stage, Unchained,
 };
 pub use member::{MAX_PEERS, Member, Members, PerMember};
-pub use message::{FetchRequest, FetchResponse, Message};
+pub use message::{FetchRequest, FetchResponse, Message, Reliance};
 pub use quorum::{Exposure, Outage};
 pub use raft::{Backlog, MOST_HELD_BYTES, RoleName};
 pub use records::{Records, Roster, Run, RunId, Runs};

@@ -387,7 +387,32 @@ pub struct Offer {
     pub checkpoint_bytes: u64,
 }
 
+/// What a message needs its sender's disk to hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Reliance {
+    /// This term, or a later one.
+    pub term: Term,
+    /// The log up to here.
+    pub entry: Option<EntryId>,
+    /// A vote in that term.
+    pub is_vote: bool,
+}
+
 impl Message {
+    /// For a checker. Only a voter's votes, appends and acknowledgements have one.
+    pub fn reliance(&self) -> Option<Reliance> {
+        let (entry, is_vote) = match &self.body {
+            Body::Request { request: Request::Vote(VoteRequest { pre_vote: false, .. }), .. }
+            | Body::Reply { reply: Reply::Granted { pre_vote: false, .. }, .. } => (None, true),
+            Body::Request { request: Request::Append(_) | Request::KeepWithGate { .. }, .. } => {
+                (self.batch().map(|batch| batch.range.last), false)
+            }
+            Body::Reply { reply: Reply::Ack(ack), .. } => (Some(ack.upto), false),
+            _ => return None,
+        };
+        Some(Reliance { term: self.term, entry, is_vote })
+    }
+
     /// The entries that it carries. The caller must verify them before consensus sees the message.
     pub fn batch(&self) -> Option<&Batch> {
         match &self.body {

@@ -40,6 +40,6 @@ pub use log::{
     restore,
 };
 pub use node::Node;
-pub use packet::{Outgoing, describe_message, message_checksum, version_of_sender};
+pub use packet::{Outgoing, describe_message, message_checksum, reliance_of, version_of_sender};
 pub use redo::{Redo, RedoPage};
 pub use status::*;

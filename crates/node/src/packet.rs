@@ -21,7 +21,7 @@ pub struct Stamp {
     pub is_guarded: bool,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Packet {
     /// From a node with an empty disk: which cluster is this?
     Hello,
@@ -57,8 +57,10 @@ pub enum Packet {
 
 /// A message for a peer. Copying entries into it is costly, so that is left to `into_bytes`, which any thread
 /// may call.
+#[derive(Clone)]
 pub struct Outgoing(Form);
 
+#[derive(Clone)]
 enum Form {
     Encoded(Bytes),
     ForwardBatch(Bytes),
@@ -117,6 +119,12 @@ pub fn describe_message(message: &[u8]) -> String {
         Some(packet) => format!("{packet:?}"),
         None => "garbage".into(),
     }
+}
+
+/// What a message needs its sender's disk to hold, for a checker.
+pub fn reliance_of(message: &Bytes) -> Option<caulk_consensus::Reliance> {
+    let Packet::Consensus(message) = Packet::decode(&Stamp::split(message)?.1)? else { return None };
+    message.reliance()
 }
 
 /// The checksum that ends a message.

@@ -63,6 +63,8 @@ pub struct HostState {
     /// There are two machines that the disk can be plugged into, and each has its own memory.
     memos: [Option<Vec<u8>>; 2],
     pub machine: usize,
+    /// If writes are deferred: the last memo from before this step, and those of the step.
+    pub stored_memos: Option<Vec<caulk_consensus::Memo>>,
     pub activity: Activity,
     rng: Rng,
 }
@@ -118,6 +120,7 @@ impl Host {
             is_forged: false,
             memos: [None, None],
             machine: 0,
+            stored_memos: setup.config.defers_writes.then(Vec::new),
             activity: Activity::default(),
             rng,
         };
@@ -170,6 +173,11 @@ impl HostState {
     pub fn reboot(&mut self) {
         self.memos[self.machine] = None;
         self.booted = self.ticks();
+    }
+
+    pub fn take_memos_of_step(&mut self) -> Option<Vec<caulk_consensus::Memo>> {
+        let last = Vec::from_iter(self.stored_memos.as_ref()?.last().cloned());
+        self.stored_memos.replace(last)
     }
 
     pub fn has_memo(&self) -> bool {
@@ -360,6 +368,7 @@ impl Memory for Memo {
         if !state.survives() {
             return Ok(());
         }
+        state.stored_memos.iter_mut().for_each(|stored| stored.extend(caulk_storage::memo_in(memo)));
         let kept = state.memos[state.machine].get_or_insert_default();
         kept.resize(kept.len().max(memo.len()), 0);
         kept[..memo.len()].copy_from_slice(memo);

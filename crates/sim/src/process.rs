@@ -121,6 +121,7 @@ impl Process {
             messages,
             synced: false,
             sync_failed: false,
+            is_writing: false,
             time: Duration::ZERO,
         };
         (outputs, observed, heard)

@@ -67,6 +67,7 @@ pub use index::{IndexEnd, IndexLabel, IndexSection, Indexes};
 pub use inspect::{Inspection, inspect};
 pub use keeper::{BadBatch, KeeperStore};
 pub use keeper_names::is_a_voters;
+pub use memo::memo_in;
 pub use metadata::Owner;
 pub use old::{Dating, OldDirectory};
 pub use reader::{ReadError, Reader, Suspect};

@@ -197,3 +197,31 @@ fn what_a_forced_recovery_gave_up_shows_no_loss_in_the_next_era() {
     rig.era = LeaderId::default();
     assert!(rig.ask(1, Request::KeepTerm).is_none());
 }
+
+#[test]
+fn a_reply_waits_for_a_write_that_began_after_its_request() {
+    let keeper = &mut Rig::new().keeper;
+    let (round, receiver, request) = (RequestNonce::default(), keeper.nonces.own(), Request::KeepTerm);
+    let body = Body::Request { round, receiver, request };
+    let earlier = keeper.begin_sync();
+    let message = Message { era: LeaderId::default(), term: Term(1), body, lineage: None };
+    keeper.handle_message(Time::ZERO, n(2), message, [].iter());
+    keeper.handle_synced(earlier);
+    assert!(keeper.take_messages().is_empty());
+    let own = keeper.begin_sync();
+    assert!(keeper.take_messages().is_empty());
+    keeper.handle_synced(own);
+    assert_eq!(keeper.take_messages().len(), 1);
+}
+
+#[test]
+fn a_gate_that_opens_again_during_a_save_waits_for_the_next() {
+    let (keeper, now, time) = (&mut Rig::new().keeper, Time::ZERO, Time::from_secs(9));
+    keeper.open_gate(now, time);
+    let write = keeper.begin_sync();
+    keeper.handle_saving_every_copy(write);
+    keeper.shut_gate(TermIndex::default());
+    keeper.open_gate(now, time);
+    keeper.handle_every_copy_saved(now, write);
+    assert!(keeper.must_save_every_copy());
+}

@@ -199,7 +199,7 @@ fn heartbeat(after: EntryId) -> Request {
 }
 
 /// n1, which is elected at 5 s, and proposes its first entry so many seconds later.
-fn opened_after(frozen_for: u64) -> Consensus {
+pub fn opened_after(frozen_for: u64) -> Consensus {
     let (mut n1, now) = (boot(disk(), Some(memo(3))), Time::from_secs(5));
     for _ in 0..3 {
         n1.advance(now);

@@ -5,6 +5,7 @@ mod checkpoints;
 mod configuration;
 mod forced;
 mod history;
+mod in_flight;
 mod incarnations;
 mod keepers;
 mod message_bytes;

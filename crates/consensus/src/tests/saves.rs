@@ -5,7 +5,7 @@ use super::{chain, config, e, founded, holdings};
 use crate::context::Context;
 use crate::{Batch, EntryRange, HardState, Log, Records, Rng, Time, Write};
 
-fn empty_log(records: Records) -> Context {
+pub fn empty_log(records: Records) -> Context {
     let mut log = Log::new(chain(0), holdings(&[]), Default::default(), e(0), e(0), Vec::new(), founded(5));
     log.adopt(chain(0), e(0), &founded(5));
     Context::new(config(), Time::ZERO, Rng::new(0), HardState { records, ..HardState::default() }, log)
@@ -18,7 +18,7 @@ fn append(cx: &mut Context, seconds: u64, index: u64) -> Vec<Write> {
     sync(cx)
 }
 
-fn sync(cx: &mut Context) -> Vec<Write> {
+pub fn sync(cx: &mut Context) -> Vec<Write> {
     let writes = std::iter::from_fn(|| cx.poll_write()).collect();
     let write = cx.begin_sync();
     cx.on_synced(cx.now, write);

@@ -35,6 +35,7 @@ mod unwritable;
 mod version;
 mod words;
 mod work;
+mod writes;
 
 pub use capacities::Capacity;
 pub(crate) use contacts::Contacts;
@@ -174,9 +175,11 @@ struct Open {
     damaged_after: Option<u64>,
     /// The era that the metadata names. It differs from consensus's only until the next flush.
     era_on_disk: LeaderId,
-    /// The unchained entries as of the last flush. Consensus drops them without a word when it enters a new era.
+    /// The unchained entries as of the last write. Consensus drops them without a word when it enters a new era.
     unchained: Unchained,
     write_date: storage::WriteDate,
+    in_flight: Option<writes::InFlight>,
+    standing_on_disk: Option<writes::Standing>,
 }
 
 /// Why the disk is being opened.

@@ -1,14 +1,11 @@
 //! The replica while its disk works: it hands messages to consensus, and carries out what that decides.
 //!
-//! Nothing may be promised before it is durable. [`Open::flush`] is the one place where that order is kept.
+//! Nothing may be promised before it is durable. Consensus holds each promise until `writes` has ended its write.
 
-use super::scrub::{Scrubber, UnsavedDamage};
+use super::scrub::Scrubber;
 use super::work::{Backfill, Checkpointer, Room};
-use super::{Context, Era, Open, Peers};
-use crate::packet::Packet;
-use caulk_consensus::{
-    AckBound, Consensus, Member, Message, Write, gap_depends_on_the_clock, leaps_in_doubt,
-};
+use super::{Context, Open, Peers};
+use caulk_consensus::{AckBound, Consensus, Member, Message, gap_depends_on_the_clock, leaps_in_doubt};
 use caulk_storage::{self as storage, Boot, Failure};
 
 impl Open {
@@ -41,6 +38,8 @@ impl Open {
             scrubber: Scrubber::new(now, context.config.scrub_interval, boot.checked_from),
             damaged_after,
             write_date: storage::WriteDate::default(),
+            in_flight: None,
+            standing_on_disk: None,
         }
     }
 
@@ -108,7 +107,7 @@ impl Open {
             }
             self.propose(context, draft)?;
         }
-        self.flush(context)?;
+        self.keep_writing(context)?;
         self.start_background_work(context);
         Ok(())
     }
@@ -121,50 +120,5 @@ impl Open {
         commit != end
             && gap_depends_on_the_clock(revision)
             && leaps_in_doubt(context.no_gap_due_in, end.leader_id.term, self.storage.version()) > 0
-    }
-
-    /// Makes all that consensus has decided durable, and only then lets its messages and tasks out.
-    pub(super) fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
-        while self.consensus.has_writes() {
-            let mut was_cut = false;
-            if let Some(recovery) =
-                self.consensus.forced_recovery().filter(|new| new.era != self.era_on_disk).cloned()
-            {
-                was_cut = self.write_new_era(context, &recovery)?;
-                self.era_on_disk = recovery.era;
-            }
-            while let Some(write) = self.consensus.poll_write() {
-                was_cut |= matches!(write, Write::Cut(_));
-                if let Write::Put(batch) = &write {
-                    caulk_storage::stamps(batch)
-                        .for_each(|(at, entry, stamp)| self.consensus.handle_stamp(at, entry, stamp));
-                }
-                self.storage.write(write, &mut *context.machine.memory)?;
-            }
-            let write = self.consensus.begin_sync();
-            self.write_date.on_write_begun();
-            self.storage.sync()?;
-            self.consensus.handle_synced(context.now(), write);
-            if was_cut {
-                self.look_before_rewriting(context, self.consensus.log().end().end)?;
-            }
-        }
-        context.unsaved_damage = UnsavedDamage::default();
-        self.unchained.clone_from(self.consensus.log().unchained());
-        context.term = context.term.max(self.consensus.term());
-        context.commit = self.consensus.log().commit();
-        context.era = Era::of(&self.consensus);
-        context.follow_members(&self.consensus);
-        context.report_memo(self.storage.memo_error());
-        while let Some(event) = self.consensus.poll_event() {
-            context.report(event);
-        }
-        while let Some((to, message)) = self.consensus.poll_message() {
-            context.send(to, Packet::Consensus(Box::new(message)));
-        }
-        while let Some(task) = self.consensus.poll_task() {
-            self.start_task(context, task);
-        }
-        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 //! A quick boot can overlook an entry, and a read error can pass. So the disk is searched once before a loss is
 //! reported, and then ever more rarely while it lasts.
 
-use super::{Life, Occasion, Replica};
+use super::{Life, Occasion, Open, Replica};
 use caulk_consensus::{Loss, Time};
 use std::time::Duration;
 
@@ -38,6 +38,7 @@ impl Replica {
         // A search ends the jobs of this opening, and a large state could take longer to write than the pause between two.
         if wanted || self.second_looks.is_due(now) && !self.is_writing_checkpoint() {
             self.second_looks.on_look(now);
+            self.with_open(Open::flush);
             self.take_second_look(loss);
         }
     }

@@ -34,6 +34,8 @@ struct Duty {
     sync_failed: bool,
     /// The last term in which it voted, for itself or another. This alone outlives a crash.
     voted_in: Option<u32>,
+    /// The write with that vote may not have ended, and then a crash rightly takes it.
+    may_be_unwritten: bool,
     /// Its term when this process began to recover. It may have voted in that one and forgotten, so it never may again.
     recovering_in: Option<u32>,
     /// The term that it showed when its disk last failed. The disk may have forgotten that one, but the status never falls.
@@ -42,7 +44,8 @@ struct Duty {
 
 impl Duties {
     pub fn handle_new_process(&mut self, member: NodeId) {
-        let Duty { reached, highest_term, voted_in, .. } = self.0[member];
+        let Duty { reached, highest_term, voted_in, may_be_unwritten, .. } = self.0[member];
+        let voted_in = voted_in.filter(|_| !may_be_unwritten);
         self.0[member] = Duty { reached, highest_term, steady_above: reached, voted_in, ..Duty::default() };
     }
 
@@ -67,7 +70,8 @@ impl Duties {
             let is_recovering = !status.proven && !matches!(status.damage.first(), Some(Damage::Disk { .. }));
             duty.recovering_in = duty.recovering_in.or(Some(term)).filter(|_| is_recovering);
         } else if new.votes_cast + new.campaigns > old.votes_cast + old.campaigns {
-            require!(seen.synced, "{member:?} voted in term {term}, and synced nothing");
+            self.0[member].may_be_unwritten = true;
+            require!(seen.synced || seen.is_writing, "{member:?} voted in term {term}, and synced nothing");
             let is_true_term = self.0[member].failed_in < Some(term);
             let last = self.0[member].voted_in.take().filter(|_| is_true_term);
             require!(
@@ -77,6 +81,7 @@ impl Duties {
             // A second message may have raised the term after the vote, which was then not of this term.
             self.0[member].voted_in = Some(term).filter(|_| seen.messages <= 1 && is_true_term);
         }
+        self.0[member].may_be_unwritten &= seen.is_writing;
         Ok(())
     }
 

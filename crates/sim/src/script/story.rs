@@ -56,6 +56,7 @@ impl Story {
         setup.timing.link_hints &= !args.has("no-link-hints");
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
+        config.defers_writes = args.has("deferred-writes");
         if args.has("verify-tail") {
             config.verify_on_start = VerifyOnStart::Tail;
         } else if args.has("verify-full") {
@@ -118,14 +119,19 @@ impl Story {
         Ok(self.world.oracle.find(value).ok_or("that was never written")?)
     }
 
-    /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`, or it `trims` or `holds` the entry `at`,
-    /// or it `logs-version` for `finalize`.
+    /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`, or it `trims`, `holds` or `replaces` the entry `at`,
+    /// or it `logs-version` for `finalize`. With `releasing`, jobs that are held run one by one, and the last stays held.
     pub fn until(&mut self, args: &Args) -> Result<()> {
         let index = if args.has("trims") { self.entry(args)?.0.id.index.0 } else { 0 };
         let value = args.get("at").and_then(|key| self.values.get(key));
         let world = &mut self.world;
         let (nodes, end) = (args.nodes(world.setup.everyone()), world.now + PATIENCE);
         while world.now < end {
+            for member in nodes.iter().filter(|_| args.has("releasing")) {
+                let name = world[member].held.as_ref().ok_or("it holds no jobs")?.0.clone();
+                world.release_jobs(member)?;
+                world[member].held = Some((name, Vec::new()));
+            }
             let told = world.trace.text.len();
             world.run_for(GLANCE)?;
             let has_happened = |member: NodeId| match args.get("says") {
@@ -138,6 +144,11 @@ impl Story {
                 None if args.has("logs-version") => world.has_logged_the_version(member),
                 None if args.has("trims") => {
                     world.status(member).is_some_and(|status| status.first_index > index)
+                }
+                None if args.has("replaces") => {
+                    let end = world[member].process.as_ref().map(|process| process.node.end());
+                    let old = value.and_then(|value| world.oracle.find(value)).map(|(entry, _)| entry.id);
+                    end.zip(old).is_some_and(|(end, old)| end.leader_id > old.leader_id)
                 }
                 None if args.has("holds") => {
                     value.and_then(|value| world.oracle.find(value)).is_some_and(|(entry, _)| {

@@ -80,7 +80,7 @@ pub struct Site {
     pub has_old_flags: bool,
     /// What the program that is installed supports.
     pub program: Versions,
-    /// Jobs of this name do not start until a script says so.
+    /// Jobs of these names, with commas between, do not start until a script says so.
     pub held: Option<(String, Vec<Job>)>,
     pub budget: Budget,
 }
@@ -281,7 +281,7 @@ impl World {
             Event::Packet(packet) => self.network.hold(packet, &mut self.rng),
             Event::Input { member, life, input } if life == self[member].life => self.deliver(member, input),
             Event::Job { member, life, job } if life == self[member].life => match &mut self[member].held {
-                Some((name, jobs)) if name == job.name => jobs.push(job),
+                Some((names, jobs)) if names.split(',').any(|name| name == job.name) => jobs.push(job),
                 _ => self.run_job(member, job)?,
             },
             Event::Input { .. } | Event::Job { .. } => {}

@@ -453,7 +453,8 @@ impl Open {
         edge: Offset,
     ) -> Result<(), Failure> {
         if let Some(block) = self.storage.unreadable_at(edge) {
-            self.report_damage_in(context, block.clone())?;
+            let held = self.consensus.synced_part(self.consensus.log().holdings()).into_owned();
+            self.report_damage_among(context, &held, block.clone())?;
             self.consensus.handle_unreadable(block);
         }
         Ok(())

@@ -17,7 +17,7 @@ use super::scrub::Scrubbed;
 use super::{Context, Open, Replica};
 use crate::api::Output;
 use crate::job::{Done, Job, Pace, Priority};
-use caulk_consensus::{Batch, FetchResponse, Member, Offset, Spans};
+use caulk_consensus::{Batch, FetchResponse, Member, Offset, Spans, WriteNumber};
 use caulk_storage::{Failure, ReadError, Spare};
 use std::ops::Range;
 
@@ -35,6 +35,7 @@ enum Outcome {
     Prepared(Result<Spare, Failure>),
     Scrubbed(Scrubbed),
     Removed,
+    WriteIsDue(WriteNumber),
     /// Who asked for the disk's capacity, and what that is.
     Measured(Member, Option<u64>),
 }
@@ -82,6 +83,11 @@ impl Open {
         let opening = self.opening;
         let job = Job::new(name, priority, move |pace| Finished { opening, outcome: work(pace) });
         context.output.push_back(Output::Job(job));
+    }
+
+    /// Storage belongs to the node's thread, so this job only says when that is to carry the write out.
+    pub(super) fn end_write_later(&self, context: &mut Context, write: WriteNumber) {
+        self.start(context, "write", Priority::Client, move |_| Outcome::WriteIsDue(write));
     }
 
     /// A repair keeps the rank that it began with. If it rose as the repair went on, equal repairs would finish one
@@ -145,6 +151,11 @@ impl Open {
             Outcome::Prepared(spare) => self.on_prepared(context, spare)?,
             Outcome::Scrubbed(scrubbed) => self.on_scrubbed(context, scrubbed)?,
             Outcome::Removed => {}
+            Outcome::WriteIsDue(write) if self.in_flight.as_ref().is_some_and(|it| it.number == write) => {
+                self.end_write(context)?
+            }
+            // A flush has ended it.
+            Outcome::WriteIsDue(_) => {}
             Outcome::Measured(asker, bytes) => self.on_measured(context, asker, bytes),
         }
         Ok(())
