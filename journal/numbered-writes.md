@@ -1,9 +1,6 @@
 # Numbering the writes, so that a node can go on while its disk works
 
-**The patch is not applied.** The product still syncs on the node's thread, and still holds every message until every write is
-synced. [numbered-writes.patch](numbered-writes.patch) has the first step away from that, in three commits on 8f7b314b. Apply it
-with `git am journal/numbered-writes.patch`. It was left out because it changes the core of consensus, and has had neither a second
-reader nor a long run. It makes nothing faster by itself.
+This was first a patch of three commits. It makes nothing faster by itself.
 
 ## Problem
 
