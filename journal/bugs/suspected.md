@@ -94,12 +94,6 @@ And the elections of npm's etcd3 stalled. That did not come back in 123 kills of
 
 [The latest long runs](../findings/long-runs.md#after-the-fixes-since-02) list more failing seeds.
 
-## Failing seeds at 8f7b314b
+## A catch of an honest disk
 
-Two of the seeds 0 to 999 fail with `caulk-sim --climate aftermath --keepers always`. In each, disks drop syncs in a blackout and a write is lost in silence. Both were traced, and neither has a script.
-
-- **548.** Stamps catch three voters, and only one has the newest known commit. A keeper lacks that entry, but holds five later ones. `keeps_commit` in `health/drops.rs` counts it as the second disk
-  that saw the end. The oracle and the manual ask for the commit itself. To ask for that in the survey too would report this loss, at the price of some needless reports, which have not been counted.
-- **190.** A keeper returns late and names the lost commit, but the log has been trimmed past it. The manual says that nothing is reported then, and the oracle still demands it.
-
-After five moves of honest disks, a survey also caught one for a moment, without putting it on record. That was not traced.
+After five moves of honest disks, a survey at 8f7b314b caught one for a moment, without putting it on record. That was not traced.

@@ -20,6 +20,8 @@ enum Rule {
     DoubtsSaveNothing,
     /// K1001: a doubt is reported while a disk is missing.
     DoubtsComeFirst,
+    /// L1611: a keeper that was fed only later entries stands for the stamped commit.
+    LateKeepersShowTheEnd,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,8 +44,15 @@ enum Verdict {
     Lost,
 }
 
+/// A keeper is fed only while a voter is slow, so its entries may begin anywhere.
+#[derive(Clone, Copy, Default)]
+struct Kept {
+    after: u8,
+    last: u8,
+}
+
 #[derive(Clone, Copy)]
-struct Cluster([Disk; VOTERS]);
+struct Cluster([Disk; VOTERS], Kept);
 
 impl Cluster {
     fn count(&self, test: impl Fn(&Disk) -> bool) -> usize {
@@ -59,6 +68,10 @@ impl Cluster {
         self.best().saturating_sub(1)
     }
 
+    fn is_kept(&self, entry: u8) -> bool {
+        (self.1.after + 1..=self.1.last).contains(&entry)
+    }
+
     fn is_caught(&self, disk: &Disk) -> bool {
         !disk.is_unmounted && disk.end < disk.acknowledged.min(self.stamped())
     }
@@ -70,7 +83,11 @@ impl Cluster {
         };
         let is_blamed =
             |disk: &Disk| disk.is_on_record && !(disk.shows_a_target && rule == Rule::TargetsHideRecords);
-        self.count(|disk| self.is_caught(disk)) >= 2 && self.count(shows_the_end) < 2
+        let is_kept = match rule {
+            Rule::LateKeepersShowTheEnd => self.1.after < self.1.last && self.1.last >= self.stamped(),
+            _ => self.is_kept(self.stamped()),
+        };
+        self.count(|disk| self.is_caught(disk)) >= 2 && self.count(shows_the_end) + usize::from(is_kept) < 2
             || self.count(is_blamed) >= QUORUM
     }
 
@@ -107,14 +124,19 @@ impl Cluster {
 /// The first voter may have gone dark early, and each disk may have gone back to any entry.
 fn blackouts() -> impl Iterator<Item = Cluster> {
     let choices = u32::from(COMMITS) + 1;
-    (0..choices.pow(VOTERS as u32 + 1)).filter_map(move |number| {
+    let voters = (0..choices.pow(VOTERS as u32 + 1)).filter_map(move |number| {
         let digit = |place: usize| (number / choices.pow(place as u32) % choices) as u8;
         let disks: [Disk; VOTERS] = std::array::from_fn(|place| Disk {
             acknowledged: if place == 0 { digit(VOTERS) } else { COMMITS },
             end: digit(place),
             ..Disk::default()
         });
-        disks.iter().all(|disk| disk.end <= disk.acknowledged).then_some(Cluster(disks))
+        disks.iter().all(|disk| disk.end <= disk.acknowledged).then_some(disks)
+    });
+    voters.flat_map(|disks| {
+        let best = Cluster(disks, Kept::default()).best();
+        let fed = (1..=best).flat_map(|last| (0..last).map(move |after| Kept { after, last }));
+        [Kept::default()].into_iter().chain(fed).map(move |kept| Cluster(disks, kept))
     })
 }
 
@@ -127,7 +149,7 @@ fn check(before: Cluster, rule: Rule) -> Result<(), &'static str> {
     if let Verdict::Target(target) = verdict {
         let is_lost = target < COMMITS;
         require(
-            !is_lost || ends[VOTERS - 2] + 1 >= target,
+            !is_lost || ends[VOTERS - 2] + 1 >= target || before.is_kept(target - 1),
             "the two best disks ended far apart, in silence",
         )?;
     } else {
@@ -162,6 +184,7 @@ fn what_a_blackout_shows_is_reported_and_not_forgotten() {
     assert_eq!(search(Rule::Whole), Ok(()));
     for (rule, broken) in [
         (Rule::LaggardsShowTheEnd, "the two best disks ended far apart, in silence"),
+        (Rule::LateKeepersShowTheEnd, "the two best disks ended far apart, in silence"),
         (Rule::RefusalsCatchNobody, "disks that were caught are believed"),
         (Rule::TargetsHideRecords, "disks that go back to a target are believed"),
         (Rule::DoubtsSaveNothing, "a report ended with the last copy"),

@@ -12,6 +12,7 @@ use crate::nodes::{NodeId, NodeSet, PerNode};
 use crate::outcome::{Check, require};
 use crate::trace::note;
 use crate::world::World;
+use caulk_consensus::Index;
 use caulk_node::{DiskRecord, State};
 use caulk_storage::{DROPS_SYNCS, Disk};
 use std::time::Duration;
@@ -158,9 +159,13 @@ impl World {
         Ok(())
     }
 
-    /// The cluster has gone on without a commit. A keeper whose disk names it must have it reported, once it is back.
+    /// The cluster has gone on without a commit. A keeper whose disk names it must have it reported, once it is back,
+    /// unless every voter has trimmed its log past that entry.
     pub fn late_keepers_show_the_loss(&mut self) -> Check {
-        let (keepers, until) = (self.oracle.keepers_with_proof(), self.now + RESUME_WITHIN);
+        let voters = self.those(|status| status.state == State::Serving).except(self.setup.keepers);
+        let firsts = voters.iter().filter_map(|voter| Some(self.status(voter)?.first_index));
+        let trim = Index(firsts.min().unwrap_or_default().saturating_sub(1));
+        let (keepers, until) = (self.oracle.keepers_with_proof(trim), self.now + RESUME_WITHIN);
         if keepers.is_empty() {
             return Ok(());
         }

@@ -9,7 +9,9 @@ use super::keepers::has_outlived;
 use crate::answer::Answer;
 use crate::quorum::Voters;
 use crate::rules::Rules;
-use crate::{AckBound, Chain, Configuration, EntryId, LossCause, Member, Members, PerMember, TermIndex};
+use crate::{
+    AckBound, Chain, Configuration, EntryId, EntryRange, LossCause, Member, Members, PerMember, TermIndex,
+};
 
 /// What the answers after a blackout say of disks that drop syncs.
 #[derive(Clone, Copy)]
@@ -34,13 +36,24 @@ impl Drops<'_> {
         let acked = acknowledged(best, answers);
         let dropped = caught_dropping(best, answers).filter(|member| voters.contains(member));
         let saved_commit = all(answers).map(|it| AckBound::of(it.commit)).max().unwrap_or_default();
-        let commit = acked.values().map(|it| it.upto).fold(saved_commit, AckBound::max);
+        let stamped = acked.values().map(|it| it.upto).max().unwrap_or_default();
+        let commit = stamped.max(saved_commit);
         // A voter that lacks a commit was not there to see the end, however honest its disk is.
         let left_out = who(answers, |it| it.acked_at_most < commit);
         // Nor does one show the end if damage may have taken more from it.
         let left_out = left_out.union(self.those(|it| it.acked_at_most > AckBound::of(best.end())));
-        let keeps_commit =
-            |it: &Answer| it.run.is_some() && it.intact().any(|range| AckBound::of(range.last) >= commit);
+        // A keeper may have been fed only from a later entry on, or have released this one. It then is no second copy of it.
+        let has_two_copies = voters
+            .filter(|voter| answers[voter].as_ref().is_some_and(|it| it.acked_at_most >= stamped))
+            .len()
+            >= 2;
+        let is_stamped =
+            |range: &EntryRange| AckBound::of(range.after) < stamped && stamped <= AckBound::of(range.last);
+        let keeps_commit = |it: &Answer| {
+            it.run.is_some()
+                && it.intact().any(|range| AckBound::of(range.last) >= commit)
+                && (has_two_copies || it.intact().any(is_stamped))
+        };
         let is_vouched = all(answers).any(|it| keeps_commit(it) && has_outlived(it, answers));
         let others = voters.except(dropped.union(left_out)).union(who(answers, keeps_commit));
         // A disk that drops just part of its last write leaves a tear, and no stamp tells of that write.

@@ -110,9 +110,10 @@ impl Oracle {
         self.signs.on_voters.as_deref()
     }
 
-    /// Those who must bring a lost commit to light, however late they return.
-    pub fn keepers_with_proof(&self) -> NodeSet {
-        self.signs.on_keepers.filter(|keeper| self.signs.named[keeper] >= self.signs.given_up.get())
+    /// Those who must bring a lost commit to light, if they return while the log is trimmed up to `trim`.
+    pub fn keepers_with_proof(&self, trim: Index) -> NodeSet {
+        let first = self.signs.given_up.get().max(trim);
+        self.signs.on_keepers.filter(|keeper| self.signs.named[keeper] >= first)
     }
 
     /// The voters, in the order of a stamp's bits. `None` during a change, or if disks are not suspected at all.
