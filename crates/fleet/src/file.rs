@@ -1,6 +1,6 @@
 //! `fleet.yaml`: what a person asks for. Everything keeps its line, so that a refusal can point at it.
 
-use crate::lock::{Backups, Retirement, Tls};
+use crate::lock::{Backups, Retirement, Shipping, Tls};
 use crate::names::{MAX_NAMES, expand};
 use crate::{Profile, Refusal, Server, Settings, flags, is_quick};
 use serde::Deserialize;
@@ -203,7 +203,7 @@ fn capacity(machine: Option<Spanned<WrittenMachine>>, server: &dyn Server) -> Re
 }
 
 fn backups(
-    WrittenBackups { to, full, changes, keep }: WrittenBackups,
+    WrittenBackups { to, full, changes, keep, ship, ship_every }: WrittenBackups,
     server: &dyn Server,
 ) -> Result<Backups, Refusal> {
     if !to.value.starts_with('/') {
@@ -214,7 +214,15 @@ fn backups(
     };
     let time = |word: Option<Word>, default| word.map_or(Ok(default), |word| read(&word, seconds));
     let changes_s = changes.map(|word| read(&word, seconds)).transpose()?;
-    Ok(Backups { to: to.value, every_s: time(full, HOUR)?, keep_s: time(keep, 24 * HOUR)?, changes_s })
+    let ship = match (ship, ship_every) {
+        (None, None) => None,
+        (None, Some(every)) => return Err(Refusal::at(line(&every), "`ship-every` needs `ship`")),
+        (Some(command), _) if !["$1", "${1", "$@"].iter().any(|it| command.value.contains(it)) => {
+            return Err(Refusal::at(line(&command), r#"`ship` must use "$1", which is the file to ship"#));
+        }
+        (Some(command), every) => Some(Shipping { command: command.value, every_s: time(every, 300)? }),
+    };
+    Ok(Backups { to: to.value, every_s: time(full, HOUR)?, keep_s: time(keep, 24 * HOUR)?, changes_s, ship })
 }
 
 fn line<T>(spanned: &Spanned<T>) -> u64 {
@@ -248,6 +256,9 @@ struct WrittenBackups {
     full: Option<Word>,
     changes: Option<Word>,
     keep: Option<Word>,
+    ship: Option<Word>,
+    #[serde(rename = "ship-every")]
+    ship_every: Option<Word>,
 }
 
 #[derive(Default, Deserialize)]

@@ -10,7 +10,12 @@ const MOST_ARRIVING_SEEDS: usize = 2;
 /// Whether a fleet file may have this among its `settings`.
 pub(crate) fn check_settable(name: &str) -> Result<(), String> {
     let why = match name.strip_prefix("peer-").unwrap_or(name) {
+        "cert-file" | "key-file" | "trusted-ca-file" if name.starts_with("peer-") => {
+            "put `peers: {ca: FILE, cert: FILE, key: FILE}` into `tls`"
+        }
         "cert-file" | "key-file" | "trusted-ca-file" => "give it under `tls`",
+        "monitoring-trusted-ca-file" => "put `monitoring-ca: FILE` into `tls`",
+        "await-backup" => "only `caulk fleet restore` restores a cluster of a fleet",
         "init-if-blank" | "init-if-blank-until" => {
             "only `caulk fleet apply --found` founds a cluster of a fleet"
         }
@@ -34,7 +39,11 @@ pub(crate) fn with_token(cluster: &str, settings: &Settings) -> Settings {
 
 impl Lock {
     pub fn token_of(&self, cluster: &str) -> String {
-        with_token(cluster, &self.clusters[cluster].settings)[TOKEN].clone()
+        let token = with_token(cluster, &self.clusters[cluster].settings)[TOKEN].clone();
+        match &self.clusters[cluster].restored {
+            Some(restored) => format!("{token}@{}", restored.serial),
+            None => token,
+        }
     }
 
     /// The flags of `caulk serve` for a `member` of `cluster`.
@@ -42,6 +51,10 @@ impl Lock {
         let (machine, mut flags) =
             (self.machine_of(member), with_token(cluster, &self.clusters[cluster].settings));
         let mut set = |name: &str, value: &str| flags.insert(name.into(), value.into());
+        set(TOKEN, &self.token_of(cluster));
+        if let Some(restored) = self.clusters[cluster].pending_restore().filter(|_| member.keeper.is_none()) {
+            set("await-backup", &restored.backup);
+        }
         set("name", &member.name);
         set("data-dir", &member.dir);
         set("rack", &machine.rack);
@@ -66,10 +79,13 @@ impl Lock {
             set("initial-cluster-state", "existing");
         }
         if let Some(tls) = &self.tls {
-            for (kind, path) in [("trusted-ca", &tls.ca), ("cert", &tls.cert), ("key", &tls.key)] {
-                set(&format!("{kind}-file"), path);
-                set(&format!("peer-{kind}-file"), path);
+            let own = [&tls.ca, &tls.cert, &tls.key];
+            let peers = tls.peers.as_ref().map_or(own, |it| [&it.ca, &it.cert, &it.key]);
+            for (at, kind) in ["trusted-ca", "cert", "key"].into_iter().enumerate() {
+                set(&format!("{kind}-file"), own[at]);
+                set(&format!("peer-{kind}-file"), peers[at]);
             }
+            tls.monitoring_ca.iter().for_each(|path| _ = set("monitoring-trusted-ca-file", path));
         }
         if let Some(trial) = &self.trial {
             set("run-dir", &trial.run_dir(&member.machine));

@@ -15,7 +15,9 @@ mod select;
 
 pub use file::FleetFile;
 pub use lock::{Backups, Cluster, Founding, Lock, Machine, Member, Needs, Retirement, Stage, Tls, Trial};
+pub use lock::{PeerTls, Restored, Shipping};
 pub use plan::{Consent, Move, Plan, Reason, Running, RunningMember, plan};
+pub use plan::{TRIAL_VARIABLE, restore};
 pub use ports::FORGOTTEN;
 pub use select::{Selection, Selector};
 

@@ -25,10 +25,23 @@ pub struct Lock {
     pub(crate) former_ports: FormerPorts,
 }
 
-/// Paths that every machine has. They serve both ports.
+/// Paths that every machine has. They serve both ports, unless the peers have their own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tls {
+    pub ca: String,
+    pub cert: String,
+    pub key: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub peers: Option<PeerTls>,
+    /// Its certificates may read the metrics and the probes, and nothing else.
+    #[serde(rename = "monitoring-ca", skip_serializing_if = "Option::is_none")]
+    pub monitoring_ca: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerTls {
     pub ca: String,
     pub cert: String,
     pub key: String,
@@ -46,6 +59,28 @@ pub struct Backups {
     /// If the changes between backups are saved too, how far behind they may be.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changes_s: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ship: Option<Shipping>,
+}
+
+/// How finished files of backups leave the site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shipping {
+    /// For `sh -c`, with a file's path and its name below `to`.
+    pub command: String,
+    /// How often a file of changes is finished, in seconds.
+    pub every_s: u64,
+}
+
+/// A cluster that begins with a backup. Its token and its folder of backups differ from those of the one that it replaces.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restored {
+    /// Of the lock that ordered it. That is the time too, in seconds since 1970, unless the clock was behind.
+    pub serial: u64,
+    /// The backup's own hash, in hexadecimal.
+    pub backup: String,
 }
 
 /// The whole fleet runs on one computer, under `caulk dev`.
@@ -87,6 +122,8 @@ pub struct Cluster {
     /// What each member needs, in bytes.
     pub disk: u64,
     pub memory: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restored: Option<Restored>,
     /// All that are to run. During a move those are the old member and the new.
     pub members: Vec<Member>,
     /// Each has a [`Stage`]. One that is leaving may share its machine with one of those.
@@ -392,10 +429,17 @@ impl Trial {
         (1..=254).map(|last| format!("{}.{last}", self.subnet))
     }
 
-    pub fn tls(&self) -> Tls {
-        let [ca, cert, key] =
-            ["ca.pem", "cert.pem", "key.pem"].map(|file| format!("{}/tls/{file}", self.dir));
-        Tls { ca, cert, key }
+    /// What stands for the `real` files.
+    pub fn tls(&self, real: &Tls) -> Tls {
+        let path = |name: &str| format!("{}/tls/{name}.pem", self.dir);
+        let peers = PeerTls { ca: path("peer-ca"), cert: path("peer-cert"), key: path("peer-key") };
+        Tls {
+            ca: path("ca"),
+            cert: path("cert"),
+            key: path("key"),
+            peers: real.peers.as_ref().map(|_| peers),
+            monitoring_ca: real.monitoring_ca.as_ref().map(|_| path("monitoring-ca")),
+        }
     }
 
     /// What stands for a machine's disk.
@@ -424,6 +468,11 @@ impl Founding {
 impl Cluster {
     pub fn is_founded(&self) -> bool {
         matches!(self.state, Founding::Founded(_))
+    }
+
+    /// The backup that it is to begin with, until it is known to have begun.
+    pub fn pending_restore(&self) -> Option<&Restored> {
+        self.restored.as_ref().filter(|_| !self.is_founded())
     }
 
     /// Of one that is not founded. The others stay as they are, in case it has data after all.

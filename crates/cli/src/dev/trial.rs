@@ -26,8 +26,13 @@ pub async fn run(file: &Path, dir: &Path, flags: Vec<OsString>) -> Result<()> {
     let claim = File::options().create(true).append(true).open(dir.join("dev.claim"))?;
     ensure!(claim.try_lock().is_ok(), "another `caulk dev` runs in {}", dir.display());
     let (lock, trial) = plan(file, &dir)?;
-    if lock.tls.as_ref().is_some_and(|tls| !Path::new(&tls.ca).exists()) {
-        issue_certificates(&trial).context("cannot make the trial's certificates")?;
+    if lock.tls.is_some() {
+        // All three, since a later plan may come to want them.
+        let issue = |kind| issue_certificates(&trial, kind);
+        ["", "peer-", "monitoring-"]
+            .into_iter()
+            .try_for_each(issue)
+            .context("cannot make the trial's certificates")?;
     }
     std::env::set_current_dir(&dir)?;
     _ = fs::remove_file(SOCKET);
@@ -81,19 +86,24 @@ fn plan(file: &Path, dir: &Path) -> Result<(Lock, Trial)> {
 }
 
 /// One certificate serves every machine that the trial can come to have, and names the default administrator.
-fn issue_certificates(trial: &Trial) -> Result<()> {
+fn issue_certificates(trial: &Trial, kind: &str) -> Result<()> {
+    let folder = Path::new(&trial.dir).join("tls");
+    let path = |name: &str| folder.join(format!("{kind}{name}.pem"));
+    if path("ca").exists() {
+        return Ok(());
+    }
     // With the default, P-384, a handshake takes several times as long.
     let new_key = || KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256);
     let mut authority = CertificateParams::default();
     authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    authority.distinguished_name.push(DnType::CommonName, format!("{kind}authority of a trial"));
     let authority = CertifiedIssuer::self_signed(authority, new_key()?)?;
     let (mut subject, key) = (CertificateParams::new(Vec::from_iter(trial.addresses()))?, new_key()?);
     subject.distinguished_name.push(DnType::CommonName, "root");
-    let tls = trial.tls();
-    DirBuilder::new().recursive(true).mode(0o700).create(Path::new(&tls.key).with_file_name(""))?;
-    fs::write(tls.key, key.serialize_pem())?;
-    fs::write(tls.cert, subject.signed_by(&key, &authority)?.pem())?;
-    Ok(fs::write(tls.ca, authority.pem())?)
+    DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+    fs::write(path("key"), key.serialize_pem())?;
+    fs::write(path("cert"), subject.signed_by(&key, &authority)?.pem())?;
+    Ok(fs::write(path("ca"), authority.pem())?)
 }
 
 fn greeting(lock: &Lock, dir: &Path) -> String {

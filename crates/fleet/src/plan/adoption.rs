@@ -55,7 +55,9 @@ pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> R
         let (known, settings) = (lock.clusters.get(name), wanted.settings.clone());
         let (generation, Profile { disk, memory, .. }) =
             (known.map_or(0, |it| it.generation), &wanted.profile);
-        let cluster = Cluster { state, generation, settings, disk: *disk, memory: *memory, members, keepers };
+        let restored = known.and_then(|it| it.restored.clone());
+        let cluster =
+            Cluster { state, generation, settings, disk: *disk, memory: *memory, restored, members, keepers };
         lock.check_cluster(name, &cluster)
             .map_err(|cause| refuse(format!("{cause}. Move one with `caulk replace`")))?;
         // Moves that an earlier adoption planned are still to be made.

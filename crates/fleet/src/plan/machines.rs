@@ -6,13 +6,17 @@ use crate::lock::{Founding, Lock, Machine};
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
+/// A command that ships backups is run in a trial only if it mentions this, and so can tell that it is in one.
+pub const TRIAL_VARIABLE: &str = "TRIAL_DIR";
+
 pub(super) fn updated(file: &FleetFile, old: &Lock) -> Result<Lock, Refusal> {
     let mut lock = old.clone();
-    lock.tls = file.tls.clone().map(|tls| old.trial.as_ref().map_or(tls, |trial| trial.tls()));
+    lock.tls = file.tls.as_ref().map(|tls| old.trial.as_ref().map_or(tls.clone(), |trial| trial.tls(tls)));
     lock.backups = file.backups.clone();
     if let (Some(backups), Some(trial)) = (&mut lock.backups, &old.trial) {
         // A trial of the real file must not write among the real backups.
         backups.to = format!("{}/backups", trial.dir);
+        backups.ship.take_if(|ship| !ship.command.contains(TRIAL_VARIABLE));
     }
     lock.machines.retain(|_, machine| file.hosts.contains_key(&machine.host));
     for (name, cluster) in &mut lock.clusters {

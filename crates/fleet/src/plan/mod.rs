@@ -7,9 +7,12 @@ mod adoption;
 mod leaders;
 mod machines;
 mod placement;
+mod restoration;
 
 pub use adoption::{Running, RunningMember};
+pub use machines::TRIAL_VARIABLE;
 pub use placement::{Move, Reason};
+pub use restoration::restore;
 
 use crate::file::{FleetFile, Wanted};
 use crate::lock::{Cluster, Founding, Lock};
