@@ -13,6 +13,8 @@ pub struct Budget {
     pub read_bytes: u64,
     /// How much of that waited for its turn.
     pub paid_bytes: u64,
+    /// What the jobs that prepare segments have asked to read or write, with or without a limit.
+    pub prepared_bytes: u64,
     /// When all that has been spent will have had its turn.
     pub busy_until: Duration,
 }
@@ -40,6 +42,7 @@ impl Budget {
         now: Duration,
     ) -> Duration {
         let paid_bytes = if priority > Priority::Client { tab.0 } else { 0 };
+        self.prepared_bytes += if name == "prepare" { tab.0 } else { 0 };
         match name {
             _ if self.bytes_per_second == 0 => return Duration::ZERO,
             "load" | "replay" => {

@@ -238,11 +238,7 @@ pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
     })
 }
 
-/// Where each entry begins, of verified `bytes` that lie at `start`.
-pub fn starts(start: Offset, bytes: &[u8]) -> impl Iterator<Item = Offset> {
-    headers(start, bytes).map(|header| header.start)
-}
-
+/// The headers of verified `bytes` that lie at `start`.
 pub(crate) fn headers(start: Offset, bytes: &[u8]) -> impl Iterator<Item = Header> {
     let header = move |at: Offset| Header::parse(at, bytes.get((at - start) as usize..)?);
     std::iter::successors(header(start), move |last| header(last.id.end))

@@ -39,6 +39,7 @@ pub enum Purpose {
     KeeperState(ClusterId),
     KeeperShelf(ClusterId),
     KeeperCommit(ClusterId),
+    HeaderMaps(ClusterId),
 }
 
 impl Purpose {
@@ -54,6 +55,7 @@ impl Purpose {
             Purpose::KeeperState(cluster) => (cluster, 10),
             Purpose::KeeperShelf(cluster) => (cluster, 11),
             Purpose::KeeperCommit(cluster) => (cluster, 13),
+            Purpose::HeaderMaps(cluster) => (cluster, 14),
         };
         cluster.hash(place, bytes).0
     }

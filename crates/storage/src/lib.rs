@@ -62,6 +62,7 @@ pub use draft::Draft;
 pub use entry::{Content, Entry, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES, configurations, entries, verify};
 pub use failure::Failure;
 pub use guard::Guard;
+pub use header_map::{MapFiles, SavedMaps};
 pub use identify::{HINTS, Membership, PACKED_BACKUP, Refusal};
 pub use index::{IndexEnd, IndexLabel, IndexSection, Indexes};
 pub use inspect::{Inspection, inspect};

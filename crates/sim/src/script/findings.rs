@@ -181,6 +181,14 @@ impl Story {
         Ok(format!("{member:?} has read {read} bytes to load, {unpaid} of them ahead of the budget"))
     }
 
+    /// Whether a node has moved `under` so many bytes to prepare segments, since that was last asked.
+    pub fn prepared(&mut self, member: NodeId, args: &Args) -> Result {
+        let bytes = std::mem::take(&mut self.world[member].budget.prepared_bytes);
+        let Some(limit) = args.number("under")? else { return Ok(String::new()) };
+        let how_many = if bytes < limit { "under" } else { "at least" };
+        Ok(format!("{member:?} has moved {how_many} {limit} bytes to prepare segments"))
+    }
+
     /// How many segments a node has beyond the one in which the newest commit ends.
     pub fn room(&self, member: NodeId) -> Result {
         let (end, files) =

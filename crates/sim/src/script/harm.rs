@@ -166,6 +166,9 @@ impl Story {
                 .map(|copy| Spot { file: format!("meta-{copy}"), offset: 40 })
                 .collect());
         }
+        if let Some(file) = args.get("file") {
+            return Ok(vec![Spot { file: file.into(), offset: 0 }]);
+        }
         let kind = if args.get("index").is_some() { Files::Indexes } else { Files::Checkpoints };
         if let Some(offset) = args.number("checkpoint")?.or(args.number("index")?) {
             let mut files = kind.on(&*self.world[member].host.disk)?;

@@ -122,6 +122,7 @@ impl Story {
             "indexes" => return self.indexes(nodes),
             "loaded" => return Ok(self.loaded()),
             "loading-bytes" => return self.loading_bytes(args.node(everyone)?, args),
+            "prepared" => return self.prepared(args.node(everyone)?, args),
             "room" => return self.room(args.node(everyone)?),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "repeats" => return self.repeats(args.node(everyone)?, args),

@@ -2,6 +2,7 @@
 
 use super::Storage;
 use crate::failure::{Failure, sync_names};
+use crate::header_map::MAP_FILES;
 use crate::metadata::{self, COPIES};
 use crate::reserve::SEGMENT_RESERVE;
 use crate::segments::{self, TEMPORARY};
@@ -22,6 +23,7 @@ impl Storage {
                 || name.starts_with(unread::PREFIX)
                 || name == REPAIR_JOURNAL
                 || index::is_index(name)
+                || MAP_FILES.contains(&name)
         };
         let may_stay = |name: &str| {
             [TEMPORARY, crate::HINTS].iter().any(|prefix| name.starts_with(prefix))

@@ -5,6 +5,7 @@ mod boot;
 mod discard;
 pub mod drops_syncs;
 mod examine;
+mod recycling;
 mod salvage;
 mod shown;
 

@@ -2,9 +2,12 @@
 
 use super::{BLOCK, LEADER, Node, SEGMENT, TestMemory, configuration, each, open, reopen, settings};
 use crate::cursor::Cursor;
+use crate::header_map::MAP_FILES;
 use crate::segments::{Name, parse_name};
 use crate::{Boot, Directory, Disk, HEADER_BYTES, Settings, inspect};
-use caulk_consensus::{AckBound, Batch, Configuration, Introduction, Metadata, Offset, Write};
+use caulk_consensus::{
+    AckBound, Batch, Configuration, Introduction, LeaderId, Metadata, Offset, Term, Write,
+};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -144,6 +147,72 @@ fn a_segment_that_was_damaged_or_cut_or_has_shrunk_is_read_first() {
         node.trim_all();
         assert_eq!(cost_of_a_spare(&mut node), SEGMENT);
     }
+}
+
+impl Node {
+    fn save_maps(&mut self) {
+        self.storage.map_files().write(&self.storage.maps_for_saving()).unwrap();
+    }
+
+    /// A power loss, and the start after it.
+    fn restart_with_maps(&mut self) {
+        self.save();
+        self.storage = reopen(&self.disk).storage;
+        self.write(Write::Cut(self.end())).unwrap();
+        if let Some(saved) = self.storage.map_files().read() {
+            self.storage.adopt_maps(saved, &self.metadata.holdings);
+        }
+    }
+}
+
+#[test]
+fn a_map_outlasts_restarts_and_the_loss_of_either_file() {
+    for lost in MAP_FILES {
+        let mut node = Node::new();
+        node.grow_to(2 * SEGMENT, &[10]);
+        for _ in MAP_FILES {
+            node.save_maps();
+            node.restart_with_maps();
+        }
+        node.disk.change(lost, |file| file[40] ^= 1);
+        node.restart_with_maps();
+        node.trim_all();
+        assert_eq!(cost_of_a_spare(&mut node), 0, "without {lost}");
+    }
+}
+
+#[test]
+fn a_saved_map_is_not_used_for_entries_that_have_been_replaced_since() {
+    let mut node = Node::new();
+    node.append(&[10]);
+    let before = node.metadata.clone();
+    node.grow_to(SEGMENT, &[10]);
+    node.save_maps();
+    node.metadata = before;
+    node.write(Write::Cut(node.end())).unwrap();
+    let leader = LeaderId { term: Term(2), ..LEADER };
+    while node.end() < 2 * SEGMENT {
+        let mut draft = node.storage.draft(node.metadata.synced_to.end(), leader, configuration().into());
+        draft.push(&[1; 900]);
+        node.put(draft.finish(0));
+    }
+    node.restart_with_maps();
+    node.trim_all();
+    assert_eq!(cost_of_a_spare(&mut node), SEGMENT);
+}
+
+#[test]
+fn a_saved_map_is_not_used_for_a_segment_with_a_hole() {
+    let mut node = Node::new();
+    node.grow_to(4 * BLOCK, &[10]);
+    let lost = node.append(&[10]).range;
+    node.grow_to(2 * SEGMENT, &[10]);
+    node.save_maps();
+    node.harm(lost.span(), |bytes| bytes.fill(0));
+    node.metadata.holdings.remove(&lost);
+    node.restart_with_maps();
+    node.trim_all();
+    assert_eq!(cost_of_a_spare(&mut node), SEGMENT);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod backfill;
 mod checkpoints;
 mod claim;
 mod demand;
+mod maps;
 mod room;
 mod tasks;
 
@@ -18,7 +19,7 @@ use super::{Context, Open, Replica};
 use crate::api::Output;
 use crate::job::{Done, Job, Pace, Priority};
 use caulk_consensus::{Batch, FetchResponse, Member, Offset, Spans, WriteNumber};
-use caulk_storage::{Failure, ReadError, Spare};
+use caulk_storage::{Failure, ReadError, SavedMaps, Spare};
 use std::ops::Range;
 
 struct Finished {
@@ -33,6 +34,8 @@ enum Outcome {
     Allowed(Member),
     Checkpoint(checkpoints::Outcome),
     Prepared(Result<Spare, Failure>),
+    /// The maps of headers were written, or else read, and these were found.
+    Mapped(Option<SavedMaps>),
     Scrubbed(Scrubbed),
     Removed,
     WriteIsDue(WriteNumber),
@@ -119,6 +122,7 @@ impl Open {
         self.time_deletion(context);
         self.room.take_held().into_iter().for_each(|task| self.start_task(context, task));
         self.prepare_segment(context);
+        self.keep_maps(context);
         self.start_checkpoint(context);
         if let Some(job) = self.scrub_job_due(context) {
             let (name, priority) = match self.owes_newest_log() {
@@ -149,6 +153,7 @@ impl Open {
             Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
             Outcome::Checkpoint(outcome) => self.finish_checkpoint_job(context, outcome)?,
             Outcome::Prepared(spare) => self.on_prepared(context, spare)?,
+            Outcome::Mapped(found) => self.on_mapped(found),
             Outcome::Scrubbed(scrubbed) => self.on_scrubbed(context, scrubbed)?,
             Outcome::Removed => {}
             Outcome::WriteIsDue(write) if self.in_flight.as_ref().is_some_and(|it| it.number == write) => {

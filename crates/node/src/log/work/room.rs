@@ -4,6 +4,7 @@
 //! also how a full disk is noticed early, while the log still has room for the entries that free some.
 
 use super::demand::{Demand, Want};
+use super::maps::Maps;
 use super::{Outcome, pay};
 use crate::api::Level;
 use crate::job::Priority;
@@ -37,6 +38,7 @@ pub struct Room {
     /// For the same job: the log will soon need that segment, so it may no longer wait for the budget.
     is_short: Arc<AtomicBool>,
     demand: Demand,
+    pub(super) maps: Maps,
     /// When to look again at how much of the disk is free.
     measure_at: Time,
     /// As last measured, if the disk can tell.

@@ -1,0 +1,62 @@
+//! Carries the maps of headers from one run to the next. Without them, a node would read its whole log once more after each start, only to
+//! learn which blocks of each trimmed segment need the fill (journal/fewer-bytes.md).
+
+use super::Outcome;
+use crate::job::Priority;
+use crate::log::{Context, Open};
+use caulk_storage::SavedMaps;
+
+/// Each save has all the maps, so a longer log is saved less often. A start lacks the maps of about this part of it.
+const SAVES_PER_LOG: u64 = 32;
+
+/// One job at a time has the files.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Maps {
+    #[default]
+    Unread,
+    Busy,
+    Idle,
+}
+
+impl Open {
+    pub(super) fn keep_maps(&mut self, context: &mut Context) {
+        let (log, config) = (self.consensus.log(), &context.config);
+        // Until there is a leader, the disk has better things to do, and the node may not know what it holds.
+        if config.index_bytes.is_none() || !log.is_anchored() || self.consensus.leader().is_none() {
+            return;
+        }
+        match self.room.maps {
+            Maps::Busy => return,
+            Maps::Unread => {
+                let files = self.storage.map_files();
+                self.start(context, "maps", Priority::Room, move |_| Outcome::Mapped(files.read()));
+            }
+            Maps::Idle => {
+                let unsaved = self.storage.bytes_with_unsaved_maps();
+                let is_due = unsaved > 0
+                    && config.is_worth_an_index(unsaved)
+                    && unsaved * SAVES_PER_LOG >= log.holdings().bytes();
+                if !is_due {
+                    return;
+                }
+                let (files, maps) = (self.storage.map_files(), self.storage.maps_for_saving());
+                if !self.can_spare(context, 0) {
+                    return;
+                }
+                self.start(context, "maps", Priority::Room, move |_| {
+                    // The next save has them all again.
+                    _ = files.write(&maps);
+                    Outcome::Mapped(None)
+                });
+            }
+        }
+        self.room.maps = Maps::Busy;
+    }
+
+    pub(super) fn on_mapped(&mut self, found: Option<SavedMaps>) {
+        self.room.maps = Maps::Idle;
+        if let Some(saved) = found {
+            self.storage.adopt_maps(saved, self.consensus.log().holdings());
+        }
+    }
+}

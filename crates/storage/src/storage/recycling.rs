@@ -1,0 +1,27 @@
+//! What the node needs in order to recycle segments cheaply, also after a restart.
+
+use super::Storage;
+use crate::header_map::{MapFiles, SavedMaps};
+use caulk_consensus::Holdings;
+
+impl Storage {
+    /// The files in which the maps of headers outlast a run.
+    pub fn map_files(&self) -> MapFiles {
+        MapFiles { disk: self.log.segments.disk.clone(), cluster: self.cluster() }
+    }
+
+    /// Takes over those of the `saved` maps whose segments are `held` as they were then. Call it before any are saved.
+    pub fn adopt_maps(&mut self, saved: SavedMaps, held: &Holdings) {
+        self.log.headers.adopt(saved, held);
+    }
+
+    /// How much of the log a restart would have to read before recycling it, unless the maps are saved again.
+    pub fn bytes_with_unsaved_maps(&self) -> u64 {
+        self.log.headers.unsaved_bytes()
+    }
+
+    /// What to write to the [`MapFiles`].
+    pub fn maps_for_saving(&mut self) -> SavedMaps {
+        self.log.headers.for_saving()
+    }
+}
