@@ -55,7 +55,8 @@ pub struct Config {
     pub defers_writes: bool,
     /// Rounded up to whole blocks.
     pub segment_bytes: u64,
-    /// The most segments that a busy log has ready, beyond the one that it needs next.
+    /// The most segments that a busy log has ready, beyond the one that it needs next. Of those that are cheap to recycle,
+    /// it has five times as many.
     pub segments_in_stock: u64,
     /// How much of the log is kept, for watches and reads of old revisions.
     pub retain_bytes: u64,
@@ -160,6 +161,16 @@ impl Config {
     /// Room for all the segments of one trim, which the log takes up again before the next. More would only sit idle.
     pub(crate) fn recyclable_bytes(&self) -> u64 {
         self.trim_unit_bytes().min(256 * self.io_unit_bytes) + 2 * self.segment_bytes
+    }
+
+    /// The log has no more room than this, unless segments that were cheap to recycle have gone into stock.
+    pub(crate) fn usual_room_bytes(&self) -> u64 {
+        (self.segments_in_stock + 2) * self.segment_bytes
+    }
+
+    /// The most of those. It covers a usual trim, and is bounded since a start looks at each segment.
+    pub(crate) fn cheap_stock_bytes(&self) -> u64 {
+        5 * self.segments_in_stock * self.segment_bytes
     }
 
     /// The defaults of `caulk serve`.

@@ -38,6 +38,11 @@ impl HeaderMap {
         self.bits.get(block as usize / 8).is_some_and(|bits| bits & 1 << (block % 8) != 0)
     }
 
+    /// How many blocks have one.
+    pub fn blocks(&self) -> u64 {
+        self.bits.iter().map(|bits| u64::from(bits.count_ones())).sum()
+    }
+
     fn is_complete(&self) -> bool {
         self.last.end >= self.span.end
     }
@@ -79,6 +84,11 @@ impl HeaderMaps {
             }
             map.into_iter().for_each(|map| map.last = last);
         }
+    }
+
+    /// The log now ends at `end`, which may be beyond where it did.
+    pub fn note_cut(&mut self, end: Offset) {
+        self.maps.retain(|_, map| map.is_complete() && map.span.end <= end);
     }
 
     /// Nothing is known any more of the segments that touch `span`.

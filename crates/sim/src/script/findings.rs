@@ -195,7 +195,12 @@ impl Story {
             (self.world.oracle.newest_commit().end, Files::Segments.on(&*self.world[member].host.disk)?);
         let start_of = |name: &str| u64::from_str_radix(name.split('-').nth(1)?, 16).ok();
         let ahead = files.iter().filter(|(name, _)| start_of(name) > Some(end)).count();
-        Ok(format!("{member:?} has {} segments ready", if ahead < 2 { "under two" } else { "two or more" }))
+        let how_many = match ahead {
+            0..2 => "under two",
+            2..6 => "two or more",
+            _ => "six or more",
+        };
+        Ok(format!("{member:?} has {how_many} segments ready"))
     }
 
     /// Who has an index file, who has started from one, and who has written a checkpoint since it started.

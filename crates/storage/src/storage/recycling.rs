@@ -1,6 +1,7 @@
 //! What the node needs in order to recycle segments cheaply, also after a restart.
 
 use super::Storage;
+use crate::HEADER_BYTES;
 use crate::header_map::{MapFiles, SavedMaps};
 use caulk_consensus::Holdings;
 
@@ -23,5 +24,16 @@ impl Storage {
     /// What to write to the [`MapFiles`].
     pub fn maps_for_saving(&mut self) -> SavedMaps {
         self.log.headers.for_saving()
+    }
+
+    /// Whether the next segment would be a recycled file that needs no reading, and hardly any fill.
+    pub fn is_next_spare_cheap(&self) -> bool {
+        self.log.is_next_spare_cheap()
+    }
+
+    /// Gives up the segments beyond `kept` bytes of [room](Self::room), because something else needs the space. The log's end must be known.
+    pub fn release_stock(&mut self, kept: u64) {
+        assert!(kept >= HEADER_BYTES as u64, "nothing would show where the log ends");
+        self.retired.extend(self.log.give_up_stock(kept));
     }
 }

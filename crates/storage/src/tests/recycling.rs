@@ -216,6 +216,23 @@ fn a_saved_map_is_not_used_for_a_segment_with_a_hole() {
 }
 
 #[test]
+fn a_segment_that_leaves_the_stock_has_no_twin_and_takes_no_entry_with_it() {
+    let mut node = Node::new();
+    node.grow_to(SEGMENT + BLOCK, &[10]);
+    while let Some(spare) = node.storage.spare_wanted(4 * SEGMENT) {
+        node.storage.install(spare.prepare(&mut |_| {}).unwrap()).unwrap();
+    }
+    node.storage.release_stock(SEGMENT);
+    assert_eq!(node.segments().end(), 3 * SEGMENT);
+    assert_eq!(node.acked_at_most(), node.end());
+
+    // No job has removed the files yet.
+    node.grow_to(3 * SEGMENT, &[10]);
+    assert!(node.disk.list().unwrap().iter().all(|(name, bytes)| !name.starts_with("tmp-") || *bytes == 0));
+    assert_eq!(node.acked_at_most(), node.end());
+}
+
+#[test]
 fn any_block_that_never_landed_shows_that_its_entry_was_not_acknowledged() {
     for (earlier, block) in EARLIER_USES.into_iter().flat_map(|earlier| (0..5).map(move |it| (earlier, it))) {
         let mut node = Node::recycling(earlier);

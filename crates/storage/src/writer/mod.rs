@@ -11,6 +11,7 @@ mod ends;
 mod imitation;
 mod journal;
 mod old_spares;
+mod stock;
 mod worn;
 
 pub use journal::{REPAIR_JOURNAL, REPAIR_RESERVE};
@@ -151,7 +152,7 @@ impl Writer {
     /// Makes the log end at `end`, which may be before or after where it did, and makes what lies beyond blank.
     pub fn cut(&mut self, end: Offset) -> Result<(), Failure> {
         self.flush()?;
-        self.headers.forget(end.min(self.end)..Offset::MAX);
+        self.headers.note_cut(end);
         self.end = end;
         self.make_room(end)?;
         self.restore_fill(end..self.written_to)?;

@@ -1,4 +1,4 @@
-//! The spares that an earlier run has left.
+//! The spares that an earlier run has left, and the segments that were taken out of stock.
 //!
 //! Each has the same fill as a segment to come. If the disk misplaced a block of it there, an entry would look as if it had never
 //! been written. So none has any bytes by the time that a segment is made. They cannot be told from the trimmed segments that were

@@ -21,13 +21,10 @@ pub(super) enum Maps {
 impl Open {
     pub(super) fn keep_maps(&mut self, context: &mut Context) {
         let (log, config) = (self.consensus.log(), &context.config);
-        // Until there is a leader, the disk has better things to do, and the node may not know what it holds.
-        if !log.is_anchored() || self.consensus.leader().is_none() {
-            return;
-        }
         match self.room.maps {
             Maps::Busy => return,
             Maps::Unread if !config.is_worth_an_index(log.holdings().bytes()) => return,
+            // At once, since the first word from a leader may trim the log.
             Maps::Unread => {
                 let files = self.storage.map_files();
                 self.start(context, "maps", Priority::Room, move |_| Outcome::Mapped(files.read()));

@@ -174,15 +174,16 @@ impl Open {
             // A disk that cannot tell, or has a quota, shows it only by being full.
             self.consensus.set_free_bytes(if self.room.is_left() { self.room.free_bytes } else { Some(0) });
             self.consensus.set_can_grow(self.room.is_left() && self.storage.can_grow());
-            self.storage.set_recyclable_bytes(
-                context.config.recyclable_bytes().saturating_add(context.scaled_trim_bytes),
-            );
+            // Trimmed segments take up no more for being put in stock early.
+            let early = self.storage.room().saturating_sub(context.config.usual_room_bytes());
+            let recyclable = context.config.recyclable_bytes().saturating_add(context.scaled_trim_bytes);
+            self.storage.set_recyclable_bytes(recyclable.saturating_sub(early));
             self.room.lacks_for_checkpoint &= !self.consensus.log().is_whole();
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
             context.full_since.take_if(|_| self.consensus.is_proven() && self.consensus.log().is_whole());
             if self.is_pressed(context) {
-                self.storage.release_space();
+                self.release_space(context);
             } else if !self.can_spare(context, 0) {
                 self.storage.release_indexes();
             }
@@ -193,6 +194,15 @@ impl Open {
             }
         }
         Ok(())
+    }
+
+    /// Gives up the files that only save time, because something else needs the space.
+    pub(super) fn release_space(&mut self, context: &Context) {
+        self.storage.release_space();
+        // Until then, what lies beyond the log's end is evidence.
+        if self.consensus.log().is_anchored() {
+            self.storage.release_stock(context.config.usual_room_bytes());
+        }
     }
 
     /// Finds out how much the node's files could take up. A disk that cannot tell has no limit, until it is full.
@@ -270,6 +280,8 @@ impl Open {
         if !due {
             return;
         }
+        let stock =
+            if self.storage.is_next_spare_cheap() { context.config.cheap_stock_bytes() } else { stock };
         let enough = needed + if self.room.is_left() && !self.is_pressed(context) { stock } else { 0 };
         if room < enough
             && let Err(failure) = self.respect_claim(context, segment)

@@ -152,7 +152,7 @@ impl Open {
             Ok(_) => {}
             Err(failure) => {
                 if failure.is_disk_full() {
-                    self.storage.release_space();
+                    self.release_space(context);
                 }
                 self.checkpointer.rests_until = context.now() + context.config.election_timeout;
                 let text =

@@ -63,7 +63,7 @@ impl Open {
                 }
                 if has_failed {
                     // The disk may be full, and a log that waits for a checkpoint uses up no trimmed segment.
-                    self.storage.release_space();
+                    self.release_space(context);
                     // No chunk can be stored without the manifest, and the scrubber reads only whole checkpoints.
                     self.examine(context, Suspect::Checkpoint { at, chunk: 0 })?;
                 }
