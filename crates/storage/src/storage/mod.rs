@@ -475,9 +475,7 @@ impl Storage {
     /// Retires the segments that no copy of the metadata names. An older copy may be the only one to survive, and
     /// what it names must not look lost.
     fn delete_log(&mut self) -> Result<(), Failure> {
-        // A tear that spares no old header looks like a corrupt entry. Peers can settle that, but a lone member would
-        // have to report a loss. The fill shows a tear to the word.
-        let recyclable_bytes = if self.metadata.is_lone() { 0 } else { self.settings.recyclable_bytes };
+        let recyclable_bytes = if self.may_recycle() { self.settings.recyclable_bytes } else { 0 };
         let end = self.deletable_to.min(self.metadata.log_start());
         self.retired.extend(self.log.retire_up_to(end, recyclable_bytes)?);
         Ok(())

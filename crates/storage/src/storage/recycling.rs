@@ -6,6 +6,12 @@ use crate::header_map::{MapFiles, SavedMaps};
 use caulk_consensus::Holdings;
 
 impl Storage {
+    /// A tear that spares no old header looks like a corrupt entry. Peers can settle that, but a lone member would have to report a loss.
+    /// The fill shows a tear to the word.
+    pub fn may_recycle(&self) -> bool {
+        !self.metadata.is_lone()
+    }
+
     /// The files in which the maps of headers outlast a run.
     pub fn map_files(&self) -> MapFiles {
         MapFiles { disk: self.log.segments.disk.clone(), cluster: self.cluster() }

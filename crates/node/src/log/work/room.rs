@@ -187,6 +187,9 @@ impl Open {
             } else if !self.can_spare(context, 0) {
                 self.storage.release_indexes();
             }
+            if !self.storage.may_recycle() {
+                self.release_stock(context);
+            }
             if self.room.is_left() && self.consensus.is_serving() {
                 let (end, free) = (self.consensus.log().end().end, self.storage.free_bytes());
                 self.room.demand.measure(now, end, &context.config, free);
@@ -199,6 +202,10 @@ impl Open {
     /// Gives up the files that only save time, because something else needs the space.
     pub(super) fn release_space(&mut self, context: &Context) {
         self.storage.release_space();
+        self.release_stock(context);
+    }
+
+    fn release_stock(&mut self, context: &Context) {
         // Until then, what lies beyond the log's end is evidence.
         if self.consensus.log().is_anchored() {
             self.storage.release_stock(context.config.usual_room_bytes());
