@@ -7,6 +7,7 @@ use crate::disk::{Aftermath, Faults, Folder, PowerLoss, Remains, Rng, lose_power
 use crate::grpc::{Failure, Pool, Request};
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::Status;
+use caulk_storage::{ClusterId, Disk, Header};
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -217,11 +218,20 @@ impl Node {
         Ok(aftermath)
     }
 
-    /// Whether its log surely ends in a recycled segment. That is one of the newest two, whose names then have a fifth part.
+    /// Whether its log surely ends in a recycled segment. The newest that begins with an entry, and all after it, then have
+    /// names with a fifth part.
     pub fn is_recycling(&self) -> Result<bool> {
-        let segments = Files::Segments.on(&self.disk()?)?;
-        let is_recycled = |(name, _): &(String, u64)| name.split('-').nth(5).is_some();
-        Ok(segments.last_chunk::<2>().is_some_and(|newest| newest.iter().all(is_recycled)))
+        let disk = self.disk()?;
+        let first_header = |name: &str| {
+            let (parts, mut block) = (Vec::from_iter(name.split('-')), vec![0; disk.block_bytes() as usize]);
+            disk.open(name).and_then(|file| file.read(0, &mut block)).ok()?;
+            let cluster = ClusterId(u128::from_str_radix(parts.get(3)?, 16).ok()?);
+            Header::read(cluster, u64::from_str_radix(parts[1], 16).ok()?, &block)
+        };
+        let segments = Files::Segments.on(&disk)?;
+        let in_use = segments.iter().rposition(|(name, _)| first_header(name).is_some());
+        Ok(segments[in_use.unwrap_or(0)..].iter().all(|(name, _)| name.split('-').nth(5).is_some())
+            && in_use.is_some())
     }
 
     pub fn pause(&mut self) {
