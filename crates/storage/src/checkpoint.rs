@@ -96,6 +96,10 @@ fn pointer_at(length: u64, block: u64) -> Option<u64> {
     length.checked_sub(block).filter(|at| at % block == 0)
 }
 
+fn bytes_of(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.length)).sum()
+}
+
 impl Checkpoints {
     pub(crate) fn new(disk: Arc<dyn Disk>, cluster: ClusterId) -> Checkpoints {
         Checkpoints { disk, cluster, cached: Arc::default() }
@@ -162,6 +166,18 @@ impl Checkpoints {
         max_bytes: u64,
         spend: &mut dyn FnMut(u64),
     ) -> (ChunkSet, Option<u32>) {
+        self.verify_each(at, first, max_bytes, spend, &mut drop)
+    }
+
+    /// The same, and hands each good chunk to `keep`.
+    pub fn verify_each(
+        &self,
+        at: EntryId,
+        first: u32,
+        max_bytes: u64,
+        spend: &mut dyn FnMut(u64),
+        keep: &mut dyn FnMut(Bytes),
+    ) -> (ChunkSet, Option<u32>) {
         let manifest = if first == 0 { self.read_manifest_of(at) } else { self.manifest(at) };
         let (Some(manifest), Ok(file)) = (manifest, open_with_retry(&*self.disk, &name(at))) else {
             return (ChunkSet::all(), None);
@@ -172,13 +188,11 @@ impl Checkpoints {
                 return (bad, Some(number));
             }
             let chunks = self.first_few(rest, STEP_BYTES.min(max_bytes - read));
-            let bytes = chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
+            let bytes = bytes_of(chunks);
             spend(bytes);
             read += bytes;
             for chunk in self.read_together(&*file, chunks) {
-                if chunk.is_none() {
-                    bad.insert(number);
-                }
+                chunk.map_or_else(|| bad.insert(number), &mut *keep);
                 number += 1;
             }
         }
@@ -296,13 +310,19 @@ impl Checkpoints {
 
     /// The size of a checkpoint's chunks together, or zero if its manifest cannot be read.
     pub fn bytes(&self, at: EntryId) -> u64 {
-        self.manifest(at)
-            .map_or(0, |manifest| manifest.chunks.iter().map(|chunk| u64::from(chunk.length)).sum())
+        self.manifest(at).map_or(0, |manifest| bytes_of(&manifest.chunks))
     }
 
     /// `None` if its manifest cannot be read.
     pub(crate) fn last_chunk(&self, at: EntryId) -> Option<u32> {
         Some(self.manifest(at)?.chunks.len() as u32)
+    }
+
+    pub(crate) fn within(&self, at: EntryId, first: u32, bytes: u64) -> Option<(u32, u64)> {
+        let manifest = self.manifest(at)?;
+        let rest = manifest.chunks.get(first as usize - 1..).filter(|rest| !rest.is_empty())?;
+        let chunks = self.first_few(rest, bytes);
+        Some((first + chunks.len() as u32, bytes_of(chunks)))
     }
 
     /// Which checkpoint a file is, if its manifest can be read.

@@ -111,6 +111,13 @@ impl Reader {
         self.checkpoints.last_chunk(at).ok_or(ReadError::Suspect(Suspect::Checkpoint { at, chunk: 0 }))
     }
 
+    /// The number of the chunk that follows about `bytes` of them from `first` on, and the size of those. `first` must exist.
+    pub fn chunks_within(&self, at: EntryId, first: u32, bytes: u64) -> Result<(u32, u64), ReadError> {
+        self.checkpoints
+            .within(at, first, bytes)
+            .ok_or(ReadError::Suspect(Suspect::Checkpoint { at, chunk: 0 }))
+    }
+
     /// These chunks of a checkpoint, as far as it has them. Chunk 0 is the manifest.
     pub fn chunks(
         &self,

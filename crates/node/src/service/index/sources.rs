@@ -7,8 +7,10 @@
 //! has a key is found by bisection, and what that learns is kept for the next.
 //!
 //! A *thorough* sweep instead reads every chunk and every entry, as a start without an index does, and so finds any damage there.
+//! One reader leaves the disk idle while it hashes and copies. So where writes wait for the sweep, it is cut into *pieces*, of which
+//! the job's [`Pace`] reads a few at once.
 
-use crate::job::Pace;
+use crate::job::{Pace, Unpaced, decode_ahead};
 use caulk_consensus::{Batch, EntryId};
 use caulk_kv::{ChunkPlace, Malformed, Record, Revision, fill_from_chunk, fill_from_entry};
 use caulk_storage::{Content, ReadError, Reader, entries};
@@ -20,6 +22,8 @@ const GAPS_PER_IO_UNIT: u64 = 16;
 /// A read of chunks is followed by a longer one if each had this many of the values, or if those were this part of it.
 const DENSE_VALUES_PER_CHUNK: usize = 2;
 const DENSE_DIVISOR: u64 = 4;
+/// Finding a piece's end costs about two entries. Its reader holds only one I/O unit at a time.
+const IO_UNITS_PER_PIECE: u64 = 16;
 
 /// Where the chunks that have been read lie, by their checkpoint's end and their number. Clones share it.
 #[derive(Clone, Default)]
@@ -40,6 +44,19 @@ pub(super) struct Sought {
     in_log: VecDeque<Record>,
     /// For a thorough sweep that has yet to end: the next chunk, and the last entry that it has read.
     unread: Option<(u32, EntryId)>,
+    /// The last read failed. It is tried again by itself, since pieces would each time read much that comes after it.
+    is_stuck: bool,
+}
+
+/// A part of a thorough sweep that can be read without the rest.
+struct Piece {
+    /// Where the sweep stands before it, and after it.
+    from: (u32, EntryId),
+    to: (u32, EntryId),
+    /// Clones of the records that may be in it.
+    sought: VecDeque<Record>,
+    /// How many of the sweep's records are in no later piece: of the checkpoint, and of the log.
+    settled: (usize, usize),
 }
 
 impl Sought {
@@ -71,7 +88,13 @@ impl Sought {
         old.sort_by(|a, b| a.key().cmp(b.key()));
         new.sort_by_cached_key(Record::offset);
         let unread = self.unread.map(|_| (1, base));
-        *self = Sought { base: Some(base), in_checkpoint: old.into(), in_log: new.into(), unread };
+        *self = Sought {
+            base: Some(base),
+            in_checkpoint: old.into(),
+            in_log: new.into(),
+            unread,
+            is_stuck: false,
+        };
     }
 }
 
@@ -96,15 +119,16 @@ fn absent(_: Malformed) -> ReadError {
 impl Sources<'_> {
     /// Takes records out of `sought` as it comes to them. If it fails, the first that is left is the one that it could not read.
     pub fn fill(&mut self, sought: &mut Sought) -> Result<(), ReadError> {
-        if sought.base != Some(self.base) {
-            sought.divide(self.base, self.revision()?);
-        }
+        self.divide(sought)?;
         if let Some((chunk, entry)) = &mut sought.unread {
-            if self.read_chunks_from(chunk, &mut sought.in_checkpoint)?
+            sought.is_stuck = true;
+            let last_chunk = self.last_chunk()?;
+            if self.read_chunks(chunk, last_chunk, &mut sought.in_checkpoint)?
                 && self.read_log_after(entry, &mut sought.in_log)?
             {
                 *sought = Sought { base: sought.base, ..Sought::default() };
             }
+            sought.is_stuck = false;
             return Ok(());
         }
         // The checkpoint comes first. It has the old values, which a write must copy, and it is better that its damage be found soon.
@@ -112,17 +136,102 @@ impl Sources<'_> {
         self.fill_from_log(&mut sought.in_log)
     }
 
-    /// Returns whether it has come to the end.
-    fn read_chunks_from(&mut self, next: &mut u32, sought: &mut VecDeque<Record>) -> Result<bool, ReadError> {
-        let last = if self.base == EntryId::GENESIS { 0 } else { self.reader.last_chunk(self.base)? };
-        let (mut chunks, mut unpaid) =
-            ((*next <= last).then(|| self.reader.chunks(self.base, *next..last + 1)), 0);
-        while *next <= last && self.bytes_left > 0 {
-            let chunk = chunks.as_mut().and_then(Iterator::next).ok_or(ReadError::Absent)??;
+    /// Takes a thorough sweep on by pieces, for as long as `goes_on` says. It stops before a piece that cannot be read, and leaves
+    /// it to [`Self::fill`] to say why.
+    pub fn hurry(&mut self, sought: &mut Sought, mut goes_on: impl FnMut() -> bool) {
+        let is_ready = !sought.is_stuck && self.divide(sought).is_ok();
+        let Some(mut reached) = sought.unread.filter(|_| is_ready) else { return };
+        let (shared, mut unpaced) = (self.for_another_thread(), Unpaced);
+        let (mut cutter, mut cut_to, mut settled) =
+            (shared(self.newest, &mut unpaced), (reached, (0, 0)), (0, 0));
+        let pieces = std::iter::from_fn(|| {
+            let cut = goes_on().then(|| cutter.cut_piece(sought, cut_to.0, cut_to.1))?.ok()?;
+            cut.inspect(|(piece, _)| cut_to = (piece.to, piece.settled))
+        });
+        // It has been paid for by then.
+        let read = move |Piece { from: (mut chunk, mut entry), to, mut sought, settled }| {
+            let mut unpaced = Unpaced;
+            let mut sources = shared(to.1, &mut unpaced);
+            sources.read_chunks(&mut chunk, to.0 - 1, &mut sought)?;
+            sources.read_log_after(&mut entry, &mut sought).map(|_| (to, settled))
+        };
+        let outcome = decode_ahead(self.pace, pieces, read, |read| read.map(|it| (reached, settled) = it));
+        (sought.unread, sought.is_stuck) = (Some(reached), outcome.is_err());
+        sought.in_checkpoint.drain(..settled.0);
+        sought.in_log.drain(..settled.1);
+    }
+
+    /// Makes the same sources anew, as far as a given entry.
+    fn for_another_thread(&self) -> impl Fn(EntryId, &mut Unpaced) -> Sources + Clone + Send + use<> {
+        let (reader, base, places, io_unit) =
+            (self.reader.clone(), self.base, self.places.clone(), self.io_unit);
+        move |newest, pace| {
+            let (reader, places) = (reader.clone(), places.clone());
+            Sources { reader, base, newest, places, io_unit, bytes_left: u64::MAX, pace }
+        }
+    }
+
+    /// The piece that begins `from` there, and how many bytes it costs. Earlier ones have `settled` so many of the records.
+    fn cut_piece(
+        &mut self,
+        sought: &Sought,
+        from: (u32, EntryId),
+        settled: (usize, usize),
+    ) -> Result<Option<(Piece, u64)>, ReadError> {
+        let (size, last_chunk) = (IO_UNITS_PER_PIECE * self.io_unit, self.last_chunk()?);
+        let (old, new) = (&sought.in_checkpoint, &sought.in_log);
+        if from.0 <= last_chunk {
+            let (next, bytes) = self.reader.chunks_within(self.base, from.0, size)?;
+            let (place, left) = ((next <= last_chunk).then_some(next), self.bytes_left);
+            let place = place.map_or(Ok(ChunkPlace::AfterKeys), |next| self.place(next))?;
+            let end = old.partition_point(|record| place.is_beyond(record.key())).max(settled.0);
+            let sought = old.range(settled.0..end).cloned().collect();
+            let piece = Piece { from, to: (next, from.1), sought, settled: (end, settled.1) };
+            return Ok(Some((piece, bytes + (left - self.bytes_left))));
+        }
+        if from.1.end >= self.newest.end {
+            return Ok(None);
+        }
+        let end = self.newest.end.min(from.1.end + size);
+        let last = self.reader.span(end - 1..end)?.range;
+        let before = |offset| new.partition_point(|record| record.offset() < offset).max(settled.1);
+        // If the last entry is a seal, the records that name its place are in the entry after it.
+        let sought = new.range(settled.1..before(last.last.end)).cloned().collect();
+        let piece =
+            Piece { from, to: (from.0, last.last), sought, settled: (settled.0, before(last.after.end)) };
+        Ok(Some((piece, last.last.end - from.1.end + 2 * last.bytes())))
+    }
+
+    fn divide(&mut self, sought: &mut Sought) -> Result<(), ReadError> {
+        if sought.base != Some(self.base) {
+            sought.divide(self.base, self.revision()?);
+        }
+        Ok(())
+    }
+
+    fn last_chunk(&self) -> Result<u32, ReadError> {
+        if self.base == EntryId::GENESIS { Ok(0) } else { self.reader.last_chunk(self.base) }
+    }
+
+    /// Returns whether it has come to the `last`.
+    fn read_chunks(
+        &mut self,
+        next: &mut u32,
+        last: u32,
+        sought: &mut VecDeque<Record>,
+    ) -> Result<bool, ReadError> {
+        if *next > last {
+            return Ok(true);
+        }
+        // Chunks are read ahead, so it asks for no more than it may use.
+        let end = self.reader.chunks_within(self.base, *next, self.bytes_left)?.0.min(last + 1);
+        let (mut chunks, mut unpaid) = (self.reader.chunks(self.base, *next..end), 0);
+        while *next < end {
+            let chunk = chunks.next().ok_or(ReadError::Absent)??;
             self.learn(*next, &chunk)?;
             fill_from_chunk(&chunk, sought).map_err(absent)?;
             (*next, unpaid) = (*next + 1, unpaid + chunk.len() as u64);
-            if unpaid >= self.io_unit || *next > last {
+            if unpaid >= self.io_unit || *next == end {
                 self.pay(std::mem::take(&mut unpaid));
             }
         }

@@ -18,10 +18,12 @@ use caulk_consensus::{EntryId, Time};
 use caulk_kv::{Absent, Record, Store};
 use caulk_storage::ReadError;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A job's priority is fixed, so the sweep is done by many.
 const IO_UNITS_PER_JOB: u64 = 16;
+/// A leader's job first reads so many pieces. The disk is partly idle as each job ends.
+const PIECES_PER_JOB: u32 = 32;
 /// A command that asks for more values than this has another job, so that small reads do not wait behind a list.
 const FEW_VALUES: usize = 256;
 /// A job for commands gives up after this many failed reads.
@@ -155,8 +157,14 @@ impl Warmer {
         }
         if let Some(mut sought) = self.sweep.take_if(|sought| !sought.is_done()) {
             let (bytes_left, is_urgent) = (IO_UNITS_PER_JOB * config.io_unit_bytes, self.is_urgent.clone());
-            self.start("warm", sweep_priority(replica), config, replica, out, move |sources| {
-                sources.pace.raise_when(is_urgent, Priority::Client);
+            let priority = sweep_priority(replica);
+            self.start("warm", priority, config, replica, out, move |mut sources| {
+                sources.pace.raise_when(is_urgent.clone(), Priority::Client);
+                if priority == Priority::Client {
+                    // A leader that is deposed gives the disk back.
+                    let mut pieces = 0..PIECES_PER_JOB;
+                    sources.hurry(&mut sought, || pieces.next().is_some() && is_urgent.load(Relaxed));
+                }
                 let error = Sources { bytes_left, ..sources }.fill(&mut sought).err();
                 (Work::Sweep(Box::new(sought)), Vec::from_iter(error))
             });
