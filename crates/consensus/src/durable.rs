@@ -228,11 +228,29 @@ impl Found {
     }
 }
 
+impl Write {
+    /// The entries that it puts into the log.
+    pub fn batches(&self) -> &[Batch] {
+        match self {
+            Write::Put(batch) => std::slice::from_ref(batch),
+            Write::Install { batches, .. } => batches,
+            _ => &[],
+        }
+    }
+}
+
 /// For the disk, in order. Each `Save`, `SaveOneCopy` and `Memo` waits for all before it to be synced.
 #[derive(Clone, Debug)]
 pub enum Write {
     /// Put these entries at their place.
     Put(Batch),
+    /// The same for the entries of one whole segment, which a synced file holds already.
+    Install {
+        /// The number by which storage knows that file.
+        file: u64,
+        /// In order.
+        batches: Vec<Batch>,
+    },
     /// Keep a copy of these entries, which are about to be cut or written over.
     SetAside(Vec<EntryRange>),
     /// These unchained entries are held from now on, so whatever lies in their padding must go.

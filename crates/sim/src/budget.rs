@@ -21,7 +21,7 @@ pub struct Budget {
 
 /// Counts what one job spends. It never waits: its result is held back instead.
 #[derive(Default)]
-pub struct Tab(u64);
+pub struct Tab(pub u64);
 
 impl Pace for Tab {
     fn spend(&mut self, bytes: u64) {

@@ -64,6 +64,10 @@ impl std::fmt::Display for Name {
     }
 }
 
+pub fn temporary_name(number: u64) -> String {
+    format!("{TEMPORARY}{number:016x}")
+}
+
 /// Whether a node has given this name to a file of its own for a while. A person's `tmp-notes` must not be deleted.
 pub fn is_temporary(name: &str) -> bool {
     name.strip_prefix(TEMPORARY).map(|rest| rest.trim_end_matches("-old")).is_some_and(|rest| {

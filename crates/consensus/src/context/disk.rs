@@ -37,16 +37,17 @@ impl Context {
         }
     }
 
-    /// Puts entries into a hole. R9: the metadata first ceases to call them skipped, or damage to them could pass for that after a
-    /// crash.
-    pub fn fill(&mut self, batch: Batch) {
-        if self.log.skipped().bytes_in(batch.range.span()) > 0 {
-            self.log.demand(batch.range.span());
+    /// Puts the entries of `write` into holes. R9: the metadata first ceases to call them skipped, or damage to them could pass for
+    /// that after a crash.
+    pub fn fill(&mut self, write: Write) {
+        let spans = || write.batches().iter().map(|batch| batch.range.span());
+        if spans().any(|span| self.log.skipped().bytes_in(span) > 0) {
+            spans().for_each(|span| self.log.demand(span));
             self.save_one_copy(false);
             self.schedule.save_soon(self.now);
         }
-        self.log.fill(batch.range);
-        self.out.write(Write::Put(batch));
+        write.batches().iter().for_each(|batch| self.log.fill(batch.range));
+        self.out.write(write);
     }
 
     /// R7: no chain may replace one with an entry that is known to be committed. If it would, the node must halt.

@@ -40,13 +40,10 @@ impl Outbox {
         if !matches!(write, Write::Memo(_)) {
             self.make_owed_save();
         }
-        let ranges = match &write {
-            Write::Put(batch) => std::slice::from_ref(&batch.range),
-            Write::Claim(ranges) => ranges,
-            _ => &[],
-        };
+        let claimed = if let Write::Claim(ranges) = &write { &ranges[..] } else { &[] };
+        let ranges = write.batches().iter().map(|batch| &batch.range).chain(claimed);
         let number = self.next_write();
-        self.unsynced.extend(ranges.iter().map(|&range| (number, range)));
+        self.unsynced.extend(ranges.map(|&range| (number, range)));
         self.writes.push_back(write);
     }
 

@@ -34,6 +34,25 @@ impl Consensus {
         self.cx.log.holes_in(range)
     }
 
+    /// R9: whether the fetched entries of `segment` may wait in memory until they have all come. Once this no longer holds, they must
+    /// be [released](Self::handle_released).
+    pub fn may_gather(&self, segment: &Range<Offset>) -> bool {
+        self.repair.may_gather(segment, self.leader().is_some(), &self.cx)
+    }
+
+    /// The node keeps these entries of a hole in memory, out of a message that it is about to hand over.
+    pub fn handle_gathered(&mut self, range: EntryRange) {
+        self.repair.on_gathered(range, &mut self.cx);
+    }
+
+    /// Puts gathered entries into the log. Returns whether that is done by installing the `file` that holds them.
+    pub fn handle_released(&mut self, now: Time, batches: Vec<Batch>, file: Option<u64>) -> bool {
+        self.cx.now = now;
+        let is_installed = self.repair.on_released(batches, file, &mut self.cx);
+        self.review_health();
+        is_installed
+    }
+
     /// A block that is about to be rewritten cannot be read, and its entries have been reported as damage.
     pub fn handle_unreadable(&mut self, block: Range<Offset>) {
         // If one of them is still held, the error has passed.

@@ -33,7 +33,7 @@ use crate::{
 use left_behind::LeftBehind;
 use std::ops::Range;
 use std::sync::Arc;
-use unreadable::Unreadable;
+use unreadable::{Unreadable, without};
 
 /// What is known of the log. The entries themselves are on disk, apart from the newest.
 #[derive(Debug)]
@@ -54,6 +54,8 @@ pub struct Log {
     /// See [`Self::excuse`].
     is_excused: bool,
     unreadable: Unreadable,
+    /// Fetched entries that the node keeps in memory until it has their whole segment. For every rule they are still holes.
+    gathered: Holdings,
     /// See [`crate::Found::unread`].
     unread: Option<Range<Offset>>,
     /// Those of the chain, and of every intact entry, that can still matter.
@@ -91,6 +93,7 @@ impl Log {
             chain: synced_to,
             anchored: false,
             unreadable: Unreadable::default(),
+            gathered: Holdings::default(),
             unread: None,
             holdings,
             unchained,
@@ -317,11 +320,20 @@ impl Log {
         &mut self.unreadable
     }
 
-    /// The entries of `range` that are in the chain, and are neither held nor waiting for a block to be given up.
+    pub(crate) fn gathered_mut(&mut self) -> &mut Holdings {
+        &mut self.gathered
+    }
+
+    /// The parts of `holes` that have not arrived. The others wait for a block to be given up, or for the rest of their segment.
+    pub(crate) fn yet_to_come(&self, holes: Vec<EntryRange>) -> Vec<EntryRange> {
+        without(self.unreadable.yet_to_come(holes), self.gathered.ranges())
+    }
+
+    /// The entries of `range` that are in the chain, and are [yet to come](Self::yet_to_come).
     pub(crate) fn holes_in(&self, range: &EntryRange) -> Vec<EntryRange> {
         let known = self.chain.overlap(range).filter(|_| self.anchored && !self.is_complete());
         let Some(known) = known else { return Vec::new() };
-        let holes = self.unreadable.yet_to_come(self.lacking_after(self.chain.start()));
+        let holes = self.yet_to_come(self.lacking_after(self.chain.start()));
         holes.iter().filter_map(|hole| hole.overlap(&known)).collect()
     }
 

@@ -35,11 +35,8 @@ impl Unreadable {
     }
 
     /// The parts of `holes` that are not in hand.
-    pub fn yet_to_come(&self, holes: Vec<EntryRange>) -> Vec<EntryRange> {
-        let without = |holes: Vec<EntryRange>, held: &Batch| {
-            holes.iter().flat_map(|hole| hole.without(&held.range)).collect()
-        };
-        self.in_hand.iter().fold(holes, without)
+    pub(super) fn yet_to_come(&self, holes: Vec<EntryRange>) -> Vec<EntryRange> {
+        without(holes, self.in_hand.iter().map(|held| &held.range))
     }
 
     /// Takes out the blocks in which nothing that is `wanted` is yet to come, and the entries that only they barred.
@@ -52,4 +49,12 @@ impl Unreadable {
         self.in_hand = barred;
         (blocks, free)
     }
+}
+
+/// The parts of `holes` that are in none of `ranges`.
+pub(super) fn without<'a>(
+    holes: Vec<EntryRange>,
+    ranges: impl IntoIterator<Item = &'a EntryRange>,
+) -> Vec<EntryRange> {
+    ranges.into_iter().fold(holes, |holes, range| holes.iter().flat_map(|hole| hole.without(range)).collect())
 }

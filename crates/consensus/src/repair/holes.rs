@@ -13,7 +13,7 @@ impl Repair {
                 cx.log.unreadable_mut().hold_back(part);
             } else {
                 self.pace.count(part.range.bytes());
-                cx.fill(part);
+                cx.fill(Write::Put(part));
             }
         }
         self.give_up_blocks(cx);

@@ -11,6 +11,7 @@ mod holes;
 mod pace;
 mod plan;
 mod renewal;
+mod segments;
 #[cfg(test)]
 mod tests;
 

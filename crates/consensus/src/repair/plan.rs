@@ -33,7 +33,7 @@ impl Repair {
         let mut requests = Vec::from_iter(seeks_one.then_some(FetchRequest::AnyCheckpoint));
         let units = self.fetcher.window(config.io_unit_bytes);
         if self.puts_off_commits {
-            let holes = log.unreadable().yet_to_come(log.lacking_after(log.commit()));
+            let holes = log.yet_to_come(log.lacking_after(log.commit()));
             return entry_requests(
                 holes.iter().map(wanted),
                 units * config.io_unit_bytes,
@@ -41,7 +41,7 @@ impl Repair {
             );
         }
         if self.awaited.is_some() {
-            let holes = log.unreadable().yet_to_come(log.inexcusable());
+            let holes = log.yet_to_come(log.inexcusable());
             requests.extend(entry_requests(holes.iter().map(wanted), units * config.io_unit_bytes, None));
         }
         let in_chain = log.checkpoints().iter().rev().filter(|held| log.chain().contains(held.at));
@@ -55,7 +55,7 @@ impl Repair {
         for (at, lacking) in unfinished.into_iter().take(MAX_UNFINISHED) {
             requests.extend(chunk_requests(at, lacking, units * u64::from(config.io_unit_chunks)));
         }
-        let holes = log.unreadable().yet_to_come(self.wanted_holes(log));
+        let holes = log.yet_to_come(self.wanted_holes(log));
         let (mut below_trim, mut owed, mut skipped) = (Vec::new(), Vec::new(), Vec::new());
         for hole in holes {
             // A learner's history goes on from what it has skipped, so one hole may be of both kinds.

@@ -73,7 +73,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use successor::ForeignPeers;
-use work::{Backfill, Checkpointer, RanOut, Room};
+use work::{Backfill, Checkpointer, Gatherer, RanOut, ReadBack, Room};
 
 /// One member's copy of the log, in whatever state its disk is.
 pub struct Replica {
@@ -169,6 +169,8 @@ struct Open {
     /// How much of the log has been fetched since it was last whole.
     repaired_bytes: u64,
     backfill: Backfill,
+    gatherer: Gatherer,
+    read_back: Option<ReadBack>,
     checkpointer: Checkpointer,
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.

@@ -3,7 +3,7 @@
 //! Nothing may be promised before it is durable. Consensus holds each promise until `writes` has ended its write.
 
 use super::scrub::Scrubber;
-use super::work::{Backfill, Checkpointer, Room};
+use super::work::{Backfill, Checkpointer, Gatherer, Room};
 use super::{Context, Open, Peers};
 use caulk_consensus::{AckBound, Consensus, Member, Message, gap_depends_on_the_clock, leaps_in_doubt};
 use caulk_storage::{self as storage, Boot, Failure};
@@ -34,6 +34,8 @@ impl Open {
             read_metadata_at: now,
             repaired_bytes: 0,
             backfill: Backfill::default(),
+            gatherer: Gatherer::default(),
+            read_back: None,
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now, context.config.scrub_interval, boot.checked_from),
             damaged_after,
@@ -69,6 +71,7 @@ impl Open {
             if message.is_bulk() {
                 context.counters.bytes_fetched += batch.range.bytes();
                 self.repaired_bytes += batch.range.bytes();
+                self.gather(context, batch);
             }
             self.look_before_filling(context, &self.consensus.holes_in(&batch.range))?;
         }
@@ -94,6 +97,7 @@ impl Open {
         self.consensus.set_wall_clock(context.now(), context.machine.clock.wall_clock());
         self.measure_disk(context)?;
         self.review_unread(context);
+        self.review_gathered(context)?;
         self.consensus.advance(context.now());
         if let Some(configuration) = self.consensus.wanted_entry()
             && let Some(leader_id) = self.consensus.may_propose()

@@ -67,7 +67,7 @@ impl Open {
         let mut parts = Vec::new();
         while let Some(write) = self.consensus.poll_write() {
             cuts |= matches!(write, Write::Cut(_));
-            if let Write::Put(batch) = &write {
+            for batch in write.batches() {
                 caulk_storage::stamps(batch)
                     .for_each(|(at, entry, stamp)| self.consensus.handle_stamp(at, entry, stamp));
             }

@@ -94,6 +94,8 @@ pub(super) struct Applier {
 
 pub(super) struct Loading {
     at: EntryId,
+    /// So much of what `chunks` gives next is in memory, and the rest on the disk.
+    free_bytes: u64,
     bytes_left: u64,
     loader: Loader,
     chunks: Box<dyn Iterator<Item = Result<Bytes, ReadError>> + Send>,
@@ -420,8 +422,8 @@ impl Applier {
         let priority =
             loading_priority(replica.commit().end.saturating_sub(at.map_or(0, |at| at.end)), replica);
         let units = if replica.leader().is_some() { IO_UNITS_PER_JOB } else { IO_UNITS_PER_LEADERLESS_JOB };
-        let (io_unit, log_after) =
-            (config.io_unit_bytes, |at: EntryId| replica.end().end.saturating_sub(at.end));
+        let (io_unit, end) = (config.io_unit_bytes, replica.end().end);
+        let log_after = |at: EntryId| end.saturating_sub(at.end);
         let can_go_on =
             |state: &mut State| replica.holds_after(state.at) || replica.recent(state.at).is_some();
         if let Some(state) = self.state.take_if(can_go_on) {
@@ -463,7 +465,7 @@ impl Applier {
     fn begin_loading(
         &mut self,
         reader: &Reader,
-        replica: &Replica,
+        replica: &mut Replica,
         out: &mut Outbox,
     ) -> Option<Box<Loading>> {
         let at = replica.rebuild_from().filter(|&at| at != EntryId::GENESIS)?;
@@ -473,12 +475,15 @@ impl Applier {
         if let Some(old) = self.state.take() {
             out.discard((old, self.warmer.take()));
         }
-        let bytes_left = reader.checkpoint_bytes(at);
+        let in_memory = replica.take_read_back(at);
+        let free_bytes = in_memory.iter().map(|chunk| chunk.len() as u64).sum();
+        let on_disk = reader.chunks(at, in_memory.len() as u32 + 1..u32::MAX);
         Some(Box::new(Loading {
             at,
-            bytes_left,
+            free_bytes,
+            bytes_left: reader.checkpoint_bytes(at).saturating_sub(free_bytes),
             loader: Loader::default(),
-            chunks: Box::new(reader.checkpoint(at)),
+            chunks: Box::new(in_memory.into_iter().map(Ok).chain(on_disk)),
         }))
     }
 
@@ -598,7 +603,9 @@ impl Loading {
                 bytes += chunk.iter().flatten().map(|chunk| chunk.len() as u64).sum::<u64>();
                 unit.extend(chunk);
             }
-            (!unit.is_empty()).then_some((unit, bytes))
+            let free = bytes.min(self.free_bytes);
+            self.free_bytes -= free;
+            (!unit.is_empty()).then_some((unit, bytes - free))
         });
         let reads = reads
             .take(units as usize)

@@ -54,13 +54,23 @@ impl Story {
             "warn-of-drops" => world.warn_of_drops(member)?,
             "stop" => world.stop(member)?,
             "crash-after-next-write" => world.light_fuse(member, 1, Kill::Crash),
+            "crash-after" => {
+                let calls = args.number("calls")?.ok_or("how many calls to the disk?")? as u32;
+                world.light_fuse(member, calls, Kill::Crash);
+            }
             "crash-in-next-write" => {
                 world[member].host.state().blocks_landed = args.number("blocks")?;
                 world.light_fuse(member, 0, Kill::Crash);
             }
             "power-loss-after" => {
                 let calls = args.number("calls")?.ok_or("how many calls to the disk?")? as u32;
-                world.light_fuse(member, calls, Kill::PowerLoss { forget, remains: Remains::All });
+                let remains = match args.get("remains") {
+                    None => Remains::All,
+                    Some("nothing") => Remains::Nothing,
+                    Some("garbled") => Remains::Garbled,
+                    Some(other) => return Err(format!("what is {other}?").into()),
+                };
+                world.light_fuse(member, calls, Kill::PowerLoss { forget, remains });
             }
             "power-loss" if args.has("keeping-what-follows") => {
                 let keeps_from = self.entry(args)?.0.id.end;

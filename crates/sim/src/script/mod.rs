@@ -8,6 +8,7 @@
 mod args;
 mod calls;
 mod commands;
+mod fetching;
 mod findings;
 mod harm;
 mod keepers;
@@ -123,6 +124,7 @@ impl Story {
             "loaded" => return Ok(self.loaded()),
             "loading-bytes" => return self.loading_bytes(args.node(everyone)?, args),
             "prepared" => return self.prepared(args.node(everyone)?, args),
+            "moved" => return self.moved(args.node(everyone)?, args),
             "room" => return self.room(args.node(everyone)?),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "repeats" => return self.repeats(args.node(everyone)?, args),

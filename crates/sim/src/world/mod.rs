@@ -12,6 +12,7 @@ use super::clients::Clients;
 use super::dice::Dice;
 use super::fault_kinds::Kill;
 use super::host::Host;
+use super::moved::Moved;
 use super::network::{Network, Packet};
 use super::oracle::Oracle;
 use super::outcome::{Check, Tally};
@@ -83,6 +84,7 @@ pub struct Site {
     /// Jobs of these names, with commas between, do not start until a script says so.
     pub held: Option<(String, Vec<Job>)>,
     pub budget: Budget,
+    pub moved: Moved,
 }
 
 impl Site {
@@ -100,6 +102,7 @@ impl Site {
             program,
             held,
             budget: Budget::default(),
+            moved: Moved::default(),
         }
     }
 }

@@ -316,6 +316,7 @@ impl Storage {
         }
         match write {
             Write::Put(batch) => self.log.put(batch.range.after.end, batch.bytes)?,
+            Write::Install { file, batches } => self.retired.extend(self.log.install_fetched(file, batches)?),
             Write::SetAside(ranges) => {
                 self.set_aside(&ranges, Reason::Replaced, UNITS_KEPT_OF_A_CUT * self.settings.io_unit_bytes)?;
             }

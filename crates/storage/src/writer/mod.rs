@@ -8,6 +8,7 @@
 //! last copy of an entry. Consensus first fetches those entries from peers, and then gives the block up.
 
 mod ends;
+mod fetched;
 mod imitation;
 mod journal;
 mod old_spares;
@@ -23,7 +24,7 @@ use crate::entry::HEADER_BYTES;
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::header_map::{HeaderMap, HeaderMaps};
 use crate::image::Image;
-use crate::segments::{Name, Segments, TEMPORARY, UNREADABLE};
+use crate::segments::{Name, Segments, UNREADABLE, temporary_name};
 use crate::spare::{STEP_BYTES, Spare};
 use crate::{File, reserve, split};
 use bytes::Bytes;
@@ -115,7 +116,7 @@ impl Writer {
     }
 
     pub fn temporary_name(&mut self) -> String {
-        format!("{TEMPORARY}{:016x}", self.rng.draw())
+        temporary_name(self.rng.draw())
     }
 
     /// Writes entries at their place, which may be a hole or the log's end. They are durable after `sync`.

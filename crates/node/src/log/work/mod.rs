@@ -5,12 +5,14 @@ mod backfill;
 mod checkpoints;
 mod claim;
 mod demand;
+mod gatherer;
 mod maps;
 mod room;
 mod tasks;
 
 pub use backfill::Backfill;
-pub use checkpoints::{Checkpointer, ChunkRun, Copies, CopyStep, next_copy};
+pub use checkpoints::{Checkpointer, ChunkRun, Copies, CopyStep, ReadBack, next_copy};
+pub use gatherer::Gatherer;
 pub use room::{RanOut, Room};
 
 use super::read_only::ReadOnly;
@@ -19,7 +21,7 @@ use super::{Context, Open, Replica};
 use crate::api::Output;
 use crate::job::{Done, Job, Pace, Priority};
 use caulk_consensus::{Batch, FetchResponse, Member, Offset, Spans, WriteNumber};
-use caulk_storage::{Failure, ReadError, SavedMaps, Spare};
+use caulk_storage::{Failure, FetchedSegment, ReadError, SavedMaps, Spare};
 use std::ops::Range;
 
 struct Finished {
@@ -36,6 +38,7 @@ enum Outcome {
     Prepared(Result<Spare, Failure>),
     /// The maps of headers were written, or else read, and these were found.
     Mapped(Option<SavedMaps>),
+    SegmentsWritten(Vec<(FetchedSegment, Result<(), Failure>)>),
     Scrubbed(Scrubbed),
     Removed,
     WriteIsDue(WriteNumber),
@@ -119,8 +122,10 @@ impl Open {
                 Outcome::Removed
             });
         }
+        self.drop_needless_read_back(context);
         self.time_deletion(context);
         self.room.take_held().into_iter().for_each(|task| self.start_task(context, task));
+        self.write_gathered(context);
         self.prepare_segment(context);
         self.keep_maps(context);
         self.start_checkpoint(context);
@@ -154,6 +159,7 @@ impl Open {
             Outcome::Checkpoint(outcome) => self.finish_checkpoint_job(context, outcome)?,
             Outcome::Prepared(spare) => self.on_prepared(context, spare)?,
             Outcome::Mapped(found) => self.on_mapped(found),
+            Outcome::SegmentsWritten(files) => self.on_segments_written(context, files)?,
             Outcome::Scrubbed(scrubbed) => self.on_scrubbed(context, scrubbed)?,
             Outcome::Removed => {}
             Outcome::WriteIsDue(write) if self.in_flight.as_ref().is_some_and(|it| it.number == write) => {

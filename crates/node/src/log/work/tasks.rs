@@ -39,16 +39,16 @@ impl Open {
                     Outcome::Checked(checked.map(|()| spans))
                 });
             }
-            Task::Allowance { .. } if self.awaits_room(context) || self.backfill_waits(context) => {
+            Task::Allowance { .. }
+                if self.awaits_room(context)
+                    || self.backfill_waits(context)
+                    || self.gatherer.is_backed_up(context) =>
+            {
                 self.room.hold(task)
             }
             Task::Allowance { peer, bytes } => {
                 let io_unit = context.config.io_unit_bytes;
-                let priority = if self.fetches_only_backfill() {
-                    self.backfill.next_priority(context.loaded, context.now())
-                } else {
-                    self.repair_priority()
-                };
+                let priority = self.fetching_priority(context);
                 self.start(context, "fetch", priority, move |pace| {
                     spend_by_units(pace, bytes, io_unit);
                     Outcome::Allowed(peer)
@@ -57,6 +57,14 @@ impl Open {
             Task::Store { peer, at, first, chunks } => self.start_store(context, peer, at, first, chunks),
             Task::Verify(at) => self.start_verify(context, at),
             Task::Search { at, manifest } => self.start_search(context, at, manifest),
+        }
+    }
+
+    pub(super) fn fetching_priority(&mut self, context: &Context) -> Priority {
+        if self.fetches_only_backfill() {
+            self.backfill.next_priority(context.loaded, context.now())
+        } else {
+            self.repair_priority()
         }
     }
 

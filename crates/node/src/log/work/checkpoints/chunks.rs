@@ -3,15 +3,31 @@
 //! The first chunk is the manifest. By that, a node checks the others, and finds those that its other checkpoints have already.
 
 use super::Outcome;
-use crate::log::{Context, Open};
+use crate::log::{Context, Open, Replica};
 use bytes::Bytes;
-use caulk_consensus::{EntryId, FetchResponse, Member};
+use caulk_consensus::{ChunkSet, EntryId, FetchResponse, Loaded, Member};
 use caulk_storage::{ReadError, Reader};
 use std::ops::Range;
 
 /// A reply takes no further chunk once it has this many I/O units. The peer asks by number, and a chunk is as large as
 /// the value in it, so a few could be more than a link accepts.
 const UNITS_OF_CHUNKS: u64 = 16;
+
+/// The first chunks of a checkpoint that has been read back whole, while the node has no state. The loading that follows need not read
+/// them again, which would be a third of all that a fetched checkpoint costs the disk. There are no more than the old versions
+/// that a replay may keep, since an old state may still be in memory beside them.
+pub struct ReadBack {
+    at: EntryId,
+    chunks: Vec<Bytes>,
+}
+
+impl Replica {
+    /// Those chunks of the checkpoint `at` this entry, from the first on, that need not be read.
+    pub fn take_read_back(&mut self, at: EntryId) -> Vec<Bytes> {
+        let taken = self.with_open(|open, _| Ok(open.read_back.take().filter(|it| it.at == at)));
+        taken.flatten().map(|it| it.chunks).unwrap_or_default()
+    }
+}
 
 impl Open {
     pub(in crate::log) fn start_store(
@@ -35,10 +51,31 @@ impl Open {
 
     pub(in crate::log) fn start_verify(&self, context: &mut Context, at: EntryId) {
         let checkpoints = self.storage.checkpoints().clone();
+        let mut room = if context.loaded == Loaded::No { context.config.old_version_bytes() } else { 0 };
         self.start_checkpoint_job(context, "verify", self.verification_priority(at), move |pace| {
-            let (bad, _) = checkpoints.verify(at, 0, u64::MAX, &mut |bytes| pace.spend(bytes));
-            Outcome::Verified { at, bad }
+            let mut chunks = Vec::new();
+            let keep = &mut |chunk: Bytes| {
+                room = room.saturating_sub(chunk.len() as u64);
+                chunks.extend((room > 0).then_some(chunk));
+            };
+            let (bad, _) = checkpoints.verify_each(at, 0, u64::MAX, &mut |bytes| pace.spend(bytes), keep);
+            Outcome::Verified { bad, read_back: ReadBack { at, chunks } }
         });
+    }
+
+    pub(super) fn on_verified(&mut self, context: &Context, read_back: ReadBack, bad: ChunkSet) {
+        let at = read_back.at;
+        // The chunks after a bad one would be out of place.
+        let is_whole = bad.is_empty();
+        self.consensus.handle_verified(context.now(), at, bad);
+        if is_whole && self.consensus.log().rebuild_from() == Some(at) {
+            self.read_back = Some(read_back);
+        }
+    }
+
+    pub(in crate::log) fn drop_needless_read_back(&mut self, context: &Context) {
+        let base = self.consensus.log().rebuild_from();
+        self.read_back.take_if(|it| context.loaded != Loaded::No || base != Some(it.at));
     }
 
     pub(in crate::log) fn start_search(&self, context: &mut Context, at: EntryId, manifest: Option<Bytes>) {

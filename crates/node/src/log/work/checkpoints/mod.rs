@@ -8,6 +8,7 @@ mod chunks;
 mod copies;
 
 pub use checkpointer::Checkpointer;
+pub use chunks::ReadBack;
 pub(super) use chunks::read_for_peer;
 pub use copies::{ChunkRun, Copies, CopyStep, next_copy};
 
@@ -20,7 +21,7 @@ use std::ops::Range;
 
 pub(super) enum Outcome {
     Stored { peer: Member, at: EntryId, stored: Result<Vec<Range<u32>>, NotStored> },
-    Verified { at: EntryId, bad: ChunkSet },
+    Verified { read_back: ReadBack, bad: ChunkSet },
     Searched { at: EntryId, bad: ChunkSet, manifest: Option<Bytes> },
     Checkpointed { at: EntryId, bad: Result<ChunkSet, Failure> },
 }
@@ -68,7 +69,7 @@ impl Open {
                     self.examine(context, Suspect::Checkpoint { at, chunk: 0 })?;
                 }
             }
-            Outcome::Verified { at, bad } => self.consensus.handle_verified(context.now(), at, bad),
+            Outcome::Verified { read_back, bad } => self.on_verified(context, read_back, bad),
             Outcome::Searched { at, bad, manifest } => {
                 self.consensus.handle_searched(context.now(), at, bad, manifest)
             }
