@@ -128,6 +128,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A watch's header is its own position](watch-headers.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
 - [Most renewals of leases need no entry](renewals-without-entries.md)
+- [Renewals under overload](renewals-under-overload.md)
 - [A write outlives its leader](writes-in-flight.md)
 - [A token is a random number, and the log says whose it is](tokens.md)
 - [A request is checked against the state that it runs on](where-permissions-are-checked.md)

@@ -1,6 +1,6 @@
 //! What can be told from a command alone: whether it is well formed, and what it may do.
 
-use crate::api::{AuthUpdate, Command, Error, Keys, Op, Operand, Relation, Revision, Txn};
+use crate::api::{AuthUpdate, Command, Error, Keys, LeaseId, Margin, Op, Operand, Relation, Revision, Txn};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// etcd's `--max-txn-ops` limits each list of a transaction, and nesting multiplies the lists: at the default
@@ -8,6 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 const FULL_LISTS_PER_TXN: usize = 32;
 
 impl Command {
+    /// Tells the leader how long renewals wait before a member gets to them. To the store it is a renewal of no lease.
+    pub fn renewals_wait(time: std::time::Duration) -> Command {
+        Command::Renew(LeaseId(0), Margin::of(time))
+    }
+
+    /// The time in a command that [`Command::renewals_wait`] made.
+    pub fn wait_of_renewals(&self) -> Option<std::time::Duration> {
+        if let Command::Renew(LeaseId(0), margin) = self { Some(margin.time()) } else { None }
+    }
+
     /// The most compares and operations that a transaction may have, on all its levels and branches together.
     pub fn max_txn_steps(max_txn_ops: usize) -> usize {
         max_txn_ops.saturating_mul(FULL_LISTS_PER_TXN)

@@ -16,6 +16,10 @@ use std::time::Duration;
 const LONGEST_TICK: Duration = Duration::from_secs(30);
 /// A leader that ends leases later than this is too slow for them, and may make way like any other.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
+/// Leases are ended at most this much later because renewals wait, or a flood of them could keep a dead holder's lock for ever.
+const LONGEST_WAIT_OF_RENEWALS: Duration = Duration::from_secs(30);
+/// For so many slacks a member's word of that holds. It repeats it several times in each.
+const WAIT_HOLDS_FOR: u32 = 4;
 /// So many syncs may pass until a tick is committed: it waits behind other batches, on the leader's disk and on a follower's.
 const SYNCS_PER_ROUND: u32 = 8;
 /// An outage may take that time from a lease. So it is at most this part of what any lease can spare.
@@ -49,6 +53,8 @@ pub(super) struct LeaseClock {
     pub spares_from: Option<Duration>,
     /// No lease ends before this, whatever the log says, since some have been renewed without an entry.
     pub renewed_until: Option<Duration>,
+    /// How long renewals wait before a member gets to them, and until which reading that holds. Leases end that much later.
+    renewals_wait: (Duration, Duration),
     /// The reading when a member was last missed. Before this leadership, any may have been.
     missed_at: Duration,
 }
@@ -74,6 +80,7 @@ impl LeaseClock {
             spares_from: None,
             renewed_until: None,
             missed_at: reading,
+            renewals_wait: Default::default(),
         }
     }
 
@@ -85,6 +92,13 @@ impl LeaseClock {
     pub fn allow_for(&mut self, gain: Duration, congestion: Duration) {
         self.congestion = congestion;
         self.owed += gain - std::mem::replace(&mut self.gain, gain);
+    }
+
+    pub fn handle_renewals_wait(&mut self, wait: Duration) {
+        let wait = wait.min(LONGEST_WAIT_OF_RENEWALS);
+        if wait >= self.renewals_wait.0 || self.reading + self.slack >= self.renewals_wait.1 {
+            self.renewals_wait = (wait, self.reading + WAIT_HOLDS_FOR * self.slack);
+        }
     }
 
     pub fn advance(&mut self, committed: &Store, confirmed: u64, missed_a_member_at: Time, now: Time) {
@@ -166,7 +180,9 @@ impl LeaseClock {
 
     fn next_expiry(&self, store: &Store) -> Option<(Duration, LeaseId)> {
         let is_spared = |lease| self.spares_from.is_some_and(|from| store.lease_began(lease) >= Some(from));
-        store.next_expiry().filter(|&(_, lease)| !is_spared(lease))
+        let (deadline, lease) = store.next_expiry().filter(|&(_, lease)| !is_spared(lease))?;
+        let (wait, until) = self.renewals_wait;
+        Some(((deadline + wait).min(until).max(deadline), lease))
     }
 
     /// From the last reading in `store` to the first deadline.

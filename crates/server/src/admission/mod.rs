@@ -9,6 +9,7 @@
 //! - `line` is where reads wait for that memory.
 //! - `time_slicer` does the same for the node's thread.
 //! - `node_room` limits what one source has inside the node, to what the cluster can answer in time.
+//! - `renewals` does the same for the renewals of leases, from all sources together.
 //! - `refusals` tells the operator who was turned away, and why.
 //!
 //! docs/operating/threat-model.md lists the limits, and journal/fair-shares.md the alternatives.
@@ -20,6 +21,7 @@ mod line;
 mod node_room;
 mod pools;
 mod refusals;
+mod renewals;
 mod source;
 mod time_slicer;
 

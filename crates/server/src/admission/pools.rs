@@ -12,6 +12,7 @@
 
 use super::line::{LastRelease, Line, until_released};
 use super::node_room::{Admitted, Ageing, Crowd, NodeRoom};
+use super::renewals::{RenewalTurn, Renewals};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
 use caulk_node::{ClientAddress, MemoryShare, OverloadCause};
@@ -28,6 +29,8 @@ pub(crate) const HASHING_THREADS: usize = 2;
 
 /// How many urgent requests a source may have in the node beyond its room, and of what size.
 const RESERVE_REQUESTS: usize = 256;
+/// So many of one source's renewals stand in the line that all share.
+const RENEWAL_PLACES: usize = 64;
 const RESERVE_REQUEST_BYTES: usize = 2 << 10;
 
 /// The memory that one source may hold in all the pools together.
@@ -178,6 +181,7 @@ pub(crate) struct Pools {
     refusals: Arc<Refusals>,
     ageing: Arc<Ageing>,
     crowd: Arc<Crowd>,
+    renewals: Renewals,
 }
 
 #[derive(Default)]
@@ -199,6 +203,7 @@ pub(crate) struct Account {
     lines: [Line; Resource::WITH_LINES.len()],
     in_node: Arc<NodeRoom>,
     reserve: Semaphore,
+    renewal_places: Semaphore,
     /// Its passwords queue for these first, so that sources take turns at the threads that hash them.
     pub hashing_turns: Semaphore,
     /// All that is done for the source is spawned through this.
@@ -224,6 +229,7 @@ impl Pools {
             refusals,
             ageing,
             crowd: Arc::default(),
+            renewals: Renewals::default(),
         })
     }
 
@@ -244,6 +250,7 @@ impl Pools {
                 source,
                 number,
                 reserve,
+                renewal_places: Semaphore::new(RENEWAL_PLACES),
                 pools,
                 held,
                 released,
@@ -282,6 +289,13 @@ impl Account {
         let is_memory = || Resource::BYTES_EACH.iter().any(|&(each, _)| each == resource);
         let fits = || self.memory_bytes() < SOURCE_BYTES && self.fits_overdraft(resource, amount);
         is_in_share && (own + amount <= resource.least() || fits() || !is_memory())
+    }
+
+    /// For what can wait at no cost. However many sources take that, half of the pool is left for the rest.
+    pub fn has_ample_room(&self, resource: Resource, amount: usize) -> bool {
+        let (quarter, pool) = (resource.limit() / 4, &self.pools.pools[resource as usize]);
+        let (own, sources) = (self.held[resource as usize].load(Relaxed), pool.holders.load(Relaxed).max(1));
+        (pool.used.load(Relaxed) < quarter || own < quarter / sources) && self.has_room(resource, amount)
     }
 
     pub fn is_full(&self) -> bool {
@@ -412,6 +426,15 @@ impl Account {
         place
     }
 
+    pub fn must_renewals_wait(&self) -> bool {
+        self.pools.renewals.is_full()
+    }
+
+    /// Waits until a renewal that its client sent at this time may enter the node.
+    pub async fn turn_to_renew(&self, sent_at: std::time::Instant) -> RenewalTurn<'_> {
+        self.pools.renewals.enter(&self.renewal_places, sent_at).await
+    }
+
     /// Room besides that, for small requests that must not wait behind a flood. `None` for a larger one.
     pub async fn enter_reserve(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
         (bytes <= RESERVE_REQUEST_BYTES).then(|| self.reserve.acquire())?.await.ok()
@@ -498,7 +521,8 @@ impl Claim {
         self.set(amount);
     }
 
-    fn set(&mut self, amount: usize) {
+    /// For what cannot be refused any more.
+    pub fn set(&mut self, amount: usize) {
         let (account, index) = (&self.account, self.resource as usize);
         let (pool, own) = (&account.pools.pools[index], &account.held[index]);
         let before = std::mem::replace(&mut self.amount, amount);

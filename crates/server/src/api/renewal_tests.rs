@@ -62,3 +62,50 @@ async fn a_denial_ends_a_stream_only_after_its_other_renewals_are_answered() {
     assert!(matches!(answers[..2], [Ok(2), Ok(4)] | [Ok(4), Ok(2)]), "{answers:?}");
     assert_eq!(answers[2], Err(tonic::Code::PermissionDenied));
 }
+
+/// Answers each renewal with what `reply` makes of its number, until the streams have had `wanted` answers each. Returns how many the node had
+/// at once, at most.
+async fn serve_streams(streams: usize, wanted: usize, reply: impl Fn(usize) -> Option<Error>) -> usize {
+    let backend = port(Settings::default()).0.backend;
+    backend.handle.publish_step(Default::default(), Instant::now() + Duration::from_secs(3600));
+    let client = |_| {
+        let requests = stream::iter(1..=wanted as i64).map(|id| Ok(LeaseKeepAliveRequest { id }));
+        let answers = super::services::lease::keep_alive(backend.clone(), requests.boxed());
+        tokio::spawn(answers.map(|answer| assert_eq!(answer.unwrap().0.ttl, 5)).count())
+    };
+    let clients = Vec::from_iter((0..streams).map(client));
+    let (mut number, mut most) = (0, 0);
+    while !clients.iter().all(|client| client.is_finished()) {
+        let (mut inputs, mut quiet_turns) = (Vec::new(), 0);
+        while quiet_turns < 100 {
+            let mut more = Vec::new();
+            tokio::task::yield_now().await;
+            backend.handle.0.inbox.collect(&mut more);
+            quiet_turns = if more.is_empty() { quiet_turns + 1 } else { 0 };
+            inputs.append(&mut more);
+        }
+        most = most.max(inputs.len());
+        for input in inputs {
+            let Input::Request(.., reply_to, _) = input else { panic!() };
+            let renewed =
+                Response { revision: Default::default(), outcome: Outcome::Renewed { ttl_seconds: 5 } };
+            let _ = reply_to.send(reply(number).map_or(Ok(Reply::Kv(renewed)), Err));
+            number += 1;
+        }
+    }
+    for client in clients {
+        assert_eq!(client.await.unwrap(), wanted);
+    }
+    most
+}
+
+#[tokio::test]
+async fn a_renewal_that_finds_the_cluster_full_does_not_end_its_stream() {
+    serve_streams(1, 10, |number| (number == 3).then_some(Error::Overloaded)).await;
+}
+
+/// All at once, they would take more memory than their source has.
+#[tokio::test]
+async fn many_busy_streams_take_turns_and_none_is_ended() {
+    assert!((1000..=4096).contains(&serve_streams(25, 4000, |_| None).await));
+}

@@ -48,6 +48,18 @@ impl Story {
         })
     }
 
+    /// `renewals-wait`: for some `time`, a member says that renewals wait so long there that they come `late`.
+    pub fn tell_of_waiting_renewals(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let (late, time) =
+            args.time("late")?.zip(args.time("time")?).ok_or("how late, and for what time?")?;
+        let (member, until) = (self.server(nodes)?, self.world.now + time);
+        while self.world.now < until {
+            self.send(member, Request::Kv { command: Command::renewals_wait(late), serializable: false });
+            self.world.run_for(millis(125))?;
+        }
+        Ok(String::new())
+    }
+
     fn ask_for_promise(&mut self, args: &Args, nodes: NodeSet) -> Result<()> {
         let (lease, command) = match (args.time("ttl")?, self.lease) {
             (Some(ttl), _) => {

@@ -86,6 +86,7 @@ impl Story {
             "ended-watches" => return Ok(format!("{:?} have ended a watch", world.have_ended_watches)),
             "grant-many" => return self.grant_many(args, nodes),
             "grant" | "renew" => return self.promise(args, nodes),
+            "renewals-wait" => return self.tell_of_waiting_renewals(args, nodes),
             "keep-alive" => return self.keep_alive(args, nodes),
             "reply" => return self.reply(args),
             "expiry" => return self.expiry(args),

@@ -16,7 +16,7 @@ use super::kind::{Attempt, Lease};
 use super::{Call, Caller, Calls, Kind, Stage};
 use crate::api::{Error, Freshness, Reply, Request};
 use caulk_consensus::Time;
-use caulk_kv::{Command, Margin, Outcome, Response};
+use caulk_kv::{Command, LeaseId, Margin, Outcome, Response};
 use std::time::Duration;
 
 /// For so many election timeouts, an answer tells how late the next will be.
@@ -74,6 +74,7 @@ impl Call {
     fn widen_margin(&mut self, to: Margin) -> bool {
         if let Request::Kv { command: Command::Renew(lease, margin), serializable } = *self.request
             && margin < to
+            && lease != LeaseId::default()
         {
             self.request = Request::Kv { command: Command::Renew(lease, to), serializable }.into();
             return true;

@@ -23,7 +23,7 @@ use super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::lease_clock::LeaseClock;
 use super::pacer::{Pacer, SMALL_BYTES, log_bytes};
 use super::write_request::WriteRequest;
-use crate::api::Error;
+use crate::api::{Error, Request};
 use crate::status::LeaseKeeping;
 use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time};
 use caulk_kv::{Absent, Effects, HistoricalView, Keys, Outcome, Revision, Store};
@@ -161,10 +161,16 @@ impl Proposer {
         }
     }
 
-    pub fn admit(&mut self, id: CallId, write: WriteRequest, cx: &mut Context) {
+    pub fn admit(&mut self, id: CallId, mut write: WriteRequest, cx: &mut Context) {
         self.hear(id, cx);
         if write.may_grow && cx.replica.is_full() {
             return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::NoSpace)));
+        }
+        if !write.may_grow
+            && let Some(Request::Kv { command, .. }) = write.request()
+            && let Some((wait, clock)) = command.wait_of_renewals().zip(self.clock.as_mut())
+        {
+            clock.handle_renewals_wait(wait);
         }
         let kind = Kind::of_weight(write.weight());
         let calls = self.queue.len() + self.pending.len() + self.unlogged.call_count();

@@ -10,31 +10,49 @@ use futures_util::stream::{BoxStream, StreamExt};
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
+use tonic::Status;
 
 /// In a shorter backlog no answer changes its place.
 const SHORT: usize = 256;
 const LONGEST: usize = 1 << 16;
-/// What one takes up here.
-const WAITING_BYTES: usize = 256;
+/// What the room for one takes up here, with its repeats.
+const WAITING_BYTES: usize = 60;
 /// The node shares this thread.
 const READ_AT_A_TIME: usize = 256;
+
+pub struct Renewal {
+    pub lease: Answer<i64>,
+    /// How many requests it answers.
+    pub count: usize,
+    /// The first of them may have reached this machine so early.
+    pub sent_at: Instant,
+}
 
 pub struct Backlog {
     /// The ids of the leases. `None` after the last.
     requests: Option<BoxStream<'static, Answer<i64>>>,
+    /// What ended them, if it was an error.
+    failure: Option<Status>,
     account: Arc<Account>,
-    waiting: VecDeque<(Answer<i64>, Claim)>,
+    waiting: VecDeque<(i64, Instant)>,
+    claim: Claim,
+    /// Since when requests may have been left unread.
+    behind_since: Option<Instant>,
     /// For a lease that came while the backlog was long: how many requests have joined the next of its renewals.
     repeats: HashMap<i64, usize>,
 }
 
 impl Backlog {
     pub fn new(requests: BoxStream<'static, Answer<i64>>, account: Arc<Account>) -> Backlog {
-        Backlog { requests: Some(requests), account, waiting: VecDeque::new(), repeats: HashMap::new() }
+        let (failure, waiting, behind_since, repeats) = Default::default();
+        let claim = account.charge(Resource::RequestBytes, 0);
+        Backlog { requests: Some(requests), failure, account, waiting, claim, behind_since, repeats }
     }
 
     /// Call it whenever the stream is polled, also while no renewal can begin.
     pub fn read(&mut self, context: &mut Context) {
+        let sent_at = *self.behind_since.get_or_insert_with(Instant::now);
         for _ in 0..READ_AT_A_TIME {
             let has_room =
                 self.waiting.len() < LONGEST && self.account.has_room(Resource::RequestBytes, WAITING_BYTES);
@@ -42,32 +60,45 @@ impl Backlog {
             else {
                 return;
             };
-            let Poll::Ready(next) = requests.poll_next_unpin(context) else { return };
-            let Some(request) = next else { return self.requests = None };
-            if let Ok(lease) = request
-                && self.waiting.len() >= SHORT
-            {
+            let lease = match requests.poll_next_unpin(context) {
+                Poll::Pending => return self.behind_since = None,
+                Poll::Ready(Some(Ok(lease))) => lease,
+                Poll::Ready(end) => return (self.requests, self.failure) = (None, end.and_then(Result::err)),
+            };
+            if self.waiting.len() >= SHORT {
                 let repeats = self.repeats.entry(lease).and_modify(|repeats| *repeats += 1).or_default();
                 if *repeats > 0 {
                     continue;
                 }
             }
-            self.waiting.push_back((request, self.account.charge(Resource::RequestBytes, WAITING_BYTES)));
+            self.waiting.push_back((lease, sent_at));
+            self.charge();
         }
         context.waker().wake_by_ref();
     }
 
-    /// The next renewal, and how many requests it answers.
-    pub fn poll_next(&mut self, context: &mut Context) -> Poll<Option<(Answer<i64>, usize)>> {
+    pub fn poll_next(&mut self, context: &mut Context) -> Poll<Option<Renewal>> {
         if self.waiting.is_empty() {
             (self.waiting, self.repeats) = Default::default();
             self.read(context);
         }
-        let Some((request, _)) = self.waiting.pop_front() else {
-            return if self.requests.is_some() { Poll::Pending } else { Poll::Ready(None) };
+        let next = self.waiting.pop_front();
+        self.charge();
+        let Some((lease, sent_at)) = next else {
+            let last = |failure| Renewal { lease: Err(failure), count: 1, sent_at: Instant::now() };
+            return if self.requests.is_some() {
+                Poll::Pending
+            } else {
+                Poll::Ready(self.failure.take().map(last))
+            };
         };
-        let repeats = request.as_ref().ok().and_then(|lease| self.repeats.remove(lease));
-        Poll::Ready(Some((request, 1 + repeats.unwrap_or(0))))
+        let count = 1 + self.repeats.remove(&lease).unwrap_or(0);
+        Poll::Ready(Some(Renewal { lease: Ok(lease), count, sent_at }))
+    }
+
+    /// For the room that its tables have, which they keep until the backlog is empty.
+    fn charge(&mut self) {
+        self.claim.set(self.waiting.capacity() * WAITING_BYTES);
     }
 }
 
@@ -80,7 +111,7 @@ async fn repeats_join_a_renewal_that_waits_in_a_long_backlog() {
     (0..100).for_each(|_| backlog.read(context));
     assert!(backlog.requests.is_none() && backlog.waiting.len() == SHORT + 1000);
     let mut answers = [0; 1000];
-    while let Poll::Ready(Some((lease, count))) = backlog.poll_next(context) {
+    while let Poll::Ready(Some(Renewal { lease, count, .. })) = backlog.poll_next(context) {
         answers[lease.unwrap() as usize] += count;
     }
     assert_eq!(answers, [10; 1000]);

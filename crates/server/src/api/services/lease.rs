@@ -1,8 +1,8 @@
 //! The Lease service.
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, Renewal};
 use super::{Answer, Backend, Piece, errors, mismatch};
-use crate::admission::Resource;
+use crate::admission::{Account, Claim, Resource};
 use crate::host::Monotonic;
 use crate::proto::etcdserverpb as pb;
 use caulk_node::kv::{Command, LeaseId, Margin, Outcome, Response};
@@ -10,14 +10,20 @@ use caulk_node::{Clock, Error, Freshness, Reply, Request};
 use futures_util::FutureExt;
 use futures_util::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::task::{Poll, ready};
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 use tonic::Code;
 
 /// Clients renew all their leases on one stream. One at a time, thousands would not be renewed in time. While
 /// commits age, each takes W, and etcd's client sends it again twice a second meanwhile.
 const RENEWALS_AT_ONCE: usize = 4096;
+/// While renewals wait for their turns, a stream has only so many under way. The others take far less memory in its backlog.
+const RENEWALS_IN_A_CROWD: usize = 16;
+/// After so many, a stream lets them take their turns, to see whether any are left.
+const BEGUN_AT_A_TIME: usize = 64;
 /// What one takes up from its request until its turn to be answered.
 const RENEWAL_BYTES: usize = 2 << 10;
 /// How long an answer waits for the one before it. Its lease runs down meanwhile, and the client counts from the reply.
@@ -25,11 +31,28 @@ const LONGEST_TURN: Duration = Duration::from_millis(50);
 /// A stream that has had nothing to answer for this long is between two of its client's rounds.
 const LULL: Duration = Duration::from_millis(100);
 
+const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
+
 /// The answer to a grant or renewal. One that says that the lease has ended never goes stale.
 type Promise = (Response, Option<Freshness>);
 
 async fn promise(backend: &Backend, command: Command) -> Answer<Promise> {
-    match backend.request(Request::Kv { command, serializable: false }).await? {
+    promise_in(backend.request(Request::Kv { command, serializable: false }).await?)
+}
+
+/// A refusal would end the stream, and all its leases with it. So a renewal that finds the cluster full tries again.
+async fn renew(backend: &Backend, lease: LeaseId, margin: Margin, sent_at: Instant) -> Answer<Promise> {
+    loop {
+        let request = Request::Kv { command: Command::Renew(lease, margin), serializable: false };
+        match backend.ask_in(backend.room.for_renewal(sent_at), request).await {
+            Err(Error::Overloaded) => tokio::time::sleep(PAUSE_WHEN_FULL).await,
+            reply => return promise_in(reply.map_err(errors::status)?),
+        }
+    }
+}
+
+fn promise_in(reply: Reply) -> Answer<Promise> {
+    match reply {
         Reply::Promised(response, freshness) => Ok((response, Some(freshness))),
         Reply::Kv(response) => Ok((response, None)),
         _ => Err(mismatch()),
@@ -39,7 +62,7 @@ async fn promise(backend: &Backend, command: Command) -> Answer<Promise> {
 /// The last step before the client is answered. The node may have synced since it judged the answer, or been paused.
 async fn freshen(backend: &Backend, lease: LeaseId, mut answer: Promise) -> Answer<Response> {
     while let Some(margin) = answer.1.and_then(|freshness| freshness.margin_if_stale(Monotonic.now())) {
-        answer = promise(backend, Command::Renew(lease, margin)).await?;
+        answer = renew(backend, lease, margin, Instant::now()).await?;
     }
     Ok(answer.0)
 }
@@ -68,19 +91,16 @@ pub fn keep_alive(
     backend: Arc<Backend>,
     requests: BoxStream<'static, Answer<pb::LeaseKeepAliveRequest>>,
 ) -> impl Stream<Item = Answer<(pb::LeaseKeepAliveResponse, Piece)>> {
-    let backend = Arc::new(backend.urgently());
+    let (account, backend) = (backend.account.clone(), Arc::new(backend.urgently()));
     // `start` holds it, and so does each renewal until it is answered.
     let holders = Arc::downgrade(&backend);
     let backlog = Backlog::new(requests.map_ok(|request| request.id).boxed(), backend.account.clone());
     let backlog = Arc::new(Mutex::new(backlog));
-    let start = move |(request, count): (Answer<i64>, usize)| {
-        let mut claim = backend.account.charge(Resource::RequestBytes, 0).with_reserve(true);
-        let request =
-            if claim.resize(RENEWAL_BYTES) { request } else { Err(errors::status(Error::Overloaded)) };
+    let start = move |(Renewal { lease, count, sent_at }, claim): (Renewal, _)| {
         let backend = backend.clone();
         async move {
-            let id = request?;
-            let answer = promise(&backend, Command::Renew(LeaseId(id), Margin::NONE)).await?;
+            let id = lease?;
+            let answer = renew(&backend, LeaseId(id), Margin::NONE, sent_at).await?;
             Ok((backend, id, count, answer, claim))
         }
     };
@@ -91,15 +111,54 @@ pub fn keep_alive(
         let response = pb::LeaseKeepAliveResponse { header: backend.header(response.revision), id, ttl };
         Ok(stream::repeat(Ok((response, Piece::Whole))).take(count))
     };
-    let source = backlog.clone();
-    let renewals = stream::poll_fn(move |context| source.lock().poll_next(context)).map(start);
+    let may_begin = Arc::new(AtomicUsize::new(0));
+    let renewals = as_room_allows(backlog.clone(), account, holders.clone(), may_begin.clone());
+    let renewals = renewals.map(start);
     let mut answers =
         Box::pin(in_turn(renewals).map(finish).buffer_unordered(RENEWALS_AT_ONCE).try_flatten());
     let answers = stream::poll_fn(move |context| {
-        backlog.lock().read(context);
-        answers.poll_next_unpin(context)
+        // Answers go first. If more renewals began for each that is sent, those would pile up here and go stale.
+        let mut answer = answers.poll_next_unpin(context);
+        let mut is_cut_short = answer.is_pending();
+        if is_cut_short && tokio::task::coop::has_budget_remaining() {
+            may_begin.store(BEGUN_AT_A_TIME, Relaxed);
+            answer = answers.poll_next_unpin(context);
+            is_cut_short = may_begin.swap(0, Relaxed) == 0;
+        }
+        if is_cut_short {
+            context.waker().wake_by_ref();
+        } else {
+            backlog.lock().read(context);
+        }
+        answer
     });
     denial_last(answers, move || holders.strong_count() > 1)
+}
+
+/// The renewals that may begin, each with its memory. One of the `holders` is the stream, and the others are its renewals.
+///
+/// The stream is polled again when one of those is answered. So it can wait for room, unless it has none.
+fn as_room_allows(
+    backlog: Arc<Mutex<Backlog>>,
+    account: Arc<Account>,
+    holders: Weak<Backend>,
+    may_begin: Arc<AtomicUsize>,
+) -> impl Stream<Item = (Renewal, Claim)> {
+    stream::poll_fn(move |context| {
+        let under_way = holders.strong_count().saturating_sub(1);
+        let mut pools = [Resource::RequestBytes, Resource::ReserveBytes].into_iter();
+        let pool = match under_way {
+            0 => Some(Resource::RequestBytes),
+            1..RENEWALS_IN_A_CROWD => pools.find(|&pool| account.has_room(pool, RENEWAL_BYTES)),
+            _ if account.must_renewals_wait() => None,
+            // The requests that wait in these pools cannot be refused without ending their streams.
+            _ => pools.find(|&pool| account.has_ample_room(pool, RENEWAL_BYTES)),
+        };
+        let Some(pool) = pool.filter(|_| may_begin.load(Relaxed) > 0) else { return Poll::Pending };
+        let renewal = ready!(backlog.lock().poll_next(context));
+        may_begin.fetch_sub(1, Relaxed);
+        Poll::Ready(renewal.map(|renewal| (renewal, account.charge(pool, RENEWAL_BYTES))))
+    })
 }
 
 /// A denial is about one lease, but can be told only by ending the stream. The client then sends the same renewals on a new one,

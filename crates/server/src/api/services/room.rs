@@ -6,14 +6,15 @@
 use super::Backend;
 use crate::admission::{Account, Claim, Resource};
 use crate::handle::{abandoned, is_abandoned};
-use caulk_node::kv::{Outcome, Response, Revision};
-use caulk_node::{Error, Origin, Reply, Request, Snapshot};
+use crate::host::Monotonic;
+use caulk_node::kv::{Command, Outcome, Response, Revision};
+use caulk_node::{Clock, Error, Origin, Reply, Request, Snapshot};
 use futures_util::FutureExt;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
 /// What a key or a record of an answer takes up, apart from its bytes.
@@ -28,6 +29,17 @@ pub enum Room {
     Each(Duration),
     /// Each may also use the source's reserve, so that a flood of writes from its address costs no lease.
     Urgent(Duration),
+    /// The same, for one renewal of a lease, which its client sent at this time. It waits for its turn first.
+    Renewal(Duration, Instant),
+}
+
+impl Room {
+    pub(super) fn for_renewal(self, sent_at: Instant) -> Room {
+        match self {
+            Room::Each(timeout) | Room::Urgent(timeout) => Room::Renewal(timeout, sent_at),
+            _ => self,
+        }
+    }
 }
 
 impl Backend {
@@ -42,15 +54,19 @@ impl Backend {
         }
     }
 
-    /// It may ask before it is polled, so that an ordinary call's future has no room for the request.
     pub(super) fn ask(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> {
-        let apart = |request, timeout, is_urgent| Box::pin(self.ask_for_room(request, timeout, is_urgent));
-        let reply = match self.room {
+        self.ask_in(self.room, request)
+    }
+
+    /// It may ask before it is polled, so that an ordinary call's future has no room for the request.
+    pub(super) fn ask_in(&self, room: Room, request: Request) -> impl Future<Output = Result<Reply, Error>> {
+        let reply = match room {
             Room::Held => {
                 self.handle.request_from(self.origin(), self.caller.credential.clone(), request).left_future()
             }
-            Room::Each(timeout) => apart(request, timeout, false).right_future(),
-            Room::Urgent(timeout) => apart(request, timeout, true).right_future(),
+            Room::Each(timeout) | Room::Urgent(timeout) | Room::Renewal(timeout, _) => {
+                Box::pin(self.ask_for_room(request, timeout, room)).right_future()
+            }
         };
         reply.inspect(|reply| {
             if let Ok(Reply::Kv(response) | Reply::Promised(response, _)) = reply {
@@ -63,16 +79,11 @@ impl Backend {
         Origin { seen: Some(Revision(self.seen.load(Relaxed))), share: Some(self.account.clone()) }
     }
 
-    async fn ask_for_room(
-        &self,
-        request: Request,
-        timeout: Duration,
-        is_urgent: bool,
-    ) -> Result<Reply, Error> {
+    async fn ask_for_room(&self, request: Request, timeout: Duration, room: Room) -> Result<Reply, Error> {
         loop {
             let (wanted, demand) = oneshot::channel();
             let (mut answer, mut demand) =
-                (self.ask_apart(request.clone(), wanted, timeout, is_urgent), Some(demand));
+                (self.ask_apart(request.clone(), wanted, timeout, room), Some(demand));
             let answer = poll_fn(|context| {
                 demand.take_if(|_| is_abandoned());
                 Pin::new(&mut answer).poll(context)
@@ -94,13 +105,21 @@ impl Backend {
         request: Request,
         mut wanted: oneshot::Sender<()>,
         timeout: Duration,
-        is_urgent: bool,
+        room: Room,
     ) -> oneshot::Receiver<Result<Option<(Reply, Claim)>, Error>> {
         let (handle, account, credential) =
             (self.handle.clone(), self.account.clone(), self.caller.credential.clone());
         let (origin, (caller, answer)) = (self.origin(), oneshot::channel());
         self.account.slicer.spawn(async move {
-            let bytes = request.weight();
+            let (bytes, is_urgent) = (request.weight(), !matches!(room, Room::Each(_)));
+            let turn = match room {
+                Room::Renewal(_, sent_at) => tokio::select! {
+                    biased;
+                    () = wanted.closed() => return,
+                    turn = account.turn_to_renew(sent_at) => Some((turn, credential.clone())),
+                },
+                _ => None,
+            };
             let _room = tokio::select! {
                 biased;
                 () = wanted.closed() => return,
@@ -115,6 +134,14 @@ impl Backend {
                 result = &mut asked => result,
                 () = wanted.closed() => abandoned(asked).await,
             };
+            if let (Some((turn, credential)), Ok(Reply::Promised(_, freshness))) = (turn, &result)
+                && let Some(wait) =
+                    turn.finish(freshness, Monotonic.now().saturating_sub(freshness.since), Instant::now())
+            {
+                let notice = Request::Kv { command: Command::renewals_wait(wait), serializable: false };
+                // Nobody needs the answer.
+                drop(handle.request_from(Origin::default(), credential, notice));
+            }
             // A stream may not come for its answer for as long as its earlier ones are unread.
             drop(caller.send(result.and_then(|reply| count_backup(reply, &account)).map(|reply| {
                 let bytes = page_bytes(&reply);
