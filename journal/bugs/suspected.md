@@ -97,3 +97,13 @@ And the elections of npm's etcd3 stalled. That did not come back in 123 kills of
 ## A catch of an honest disk
 
 After five moves of honest disks, a survey at 8f7b314b caught one for a moment, without putting it on record. That was not traced.
+
+## Harsh seeds 9100000286 and 9100003159 at 46c33973
+
+Neither loses a write, and both end with a person rightly being needed.
+
+- **9100000286: a member reports a loss where it should wait.** In a blackout one of four voters, n1, is wiped, and the other three wait for its disk. A long-removed member, n5, still has a log from when n1 was one of two voters.
+  By that configuration n5 reports that n1 is on another directory and that the rest are no majority, and 17 ms later n1 says the same. Both name entry 461, which is long committed and trimmed. The advice, to mount n1's disk, is right.
+  How n1 comes to go by that old configuration was not traced, and there is no script.
+- **9100003159 was the oracle's fault.** Two of three voters ran on keepers, and lost power together with those. One keeper was wiped, so the voters [wait for its disk](k1001-a-doubt-about-keepers-ends-beside-a-loss.md). The oracle allowed that wait only
+  if it had no other reason for a refusal, and here an entry that was never acknowledged was gone too. It now allows the wait in both cases.

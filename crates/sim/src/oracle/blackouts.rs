@@ -2,7 +2,7 @@
 
 use super::{Oracle, Written};
 use crate::nodes::{NodeId, NodeSet};
-use crate::outcome::{Excuse, Stop};
+use crate::outcome::Excuse;
 use caulk_consensus::Outage;
 use std::time::Duration;
 
@@ -24,12 +24,12 @@ impl Oracle {
     /// Whether a cluster in which only these are `proven` must wait for a directory that is not mounted.
     pub fn may_await_disks(&self, proven: NodeSet) -> bool {
         let mut sets = self.unnamed_voters().into_iter();
-        // A majority whose keepers have stopped too may have dropped a commit just as well.
-        let is_unvouched = self.why_refuse() == Some(Stop::Excused(Excuse::NoKeeperVouches));
+        // A majority whose keepers have stopped too may have dropped a commit just as well, whatever else is amiss.
+        let is_unvouched = |voters| self.why_refuse().is_some() && self.is_unvouched(voters);
         let is_a_keeper_harmed = !self.keepers_that(|it| it.harmed_at.is_some()).is_empty();
         sets.any(|(voters, unnamed)| {
             (!unnamed.is_empty() || is_a_keeper_harmed)
-                && (is_unvouched || self.is_blackout(voters, proven.except(unnamed)))
+                && (is_unvouched(voters) || self.is_blackout(voters, proven.except(unnamed)))
         })
     }
 
