@@ -23,7 +23,7 @@ pub struct FleetFile {
     pub(crate) hosts: BTreeMap<String, Host>,
     pub(crate) capacity: Capacity,
     pub tls: Option<Tls>,
-    pub(crate) backups: Option<Backups>,
+    pub backups: Option<Backups>,
     pub(crate) clusters: BTreeMap<String, Wanted>,
 }
 
@@ -81,6 +81,10 @@ impl FleetFile {
             return Err(Refusal::at(None, "`clusters` lists no cluster"));
         }
         Ok(file)
+    }
+
+    pub fn cluster_names(&self) -> impl Iterator<Item = &String> {
+        self.clusters.keys()
     }
 
     /// What `cluster` is to run with, if the file has it.

@@ -40,10 +40,7 @@ pub(crate) fn with_token(cluster: &str, settings: &Settings) -> Settings {
 impl Lock {
     pub fn token_of(&self, cluster: &str) -> String {
         let token = with_token(cluster, &self.clusters[cluster].settings)[TOKEN].clone();
-        match &self.clusters[cluster].restored {
-            Some(restored) => format!("{token}@{}", restored.serial),
-            None => token,
-        }
+        self.clusters[cluster].restored.as_ref().map_or(token.clone(), |it| it.mark(&token))
     }
 
     /// The flags of `caulk serve` for a `member` of `cluster`.

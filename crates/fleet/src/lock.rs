@@ -79,7 +79,7 @@ pub struct Shipping {
 pub struct Restored {
     /// Of the lock that ordered it. That is the time too, in seconds since 1970, unless the clock was behind.
     pub serial: u64,
-    /// The backup's own hash, in hexadecimal.
+    /// The backup's own hash, in hexadecimal. It is empty if the cluster was adopted since.
     pub backup: String,
 }
 
@@ -415,6 +415,13 @@ fn damaged(cause: impl std::fmt::Display) -> String {
     format!(
         "{cause}. Take the last lock from version control that was neither edited nor merged, and plan again"
     )
+}
+
+impl Restored {
+    /// What becomes of a token, or of the name of a folder.
+    pub fn mark(&self, name: &str) -> String {
+        format!("{name}@{}", self.serial)
+    }
 }
 
 impl Backups {

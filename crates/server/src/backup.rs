@@ -120,6 +120,15 @@ pub fn write_store(
     made_ahead(write(version, store.revision(), chunks))?.try_for_each(|piece| file.write_all(&piece))
 }
 
+/// Verifies a backup, and returns the hash that it ends with.
+pub fn hash_of(path: &Path) -> Result<String, BackupError> {
+    Ok(hex(&read(File::open(path)?, drop)?.1))
+}
+
+pub(crate) fn hex(digest: &[u8]) -> String {
+    digest.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
 /// A file that has the whole state, and lacks only its end and its name. It is for its owner alone.
 pub struct Draft {
     file: File,

@@ -124,7 +124,7 @@ impl DialArgs {
 
     fn dialer_with(&self, tls: impl FnOnce(Files) -> Result<Tls>) -> Result<Dialer> {
         let DialArgs { cacert, cert, key, .. } = self.clone();
-        let files = Files { certificate: cert, key, authorities: cacert, revoked: None };
+        let files = Files { certificate: cert, key, authorities: cacert, ..Files::default() };
         Ok(Dialer { tls: Some(Arc::new(tls(files)?)), secret: None, cluster: self.cluster })
     }
 }

@@ -16,6 +16,7 @@ pub mod admin;
 mod admission;
 mod api;
 pub mod archive;
+mod arrival;
 mod auto_compaction;
 pub mod backup;
 pub mod dial;

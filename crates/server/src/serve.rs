@@ -6,6 +6,7 @@
 use crate::admission::ConnectionLimits;
 use crate::api;
 use crate::api::listener::{Listener, Routes};
+use crate::arrival::{self, Arrival};
 use crate::handle::{Handle, Input};
 use crate::hints::Hints;
 use crate::host::process::{self, StopSignals};
@@ -71,6 +72,10 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     // The lock is taken before the ports. A second start of one node would find both in use, and the lock's error is
     // the clearer.
     let existing = data_dir.exists().then(|| open_data_dir(&data_dir)).transpose()?;
+    let awaited = args.addresses.await_backup.clone();
+    if let Some(directory) = &existing {
+        arrival::settle(&**directory, &data_dir, awaited.as_ref())?;
+    }
     let hints = Hints::read(&data_dir);
     let on_disk = existing.as_deref().map(|directory| Membership::read(directory));
     args.recall(on_disk, hints.token.clone(), Learnt::inherited());
@@ -134,6 +139,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let naps = Arc::new(Naps::new()?);
     let mut listener = Listener::new(&args, settings, limits, client_tls, handle.clone());
     listener.run_dir = Some(run_dir);
+    listener.arrival = awaited.map(|backup| Arc::new(Arrival::new(backup, data_dir.clone())));
     let node_thread = NodeThread {
         config,
         machine,
@@ -329,8 +335,16 @@ fn run(
     runtime.spawn(handle.clone().log_stalls());
     let (finish, finished) = oneshot::channel();
     let news = node_thread.handshaker.lessons.news();
+    let arrival = listener.arrival.clone();
+    let arrived = async move {
+        arrival?.finished.notified().await;
+        tracing::info!("the backup has arrived: starting afresh with that");
+        tokio::time::sleep(STOP_STEP_FOR_CLIENTS).await;
+        Some(())
+    };
     let afresh = async move {
         tokio::select! {
+            Some(()) = arrived => Learnt::default(),
             Ok(()) = replaced => Learnt::default(),
             learnt = news => learnt,
         }

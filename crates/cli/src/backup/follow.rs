@@ -153,8 +153,11 @@ impl Follower {
                 "{label}Warning: the cluster may have lost writes in a blackout after {after}. It skips their revisions."
             );
         }
-        let open =
-            self.writer.take().filter(|(writer, _)| writer.version == version && writer.bytes < FILE_BYTES);
+        let open = self.writer.take().filter(|(writer, _)| {
+            writer.version == version
+                && writer.bytes < FILE_BYTES
+                && writer.began.elapsed() < self.manner.finish_every
+        });
         let (mut writer, mut written) = match open {
             Some(open) => open,
             None => (Archive::open(&self.dir)?.begin_file(version, cluster, after, None)?, after),

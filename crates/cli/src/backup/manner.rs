@@ -11,6 +11,8 @@ pub struct Manner {
     pub every: Duration,
     /// This is how finely a time can be told.
     pub ask_every: Duration,
+    /// A file of changes is finished after this long, so that it can be shipped.
+    pub finish_every: Duration,
     /// A full backup takes one of these, since it is loaded into memory.
     pub turns: Arc<Semaphore>,
     /// It begins each message.
@@ -31,6 +33,7 @@ impl Manner {
         Manner {
             every,
             ask_every: Duration::from_millis(250),
+            finish_every: Duration::MAX,
             turns: Semaphore::new(1).into(),
             label: String::new(),
             is_json: false,

@@ -86,7 +86,10 @@ fn check_directory(name: &str, cluster: &Cluster, member: &Member) -> Result<()>
         return Ok(());
     };
     let is_near = |dir: &Path| serial(dir) <= serial(own).map(|own| own.saturating_add(MOST_MISSED_MOVES));
-    let is_unknown = |dir: &Path| is_near(dir) && serial(dir) > serial(own).filter(|_| cluster.is_founded());
+    let is_unknown = |dir: &Path| {
+        is_near(dir)
+            && serial(dir) > serial(own).filter(|_| cluster.is_founded() || cluster.restored.is_some())
+    };
     if let Some(other) = list(folder).map(|entry| entry.path()).find(|dir| is_unknown(dir) && has_data(dir)) {
         bail!(
             "{} has data of {name} that the lock knows nothing of, so this member does not start blank on {}. No data was \

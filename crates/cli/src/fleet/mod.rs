@@ -13,6 +13,7 @@ pub mod member;
 mod plan;
 mod recover;
 mod render;
+mod restore;
 mod scope;
 pub mod settings;
 mod status;
@@ -52,6 +53,8 @@ enum Action {
     Recover(recover::RecoverArgs),
     /// Take, verify and expire every cluster's backups, as the lock says, until this is stopped
     Backup(backup::BackupArgs),
+    /// Plan new clusters that begin with the backups of lost ones. Without --accept-loss it only says what they would have
+    Restore(restore::RestoreArgs),
 }
 
 impl Fleet {
@@ -64,6 +67,7 @@ impl Fleet {
             Action::Hold(hold) => hold.run(&self.scope).await,
             Action::Release(machines) => machines.release(&self.scope).await,
             Action::Recover(recover) => recover.run(&self.scope).await,
+            Action::Restore(restore) => restore.run(&self.scope).await,
             Action::Status(status) => status.run(&self.scope).await,
         };
         let exit = match result {

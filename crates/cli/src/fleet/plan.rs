@@ -47,7 +47,8 @@ impl PlanArgs {
         let file = read_file(&self.file)?;
         let running = match &self.adopt {
             Some(listing) => {
-                super::adopt::meet(listing, &file, &self.reach.asker(file.tls.as_ref())?).await?
+                let lock = read_lock_if_any(&scope.lock)?.unwrap_or_default();
+                super::adopt::meet(listing, &file, &lock, &self.reach.asker(file.tls.as_ref())?).await?
             }
             None => Vec::new(),
         };

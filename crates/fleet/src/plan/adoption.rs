@@ -1,17 +1,21 @@
 //! Takes clusters that are running already into a lock, just where they are.
 
 use crate::file::FleetFile;
-use crate::lock::{Cluster, Founding, Lock, Member, Stage};
+use crate::lock::{Cluster, Founding, Lock, Member, Restored, Stage};
 use crate::{Profile, Refusal};
 use std::collections::BTreeSet;
 
 /// A cluster as its members describe it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Running {
     pub name: String,
     pub id: u64,
     /// The leader comes first, and the keepers last.
     pub members: Vec<RunningMember>,
+    /// If its token shows that it began with `caulk fleet restore`.
+    pub restored: Option<Restored>,
+    /// The machines on which the lock's keepers run blank, as after a restore by hand. They keep their places.
+    pub blank_keepers: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -29,7 +33,7 @@ pub struct RunningMember {
 /// Returns the names of those that the lock did not have in just that way.
 pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> Result<Vec<String>, Refusal> {
     let mut adopted = Vec::new();
-    for Running { name, id, members } in running {
+    for Running { name, id, members, restored, blank_keepers } in running {
         let wanted = file.clusters.get(name);
         let refuse = |cause| Refusal::at(wanted.map(|it| it.line), format!("cannot adopt {name}: {cause}"));
         let wanted = wanted.ok_or_else(|| refuse("it is not under `clusters`".into()))?;
@@ -51,11 +55,18 @@ pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> R
             Ok(Member { name, machine, client_port, peer_port, dir, rank, replaces: None, keeper })
         };
         let everyone = (1..).zip(members).map(member).collect::<Result<Vec<_>, _>>()?;
-        let (keepers, members) = everyone.into_iter().partition(|member| member.keeper.is_some());
+        let is_waiting = |keeper: &&Member| {
+            blank_keepers.contains(&keeper.machine) && everyone.iter().all(|it| it.machine != keeper.machine)
+        };
+        let waiting =
+            lock.clusters.get(name).into_iter().flat_map(Cluster::planned_keepers).filter(is_waiting);
+        let waiting = Vec::from_iter(waiting.map(|it| Member { keeper: Some(Stage::Planned), ..it.clone() }));
+        let (keepers, members) =
+            everyone.into_iter().chain(waiting).partition(|member| member.keeper.is_some());
         let (known, settings) = (lock.clusters.get(name), wanted.settings.clone());
         let (generation, Profile { disk, memory, .. }) =
             (known.map_or(0, |it| it.generation), &wanted.profile);
-        let restored = known.and_then(|it| it.restored.clone());
+        let restored = restored.clone();
         let cluster =
             Cluster { state, generation, settings, disk: *disk, memory: *memory, restored, members, keepers };
         lock.check_cluster(name, &cluster)

@@ -53,7 +53,8 @@ fn a_planned_cluster_makes_way_for_one_that_runs_on_its_ports() {
         dir: "/data".into(),
         is_keeper: false,
     });
-    let adopt = &[Running { name: "running".into(), id: 1, members: members.collect() }];
+    let adopt =
+        &[Running { name: "running".into(), id: 1, members: members.collect(), ..Running::default() }];
     let new =
         plan_with(&format!("{text}  running:"), &old, &[], Consent { adopt, ..Consent::default() }).unwrap();
     assert_eq!([new.adopted, new.placed], [["running"], ["planned"]]);

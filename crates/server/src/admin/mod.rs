@@ -2,9 +2,10 @@
 
 mod remote;
 
-pub use remote::{Remote, init};
+pub use remote::{Remote, init, send_backup};
 
 use crate::admission::{Account, Claim, Resource};
+use crate::arrival::{Arrival, PIECE_BYTES};
 use crate::dial::{Dialer, SECRET_HEADER, secret_header};
 use crate::handle::Handle;
 use crate::host::RunDir;
@@ -13,7 +14,7 @@ use crate::settings::Url;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use caulk_admin::Forbidden;
-use caulk_node::RecoverError;
+use caulk_node::{RecoverError, State};
 use http_body_util::{BodyExt, Limited};
 use hyper::{Method, Request, Response, StatusCode, header};
 use serde::Serialize;
@@ -26,6 +27,7 @@ use tokio::sync::Semaphore;
 pub(crate) const PREFIX: &str = "/admin/";
 const FOUNDING: &str = "/admin/founding";
 const RECOVER: &str = "/admin/recover";
+const BACKUP: &str = "/admin/backup";
 /// An id and a configuration. A node that has no state takes this from a stranger, even if it is guarded.
 const MAX_FOUNDING_BYTES: usize = 64 << 10;
 /// A manifest names every chunk of a checkpoint.
@@ -61,8 +63,9 @@ pub(crate) async fn answer(
     account: &Arc<Account>,
     request: Request<impl RequestBody>,
     is_proven: bool,
+    arrival: Option<&Arc<Arrival>>,
 ) -> Response<Bytes> {
-    let (status, body) = match route(handle, account, request, is_proven).await {
+    let (status, body) = match route(handle, account, request, is_proven, arrival).await {
         Ok(json) => (StatusCode::OK, json),
         Err(refusal) => refusal,
     };
@@ -76,12 +79,27 @@ async fn route(
     account: &Arc<Account>,
     request: Request<impl RequestBody>,
     is_proven: bool,
+    arrival: Option<&Arc<Arrival>>,
 ) -> Result<String, Refusal> {
     // The node has the last word. But where this is known already, a stranger's request is not even read.
     if !is_proven && handle.header_info().auth_enabled {
         return Err((StatusCode::FORBIDDEN, caulk_node::RecoverError::Guarded.to_string()));
     }
     match (request.method(), request.uri().path()) {
+        (&Method::POST, BACKUP) => {
+            let conflict = |reason: String| (StatusCode::CONFLICT, reason);
+            let (piece, _claim) = decode(account, request, 2 * PIECE_BYTES).await?;
+            let is_blank = handle.status().await.state == State::Blank;
+            let arrival = arrival.filter(|_| is_blank).cloned();
+            let arrival = arrival.ok_or_else(|| conflict("it is not blank, or awaits no backup".into()))?;
+            let taken = tokio::task::spawn_blocking(move || arrival.take(piece)).await;
+            let taken = taken.unwrap_or_else(|error| Err(error.into()));
+            taken.map(|()| encode(&())).map_err(|error| conflict(format!("{error:#}")))
+        }
+        (&Method::POST, FOUNDING) if arrival.is_some() => Err((
+            StatusCode::FORBIDDEN,
+            "it awaits a backup, and a founding would make an empty cluster. Run `caulk fleet apply`".into(),
+        )),
         (&Method::POST, FOUNDING) => {
             let (founding, _claim) = decode(account, request, MAX_FOUNDING_BYTES).await?;
             Ok(encode(&handle.found(founding, None).await))

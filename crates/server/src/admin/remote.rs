@@ -1,21 +1,50 @@
 //! Drives the commands of `caulk_admin` over real sockets, in real time.
 
-use super::{FOUNDING, RECOVER, ask};
+use super::{BACKUP, FOUNDING, RECOVER, ask};
+use crate::arrival::{PIECE_BYTES, Piece};
 use crate::dial::Dialer;
 use crate::peer::LISTENING;
 use crate::settings::Url;
 use anyhow::Result;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use caulk_admin::Driver;
 use caulk_node::{
     ClusterId, Founding, FoundingError, Introduction, RecoverError, RecoverReply, RecoverStep, Status,
 };
 use hyper::Method;
+use std::path::Path;
 use std::time::{Duration, Instant};
+use tokio::io::AsyncReadExt;
 
 /// [`caulk_admin::init()`], for a cluster with a random id.
 pub async fn init(dialer: &Dialer, endpoints: &[Url], timeout: Duration) -> Result<Status> {
     caulk_admin::init(&Remote::new(dialer.clone()), endpoints, ClusterId(rand::random()), timeout).await
+}
+
+/// To a blank member that awaits the backup with this `hash`. `timeout` is for each piece, and the last has the whole verified.
+pub async fn send_backup(
+    dialer: &Dialer,
+    to: &Url,
+    path: &Path,
+    hash: &str,
+    timeout: Duration,
+) -> Result<()> {
+    let (mut file, mut offset) = (tokio::fs::File::open(path).await?, 0);
+    loop {
+        let mut bytes = Vec::new();
+        offset += (&mut file).take(PIECE_BYTES as u64).read_to_end(&mut bytes).await? as u64;
+        let piece = Piece {
+            backup: hash.into(),
+            offset: offset - bytes.len() as u64,
+            bytes: BASE64_STANDARD.encode(&bytes),
+        };
+        ask::<()>(dialer, to, BACKUP, &piece, timeout).await?;
+        if bytes.is_empty() {
+            return Ok(());
+        }
+    }
 }
 
 /// Reaches nodes at their client URLs.

@@ -9,6 +9,7 @@ use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
 use super::{Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
 use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot};
+use crate::arrival::Arrival;
 use crate::handle::Handle;
 use crate::host::RunDir;
 use crate::net::{self, Port, RequestBody, Stream};
@@ -66,6 +67,7 @@ pub(crate) struct Listener {
     anonymous: Caller,
     /// Where an operator who has the machine can put a secret.
     pub run_dir: Option<RunDir>,
+    pub arrival: Option<Arc<Arrival>>,
     pub(super) deadlines: Deadlines,
     /// Each connection holds a receiver.
     closing: watch::Sender<bool>,
@@ -117,7 +119,10 @@ pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
 
 /// What all the requests of one connection share.
 struct Connection {
+    /// Of its port.
     routes: Routes,
+    /// Its certificate is good for [`MONITORING_PAGES`] alone, on any port.
+    only_monitors: bool,
     tls: bool,
     admin_access: AdminAccess,
     client: Arc<Client>,
@@ -169,6 +174,7 @@ impl Listener {
             client_cert_auth: args.security.client_cert_auth,
             anonymous: Caller::anonymous(&args.auth),
             run_dir: None,
+            arrival: None,
             deadlines: Deadlines::default(),
             closing: watch::Sender::new(false),
         }
@@ -245,7 +251,7 @@ impl Listener {
         slot: &Slot,
     ) -> io::Result<()> {
         tune(&stream)?;
-        let (stream, common_name): (Box<dyn Stream>, _) = match &tls {
+        let (stream, common_name, only_monitors): (Box<dyn Stream>, _, _) = match &tls {
             Some(tls) => {
                 let account = self.ports[routes as usize].pools.account(from.into());
                 let handshake = async {
@@ -256,11 +262,11 @@ impl Listener {
                     tls.accept(stream).await
                 };
                 let (stream, shown) = Box::pin(net::within(self.deadlines.greeting, handshake)).await?;
-                (stream, shown.common_name().filter(|name| !name.is_empty()))
+                (stream, shown.common_name().filter(|name| !name.is_empty()), shown.only_monitors)
             }
-            None => (Box::new(stream), None),
+            None => (Box::new(stream), None, false),
         };
-        let connection = self.connection(from, tls.is_some(), common_name, routes);
+        let connection = self.connection(from, tls.is_some(), common_name, routes, only_monitors);
         self.serve_http(stream, connection, most_streams, slot).await
     }
 
@@ -270,7 +276,7 @@ impl Listener {
         let (from, routes) = (SocketAddr::from(([127, 0, 0, 1], 1)), Routes::Everything);
         let slot = self.ports[routes as usize].connections.admit(from).await.expect("there is no other");
         let _ = self
-            .serve_http(Box::new(stream), self.connection(from, false, None, routes), u32::MAX, &slot)
+            .serve_http(Box::new(stream), self.connection(from, false, None, routes, false), u32::MAX, &slot)
             .await;
     }
 
@@ -280,9 +286,12 @@ impl Listener {
         tls: bool,
         common_name: Option<String>,
         routes: Routes,
+        only_monitors: bool,
     ) -> Arc<Connection> {
-        let is_administrator = common_name.as_ref().is_some_and(|name| self.administrators.contains(name));
-        let user = common_name.clone().filter(|_| self.client_cert_auth).map(Into::into);
+        // The monitors' authority vouches for no name.
+        let name = common_name.clone().filter(|_| !only_monitors);
+        let is_administrator = name.as_ref().is_some_and(|name| self.administrators.contains(name));
+        let user = name.filter(|_| self.client_cert_auth).map(Into::into);
         let mut caller = self.anonymous.clone();
         caller.show(ClientCertificate { user, is_administrator });
         let client = Client::new(from, common_name, self.ports[routes as usize].pools.account(from.into()));
@@ -294,7 +303,7 @@ impl Listener {
             caller,
         );
         let admin_access = self.admin_access(from, tls, is_administrator);
-        Arc::new(Connection { routes, tls, admin_access, client, service })
+        Arc::new(Connection { routes, only_monitors, tls, admin_access, client, service })
     }
 
     fn admin_access(&self, from: SocketAddr, tls: bool, is_administrator: bool) -> AdminAccess {
@@ -407,6 +416,7 @@ impl Listener {
     ) -> Duty<impl Future<Output = ()> + Send + use<'a>> {
         if let Some(call) = grpc::Brief::asked_for(&connection.service.0, &request)
             && connection.routes == Routes::Everything
+            && !connection.only_monitors
             && self.browsers.check(&request, connection.tls) == Ok(None)
         {
             let (call, function) = call.begin(request);
@@ -466,6 +476,11 @@ impl Listener {
         let page = path.split('/').nth(1).unwrap_or_default();
         if connection.routes == Routes::Monitoring && !MONITORING_PAGES.contains(&page) {
             text(StatusCode::NOT_FOUND, "").map(|_| Body::default())
+        } else if connection.only_monitors && !MONITORING_PAGES.contains(&page) {
+            let refusal =
+                self.reject(client, StatusCode::FORBIDDEN, "this certificate is only for monitoring");
+            // gRPC's clients go by the status, and the refusal of a call has no body.
+            if grpc::is_grpc(&request) { refusal.map(|_| Body::default()) } else { refusal }
         } else if !path.starts_with(admin::PREFIX) {
             connection.service.call(request).await
         } else if let Err(reason) = connection.admin_access {
@@ -473,7 +488,7 @@ impl Listener {
         } else {
             let is_proven = connection.service.has_administrators_certificate()
                 || self.run_dir.as_ref().is_some_and(|run_dir| admin::shows_secret(&request, run_dir));
-            Box::pin(admin::answer(&self.handle, &client.account, request, is_proven))
+            Box::pin(admin::answer(&self.handle, &client.account, request, is_proven, self.arrival.as_ref()))
                 .await
                 .map(|body| client.carry(body).into())
         }

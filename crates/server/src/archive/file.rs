@@ -21,7 +21,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8; 14] = b"caulk changes\n";
@@ -116,6 +116,7 @@ pub struct Writer {
     path: PathBuf,
     pub version: Version,
     pub bytes: u64,
+    pub began: Instant,
 }
 
 impl Writer {
@@ -130,7 +131,14 @@ impl Writer {
         let part = path.with_file_name("changes.part");
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
         file.write_all(&[&MAGIC[..], &[version.0]].concat())?;
-        let mut writer = Writer { file, number, path: path.into(), version, bytes: MAGIC.len() as u64 + 1 };
+        let mut writer = Writer {
+            file,
+            number,
+            path: path.into(),
+            version,
+            bytes: MAGIC.len() as u64 + 1,
+            began: Instant::now(),
+        };
         if saved.is_empty() { writer.write(head) } else { writer.write(&(head, saved)) }?;
         fs::rename(part, path)?;
         File::open(path.with_file_name("."))?.sync_all()?;
@@ -175,7 +183,7 @@ pub fn leads_to(path: &Path, file: &File) -> bool {
     named.is_some() && named == open
 }
 
-fn frame(body: &impl Serialize) -> io::Result<Vec<u8>> {
+pub(super) fn frame(body: &impl Serialize) -> io::Result<Vec<u8>> {
     let mut bytes = postcard::to_extend(body, vec![0; FRAME_BYTES]).map_err(io::Error::other)?;
     let length = u32::try_from(bytes.len() - FRAME_BYTES).map_err(io::Error::other)?.to_le_bytes();
     let sum = xxh3_64(&bytes[FRAME_BYTES..]).to_le_bytes();

@@ -13,6 +13,7 @@ mod pruning;
 #[cfg(test)]
 mod random_tests;
 mod replay;
+mod shipping;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ pub use file::{Gap, Head, Page, Place, Writer, decode_page, leads_to};
 pub use full::{FullBackup, Name};
 pub use inventory::{Inventory, Span};
 pub use moment::Moment;
+pub use shipping::Consignment;
 
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::Version;

@@ -30,6 +30,26 @@ impl Archive {
         })
     }
 
+    /// As [`Archive::state_at`]. But where no changes were ever saved, it takes the last full backup up to that moment.
+    pub fn state_up_to(&self, moment: Moment) -> Result<(Store, Stamp, Version)> {
+        if self.last_number > 0 || self.extent.is_some() || matches!(moment, Moment::Revision(_)) {
+            return self.state_at(moment);
+        }
+        let is_in_time = |it: &&FullBackup| match moment {
+            // Its name has whole seconds.
+            Moment::Time(time) => it.name.is_some_and(|name| name.at + Duration::from_secs(1) <= time),
+            _ => true,
+        };
+        let candidates = Vec::from_iter(self.backups.iter().filter(is_in_time));
+        let last = candidates.last().context("it has no backup from before that moment")?;
+        let saved_at = |it: &FullBackup| it.name.map(|name| name.at);
+        ensure!(
+            candidates.iter().all(|it| it.cluster == last.cluster || saved_at(it) < saved_at(last)),
+            "it has backups of several clusters, and the last to be saved has not the highest revision. Give a revision"
+        );
+        last.load()
+    }
+
     /// It is refused if anything in the folder, or missing from it, may be later.
     pub(super) fn latest(&self) -> Result<Way<'_>> {
         self.check_end()?;

@@ -420,7 +420,7 @@ fn a_strangers_handshakes_do_not_all_run_before_anything_else() {
         Some(dir.path().join(name))
     };
     let (certificate, key) = (file("own", pair.cert.pem()), file("key", pair.signing_key.serialize_pem()));
-    let files = Files { authorities: certificate.clone(), certificate, key, revoked: None };
+    let files = Files { authorities: certificate.clone(), certificate, key, ..Files::default() };
     let (network, tls) = (Network::new(), Arc::new(Tls::for_dialling(files, &[]).unwrap()));
     let a = network.start_with(A, "", Some(tls.clone()));
     a.set_peers([]);

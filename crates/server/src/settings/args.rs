@@ -113,6 +113,10 @@ pub struct AddressArgs {
     /// harmless, even in a new container
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     pub init_if_blank_until: Option<std::time::SystemTime>,
+    /// While the member is blank, take the backup with this hash from `caulk fleet apply`, and refuse to be founded
+    // There is no gain to measure. Off because only a fleet's lock knows the hash, and gives it. See journal/restoring-a-fleet.md.
+    #[arg(long, hide = true, value_name = "HASH")]
+    pub await_backup: Option<String>,
 }
 
 impl AddressArgs {
@@ -289,6 +293,11 @@ pub struct SecurityArgs {
     // port. The nearest entry is journal/findings/ways-round-a-permission.md.
     #[arg(long, value_name = "FILE", requires = "cert_file")]
     pub trusted_ca_file: Option<PathBuf>,
+    /// A certificate from one of these authorities may read the metrics, the status and the probes, and nothing else
+    // There is no gain to measure. Off because only the operator can supply an authority. Give it wherever Prometheus shows a
+    // certificate. See journal/separate-authorities.md.
+    #[arg(long, value_name = "FILE", requires = "trusted_ca_file")]
+    pub monitoring_trusted_ca_file: Option<PathBuf>,
     /// Take the common name of a client's certificate as its user. Needs --trusted-ca-file
     // Saves clients a password and a token; that gain was not measured. Off, as in etcd, because whoever issues
     // certificates can then name any user. Turn it on if users are on, and the authority controls common names. The

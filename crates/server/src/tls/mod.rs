@@ -47,6 +47,8 @@ pub(crate) struct Files {
     pub key: Option<PathBuf>,
     /// With these, a server demands a certificate, as etcd does.
     pub authorities: Option<PathBuf>,
+    /// A server accepts their certificates too, but only for monitoring.
+    pub monitors: Option<PathBuf>,
     pub revoked: Option<PathBuf>,
 }
 
@@ -70,22 +72,27 @@ struct Loaded {
     trust: Option<Trust>,
     server: Option<Arc<ServerConfig>>,
     client: Option<Dialling>,
+    /// If there are monitors: what accepts only a client, and what only a monitor.
+    sorters: Option<[Arc<dyn ClientCertVerifier>; 2]>,
 }
 
 type Dialling = (Arc<ClientConfig>, Arc<dyn ServerCertVerifier>);
 
-/// The certificate, the key and the authorities.
-type Contents = [Option<Vec<u8>>; 3];
+/// The certificate, the key, the monitors' authorities, and all the authorities.
+type Contents = [Option<Vec<u8>>; 4];
 
 /// The certificates that the other side showed, already verified against the authorities. There may be none.
 #[derive(Default)]
-pub(crate) struct Credentials(Vec<CertificateDer<'static>>);
+pub(crate) struct Credentials {
+    chain: Vec<CertificateDer<'static>>,
+    pub only_monitors: bool,
+}
 
 impl Credentials {
     /// Of several, the last, as in etcd and in the authorities that are written in Go. Taking another than the one
     /// that the authority checked would let a client choose its name.
     pub fn common_name(&self) -> Option<String> {
-        let (_, certificate) = x509_parser::parse_x509_certificate(self.0.first()?).ok()?;
+        let (_, certificate) = x509_parser::parse_x509_certificate(self.chain.first()?).ok()?;
         text_of(certificate.subject().iter_common_name().last()?)
     }
 
@@ -94,7 +101,7 @@ impl Credentials {
     }
 
     fn is_valid_for(&self, host: &ServerName) -> bool {
-        self.0.first().is_some_and(|own| hosts::check(own, host).is_ok())
+        self.chain.first().is_some_and(|own| hosts::check(own, host).is_ok())
     }
 }
 
@@ -121,6 +128,7 @@ impl Tls {
             certificate: args.cert_file.clone(),
             key: args.key_file.clone(),
             authorities: args.trusted_ca_file.clone(),
+            monitors: args.monitoring_trusted_ca_file.clone(),
             revoked: args.client_crl_file.clone(),
         };
         let wanted = files.certificate.is_some();
@@ -142,6 +150,7 @@ impl Tls {
             certificate: args.peer_cert_file.clone(),
             key: args.peer_key_file.clone(),
             authorities: args.peer_trusted_ca_file.clone(),
+            monitors: None,
             revoked: args.peer_crl_file.clone(),
         };
         wanted
@@ -161,7 +170,8 @@ impl Tls {
     }
 
     fn new(files: Files, provider: CryptoProvider, protocols: &[&str]) -> Result<Tls> {
-        let nothing = Loaded { contents: Contents::default(), trust: None, server: None, client: None };
+        let nothing =
+            Loaded { contents: Contents::default(), trust: None, server: None, client: None, sorters: None };
         let algorithms = provider.signature_verification_algorithms.all;
         let tls = Tls {
             revocations: files.revoked.clone().map(|path| Revocations::new(path, algorithms)),
@@ -185,9 +195,18 @@ impl Tls {
     }
 
     pub async fn accept(&self, stream: TcpStream) -> io::Result<(Box<dyn Stream>, Credentials)> {
-        let config = self.current().server.clone().expect("a port's TLS has a certificate");
+        let loaded = self.current();
+        let config = loaded.server.clone().expect("a port's TLS has a certificate");
         let stream = TlsAcceptor::from(config).accept(stream).await.map_err(reissue::explain)?;
-        let shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
+        let mut shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
+        if let Some(sorters) = &loaded.sorters {
+            let [is_client, is_monitor] = sorters.each_ref().map(|sorter| {
+                let verify = |(own, rest)| sorter.verify_client_cert(own, rest, UnixTime::now()).is_ok();
+                shown.chain.split_first().is_some_and(verify)
+            });
+            // One authority may lie below the other. In doubt it gets the lesser right.
+            shown.only_monitors = is_monitor || !is_client;
+        }
         Ok((self.unless_revoked(Box::new(stream), &shown)?, shown))
     }
 
@@ -200,7 +219,7 @@ impl Tls {
     }
 
     fn admit(&self, chain: &[CertificateDer<'static>]) -> io::Result<Credentials> {
-        let shown = Credentials(chain.into());
+        let shown = Credentials { chain: chain.into(), only_monitors: false };
         if self.allowed_hosts.is_empty() || self.allowed_hosts.iter().any(|host| shown.is_valid_for(host)) {
             return Ok(shown);
         }
@@ -219,7 +238,7 @@ impl Tls {
             return Ok(stream);
         };
         let refusal = |error| io::Error::new(io::ErrorKind::InvalidData, format!("{error:#}"));
-        revocations.guard(stream, &shown.0, authorities).map_err(refusal)
+        revocations.guard(stream, &shown.chain, authorities).map_err(refusal)
     }
 
     /// Keeps reading the list of revoked certificates, if there is one, so that their connections are closed.
@@ -241,7 +260,8 @@ impl Tls {
 
     /// Whether a caller's certificate would also pass for the server at `url`. A mere client's does not.
     pub fn could_serve(&self, credentials: &Credentials, url: &Url) -> io::Result<()> {
-        let (own, issuers) = credentials.0.split_first().ok_or_else(|| io::Error::other("no certificate"))?;
+        let (own, issuers) =
+            credentials.chain.split_first().ok_or_else(|| io::Error::other("no certificate"))?;
         let verified =
             self.client()?.1.verify_server_cert(own, issuers, &server_name(url)?, &[], UnixTime::now());
         verified.map(drop).map_err(io::Error::other)
@@ -253,8 +273,11 @@ impl Tls {
         let ([Some(own), ..], Some(trust)) = (&loaded.contents, &loaded.trust) else { return Ok(()) };
         let shown = self.admit(&certificates(own)?)?;
         self.could_serve(&shown, url).map_err(reissue::explain)?;
-        let as_caller =
-            self.client_verifier(trust)?.verify_client_cert(&shown.0[0], &shown.0[1..], UnixTime::now());
+        let as_caller = self.client_verifier(trust)?.verify_client_cert(
+            &shown.chain[0],
+            &shown.chain[1..],
+            UnixTime::now(),
+        );
         as_caller.map(drop).context("as a client's")
     }
 
@@ -264,9 +287,14 @@ impl Tls {
     }
 
     fn expiries_in(&self, loaded: &Loaded) -> Vec<(PathBuf, String, std::ops::Range<i64>)> {
-        let [own, _, authorities] = &loaded.contents;
+        let [own, _, monitors, all] = &loaded.contents;
+        let authorities = &all.as_deref().map(|all| clients_part(all, monitors).to_vec());
         let mut found = Vec::new();
-        for (path, pem) in [(&self.files.certificate, own), (&self.files.authorities, authorities)] {
+        for (path, pem) in [
+            (&self.files.certificate, own),
+            (&self.files.authorities, authorities),
+            (&self.files.monitors, monitors),
+        ] {
             let (Some(path), Some(pem)) = (path, pem) else { continue };
             for der in certificates(pem).unwrap_or_default() {
                 let Ok((_, parsed)) = x509_parser::parse_x509_certificate(&der) else { continue };
@@ -303,11 +331,13 @@ impl Tls {
             };
             path.as_ref().map(read).transpose()
         };
-        let Files { certificate, key, authorities, .. } = &self.files;
+        let Files { certificate, key, authorities, monitors, .. } = &self.files;
         let last = self.loaded.lock().clone();
-        let contents = [read(certificate)?, read(key)?, read(authorities)?];
+        let more = read(monitors)?.map(|pem| [b"\n", &pem[..]].concat());
+        let all = read(authorities)?.map(|pem| [&pem[..], more.as_deref().unwrap_or_default()].concat());
+        let contents = [read(certificate)?, read(key)?, more, all];
         if last.contents != contents {
-            let names = [certificate, key, authorities].into_iter().flatten();
+            let names = [certificate, key, authorities, monitors].into_iter().flatten();
             let names: Vec<_> = names.map(|path| path.display().to_string()).collect();
             let loaded = self.load(contents).with_context(|| format!("cannot use {}", names.join(", ")))?;
             *self.loaded.lock() = Arc::new(loaded);
@@ -316,7 +346,7 @@ impl Tls {
     }
 
     fn load(&self, contents: Contents) -> Result<Loaded> {
-        let [certificate, key, authorities] = &contents;
+        let [certificate, key, monitors, authorities] = &contents;
         let identity = match (certificate, key) {
             (Some(certificate), Some(key)) => Some((
                 certificates(certificate)?,
@@ -331,7 +361,18 @@ impl Tls {
         let server =
             identity.as_ref().map(|identity| self.server_config(identity, trust.as_ref())).transpose()?;
         let client = trust.as_ref().map(|trust| self.client_config(identity, trust)).transpose()?;
-        Ok(Loaded { contents, trust, server, client })
+        let sorters = match (authorities, monitors) {
+            (Some(all), Some(pem)) => {
+                let (clients, of_monitors) = (clients_part(all, monitors), certificates(pem)?);
+                ensure!(
+                    certificates(clients)?.iter().all(|it| !of_monitors.contains(it)),
+                    "an authority is listed both for clients and for monitoring"
+                );
+                Some([self.client_verifier(&Trust::new(clients)?)?, self.client_verifier(&Trust::new(pem)?)?])
+            }
+            _ => None,
+        };
+        Ok(Loaded { contents, trust, server, client, sorters })
     }
 
     fn client_verifier(&self, trust: &Trust) -> Result<Arc<dyn ClientCertVerifier>> {
@@ -373,6 +414,11 @@ impl Tls {
 }
 
 type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+
+/// The monitors' authorities come last among `all`.
+fn clients_part<'a>(all: &'a [u8], monitors: &Option<Vec<u8>>) -> &'a [u8] {
+    &all[..all.len() - monitors.as_ref().map_or(0, Vec::len)]
+}
 
 fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
     let found = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;

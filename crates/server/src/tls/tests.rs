@@ -64,6 +64,7 @@ impl Party {
             Some(dir.path().join(name))
         };
         let files = Files {
+            monitors: None,
             certificate: file("own", &chain.iter().fold(own, |pem, authority| pem + &authority.pem)),
             key: file("key", &key.serialize_pem()),
             authorities: file("root", &root.pem),

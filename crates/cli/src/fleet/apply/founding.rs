@@ -1,6 +1,7 @@
 //! Founds clusters, and records their ids. A cluster that has one in the lock is never founded again.
 
 use super::destination::check_free;
+use super::restoring;
 use crate::fleet::census::{Identity, Seen, client_url, see};
 use crate::fleet::work::{Hindrance, STEP_TIMEOUT, Work};
 use crate::fleet::writer::change_lock;
@@ -34,6 +35,15 @@ pub async fn found_and_record(
         let has_begun = begun.clusters.get(seen.name).is_some_and(|it| it.state == Founding::Begun);
         let outcome = match (seen.identity(), seen.silent().next()) {
             (Identity::Unrecorded(id), _) => Ok(id),
+            (Identity::Unfounded, _) if seen.cluster.restored.is_some() => {
+                // The lock has the consent, so this needs no --found.
+                let begin = || {
+                    change_lock(path, |lock| {
+                        unrecorded(lock, seen).into_iter().for_each(|it| it.state = Founding::Begun)
+                    })
+                };
+                restoring::restore(work, seen, begin).await
+            }
             (Identity::Unfounded, _) if !may_found => {
                 Err(Hindrance::for_now("not founded. If they are new, add --found"))
             }
@@ -59,6 +69,7 @@ pub async fn found_and_record(
             }
         }
     })?;
+    clusters.iter().for_each(|seen| restoring::tidy(seen, &lock));
     Ok((recorded, lock))
 }
 

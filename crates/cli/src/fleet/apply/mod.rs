@@ -8,6 +8,7 @@ mod finalizing;
 mod founding;
 mod keepers;
 mod moving;
+mod restoring;
 
 use super::backup::objection_to_founding;
 use super::census::{Identity, Seen, census};
@@ -127,8 +128,9 @@ fn check_lock(seen: &Seen, foundings: &Foundings) -> Result<(), Hindrance> {
     if seen.is_of_another_lock() {
         return Err(Hindrance::other_directories());
     }
-    let has_a_past =
-        || foundings.missed(seen.name, seen.cluster).or_else(|| objection_to_founding(seen.lock, seen.name));
+    let has_backups =
+        || seen.cluster.restored.is_none().then(|| objection_to_founding(seen.lock, seen.name))?;
+    let has_a_past = || foundings.missed(seen.name, seen.cluster).or_else(has_backups);
     (seen.identity() == Identity::Unfounded)
         .then(has_a_past)
         .flatten()

@@ -84,6 +84,10 @@ impl Followers {
             let manner = Manner {
                 every: Duration::from_secs(backups.every_s),
                 ask_every: pause_for(Duration::from_secs(lag)),
+                finish_every: backups
+                    .ship
+                    .as_ref()
+                    .map_or(Duration::MAX, |it| Duration::from_secs(it.every_s)),
                 turns: self.turns.clone(),
                 label: format!("{}: ", seen.name),
                 is_json: self.is_json,
@@ -92,7 +96,7 @@ impl Followers {
             let complete_at = manner.complete_at.subscribe();
             let dial = reach.dial_args(lock.tls.as_ref(), endpoints(seen.name));
             let dial = DialArgs { cluster: Some(seen.id()), ..dial };
-            let task = tokio::spawn(follow(folder(backups, seen.name), manner, dial));
+            let task = tokio::spawn(follow(folder(lock, backups, seen.name), manner, dial));
             self.running.insert(
                 seen.name.clone(),
                 Follower {

@@ -4,8 +4,9 @@
 
 mod folders;
 mod following;
+mod shipping;
 
-pub use folders::{age, objection_to_founding};
+pub use folders::{age, folders_of, objection_to_founding, staged};
 
 use super::census::{Identity, Reach, client_url, see};
 use super::files::{Misuse, write_whole};
@@ -19,6 +20,7 @@ use following::Followers;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use serde_json::json;
+use shipping::Shippers;
 use std::io::Write as _;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -69,6 +71,7 @@ impl FromStr for Shard {
 impl BackupArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let mut followers = Followers::new(self.at_once.into(), scope.json);
+        let mut shippers = Shippers::default();
         loop {
             // The lock and the certificates may both have been replaced.
             let lock = scope.read_lock()?;
@@ -79,7 +82,7 @@ impl BackupArgs {
                 )
             };
             let backups = lock.backups.as_ref().with_context(missing)?;
-            let exit = self.round(&lock, backups, scope, &mut followers).await?;
+            let exit = self.round(&lock, backups, scope, &mut followers, &mut shippers).await?;
             if self.once {
                 return Ok(exit);
             }
@@ -93,6 +96,7 @@ impl BackupArgs {
         backups: &Backups,
         scope: &Scope,
         followers: &mut Followers,
+        shippers: &mut Shippers,
     ) -> Result<Exit> {
         let is_own = |name: &&String| {
             xxh3_64(name.as_bytes()) % self.shard.of + 1 == self.shard.number
@@ -108,7 +112,7 @@ impl BackupArgs {
         let own = Vec::from_iter(join_all(founded).await.into_iter().flatten());
         let has_failed = !self.once && followers.attend(&work, &self.reach, lock, &own).await;
         let mut due = Vec::from_iter(
-            own.iter().filter(|name| !followers.covers(name)).map(|&name| (age(backups, name), name)),
+            own.iter().filter(|name| !followers.covers(name)).map(|&name| (age(lock, backups, name), name)),
         );
         due.retain(|(age, _)| self.once || age.as_secs() >= backups.every_s);
         due.sort();
@@ -121,10 +125,15 @@ impl BackupArgs {
         // The followers go on through a long round, and so must their metrics.
         let taken: Vec<_> = loop {
             let taken = tokio::time::timeout(pause(backups), &mut taking).await;
+            if !self.once {
+                shippers.attend(lock, backups, &own);
+            } else if taken.is_ok() {
+                shippers.ship_all(&work, lock, backups, &own).await;
+            }
             let written = self
                 .metrics
                 .iter()
-                .try_for_each(|path| write_whole(path, &metrics(backups, &own, followers)));
+                .try_for_each(|path| write_whole(path, &metrics(lock, backups, &own, followers, shippers)));
             let Ok(taken) = taken else { continue };
             match written {
                 // That must not stop the backups. The alerts fire as the file grows old.
@@ -159,24 +168,43 @@ async fn take(work: &Work<'_>, lock: &Lock, backups: &Backups, name: &String) ->
     let mut dial = work.dial_args(&seen);
     dial.endpoints = sources.iter().map(|(member, _)| client_url(lock, member)).collect();
     let mut said = Vec::new();
-    folder(backups, name).take(dial, &mut said).await?;
+    folder(lock, backups, name).take(dial, &mut said).await?;
     Ok(String::from_utf8_lossy(&said).into_owned())
 }
 
-fn metrics(backups: &Backups, clusters: &[&String], followers: &Followers) -> String {
+fn metrics(
+    lock: &Lock,
+    backups: &Backups,
+    clusters: &[&String],
+    followers: &Followers,
+    shippers: &Shippers,
+) -> String {
     let mut page = String::new();
     let mut family = |name: &str, help: &str, value: &dyn Fn(&str) -> u64| {
         page += &format!("# HELP {name} {help}\n# TYPE {name} gauge\n");
         page.extend(clusters.iter().map(|it| format!("{name}{{cluster=\"{it}\"}} {}\n", value(it))));
     };
     family("caulk_backup_timestamp_seconds", "When the newest backup was taken, or 0.", &|it| {
-        timestamp(newest(&folder(backups, it).dir))
+        timestamp(newest(&folder(lock, backups, it).dir))
     });
     family("caulk_backup_interval_seconds", "How often one is to be taken.", &|_| backups.every_s);
     if let Some(lag) = backups.changes_s {
         let help = "Every write that was acknowledged before this is saved. It is 0 while nothing follows, or no backup leads to the changes.";
         family("caulk_backup_changes_timestamp_seconds", help, &|it| timestamp(followers.complete_at(it)));
         family("caulk_backup_changes_interval_seconds", "How soon a change is to be saved.", &|_| lag);
+    }
+    if let Some(ship) = &backups.ship {
+        let help =
+            "Every write that was acknowledged before this has been shipped. It is 0 until that is known.";
+        family("caulk_backup_shipped_timestamp_seconds", help, &|it| {
+            timestamp(shippers.complete_at(&folder(lock, backups, it).dir))
+        });
+        let interval = backups.changes_s.map_or(backups.every_s, |lag| lag + ship.every_s);
+        family(
+            "caulk_backup_shipped_interval_seconds",
+            "How soon a write is to be in a finished file.",
+            &|_| interval,
+        );
     }
     page
 }

@@ -121,9 +121,14 @@ impl Manifests<'_> {
         // The kubelet shows no certificate. This port offers only metrics, status and health.
         set("listen-metrics-urls", "http://0.0.0.0:2381");
         set("allow-plain-text", "true");
-        for (kind, file) in [("trusted-ca", "ca.crt"), ("cert", "tls.crt"), ("key", "tls.key")] {
-            for port in ["", "peer-"].into_iter().filter(|_| self.lock.tls.is_some()) {
-                set(&format!("{port}{kind}-file"), &format!("/etc/caulk/{file}"));
+        if let Some(tls) = &self.lock.tls {
+            let peers = if tls.peers.is_some() { "peer-" } else { "" };
+            for (kind, file) in [("trusted-ca", "ca.crt"), ("cert", "tls.crt"), ("key", "tls.key")] {
+                set(&format!("{kind}-file"), &format!("/etc/caulk/{file}"));
+                set(&format!("peer-{kind}-file"), &format!("/etc/caulk/{peers}{file}"));
+            }
+            if tls.monitoring_ca.is_some() {
+                set("monitoring-trusted-ca-file", "/etc/caulk/monitoring-ca.crt");
             }
         }
         flags

@@ -16,7 +16,7 @@ pub fn cause(clusters: &[Seen]) -> Option<Cause> {
         return Some(Cause::new(Section::Note, "backups", what));
     }
     let founded = clusters.iter().filter(|seen| matches!(seen.cluster.state, Founding::Founded(_)));
-    let ages = Vec::from_iter(founded.map(|seen| (age(backups, seen.name).as_secs(), seen.name)));
+    let ages = Vec::from_iter(founded.map(|seen| (age(seen.lock, backups, seen.name).as_secs(), seen.name)));
     let (limit, time) =
         (backups.every_s.saturating_mul(2), |seconds| format_duration(Duration::from_secs(seconds)));
     let late = Vec::from_iter(ages.iter().filter(|(age, _)| *age > limit).map(|(_, name)| name.to_string()));

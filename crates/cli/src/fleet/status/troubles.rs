@@ -18,6 +18,7 @@ enum Trouble {
     Emptied,
     /// The lock has no founding, but a cluster of that name has left backups.
     Unrestored,
+    AwaitingBackup,
     OtherCluster,
     OtherDirectories,
     /// With the kind of the first advice.
@@ -53,6 +54,7 @@ fn health(seen: &Seen) -> Option<Trouble> {
         (Identity::Emptied, _) => Trouble::Emptied,
         (Identity::Other, _) => Trouble::OtherCluster,
         (Identity::Unfounded, _) if seen.is_of_another_lock() => return None,
+        (Identity::Unfounded, _) if seen.cluster.restored.is_some() => Trouble::AwaitingBackup,
         (Identity::Unfounded, _) if objection_to_founding(seen.lock, seen.name).is_some() => {
             Trouble::Unrestored
         }
@@ -109,11 +111,13 @@ fn cause(trouble: &Trouble, clusters: &[&Seen]) -> Cause {
     };
     let cause = match trouble {
         Trouble::Emptied => new(Section::NeedsYou, "emptied", "founded, and yet blank wherever a member answers")
-            .advise("You: look for a missing mount, or else restore from a backup. Do not found them again."),
+            .advise("You: look for a missing mount, or else stop them and run `caulk fleet restore`. Do not found them again."),
         Trouble::Unrestored => {
             let objection = objection_to_founding(clusters[0].lock, &names[0]).unwrap_or_default();
             new(Section::NeedsYou, "unrestored", "blank, and yet with backups").advise(format!("You: restore. {objection}."))
         }
+        Trouble::AwaitingBackup => new(Section::NeedsYou, "awaiting_backup", "being restored, and not yet begun")
+            .advise("You: start their members on this lock, and run `caulk fleet apply`."),
         Trouble::OtherCluster => new(Section::NeedsYou, "other_cluster", "with members of another cluster than the lock's")
             .advise("You: check each member's disk. After a restore, `caulk fleet plan --adopt` takes in the new cluster."),
         Trouble::OtherDirectories => new(Section::NeedsYou, "other_directories", "with members on other directories than the lock's")

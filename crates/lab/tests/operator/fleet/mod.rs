@@ -6,6 +6,7 @@ mod consent;
 mod holds;
 mod keepers;
 mod kubernetes;
+mod restores;
 mod trial;
 mod wrong_locks;
 

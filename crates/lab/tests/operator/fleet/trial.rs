@@ -42,7 +42,11 @@ impl Trial {
     }
 
     pub fn start(file: &str) -> Result<Trial> {
-        let mut trial = Trial::without_members()?;
+        Trial::without_members()?.started(file)
+    }
+
+    pub fn started(self, file: &str) -> Result<Trial> {
+        let mut trial = self;
         fs::write(trial.path("fleet.yaml"), file)?;
         let log = fs::File::create(trial.path("dev.log"))?;
         let mut dev = trial.command("dev --fleet fleet.yaml --dir .")?;

@@ -1,0 +1,234 @@
+//! `caulk fleet restore`: chooses a backup for each cluster, and writes a lock in which new clusters await those.
+//!
+//! It touches no member. `apply` sends them the backups, once they run on that lock.
+
+use super::backup::{folders_of, staged};
+use super::census::{Reach, client_url, see};
+use super::files::{Misuse, read_file, read_lock_if_any, unusable};
+use super::foundings::Foundings;
+use super::scope::{Exit, Scope, count};
+use super::settings::ThisProgram;
+use super::work::{Hindrance, Work};
+use super::writer::Writer;
+use anyhow::{Context, Result, anyhow, bail};
+use caulk_fleet::{Backups, Consent, FleetFile, Lock, Selection};
+use caulk_node::Version;
+use caulk_node::kv::Store;
+use caulk_server::archive::{Archive, Moment};
+use caulk_server::backup::{self, Stamp};
+use futures_util::future::join_all;
+use futures_util::stream::{self, StreamExt};
+use serde::Serialize;
+use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+const KEEP_IT_OFF: &str = "A site that is out of reach cannot be told from a dead one. Somebody must see that the old members \
+                           stay off, or their clients will go on with a second history.";
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The fleet file, which may name other machines than the lock has
+    #[arg(long, value_name = "FILE", default_value = "fleet.yaml")]
+    file: PathBuf,
+    /// `latest`, a time in UTC such as 2027-01-05T06:15:00Z, or for one cluster a revision
+    #[arg(long, value_name = "MOMENT", default_value = "latest")]
+    at: Moment,
+    /// Give up the writes after each cluster's moment, and write the lock
+    // There is no gain to measure. Off because only a person can give up writes. See journal/restoring-a-fleet.md.
+    #[arg(long)]
+    accept_loss: bool,
+    /// How many clusters to load into memory at a time
+    #[arg(long, value_name = "N", default_value = "4", value_parser = clap::value_parser!(u16).range(1..))]
+    at_once: u16,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+/// What one cluster would begin with.
+#[derive(Serialize)]
+struct Choice {
+    from: PathBuf,
+    /// It has every write that was acknowledged before this.
+    moment: String,
+    revision: i64,
+    keys: u64,
+    #[serde(skip)]
+    cluster_id: u64,
+    /// Of the backup, once that has been written.
+    #[serde(skip)]
+    hash: Option<String>,
+}
+
+impl RestoreArgs {
+    pub async fn run(self, scope: &Scope) -> Result<Exit> {
+        let file = read_file(&self.file)?;
+        let old = self.old_lock(&file, scope)?;
+        let names = Vec::from_iter(file.cluster_names().filter(|name| scope.selection().takes(&old, name)));
+        let names_of_all = names.iter().map(|&name| (name.clone(), String::new())).collect();
+        // Before hours are spent on the backups. It also says where those are, and which certificates to show.
+        let outline = self.plan(&file, &old, &names_of_all)?;
+        scope.selection().check(&outline).map_err(|cause| anyhow!(Misuse(cause)))?;
+        let backups = outline.backups.as_ref().context(Misuse("the fleet file has no `backups`".into()))?;
+        if matches!(self.at, Moment::Revision(_)) && names.len() > 1 {
+            bail!(Misuse("a revision is one cluster's. Add --only cluster=NAME, or give a time".into()));
+        }
+
+        let work = Work::new(&self.reach, &outline)?;
+        let choose = async |name: &String| {
+            let (backups, cluster, at, stages) = (backups.clone(), name.clone(), self.at, self.accept_loss);
+            let choice = tokio::task::spawn_blocking(move || choose(&backups, &cluster, at, stages)).await;
+            let choice = choice.unwrap_or_else(|error| Err(error.into()));
+            let choice = choice.map_err(|error| Hindrance::for_a_person(format!("{error:#}")));
+            Some((name.clone(), work.note(name, choice)?))
+        };
+        let silent = silent_among(&work, &old, names.clone(), &BTreeMap::new()).await;
+        let choices = stream::iter(silent).map(choose).buffer_unordered(self.at_once.into());
+        let mut choices: BTreeMap<String, Choice> = choices.filter_map(async |it| it).collect().await;
+        // They may have returned meanwhile, and only now are their ids known without a lock.
+        let silent = silent_among(
+            &work,
+            &old,
+            names.iter().copied().filter(|it| choices.contains_key(*it)).collect(),
+            &choices,
+        )
+        .await;
+        choices.retain(|name, _| silent.contains(&name));
+
+        let line = |(name, it): (&String, &Choice)| {
+            let keys = count(it.keys as usize, "key");
+            format!(
+                "{name}: {keys} as of {}, revision {}, from {}\n",
+                it.moment,
+                it.revision,
+                it.from.display()
+            )
+        };
+        let mut text = String::from_iter(choices.iter().map(line));
+        // All or none, so that the same command can be given again.
+        let writes = self.accept_loss && choices.len() == names.len();
+        if writes {
+            let lock = self.write(&file, &old, &choices, scope)?;
+            text += &format!(
+                "Wrote {}, serial {}. Commit it, start the machines' members on it, and run `caulk fleet apply`. Clients then \
+                 need the new `caulk fleet render endpoints`.\n{KEEP_IT_OFF}",
+                scope.lock.display(),
+                lock.serial
+            );
+        } else if choices.len() == names.len() {
+            text += &format!(
+                "Nothing was changed. Later writes would be lost, which --accept-loss accepts.\n{KEEP_IT_OFF}"
+            );
+        } else {
+            text += "Nothing was changed. Mend these, or leave them out with --only:";
+        }
+        let exit = work.conclude(scope, text, json!({"clusters": choices, "written": writes}))?;
+        Ok(if writes { exit } else { Exit::NeedsPerson })
+    }
+
+    /// Without one, the best guess at where the old members ran is where the file would put them.
+    fn old_lock(&self, file: &FleetFile, scope: &Scope) -> Result<Lock> {
+        let foundings = Foundings::beside(&scope.lock)?;
+        if let Some(lock) = read_lock_if_any(&scope.lock)? {
+            return Ok(foundings.reserve_in(lock));
+        }
+        let (nothing, program) = (foundings.reserve_in(Lock::default()), ThisProgram::default());
+        let plan = caulk_fleet::plan(file, &nothing, Selection::default(), Consent::default(), &program);
+        Ok(plan.with_context(|| unusable(&self.file))?.lock)
+    }
+
+    fn plan(&self, file: &FleetFile, old: &Lock, hashes: &BTreeMap<String, String>) -> Result<Lock> {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let plan = caulk_fleet::restore(file, old, hashes, now, &ThisProgram::default());
+        Ok(plan.with_context(|| unusable(&self.file))?.lock)
+    }
+
+    fn write(
+        &self,
+        file: &FleetFile,
+        old: &Lock,
+        choices: &BTreeMap<String, Choice>,
+        scope: &Scope,
+    ) -> Result<Lock> {
+        let writer = Writer::wait_for(&scope.lock)?;
+        let present = self.old_lock(file, scope)?;
+        if let Some(name) = choices.keys().find(|&name| present.clusters.get(name) != old.clusters.get(name))
+        {
+            bail!(
+                "nothing was changed, since another command has meanwhile changed {name} in the lock. Run this again"
+            );
+        }
+        let hashes = choices.iter().filter_map(|(name, it)| Some((name.clone(), it.hash.clone()?))).collect();
+        let lock = self.plan(file, &present, &hashes)?;
+        writer.write(&lock).map(|()| lock)
+    }
+}
+
+/// Those of which no member answers with any data, neither where `lock` has them, nor with the id of their backup elsewhere.
+async fn silent_among<'a>(
+    work: &Work<'_>,
+    lock: &Lock,
+    names: Vec<&'a String>,
+    choices: &BTreeMap<String, Choice>,
+) -> Vec<&'a String> {
+    let everywhere = lock.members().filter(|_| !choices.is_empty());
+    let answers = join_all(everywhere.map(|(_, it)| work.asker.status(client_url(lock, it)))).await;
+    let ids = BTreeSet::from_iter(answers.into_iter().flat_map(|it| it.status).map(|it| it.cluster_id));
+    let check = async |name: &'a String| {
+        let answers = choices.get(name).is_some_and(|it| ids.contains(&it.cluster_id))
+            || lock.clusters.contains_key(name)
+                && see(&work.asker, lock, name).await.heard().any(|(_, it)| it.cluster_id != 0);
+        let refusal = "members answer, and have data. If this is an earlier restore, run `caulk fleet apply`. Otherwise try \
+                       `caulk fleet recover`, or stop them all for good";
+        work.note(name, if answers { Err(Hindrance::for_a_person(refusal)) } else { Ok(name) })
+    };
+    join_all(names.into_iter().map(check)).await.into_iter().flatten().collect()
+}
+
+/// From the folder of the cluster that bore the name at that moment. An older one may have gone on beside it.
+fn choose(backups: &Backups, name: &str, at: Moment, stages: bool) -> Result<Choice> {
+    let mut folders = folders_of(backups, name);
+    if let Moment::Time(time) = at {
+        folders.retain(|&began, _| began <= time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs());
+    }
+    let load = |dir: PathBuf| {
+        let state = Archive::open(&dir).and_then(|it| it.state_up_to(at));
+        state.with_context(|| format!("cannot use {}", dir.display())).map(|state| (dir, state))
+    };
+    let mut newest_first = folders.into_values().rev().map(load);
+    let newest =
+        newest_first.next().with_context(|| format!("{} has no backup for that moment", backups.to))?;
+    // A restore goes on from above every revision before it, so a revision says by itself whose it is.
+    let is_revision = matches!(at, Moment::Revision(_));
+    let (from, (store, stamp, version)) = newest
+        .or_else(|error| is_revision.then(|| newest_first.find_map(Result::ok)).flatten().ok_or(error))?;
+    Ok(Choice {
+        from,
+        moment: humantime::format_rfc3339_millis(stamp.at).to_string(),
+        revision: store.revision().0,
+        keys: store.key_count(),
+        cluster_id: stamp.cluster,
+        hash: stages.then(|| stage(backups, name, version, &store, &stamp)).transpose()?,
+    })
+}
+
+/// Returns its hash. The same moment gives the same file.
+fn stage(backups: &Backups, name: &str, version: Version, store: &Store, stamp: &Stamp) -> Result<String> {
+    let part = staged(backups, name, &format!("part-{}", std::process::id()));
+    let folder = part.parent().unwrap_or(Path::new("."));
+    let write = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
+        backup::write_store(version, store, Some(stamp), &mut file).and_then(|()| file.sync_all())?;
+        let hash = backup::hash_of(&part)?;
+        fs::rename(&part, staged(backups, name, &hash))?;
+        File::open(folder)?.sync_all()?;
+        anyhow::Ok(hash)
+    };
+    write()
+        .inspect_err(|_| _ = fs::remove_file(&part))
+        .with_context(|| format!("cannot write in {}", folder.display()))
+}

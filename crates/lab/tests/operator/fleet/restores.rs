@@ -1,0 +1,240 @@
+//! `caulk fleet restore`, and the shipping of backups.
+
+use super::trial::{Trial, WAIT};
+use crate::{Running, post, run};
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::{PROMISED_RECOVERY, poll};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{fs, thread};
+
+const FILE: &str = "\
+racks: {r1: 'm[1-2]', r2: 'm[3-4]', r3: 'm[5-6]'}
+machine: {ports: 30000-30099}
+settings: {segment-bytes: 1MB, quota-backend-bytes: 512MB, fsync-window: 200ms}
+clusters:
+  a: {voters: 3}
+  b: {voters: 3, keepers: 0}
+";
+
+/// It fails while `off_site` has a file named `down`.
+fn shipping_to(off_site: &Path) -> String {
+    let to = off_site.display();
+    let copy = format!(r#"install -D "$1" "{to}/$2.new" && mv "{to}/$2.new" "{to}/$2""#);
+    let ship = format!(r#"test -d "$TRIAL_DIR" && ! test -e {to}/down && {copy}"#);
+    format!("{FILE}backups: {{to: /mnt/backups, changes: 1s, ship-every: 1s, ship: '{ship}'}}\n")
+}
+
+fn url(trial: &Trial, cluster: &str) -> Result<String> {
+    Ok(trial.members()?[cluster][0].1.replace("https", "http"))
+}
+
+/// Digits are base64 too.
+fn put(url: &str, key: u32) -> Result<()> {
+    let body = json!({"key": format!("{key:08}"), "value": format!("{key:04000}")}).to_string();
+    poll(PROMISED_RECOVERY, || post(url, "/v3/kv/put", &body).ok()).map(drop).context("it takes no write")
+}
+
+fn keys(trial: &Trial, cluster: &str) -> Result<Vec<u32>> {
+    let url = url(trial, cluster)?;
+    let all = poll(PROMISED_RECOVERY, || {
+        post(&url, "/v3/kv/range", r#"{"key": "AA==", "range_end": "AA=="}"#).ok()
+    });
+    let all: Value = serde_json::from_str(&all.context("it cannot be read")?)?;
+    let mut keys = Vec::new();
+    for pair in all["kvs"].as_array().into_iter().flatten() {
+        let key = pair["key"].as_str().context("no key")?.parse()?;
+        ensure!(pair["value"] == format!("{key:04000}"));
+        keys.push(key);
+    }
+    Ok(keys)
+}
+
+fn service(trial: &Trial) -> Result<Running> {
+    Ok(Running(trial.command("fleet backup --metrics backup.prom")?.stdout(Stdio::null()).spawn()?))
+}
+
+fn shipped_until(trial: &Trial, cluster: &str) -> Option<SystemTime> {
+    let series = format!("caulk_backup_shipped_timestamp_seconds{{cluster=\"{cluster}\"}} ");
+    let page = fs::read_to_string(trial.path("backup.prom")).ok()?;
+    Some(
+        UNIX_EPOCH + Duration::from_secs(page.lines().find_map(|it| it.strip_prefix(&series)?.parse().ok())?),
+    )
+}
+
+/// Returns a time before which all is shipped.
+fn wait_until_shipped(trial: &Trial, cluster: &str) -> Result<SystemTime> {
+    let now = SystemTime::now();
+    poll(PROMISED_RECOVERY, || shipped_until(trial, cluster).filter(|&at| at >= now))
+        .context("nothing is shipped")
+}
+
+/// A site that has nothing but the fleet file and what was shipped.
+fn new_site(file: &str, off_site: &Path) -> Result<Trial> {
+    let trial = Trial::without_members()?;
+    run(Command::new("cp").arg("-r").arg(off_site).arg(trial.path("backups")))?;
+    trial.started(file)
+}
+
+/// Kills it later and later, and then lets it finish.
+fn persist(trial: &Trial, line: &str) -> Result<String> {
+    for step in 0..12 {
+        let _run = Running(trial.command(line)?.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?);
+        thread::sleep(Duration::from_millis(2 + 2 * step * step));
+    }
+    trial.caulk(0, line)
+}
+
+#[test]
+fn a_lost_site_comes_back_from_what_was_shipped_and_its_return_harms_nothing() -> Result<()> {
+    let off_site = tempfile::tempdir()?;
+    let file = &shipping_to(off_site.path());
+    let (old, is_lost) = (&Trial::found(file)?, AtomicBool::new(false));
+    let old_service = service(old)?;
+    // For each cluster, when each key was acknowledged.
+    let (acknowledged, promised) = thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            let (urls, mut times) = ([url(old, "a")?, url(old, "b")?], [Vec::new(), Vec::new()]);
+            while !is_lost.load(Relaxed) {
+                for (url, times) in urls.iter().zip(&mut times) {
+                    put(url, times.len() as u32)?;
+                    times.push(SystemTime::now());
+                }
+                thread::sleep(Duration::from_millis(50));
+            }
+            anyhow::Ok(times)
+        });
+        let promised =
+            ["a", "b"].map(|it| wait_until_shipped(old, it).and_then(|_| wait_until_shipped(old, it)));
+        drop(old_service);
+        is_lost.store(true, Relaxed);
+        (load.join().expect("it does not panic"), promised)
+    });
+    old.order("power-off m[1-6]")?;
+
+    let new = &new_site(file, off_site.path())?;
+    let restored: Value = serde_json::from_str(&persist(new, "fleet restore --accept-loss --json")?)?;
+    old.order("power-on m[1-6]")?;
+    let _old_service = service(old)?;
+    persist(new, &format!("fleet apply {WAIT}"))?;
+    let mut expected = BTreeMap::new();
+    for ((name, times), promised) in ["a", "b"].into_iter().zip(acknowledged?).zip(promised) {
+        let (said, keys) = (&restored["clusters"][name], keys(new, name)?);
+        let moment = humantime::parse_rfc3339(said["moment"].as_str().context("no moment")?)?;
+        let due = times.iter().filter(|&&at| at < moment).count();
+        ensure!(moment >= promised? && due > 0 && keys.len() >= due && said["keys"] == keys.len(), "{said}");
+        ensure!(keys.iter().copied().eq(0..keys.len() as u32), "{keys:?}");
+        ensure!(new.lock()?["clusters"][name]["state"] != old.lock()?["clusters"][name]["state"]);
+        expected.insert(name, keys);
+    }
+    new.comes_to_say(1, "fleet status", "2 with no backup")?;
+    ensure!(fs::read_dir(new.path("backups/_restoring"))?.count() == 0);
+
+    // Both sites ship to the same place, and the old one has the last word.
+    let new_service = service(new)?;
+    put(&url(new, "a")?, 7001)?;
+    wait_until_shipped(new, "a")?;
+    drop(new_service);
+    put(&url(old, "a")?, 7002)?;
+    wait_until_shipped(old, "a")?;
+    expected.get_mut("a").context("no a")?.push(7001);
+    ensure!(keys(new, "a")? == expected["a"]);
+    fs::write(off_site.path().join("down"), "")?;
+    new.order("power-off m[1-6]")?;
+    old.says(1, "fleet backup --once", "`ship` failed for a/backup-")?;
+    let third = new_site(file, off_site.path())?;
+    third.says(0, "fleet restore --accept-loss --only cluster=a", "backups/a@")?;
+    third.caulk(0, &format!("fleet apply --only cluster=a {WAIT}"))?;
+    ensure!(keys(&third, "a")? == expected["a"]);
+    Ok(())
+}
+
+#[test]
+fn a_cluster_is_restored_to_a_moment_beside_its_old_directories_and_only_with_consent() -> Result<()> {
+    let file = format!("{FILE}backups: {{to: /mnt/backups}}\n");
+    let trial = &Trial::found(&file)?;
+    let (before, old_url) = (trial.lock()?, url(trial, "b")?);
+    put(&old_url, 1)?;
+    trial.comes_to_say(0, "fleet backup --once --only cluster=b", "Backed up 1")?;
+    thread::sleep(Duration::from_secs(1));
+    let moment = humantime::format_rfc3339_millis(SystemTime::now());
+    put(&old_url, 2)?;
+    trial.comes_to_say(0, "fleet backup --once --only cluster=b", "Backed up 1")?;
+
+    trial.says(3, "fleet restore --accept-loss", "a, b: members answer")?;
+    fs::write(trial.path("other.yaml"), trial.by_address(&file.replace("'m[", "' m["))?.replace("' ", "'"))?;
+    let without_a_lock = "fleet restore --accept-loss --file other.yaml --lock other.lock";
+    trial.says(3, without_a_lock, "a, b: members answer")?;
+    trial.order("power-off m[1-6]")?;
+    trial.says(3, "fleet restore --accept-loss", "has no backup for that moment")?;
+    trial.says(2, "fleet restore --at 2", "a revision is one cluster's")?;
+    trial.says(2, "fleet restore --only cluster=c", "no cluster c")?;
+    trial.says(3, "fleet restore --only cluster=b --at 2", "b: 1 key as of")?;
+    let preview = trial.caulk(3, "fleet restore --only cluster=b")?;
+    ensure!(preview.contains("b: 2 keys as of") && preview.contains("stay off"), "{preview}");
+    ensure!(
+        trial.lock()? == before
+            && !trial.path("other.lock").exists()
+            && !trial.path("backups/_restoring").exists()
+    );
+
+    let old_files = || {
+        let dirs = (0..3).filter_map(|it| before["clusters"]["b"]["members"][it]["dir"].as_str());
+        let files = dirs.flat_map(fs::read_dir).flatten().flatten();
+        BTreeMap::from_iter(files.map(|it| (it.path(), fs::read(it.path()).ok())))
+    };
+    let (untouched, line) =
+        (old_files(), format!("fleet restore --only cluster=b --accept-loss --at {moment}"));
+    trial.says(0, &line, "stay off")?;
+    let ordered = trial.lock()?;
+    trial.says(0, &line, "b: 1 key as of")?;
+    ensure!(trial.lock()? == ordered && ordered["clusters"]["a"] == before["clusters"]["a"]);
+    trial.order("power-on m[1-6]")?;
+    trial.comes_to_say(3, "fleet status", "being restored")?;
+    let endpoints =
+        trial.members()?["b"].iter().map(|it| it.1.replace("https", "http")).collect::<Vec<_>>().join(",");
+    trial.says(1, &format!("init --endpoints {endpoints}"), "awaits a backup")?;
+    trial.caulk(0, &format!("fleet apply {WAIT}"))?;
+    ensure!(keys(trial, "b")? == [1] && url(trial, "b")? != old_url);
+    ensure!(!untouched.is_empty() && old_files() == untouched);
+    trial.says(3, &line, "b: members answer")?;
+
+    // Its new token is found again if the lock is lost.
+    fs::write(trial.path("listing"), format!("b {endpoints}\n"))?;
+    trial.comes_to_say(
+        0,
+        "fleet plan --file other.yaml --lock other.lock --adopt listing --write",
+        "adopt    1  b",
+    )?;
+    let adopted: Value = serde_json::from_slice(&fs::read(trial.path("other.lock"))?)?;
+    ensure!(adopted["clusters"]["b"]["restored"]["serial"] == ordered["serial"]);
+    Ok(())
+}
+
+/// W1740.
+#[test]
+fn a_cluster_that_is_restored_by_hand_is_adopted_with_the_keepers_that_wait_for_it() -> Result<()> {
+    let trial = &Trial::found(&format!("{}backups: {{to: /mnt/backups}}\n", FILE.replace("  b:", "#")))?;
+    trial.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
+    trial.order("power-off m[1-6]")?;
+    fs::remove_dir_all(trial.path("machines"))?;
+    let backup = fs::read_dir(trial.path("backups/a"))?.next().context("no backup")??.path();
+    let before = trial.lock()?["clusters"]["a"].clone();
+    for member in 0..3 {
+        let dir = before["members"][member]["dir"].as_str().context("no directory")?;
+        trial.caulk(0, &format!("restore {} --data-dir {dir}", backup.display()))?;
+    }
+    trial.order("power-on m[1-6]")?;
+    fs::write(
+        trial.path("listing"),
+        format!("a {}\n", super::urls(&trial.members()?["a"]).join(",").replace("https", "http")),
+    )?;
+    trial.comes_to_say(0, "fleet plan --adopt listing --write", "adopt    1  a")?;
+    trial.says(0, &format!("fleet apply {WAIT}"), "Added or removed 2 keepers")?;
+    ensure!(trial.lock()?["clusters"]["a"]["keepers"] == before["keepers"]);
+    Ok(())
+}
