@@ -28,6 +28,43 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="CaulkAllMembersDown", cluster="dark"}', value: 1 }
+  - name: a pod that vanishes is noticed, and one that returns under another address is not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="caulk", cluster="gone", instance="n1"}', values: 1 1 stale }
+      - { series: 'up{job="caulk", cluster="short", instance="n1"}', values: 1x20 }
+      - { series: 'up{job="caulk", cluster="short", instance="n2"}', values: 1 1 stale }
+      - { series: 'up{job="caulk", cluster="short", instance="keeper"}', values: 1x20 }
+      - { series: 'caulk_is_keeper{cluster="short", instance="n1"}', values: 0x20 }
+      - { series: 'caulk_is_keeper{cluster="short", instance="n2"}', values: 0 0 stale }
+      - { series: 'caulk_is_keeper{cluster="short", instance="keeper"}', values: 1x20 }
+      - { series: 'caulk_voters{cluster="short", instance="n1"}', values: 2x20 }
+      - { series: 'caulk_state{state="serving", cluster="short", instance="n1"}', values: 1x20 }
+      - { series: 'up{job="caulk", cluster="moved", instance="n1"}', values: 1x20 }
+      - { series: 'up{job="caulk", cluster="moved", instance="old"}', values: 1 1 stale }
+      - { series: 'up{job="caulk", cluster="moved", instance="new"}', values: _ _ _ _ 1x16 }
+      - { series: 'caulk_is_keeper{cluster="moved", instance="n1"}', values: 0x20 }
+      - { series: 'caulk_is_keeper{cluster="moved", instance="new"}', values: _ _ _ _ 0x16 }
+      - { series: 'caulk_voters{cluster="moved", instance="n1"}', values: 2x20 }
+      - { series: 'caulk_state{state="serving", cluster="moved", instance="n1"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (max_over_time(ALERTS{alertstate="firing"}[20m]))
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="CaulkClusterGone", cluster="gone"}', value: 1 }
+          - { labels: '{alertname="CaulkMemberGone", cluster="short"}', value: 1 }
+  - name: backups that stay on the site are noticed
+    interval: 1m
+    input_series:
+      - { series: 'caulk_backup_shipped_timestamp_seconds{cluster="stuck"}', values: 0x40 }
+      - { series: 'caulk_backup_shipped_timestamp_seconds{cluster="well"}', values: -400+60x40 }
+      - { series: 'caulk_backup_shipped_interval_seconds{cluster="stuck"}', values: 310x40 }
+      - { series: 'caulk_backup_shipped_interval_seconds{cluster="well"}', values: 310x40 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="CaulkShippingLate", cluster="stuck"}', value: 1 }
   - name: a hold silences its own machine, and only while it lasts
     interval: 1m
     input_series:

@@ -70,6 +70,23 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has lacked {{ $labels.instance }} for ten minutes."
           action: "Bring it back, with its old data directory or an empty one."
+      - alert: CaulkMemberGone
+        # A pod that is deleted, or cannot be scheduled, is no target, and so has no `up` at all.
+        expr: >-
+          count by (cluster) (up{job="caulk"} == 0 or on (cluster, instance) caulk_is_keeper == 0)
+          < max by (cluster) (caulk_voters and on (cluster, instance) caulk_state{state="serving"} == 1)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has a voter that Prometheus has not found for ten minutes."
+          action: "`caulk status` names it. See why its pod is not running, or give Prometheus the new targets."
+      - alert: CaulkClusterGone
+        expr: max by (cluster) (max_over_time(up{job="caulk"}[1d])) unless max by (cluster) (up{job="caulk"})
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} had members within the last day, and Prometheus now finds none."
+          action: "See why its pods are not running. If it was deleted on purpose, silence this for a day."
       - alert: CaulkMemberNotServing
         expr: caulk_state{state="serving"} == 0 unless on (cluster, instance) label_replace(max by (cluster, target) (caulk_held), "instance", "$1", "target", "(.+)")
         for: 15m
@@ -109,6 +126,13 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has not had its changes saved in time."
           action: "See that `caulk fleet backup` runs, without --once, and read its log. Changes that the cluster trims meanwhile leave a gap."
+      - alert: CaulkShippingLate
+        expr: time() - caulk_backup_shipped_timestamp_seconds > 2 * caulk_backup_shipped_interval_seconds + 120
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has backups that have not left the site."
+          action: "The log of `caulk fleet backup` has what the `ship` command said."
       - alert: CaulkDiskKeepsFailing
         # A restart changes the counter too.
         expr: changes(caulk_damage_found_total[1d]) - resets(caulk_damage_found_total[1d]) >= 3

@@ -17,6 +17,7 @@ mod admission;
 mod api;
 pub mod archive;
 mod arrival;
+mod audit;
 mod auto_compaction;
 pub mod backup;
 pub mod dial;

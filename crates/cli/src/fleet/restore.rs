@@ -96,6 +96,9 @@ impl RestoreArgs {
             &choices,
         )
         .await;
+        // All or none, so that the same command can be given again.
+        let writes = self.accept_loss && silent.len() == names.len();
+        choices.iter().filter(|_| !writes).for_each(|(name, it)| unstage(backups, &old, name, it));
         choices.retain(|name, _| silent.contains(&name));
 
         let line = |(name, it): (&String, &Choice)| {
@@ -108,8 +111,6 @@ impl RestoreArgs {
             )
         };
         let mut text = String::from_iter(choices.iter().map(line));
-        // All or none, so that the same command can be given again.
-        let writes = self.accept_loss && choices.len() == names.len();
         if writes {
             let lock = self.write(&file, &old, &choices, scope)?;
             text += &format!(
@@ -231,4 +232,14 @@ fn stage(backups: &Backups, name: &str, version: Version, store: &Store, stamp: 
     write()
         .inspect_err(|_| _ = fs::remove_file(&part))
         .with_context(|| format!("cannot write in {}", folder.display()))
+}
+
+/// Unless an earlier restore waits for the same.
+fn unstage(backups: &Backups, lock: &Lock, name: &str, choice: &Choice) {
+    let awaited = lock.clusters.get(name).and_then(|it| it.pending_restore()).map(|it| &it.backup);
+    if let Some(hash) = choice.hash.as_ref().filter(|&it| Some(it) != awaited) {
+        let path = staged(backups, name, hash);
+        _ = fs::remove_file(&path);
+        _ = path.ancestors().skip(1).take(2).try_for_each(fs::remove_dir);
+    }
 }

@@ -1,5 +1,8 @@
 //! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
 
+use super::services::audited::{
+    ALARM, DELETION, LOGIN, NEW_PASSWORD, NEW_USER, TRANSACTION, audited, in_full,
+};
 use super::services::{
     auth, changes, cluster, election, health, keepers, kv, lease, log, maintenance, members, outline,
     range_stream, upgrade, watch,
@@ -11,9 +14,9 @@ pub fn all() -> Vec<Call> {
     vec![
         Call::read("etcdserverpb.KV/Range", &["kv/range"], kv::range),
         Call::unary("etcdserverpb.KV/Put", &["kv/put"], kv::put),
-        Call::unary("etcdserverpb.KV/DeleteRange", &["kv/deleterange"], kv::delete),
-        Call::read_if("etcdserverpb.KV/Txn", &["kv/txn"], kv::txn, kv::only_reads).outlined(outline::Outline::Txn),
-        Call::unary("etcdserverpb.KV/Compact", &["kv/compaction"], kv::compact),
+        Call::unary("etcdserverpb.KV/DeleteRange", &["kv/deleterange"], audited("DeleteRange", DELETION, kv::delete)),
+        Call::read_if("etcdserverpb.KV/Txn", &["kv/txn"], audited("Txn", TRANSACTION, kv::txn), kv::only_reads).outlined(outline::Outline::Txn),
+        Call::unary("etcdserverpb.KV/Compact", &["kv/compaction"], audited("Compact", in_full(), kv::compact)),
         Call::stream("etcdserverpb.KV/RangeStream", &[], range_stream::range_stream),
 
         Call::duplex("etcdserverpb.Watch/Watch", &["watch"], watch::watch).outlined(outline::Outline::OneOf),
@@ -33,37 +36,37 @@ pub fn all() -> Vec<Call> {
         Call::unary("v3electionpb.Election/Resign", &["election/resign"], election::resign),
 
         Call::unary("etcdserverpb.Cluster/MemberList", &["cluster/member/list"], members::list),
-        Call::unary("etcdserverpb.Cluster/MemberAdd", &["cluster/member/add"], members::add).blocking(),
-        Call::unary("etcdserverpb.Cluster/MemberRemove", &["cluster/member/remove"], members::remove).blocking(),
-        Call::unary("etcdserverpb.Cluster/MemberUpdate", &["cluster/member/update"], members::update),
-        Call::unary("etcdserverpb.Cluster/MemberPromote", &["cluster/member/promote"], members::promote).blocking(),
+        Call::unary("etcdserverpb.Cluster/MemberAdd", &["cluster/member/add"], audited("MemberAdd", in_full(), members::add)).blocking(),
+        Call::unary("etcdserverpb.Cluster/MemberRemove", &["cluster/member/remove"], audited("MemberRemove", in_full(), members::remove)).blocking(),
+        Call::unary("etcdserverpb.Cluster/MemberUpdate", &["cluster/member/update"], audited("MemberUpdate", in_full(), members::update)),
+        Call::unary("etcdserverpb.Cluster/MemberPromote", &["cluster/member/promote"], audited("MemberPromote", in_full(), members::promote)).blocking(),
 
         Call::unary("etcdserverpb.Maintenance/Status", &["maintenance/status"], cluster::status),
-        Call::unary("etcdserverpb.Maintenance/Alarm", &["maintenance/alarm"], cluster::alarm),
-        Call::unary("etcdserverpb.Maintenance/MoveLeader", &["maintenance/transfer-leadership"], cluster::move_leader),
-        Call::unary("etcdserverpb.Maintenance/Defragment", &["maintenance/defragment"], maintenance::defragment),
+        Call::unary("etcdserverpb.Maintenance/Alarm", &["maintenance/alarm"], audited("Alarm", ALARM, cluster::alarm)),
+        Call::unary("etcdserverpb.Maintenance/MoveLeader", &["maintenance/transfer-leadership"], audited("MoveLeader", in_full(), cluster::move_leader)),
+        Call::unary("etcdserverpb.Maintenance/Defragment", &["maintenance/defragment"], audited("Defragment", in_full(), maintenance::defragment)),
         Call::unary("etcdserverpb.Maintenance/Hash", &["maintenance/hash"], maintenance::hash),
         Call::unary("etcdserverpb.Maintenance/HashKV", &["maintenance/hashkv"], maintenance::hash_kv),
         Call::stream("etcdserverpb.Maintenance/Snapshot", &["maintenance/snapshot"], maintenance::snapshot).keeping_a_state(),
-        Call::unary("etcdserverpb.Maintenance/Downgrade", &["maintenance/downgrade"], upgrade::downgrade),
+        Call::unary("etcdserverpb.Maintenance/Downgrade", &["maintenance/downgrade"], audited("Downgrade", in_full(), upgrade::downgrade)),
 
-        Call::unary("etcdserverpb.Auth/AuthEnable", &["auth/enable"], auth::enable),
-        Call::unary("etcdserverpb.Auth/AuthDisable", &["auth/disable"], auth::disable),
+        Call::unary("etcdserverpb.Auth/AuthEnable", &["auth/enable"], audited("AuthEnable", in_full(), auth::enable)),
+        Call::unary("etcdserverpb.Auth/AuthDisable", &["auth/disable"], audited("AuthDisable", in_full(), auth::disable)),
         Call::unary("etcdserverpb.Auth/AuthStatus", &["auth/status"], auth::status),
-        Call::unary("etcdserverpb.Auth/Authenticate", &["auth/authenticate"], auth::authenticate),
-        Call::unary("etcdserverpb.Auth/UserAdd", &["auth/user/add"], auth::user_add),
+        Call::unary("etcdserverpb.Auth/Authenticate", &["auth/authenticate"], audited("Authenticate", LOGIN, auth::authenticate)),
+        Call::unary("etcdserverpb.Auth/UserAdd", &["auth/user/add"], audited("UserAdd", NEW_USER, auth::user_add)),
         Call::read("etcdserverpb.Auth/UserGet", &["auth/user/get"], auth::user_get),
         Call::read("etcdserverpb.Auth/UserList", &["auth/user/list"], auth::user_list),
-        Call::unary("etcdserverpb.Auth/UserDelete", &["auth/user/delete"], auth::user_delete),
-        Call::unary("etcdserverpb.Auth/UserChangePassword", &["auth/user/changepw"], auth::user_change_password),
-        Call::unary("etcdserverpb.Auth/UserGrantRole", &["auth/user/grant"], auth::user_grant_role),
-        Call::unary("etcdserverpb.Auth/UserRevokeRole", &["auth/user/revoke"], auth::user_revoke_role),
-        Call::unary("etcdserverpb.Auth/RoleAdd", &["auth/role/add"], auth::role_add),
+        Call::unary("etcdserverpb.Auth/UserDelete", &["auth/user/delete"], audited("UserDelete", in_full(), auth::user_delete)),
+        Call::unary("etcdserverpb.Auth/UserChangePassword", &["auth/user/changepw"], audited("UserChangePassword", NEW_PASSWORD, auth::user_change_password)),
+        Call::unary("etcdserverpb.Auth/UserGrantRole", &["auth/user/grant"], audited("UserGrantRole", in_full(), auth::user_grant_role)),
+        Call::unary("etcdserverpb.Auth/UserRevokeRole", &["auth/user/revoke"], audited("UserRevokeRole", in_full(), auth::user_revoke_role)),
+        Call::unary("etcdserverpb.Auth/RoleAdd", &["auth/role/add"], audited("RoleAdd", in_full(), auth::role_add)),
         Call::read("etcdserverpb.Auth/RoleGet", &["auth/role/get"], auth::role_get),
         Call::read("etcdserverpb.Auth/RoleList", &["auth/role/list"], auth::role_list),
-        Call::unary("etcdserverpb.Auth/RoleDelete", &["auth/role/delete"], auth::role_delete),
-        Call::unary("etcdserverpb.Auth/RoleGrantPermission", &["auth/role/grant"], auth::role_grant_permission),
-        Call::unary("etcdserverpb.Auth/RoleRevokePermission", &["auth/role/revoke"], auth::role_revoke_permission),
+        Call::unary("etcdserverpb.Auth/RoleDelete", &["auth/role/delete"], audited("RoleDelete", in_full(), auth::role_delete)),
+        Call::unary("etcdserverpb.Auth/RoleGrantPermission", &["auth/role/grant"], audited("RoleGrantPermission", in_full(), auth::role_grant_permission)),
+        Call::unary("etcdserverpb.Auth/RoleRevokePermission", &["auth/role/revoke"], audited("RoleRevokePermission", in_full(), auth::role_revoke_permission)),
 
         Call::unary("grpc.health.v1.Health/Check", &[], health::check),
         Call::stream("grpc.health.v1.Health/Watch", &[], health::watch),
@@ -75,9 +78,9 @@ pub fn all() -> Vec<Call> {
 
         Call::read("caulk.v1.Backup/Changes", &["backup/changes"], changes::changes),
 
-        Call::unary("caulk.v1.Keepers/Add", &["keeper/add"], keepers::add).blocking(),
-        Call::unary("caulk.v1.Keepers/Remove", &["keeper/remove"], keepers::remove).blocking(),
+        Call::unary("caulk.v1.Keepers/Add", &["keeper/add"], audited("KeeperAdd", in_full(), keepers::add)).blocking(),
+        Call::unary("caulk.v1.Keepers/Remove", &["keeper/remove"], audited("KeeperRemove", in_full(), keepers::remove)).blocking(),
 
-        Call::unary("caulk.v1.Upgrade/Finalize", &["upgrade/finalize"], upgrade::finalize).blocking(),
+        Call::unary("caulk.v1.Upgrade/Finalize", &["upgrade/finalize"], audited("Finalize", in_full(), upgrade::finalize)).blocking(),
     ]
 }

@@ -10,6 +10,7 @@ use super::{Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
 use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot};
 use crate::arrival::Arrival;
+use crate::audit::{Ending, brief};
 use crate::handle::Handle;
 use crate::host::RunDir;
 use crate::net::{self, Port, RequestBody, Stream};
@@ -488,9 +489,18 @@ impl Listener {
         } else {
             let is_proven = connection.service.has_administrators_certificate()
                 || self.run_dir.as_ref().is_some_and(|run_dir| admin::shows_secret(&request, run_dir));
-            Box::pin(admin::answer(&self.handle, &client.account, request, is_proven, self.arrival.as_ref()))
-                .await
-                .map(|body| client.carry(body).into())
+            let mut entry = connection.service.0.backend.audit("Admin", brief(format_args!("{path:?}")));
+            let answer = Box::pin(admin::answer(
+                &self.handle,
+                &client.account,
+                request,
+                is_proven,
+                self.arrival.as_ref(),
+            ))
+            .await;
+            let is_taken = answer.status().is_success() && !answer.body().starts_with(br#"{"Err""#);
+            entry.end(if is_taken { Ending::Done } else { Ending::Failed }, String::new());
+            answer.map(|body| client.carry(body).into())
         }
     }
 

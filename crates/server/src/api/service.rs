@@ -16,8 +16,9 @@ impl Service {
         settings: Arc<Settings>,
         calls: Arc<[Call]>,
         client: Arc<Client>,
-        caller: Caller,
+        mut caller: Caller,
     ) -> Service {
+        caller.client = crate::audit::brief(format_args!("{client}")).into();
         let (account, max_message_bytes) = (client.account.clone(), settings.max_request_bytes);
         let room = Room::Each(settings.request_timeout);
         let backend = Arc::new(Backend {

@@ -35,8 +35,8 @@ pub fn objection_to_founding(lock: &Lock, cluster: &str) -> Option<String> {
         "cannot be read, and may have backups of it"
     };
     Some(format!(
-        "{} {evidence}, and a founding would make an empty cluster. Run `caulk fleet restore`. Only if it is to begin empty, \
-         move that folder away",
+        "{} {evidence}, and a founding would make an empty cluster. Run `caulk fleet restore`, or in pods \
+         `caulk restore`. Only if it is to begin empty, move that folder away",
         dir.display()
     ))
 }

@@ -1,5 +1,6 @@
 //! A small fleet through its life: planned, founded, cut off, moved, restarted and rendered.
 
+mod authorities;
 mod backups;
 mod broken_moves;
 mod consent;

@@ -36,6 +36,8 @@ pub struct ClientCertificate {
 pub struct Caller {
     pub(super) credential: Credential,
     pub has_administrators_certificate: bool,
+    /// Its connection's address and certificate, for the log.
+    pub client: Arc<str>,
     /// Keeps the token from ending while the call lasts.
     _token: Option<TokenUse>,
     /// The token itself, if this call renews it.
@@ -50,6 +52,7 @@ impl Caller {
         Caller {
             credential: Credential::Anonymous,
             has_administrators_certificate: false,
+            client: Arc::default(),
             _token: None,
             token_text: None,
             tokens: Arc::new(TokensInUse::new(args.token_ttl())),

@@ -33,7 +33,10 @@ pub fn snapshot(
     _: pb::SnapshotRequest,
 ) -> impl Stream<Item = Answer<pb::SnapshotResponse>> {
     async move {
-        let Reply::Snapshot(snapshot) = backend.request(Request::Snapshot).await? else {
+        let entry = backend.audit("Snapshot", String::new());
+        let reply = backend.request(Request::Snapshot).await;
+        super::audited::conclude(entry, reply.as_ref().map(|_| String::new()));
+        let Reply::Snapshot(snapshot) = reply? else {
             return Err(mismatch());
         };
         let (header, burden) = (backend.header(snapshot.revision), snapshot.burden.clone());

@@ -1,5 +1,6 @@
 //! One function for each call, from message to message. None knows which transport carries it.
 
+pub mod audited;
 pub mod auth;
 mod backlog;
 mod caller;

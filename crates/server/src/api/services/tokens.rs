@@ -34,6 +34,11 @@ pub fn digest(token: &[u8]) -> TokenDigest {
     TokenDigest(*Sha256::digest(token).first_chunk().expect("SHA-256 is longer"))
 }
 
+/// Enough to find a token in the logs, and of no use as one.
+pub fn fingerprint(token: &TokenDigest) -> String {
+    crate::backup::hex(&token.0[..4])
+}
+
 /// Held by each call that came with the token. The flag says that one has begun since the last renewal.
 pub type TokenUse = Arc<AtomicBool>;
 
@@ -43,14 +48,25 @@ pub struct TokensInUse {
     in_use: Mutex<HashMap<TokenDigest, TokenUse>>,
     /// The last that this process issued to each user, by a digest of the name.
     newest: Mutex<HashMap<TokenDigest, Text>>,
+    /// Of the tokens that this process has issued lately, for the log.
+    owners: Mutex<HashMap<TokenDigest, String>>,
 }
 
 impl TokensInUse {
     pub fn new(ttl: Duration) -> TokensInUse {
-        TokensInUse { ttl, in_use: Mutex::default(), newest: Mutex::default() }
+        TokensInUse { ttl, in_use: Mutex::default(), newest: Mutex::default(), owners: Mutex::default() }
+    }
+
+    pub fn owner_of(&self, token: &TokenDigest) -> Option<String> {
+        self.owners.lock().get(token).cloned()
     }
 
     pub fn note_issued(&self, user: Name, token: &str) {
+        let mut owners = self.owners.lock();
+        if owners.len() > MOST_REMEMBERED {
+            owners.clear();
+        }
+        owners.insert(digest(token.as_bytes()), crate::audit::brief(format_args!("{}", &*user)));
         let mut newest = self.newest.lock();
         if newest.len() > MOST_REMEMBERED {
             newest.clear();

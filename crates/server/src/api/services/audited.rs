@@ -1,0 +1,123 @@
+//! What the log says of a call. A password, a token or a value is never part of that.
+
+use super::tokens::{digest, fingerprint};
+use super::{Answer, Backend};
+use crate::audit::{Ending, Entry, brief};
+use crate::proto::etcdserverpb::{self as pb, alarm_request::AlarmAction, request_op::Request};
+use caulk_node::kv::Credential;
+use futures_util::FutureExt;
+use futures_util::future::Inspect;
+use std::fmt::{self, Debug};
+use std::sync::Arc;
+
+/// Of a call's request, unless that is not to be logged, and of its answer.
+pub struct Words<Q, A>(fn(&Q) -> Option<String>, fn(&A) -> String);
+
+/// `function`, with a line in the log for each call.
+pub fn audited<Q, A, F: Future<Output = Answer<A>>>(
+    call: &'static str,
+    Words(of_request, of_answer): Words<Q, A>,
+    function: impl Fn(Arc<Backend>, Q) -> F,
+) -> impl Fn(Arc<Backend>, Q) -> Inspect<F, Box<dyn FnOnce(&Answer<A>) + Send>>
+where
+    A: 'static,
+{
+    move |backend, request| {
+        // The box of a closure that holds nothing is not allocated, so an ordinary transaction pays only for the look.
+        let end: Box<dyn FnOnce(&Answer<A>) + Send> = match of_request(&request) {
+            None => Box::new(|_| ()),
+            Some(words) => {
+                let entry = backend.audit(call, words);
+                Box::new(move |answer| conclude(entry, answer.as_ref().map(of_answer)))
+            }
+        };
+        function(backend, request).inspect(end)
+    }
+}
+
+pub(super) fn conclude(mut entry: Box<Entry>, answer: Result<String, &tonic::Status>) {
+    match answer {
+        Ok(words) => entry.end(Ending::Done, words),
+        Err(error) => entry.end(Ending::Failed, brief(format_args!("{:?}", error.message()))),
+    }
+}
+
+impl Backend {
+    pub fn audit(&self, call: &'static str, request: String) -> Box<Entry> {
+        let client = &self.caller.client;
+        let caller = match &self.caller.credential {
+            Credential::Token(token) => match self.caller.tokens.owner_of(token) {
+                Some(user) => format!("{client} as {}", brief(format_args!("{user:?}"))),
+                None => format!("{client} with token {}", fingerprint(token)),
+            },
+            _ => client.to_string(),
+        };
+        Entry::begin(call, self.account.number, caller, request)
+    }
+}
+
+fn silence<A>(_: &A) -> String {
+    String::new()
+}
+
+/// For a request that can hold no secret.
+pub fn in_full<Q: Debug, A>() -> Words<Q, A> {
+    let fields = |request: &Q| {
+        let all = brief(format_args!("{request:?}"));
+        Some(
+            all.split_once(" { ")
+                .map_or("", |(_, fields)| fields.strip_suffix(" }").unwrap_or(fields))
+                .into(),
+        )
+    };
+    Words(fields, silence)
+}
+
+fn name(name: &str) -> Option<String> {
+    Some(brief(format_args!("name: {name:?}")))
+}
+
+pub const NEW_USER: Words<pb::AuthUserAddRequest, pb::AuthUserAddResponse> =
+    Words(|it| name(&it.name), silence);
+pub const NEW_PASSWORD: Words<pb::AuthUserChangePasswordRequest, pb::AuthUserChangePasswordResponse> =
+    Words(|it| name(&it.name), silence);
+/// Another member can name this token's user only by that mark.
+pub const LOGIN: Words<pb::AuthenticateRequest, pb::AuthenticateResponse> =
+    Words(|it| name(&it.name), |it| format!("token {}", fingerprint(&digest(it.token.as_bytes()))));
+pub const ALARM: Words<pb::AlarmRequest, pb::AlarmResponse> = Words(
+    |it| (it.action() != AlarmAction::Get).then(|| format!("{:?} {:?}", it.action(), it.alarm())),
+    silence,
+);
+
+pub const DELETION: Words<pb::DeleteRangeRequest, pb::DeleteRangeResponse> = Words(
+    |it| (!it.range_end.is_empty()).then(|| brief(format_args!("{:?}", Span(it)))),
+    |it| format!("{} deleted, revision {}", it.deleted, it.header.as_ref().map_or(0, |it| it.revision)),
+);
+
+pub const TRANSACTION: Words<pb::TxnRequest, pb::TxnResponse> = Words(
+    |txn| {
+        let mut spans = Vec::new();
+        gather(txn, &mut spans);
+        (!spans.is_empty()).then(|| brief(format_args!("may delete {spans:?}")))
+    },
+    |it| format!("succeeded: {}, revision {}", it.succeeded, it.header.as_ref().map_or(0, |it| it.revision)),
+);
+
+/// The decoder has bounded the nesting, and with it this recursion.
+fn gather<'a>(txn: &'a pb::TxnRequest, spans: &mut Vec<Span<'a>>) {
+    for op in txn.success.iter().chain(&txn.failure) {
+        match &op.request {
+            Some(Request::RequestDeleteRange(it)) if !it.range_end.is_empty() => spans.push(Span(it)),
+            Some(Request::RequestTxn(inner)) => gather(inner, spans),
+            _ => {}
+        }
+    }
+}
+
+struct Span<'a>(&'a pb::DeleteRangeRequest);
+
+impl Debug for Span<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "\"{}\" up to \"{}\"", self.0.key.escape_ascii(), self.0.range_end.escape_ascii())
+    }
+}
