@@ -36,4 +36,4 @@ A trial of a real fleet file must not upload among the real backups. So it runs 
 
 ## What is left
 
-Restoring from etcd's snapshots still takes `caulk restore` for each member, and `plan --adopt`. `apply` rewrites the lock once for each cluster that it begins. Kubernetes is not covered.
+`apply` rewrites the lock once for each cluster that it begins. Kubernetes is not covered.

@@ -49,6 +49,6 @@ pub use api::is_change_error;
 pub use handle::{Audience, Handle, HeaderInfo, WatchReceiver, WatchSender};
 pub use host::process;
 pub use net::Stream;
-pub use restore::{RestoreArgs, Restored, check_restored, restore};
+pub use restore::{RestoreArgs, Restored, check_restored, load_etcds_snapshot, restore};
 pub use serve::{open_data_dir, open_memo, serve};
 pub use settings::{CommandLine, Environment, ServeArgs, Url, draw_secret, misspelt_variables, units};

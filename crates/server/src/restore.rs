@@ -132,6 +132,15 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
     Ok(Restored { store, stamp, warning: origin.warning(is_short) })
 }
 
+/// What `etcdctl snapshot save` wrote of etcd, and what the operator must be told of it.
+pub fn load_etcds_snapshot(path: &Path) -> Result<(Store, Option<String>)> {
+    let file = File::open(path)?;
+    ensure!(etcd_snapshot::is_bolt(&file), "it is no snapshot of etcd");
+    let state = etcd_snapshot::load(&file, false)?;
+    let warning = state.warning();
+    Ok((state.store, warning))
+}
+
 /// Which program wrote the file.
 enum Origin {
     Caulk { version: Version, digest: Vec<u8> },

@@ -12,10 +12,11 @@ use super::work::{Hindrance, Work};
 use super::writer::Writer;
 use anyhow::{Context, Result, anyhow, bail};
 use caulk_fleet::{Backups, Consent, FleetFile, Lock, Selection};
-use caulk_node::Version;
 use caulk_node::kv::Store;
+use caulk_node::{Version, Versions};
 use caulk_server::archive::{Archive, Moment};
 use caulk_server::backup::{self, Stamp};
+use caulk_server::load_etcds_snapshot;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use serde::Serialize;
@@ -37,6 +38,9 @@ pub struct RestoreArgs {
     /// `latest`, a time in UTC such as 2027-01-05T06:15:00Z, or for one cluster a revision
     #[arg(long, value_name = "MOMENT", default_value = "latest")]
     at: Moment,
+    /// Begin with etcd's snapshots instead. This folder has NAME.db for each cluster
+    #[arg(long, value_name = "DIR", conflicts_with = "at")]
+    from_etcd: Option<PathBuf>,
     /// Give up the writes after each cluster's moment, and write the lock
     // There is no gain to measure. Off because only a person can give up writes. See journal/restoring-a-fleet.md.
     #[arg(long)]
@@ -52,12 +56,13 @@ pub struct RestoreArgs {
 #[derive(Serialize)]
 struct Choice {
     from: PathBuf,
-    /// It has every write that was acknowledged before this.
-    moment: String,
+    /// It has every write that was acknowledged before this. A snapshot of etcd does not say.
+    moment: Option<String>,
     revision: i64,
     keys: u64,
+    warning: Option<String>,
     #[serde(skip)]
-    cluster_id: u64,
+    cluster_id: Option<u64>,
     /// Of the backup, once that has been written.
     #[serde(skip)]
     hash: Option<String>,
@@ -80,7 +85,12 @@ impl RestoreArgs {
         let work = Work::new(&self.reach, &outline)?;
         let choose = async |name: &String| {
             let (backups, cluster, at, stages) = (backups.clone(), name.clone(), self.at, self.accept_loss);
-            let choice = tokio::task::spawn_blocking(move || choose(&backups, &cluster, at, stages)).await;
+            let from_etcd = self.from_etcd.clone();
+            let choice = tokio::task::spawn_blocking(move || match from_etcd {
+                Some(dir) => convert(&backups, &cluster, &dir, stages),
+                None => choose(&backups, &cluster, at, stages),
+            })
+            .await;
             let choice = choice.unwrap_or_else(|error| Err(error.into()));
             let choice = choice.map_err(|error| Hindrance::for_a_person(format!("{error:#}")));
             Some((name.clone(), work.note(name, choice)?))
@@ -102,10 +112,11 @@ impl RestoreArgs {
         choices.retain(|name, _| silent.contains(&name));
 
         let line = |(name, it): (&String, &Choice)| {
+            let warning = String::from_iter(it.warning.iter().map(|words| format!("  {words}\n")));
             let keys = count(it.keys as usize, "key");
             format!(
-                "{name}: {keys} as of {}, revision {}, from {}\n",
-                it.moment,
+                "{name}: {keys} as of {}, revision {}, from {}\n{warning}",
+                it.moment.as_deref().unwrap_or("its snapshot"),
                 it.revision,
                 it.from.display()
             )
@@ -179,7 +190,7 @@ async fn silent_among<'a>(
     let answers = join_all(everywhere.map(|(_, it)| work.asker.status(client_url(lock, it)))).await;
     let ids = BTreeSet::from_iter(answers.into_iter().flat_map(|it| it.status).map(|it| it.cluster_id));
     let check = async |name: &'a String| {
-        let answers = choices.get(name).is_some_and(|it| ids.contains(&it.cluster_id))
+        let answers = choices.get(name).is_some_and(|it| it.cluster_id.is_some_and(|id| ids.contains(&id)))
             || lock.clusters.contains_key(name)
                 && see(&work.asker, lock, name).await.heard().any(|(_, it)| it.cluster_id != 0);
         let refusal = "members answer, and have data. If this is an earlier restore, run `caulk fleet apply`. Otherwise try \
@@ -208,22 +219,51 @@ fn choose(backups: &Backups, name: &str, at: Moment, stages: bool) -> Result<Cho
         .or_else(|error| is_revision.then(|| newest_first.find_map(Result::ok)).flatten().ok_or(error))?;
     Ok(Choice {
         from,
-        moment: humantime::format_rfc3339_millis(stamp.at).to_string(),
+        moment: Some(humantime::format_rfc3339_millis(stamp.at).to_string()),
+        warning: None,
         revision: store.revision().0,
         keys: store.key_count(),
-        cluster_id: stamp.cluster,
-        hash: stages.then(|| stage(backups, name, version, &store, &stamp)).transpose()?,
+        cluster_id: Some(stamp.cluster),
+        hash: stages.then(|| stage(backups, name, version, &store, Some(&stamp))).transpose()?,
+    })
+}
+
+fn convert(backups: &Backups, name: &str, dir: &Path, stages: bool) -> Result<Choice> {
+    if let Some((_, folder)) = folders_of(backups, name).pop_last() {
+        bail!(
+            "{} has backups from its time on caulk. Only to go back to etcd's snapshot, move that folder away",
+            folder.display()
+        );
+    }
+    let from = dir.join(format!("{name}.db"));
+    let (store, warning) =
+        load_etcds_snapshot(&from).with_context(|| format!("cannot use {}", from.display()))?;
+    let hash = stages.then(|| stage(backups, name, Versions::SUPPORTED.newest, &store, None)).transpose()?;
+    Ok(Choice {
+        from,
+        moment: None,
+        revision: store.revision().0,
+        keys: store.key_count(),
+        warning,
+        cluster_id: None,
+        hash,
     })
 }
 
 /// Returns its hash. The same moment gives the same file.
-fn stage(backups: &Backups, name: &str, version: Version, store: &Store, stamp: &Stamp) -> Result<String> {
+fn stage(
+    backups: &Backups,
+    name: &str,
+    version: Version,
+    store: &Store,
+    stamp: Option<&Stamp>,
+) -> Result<String> {
     let part = staged(backups, name, &format!("part-{}", std::process::id()));
     let folder = part.parent().unwrap_or(Path::new("."));
     let write = || {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
-        backup::write_store(version, store, Some(stamp), &mut file).and_then(|()| file.sync_all())?;
+        backup::write_store(version, store, stamp, &mut file).and_then(|()| file.sync_all())?;
         let hash = backup::hash_of(&part)?;
         fs::rename(&part, staged(backups, name, &hash))?;
         File::open(folder)?.sync_all()?;

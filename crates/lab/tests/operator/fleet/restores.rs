@@ -3,10 +3,10 @@
 use super::trial::{Trial, WAIT};
 use crate::{Running, post, run};
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::{PROMISED_RECOVERY, poll};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -213,6 +213,31 @@ fn a_cluster_is_restored_to_a_moment_beside_its_old_directories_and_only_with_co
     let adopted: Value = serde_json::from_slice(&fs::read(trial.path("other.lock"))?)?;
     ensure!(adopted["clusters"]["b"]["restored"]["serial"] == ordered["serial"]);
     Ok(())
+}
+
+#[test]
+fn a_fleet_begins_with_etcds_snapshots() -> Result<()> {
+    let trial = &Trial::start(&format!("{}backups: {{to: /mnt/backups}}\n", FILE.replace("  a:", "#")))?;
+    let tools =
+        PathBuf::from(std::env::var_os("CAULK_TEST_PYTHON").context("run this through `cargo xtask test`")?);
+    let mut etcd = Cluster::new(&Options {
+        nodes: 1,
+        program: Program::Etcd(tools.join("etcd")),
+        ..Options::default()
+    })?;
+    etcd.start(&[0])?;
+    put(&etcd[0].endpoint(), 1)?;
+    let line = "fleet restore --from-etcd . --accept-loss";
+    trial.says(3, line, "cannot use ./b.db")?;
+    let mut save = Command::new(tools.join("etcdctl"));
+    run(save.args(["--endpoints", &etcd[0].endpoint(), "snapshot", "save"]).arg(trial.path("b.db")))?;
+    trial.says(0, line, "b: 1 key as of its snapshot")?;
+    trial.caulk(0, &format!("fleet apply {WAIT}"))?;
+    ensure!(keys(trial, "b")? == [1]);
+
+    trial.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
+    trial.order("power-off m[1-6]")?;
+    trial.says(3, line, "has backups from its time on caulk")
 }
 
 /// W1740.
