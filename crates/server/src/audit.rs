@@ -3,6 +3,7 @@
 //! Anybody can make such calls, if only to be refused. So lines are rationed, first by source, call and ending, so that a flood
 //! hides only its own kind, and then by ending alone, which bounds the log. What is left out is counted, and reported.
 
+use crate::admission::Source;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::fmt::{self, Write};
@@ -30,15 +31,14 @@ pub(crate) enum Ending {
 /// A call that is under way. It is logged when this is dropped.
 pub(crate) struct Entry {
     call: &'static str,
-    /// The number of the caller's account.
-    source: u64,
+    source: Source,
     caller: String,
     request: String,
     ending: (Ending, String),
 }
 
 impl Entry {
-    pub fn begin(call: &'static str, source: u64, caller: String, request: String) -> Box<Entry> {
+    pub fn begin(call: &'static str, source: Source, caller: String, request: String) -> Box<Entry> {
         Box::new(Entry {
             call,
             source,
@@ -116,14 +116,14 @@ impl Ration {
 /// When each ration will be full again.
 #[derive(Default)]
 struct Ledger {
-    of_sources: HashMap<(u64, &'static str, Ending), Instant>,
+    of_sources: HashMap<(Source, &'static str, Ending), Instant>,
     of_all: HashMap<Ending, Instant>,
     /// By call: how many, and the last caller.
     left_out: BTreeMap<&'static str, (u64, String)>,
 }
 
 impl Ledger {
-    fn admit(&mut self, source: u64, call: &'static str, ending: Ending, now: Instant) -> bool {
+    fn admit(&mut self, source: Source, call: &'static str, ending: Ending, now: Instant) -> bool {
         let kind = (source, call, ending);
         let rations =
             (OF_A_SOURCE.take(self.of_sources.get(&kind), now), OF_ALL.take(self.of_all.get(&ending), now));
@@ -142,14 +142,18 @@ impl Ledger {
 #[test]
 fn a_flood_hides_only_its_own_kind_and_all_floods_together_are_bounded() {
     let (mut ledger, now) = (Ledger::default(), Instant::now());
-    assert_eq!((0..10_000).filter(|_| ledger.admit(1, "a", Ending::Done, now)).count(), 100);
-    assert!(ledger.admit(2, "a", Ending::Done, now) && ledger.admit(1, "b", Ending::Done, now));
-    assert!(ledger.admit(1, "a", Ending::Done, now + OF_A_SOURCE.then_one_in));
+    let from = |host: u64| Source::from(std::net::SocketAddr::from(((host as u32).to_be_bytes(), 1)));
+    assert_eq!((0..10_000).filter(|_| ledger.admit(from(1), "a", Ending::Done, now)).count(), 100);
+    assert!(ledger.admit(from(2), "a", Ending::Done, now) && ledger.admit(from(1), "b", Ending::Done, now));
+    assert!(ledger.admit(from(1), "a", Ending::Done, now + OF_A_SOURCE.then_one_in));
 
     let at = |call: u64| now + Duration::from_millis(10 * call);
-    let in_an_hour = (0..360_000).filter(|&call| ledger.admit(call, "a", Ending::Failed, at(call))).count();
+    let in_an_hour =
+        (0..360_000).filter(|&call| ledger.admit(from(call), "a", Ending::Failed, at(call))).count();
     assert_eq!(in_an_hour, 2000 + 3599);
-    assert!(ledger.of_sources.len() <= MOST_REMEMBERED && ledger.admit(3, "a", Ending::Done, at(360_000)));
+    assert!(
+        ledger.of_sources.len() <= MOST_REMEMBERED && ledger.admit(from(3), "a", Ending::Done, at(360_000))
+    );
 }
 
 #[test]

@@ -294,6 +294,7 @@ impl Listener {
         let is_administrator = name.as_ref().is_some_and(|name| self.administrators.contains(name));
         let user = name.filter(|_| self.client_cert_auth).map(Into::into);
         let mut caller = self.anonymous.clone();
+        caller.source = from.into();
         caller.show(ClientCertificate { user, is_administrator });
         let client = Client::new(from, common_name, self.ports[routes as usize].pools.account(from.into()));
         let service = Service::new(

@@ -84,7 +84,8 @@ fn administrative_calls_and_range_deletions_are_logged_with_their_caller_and_no_
     };
     poll(PROMISED_RECOVERY, || add_role().ok()).context("no role was added")?;
 
-    let text = wait_for_words(&log, "calls came too fast to be logged")?;
+    let text = wait_for_words(&log, r#" as "root": done"#)?;
+    ensure!(text.matches("audit: RoleAdd").count() < 300, "the flood was logged in full");
     for words in [
         r#"audit: DeleteRange ("a" up to "b") by 127."#,
         "done (1 deleted, revision 3)",
@@ -94,7 +95,6 @@ fn administrative_calls_and_range_deletions_are_logged_with_their_caller_and_no_
         "audit: AuthEnable by 127.",
         r#"audit: Admin ("/admin/founding") by 127."#,
         r#"audit: RoleAdd (name: "two\nlines") by 127."#,
-        r#" as "root": done"#,
     ] {
         ensure!(text.contains(words), "no {words}:\n{text}");
     }

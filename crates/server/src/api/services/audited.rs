@@ -52,7 +52,7 @@ impl Backend {
             },
             _ => client.to_string(),
         };
-        Entry::begin(call, self.account.number, caller, request)
+        Entry::begin(call, self.caller.source, caller, request)
     }
 }
 

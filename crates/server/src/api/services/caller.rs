@@ -6,7 +6,7 @@
 use super::passwords::Hasher;
 use super::tokens::{self, TokenUse, TokensInUse};
 use super::{Answer, Backend, errors};
-use crate::admission::{Claim, Resource};
+use crate::admission::{Claim, Resource, Source};
 use crate::settings::AuthArgs;
 use caulk_node::kv::{self, AuthQuery, Command, Credential, Name, Watch, WatchRequest};
 use caulk_node::{Error, Request};
@@ -38,6 +38,7 @@ pub struct Caller {
     pub has_administrators_certificate: bool,
     /// Its connection's address and certificate, for the log.
     pub client: Arc<str>,
+    pub source: Source,
     /// Keeps the token from ending while the call lasts.
     _token: Option<TokenUse>,
     /// The token itself, if this call renews it.
@@ -53,6 +54,7 @@ impl Caller {
             credential: Credential::Anonymous,
             has_administrators_certificate: false,
             client: Arc::default(),
+            source: std::net::SocketAddr::from(([0; 4], 0)).into(),
             _token: None,
             token_text: None,
             tokens: Arc::new(TokensInUse::new(args.token_ttl())),
