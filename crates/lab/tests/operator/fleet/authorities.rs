@@ -38,7 +38,7 @@ fn a_certificate_is_good_only_for_what_its_authority_is_for() -> Result<()> {
     for name in ["cert", "key"] {
         fs::copy(trial.path(format!("tls/{name}.pem")), trial.path(format!("tls/peer-{name}.pem")))?;
     }
-    trial.comes_to_say(3, "fleet status", "peer-cert.pem")?;
+    trial.comes_to_say(1, "fleet status", "peer-cert.pem fails in a new handshake")?;
 
     fs::write(
         trial.path("fleet.yaml"),
