@@ -30,8 +30,8 @@ impl Archive {
 
     /// Of `files`, from [`Archive::finished_files`]. It reads the last of them.
     pub fn consignment(&self, files: Vec<PathBuf>) -> Result<Consignment> {
-        let changes = self.runs.iter().flat_map(|run| run.files.iter().map(move |file| (run, file)));
-        let last = changes.filter(|(_, file)| files.contains(&file.path)).next_back();
+        let mut changes = self.runs.iter().flat_map(|run| run.files.iter().map(move |file| (run, file)));
+        let last = changes.rfind(|(_, file)| files.contains(&file.path));
         let extent = last.map(|(_, file)| frame(&Extent { number: file.number, bytes: file.scan().bytes }));
         let is_restorable =
             |id| self.runs.last().is_some_and(|it| it.id == id) && self.has_backup_of_last_run();

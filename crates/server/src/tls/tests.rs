@@ -174,7 +174,7 @@ fn a_common_name_is_read_in_any_encoding_that_leaves_no_doubt() {
         params.distinguished_name.push(DnType::CommonName, name);
         params.self_signed(&KeyPair::generate().unwrap()).unwrap().der().to_vec()
     };
-    let read = |der: Vec<u8>| Credentials(vec![der.into()]).common_name();
+    let read = |der: Vec<u8>| Credentials { chain: vec![der.into()], only_monitors: false }.common_name();
     for name in ["café", "café\0"] {
         assert_eq!(read(signed(BmpString(name.try_into().unwrap()))).unwrap(), "café");
     }

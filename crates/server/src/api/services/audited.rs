@@ -13,29 +13,31 @@ use std::sync::Arc;
 /// Of a call's request, unless that is not to be logged, and of its answer.
 pub struct Words<Q, A>(fn(&Q) -> Option<String>, fn(&A) -> String);
 
+type End<A> = Box<dyn FnOnce(&Answer<A>) + Send>;
+
 /// `function`, with a line in the log for each call.
 pub fn audited<Q, A, F: Future<Output = Answer<A>>>(
     call: &'static str,
     Words(of_request, of_answer): Words<Q, A>,
     function: impl Fn(Arc<Backend>, Q) -> F,
-) -> impl Fn(Arc<Backend>, Q) -> Inspect<F, Box<dyn FnOnce(&Answer<A>) + Send>>
+) -> impl Fn(Arc<Backend>, Q) -> Inspect<F, End<A>>
 where
     A: 'static,
 {
     move |backend, request| {
         // The box of a closure that holds nothing is not allocated, so an ordinary transaction pays only for the look.
-        let end: Box<dyn FnOnce(&Answer<A>) + Send> = match of_request(&request) {
+        let end: End<A> = match of_request(&request) {
             None => Box::new(|_| ()),
             Some(words) => {
-                let entry = backend.audit(call, words);
-                Box::new(move |answer| conclude(entry, answer.as_ref().map(of_answer)))
+                let mut entry = backend.audit(call, words);
+                Box::new(move |answer| conclude(&mut entry, answer.as_ref().map(of_answer)))
             }
         };
         function(backend, request).inspect(end)
     }
 }
 
-pub(super) fn conclude(mut entry: Box<Entry>, answer: Result<String, &tonic::Status>) {
+pub(super) fn conclude(entry: &mut Entry, answer: Result<String, &tonic::Status>) {
     match answer {
         Ok(words) => entry.end(Ending::Done, words),
         Err(error) => entry.end(Ending::Failed, brief(format_args!("{:?}", error.message()))),

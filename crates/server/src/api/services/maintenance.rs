@@ -33,9 +33,10 @@ pub fn snapshot(
     _: pb::SnapshotRequest,
 ) -> impl Stream<Item = Answer<pb::SnapshotResponse>> {
     async move {
-        let entry = backend.audit("Snapshot", String::new());
+        let mut entry = backend.audit("Snapshot", String::new());
         let reply = backend.request(Request::Snapshot).await;
-        super::audited::conclude(entry, reply.as_ref().map(|_| String::new()));
+        super::audited::conclude(&mut entry, reply.as_ref().map(|_| String::new()));
+        drop(entry);
         let Reply::Snapshot(snapshot) = reply? else {
             return Err(mismatch());
         };
