@@ -17,6 +17,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The size of one read or write while a segment is prepared: small enough not to hold up the log's own writes.
 pub const STEP_BYTES: u64 = 256 << 10;
+/// The same for a segment that would otherwise come too late.
+const LONGEST_STEP_BYTES: u64 = 16 * STEP_BYTES;
 
 /// After a step that held hardly any old header, so many are filled without being read. In a log of large values,
 /// reading every step would only add to the writing.
@@ -43,13 +45,26 @@ pub struct Spare {
 
 impl Spare {
     /// Makes the file blank, and syncs it. `spend` is told of each step beforehand, and may delay it.
-    pub fn prepare(mut self, spend: &mut dyn FnMut(u64)) -> Result<Spare, Failure> {
+    pub fn prepare(self, spend: &mut dyn FnMut(u64)) -> Result<Spare, Failure> {
+        self.prepare_in_steps(&mut |_| 0, spend)
+    }
+
+    /// The same. Before each step, `least` is told how many bytes are left, and says how many the step must cover.
+    pub fn prepare_in_steps(
+        mut self,
+        least: &mut dyn FnMut(u64) -> u64,
+        spend: &mut dyn FnMut(u64),
+    ) -> Result<Spare, Failure> {
         // If the removal fails too, the next boot does it.
-        self.write(spend).inspect_err(|_| _ = self.segments.disk.remove(&self.name))?;
+        self.write(least, spend).inspect_err(|_| _ = self.segments.disk.remove(&self.name))?;
         Ok(self)
     }
 
-    fn write(&mut self, spend: &mut dyn FnMut(u64)) -> Result<(), Failure> {
+    fn write(
+        &mut self,
+        least: &mut dyn FnMut(u64) -> u64,
+        spend: &mut dyn FnMut(u64),
+    ) -> Result<(), Failure> {
         let (Range { start, end }, block) = (self.span.clone(), self.segments.block_bytes());
         if self.cancelled.load(Relaxed) {
             return Ok(());
@@ -67,8 +82,11 @@ impl Spare {
             file.read(end - start - block, &mut vec![0; block as usize]).is_ok_and(|it| it as u64 == block)
         };
         let headers = self.headers.as_ref().filter(|_| self.recycled_from.is_some() && has_end());
-        for at in (first..end).step_by(STEP_BYTES as usize) {
-            let step = at..end.min(at + STEP_BYTES);
+        let mut at = first;
+        while at < end {
+            let length = least(end - at).clamp(STEP_BYTES, LONGEST_STEP_BYTES).next_multiple_of(STEP_BYTES);
+            let step = at..end.min(at + length);
+            at = step.end;
             let parts = if let Some(headers) = headers {
                 let blocks = blank::by_block(step.clone(), block);
                 let parts =
@@ -133,7 +151,7 @@ fn few_parts(
     lacking: impl Iterator<Item = Range<Offset>>,
     step: &Range<Offset>,
 ) -> Option<Vec<Range<Offset>>> {
-    let (parts, length) = (blank::joined(lacking, STEP_BYTES), step.end - step.start);
+    let (parts, length) = (blank::joined(lacking, LONGEST_STEP_BYTES), step.end - step.start);
     (bytes_in(&parts) <= length - length / 4).then_some(parts)
 }
 

@@ -390,6 +390,18 @@ fn a_start_does_not_empty_a_segment_that_a_backup_has_linked() {
     assert!(std::fs::read(backup.path().join("link")).unwrap() == backed_up);
 }
 
+#[test]
+fn a_segment_that_is_late_is_filled_in_fewer_calls() {
+    let (root, segment_bytes) = (tempfile::tempdir().unwrap(), 6 << 20);
+    let boot = open(Directory::open(root.path()).unwrap(), Settings { segment_bytes, ..settings() }).unwrap();
+    let mut storage = Node::found((), boot.storage).storage;
+    let (spare, mut steps) = (storage.spare_wanted(u64::MAX).unwrap(), Vec::new());
+    let least = &mut |left| if left == segment_bytes { 300_000 } else { u64::MAX };
+    storage.install(spare.prepare_in_steps(least, &mut |bytes| steps.push(bytes >> 10)).unwrap()).unwrap();
+    assert_eq!(steps, [512, 4096, 1536]);
+    assert!(storage.reader(&Default::default()).is_blank(0..2 * segment_bytes));
+}
+
 /// The blocks of the disk in memory are too small for this.
 #[test]
 fn a_put_that_begins_and_ends_within_a_block_leaves_the_rest_of_it_blank() {

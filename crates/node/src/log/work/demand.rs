@@ -71,6 +71,25 @@ impl Demand {
     }
 }
 
+/// Between the log and the job that prepares its next segment.
+///
+/// On a disk with a long queue, each call takes long whatever its size. The log then writes longer batches, and keeps its rate. With steps of
+/// a fixed size the job would lose, and the node would have to stop and make the segment itself.
+#[derive(Default)]
+pub(super) struct Race {
+    /// What the log had at the last step, if it was short then.
+    room: Option<u64>,
+}
+
+impl Race {
+    /// What the next step must cover, of the bytes that are `left`, for the job to end by the time that half of the `room` is used.
+    pub fn least_step(&mut self, left: u64, room: u64, is_short: bool) -> u64 {
+        let before = std::mem::replace(&mut self.room, is_short.then_some(room));
+        let grown = before.map_or(0, |before| before.saturating_sub(room));
+        left.saturating_mul(2 * grown) / room.max(1)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -103,6 +122,29 @@ mod tests {
             }
         }
         orders
+    }
+
+    /// The log grows by so much during each call of the job. Returns the room that it has at the end, and the job's longest step.
+    fn race(grown: u64) -> (u64, u64) {
+        let (mut race, mut left, mut room, mut longest) = (Race::default(), 16 << 20, 10 << 20, 0);
+        while left > 0 {
+            let step = race.least_step(left, room, true).clamp(256 << 10, 4 << 20);
+            (left, room, longest) =
+                (left.saturating_sub(step), room.saturating_sub(grown), step.max(longest));
+        }
+        (room, longest)
+    }
+
+    #[test]
+    fn a_segment_is_in_time_on_a_disk_with_a_long_queue() {
+        for grown in [200_000, 350_000, 1_000_000] {
+            assert!(race(grown).0 > 0, "{grown}: {:?}", race(grown));
+        }
+    }
+
+    #[test]
+    fn a_quick_disk_gets_only_short_steps() {
+        assert_eq!(race(50_000).1, 256 << 10);
     }
 
     #[test]

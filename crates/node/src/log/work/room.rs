@@ -3,7 +3,7 @@
 //! The next segment is prepared ahead of time, since making one blank takes too long for the log to wait for it. That is
 //! also how a full disk is noticed early, while the log still has room for the entries that free some.
 
-use super::demand::{Demand, Want};
+use super::demand::{Demand, Race, Want};
 use super::maps::Maps;
 use super::{Outcome, pay};
 use crate::api::Level;
@@ -308,8 +308,10 @@ impl Open {
         let (room, is_short, mut unfilled) =
             (self.room.log_bytes.clone(), self.room.is_short.clone(), segment);
         self.start(context, "prepare", priority, move |pace| {
-            pace.raise_when(is_short, Priority::Client);
-            Outcome::Prepared(spare.prepare(&mut |bytes| {
+            pace.raise_when(is_short.clone(), Priority::Client);
+            let mut race = Race::default();
+            let least = &mut |left| race.least_step(left, room.load(Relaxed), is_short.load(Relaxed));
+            Outcome::Prepared(spare.prepare_in_steps(least, &mut |bytes| {
                 // At full speed, a segment is prepared at least twice as fast as the log is written.
                 pay(pace, bytes, is_brisk || 2 * room.load(Relaxed) < unfilled);
                 unfilled = unfilled.saturating_sub(bytes);
