@@ -218,8 +218,7 @@ impl Node {
         Ok(aftermath)
     }
 
-    /// Whether its log surely ends in a recycled segment. The newest that begins with an entry, and all after it, then have
-    /// names with a fifth part.
+    /// Whether its log ends in a recycled segment. That is the newest that begins with an entry, and its name then has a fifth part.
     pub fn is_recycling(&self) -> Result<bool> {
         let disk = self.disk()?;
         let first_header = |name: &str| {
@@ -229,9 +228,8 @@ impl Node {
             Header::read(cluster, u64::from_str_radix(parts[1], 16).ok()?, &block)
         };
         let segments = Files::Segments.on(&disk)?;
-        let in_use = segments.iter().rposition(|(name, _)| first_header(name).is_some());
-        Ok(segments[in_use.unwrap_or(0)..].iter().all(|(name, _)| name.split('-').nth(5).is_some())
-            && in_use.is_some())
+        let in_use = segments.iter().rfind(|(name, _)| first_header(name).is_some());
+        Ok(in_use.is_some_and(|(name, _)| name.split('-').nth(5).is_some()))
     }
 
     pub fn pause(&mut self) {
