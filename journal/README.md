@@ -184,6 +184,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [The rack drill: a fair share of a machine, and an outside judge](rack-drill.md)
 - [Judging whether the full rate lasts](the-full-rate-lasts.md)
 - [Harder drills: fewer members down, private shares and a disk that slows](harder-drills.md)
+- [Moving fewer bytes on a full machine](fewer-bytes.md), with [fewer checkpoints](fewer-checkpoints.patch), which lost
 - [Why a full machine falls below its rate](full-machine-trace.md), with [the experiments](full-machine-trace.patch)
 - [Testing failures that are silent](silent-failures.md)
 - [An outage when two members are down already](two-members-down.md)

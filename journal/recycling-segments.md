@@ -87,7 +87,7 @@ Nothing is saved until the log has first been trimmed, which takes seven minutes
 ## Without reading
 
 At first a disk read about as many more bytes as it wrote fewer. So the writer now keeps a bit for each block that it has appended a header to, which is 512 bytes for a segment. A cut, a repair, or
-damage that is found, ends that knowledge for the segment, and so does a restart. It is then read as before. One block is always read, to see that the file has not shrunk.
+damage that is found, ends that knowledge for the segment, and so did a restart, [until the maps were saved](fewer-bytes.md). It is then read as before. One block is always read, to see that the file has not shrunk.
 
 The price is that a header may have rotted unnoticed. That block then looks written. If the log ends just there at a power loss, the node takes it to be a block longer.
 Three nodes with logs of 64 MB, at 8,000 writes a second, read 3.6 MB/s each before and 1.0 after, of which 0.6 was the scrubber. They wrote 4.0 and 3.9. That is one run of each.
