@@ -167,14 +167,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Cluster {{ $labels.cluster }} has not finished reading its log on {{ $labels.instance }} in six hours."
-          action: "Damage in old log would go unnoticed. Check the machine's --recovery-budget."
+          action: "Damage in old log would go unnoticed. Take load off the disk, and raise any --recovery-budget."
       - alert: CaulkScrubOverdue
         expr: caulk_scrub_overdue == 1
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "Cluster {{ $labels.cluster }} has not scrubbed {{ $labels.instance }} within --scrub-interval."
-          action: "Damage is being found late. Raise the machine's --recovery-budget, or the interval."
+          action: "Damage is being found late. Take load off the disk, or raise the interval or any --recovery-budget."
       - alert: CaulkLeaderChanges
         # A member that is stopped hands the lead on, so its first two restarts each excuse a change. More are a crash loop.
         expr: >-

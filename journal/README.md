@@ -186,6 +186,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Harder drills: fewer members down, private shares and a disk that slows](harder-drills.md)
 - [Moving fewer bytes on a full machine](fewer-bytes.md), with [fewer checkpoints](fewer-checkpoints.patch), which lost
 - [Why a full machine falls below its rate](full-machine-trace.md), with [the experiments](full-machine-trace.patch)
+- [Sharing the disk by what it really gives](sharing-the-disk.md), with [the design that lost](sharing-the-disk-two-loops.patch)
 - [Testing failures that are silent](silent-failures.md)
 - [An outage when two members are down already](two-members-down.md)
 - [One schedule for all the tests](schedule-of-the-tests.md)

@@ -1,7 +1,7 @@
 # Why a full machine falls below its rate
 
 **The rate falls when all 45 nodes write their checkpoints together, and nothing makes that work give way.** The scrubber is not needed for a fall.
-The extra bytes that we saw written after an outage were mostly the drill's own doing. No cure is in the product yet.
+The extra bytes that we saw written after an outage were mostly the drill's own doing. [The cure](sharing-the-disk.md) came later.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Sharing a machine's disk without a daemon
 
+The fixed rate that this describes is now only the optional cap. [By default, the rate follows the disk](sharing-the-disk.md).
+
 ## Problem
 
 Our reference machine runs 45 nodes of different clusters, each its own process, with 90 GB of log that takes 90 s to

@@ -15,4 +15,4 @@ Nor did it keep pace while a job waited for the budget, and one such job took ov
 **Cost.** Up to 96 MiB of memory while it loads. On a disk that is really full, it gets only what the clients leave. A budget that other nodes use up, or that is too small for the log, still takes its time.
 
 **Tests.** The script [`a_loading_follower_reads_only_the_log_from_before`](../../crates/sim/scripts/catching_up/a_loading_follower_reads_only_the_log_from_before), and
-`a_loading_on_a_disk_that_can_do_more_has_the_whole_budget_and_no_more` in `crates/server/src/host/schedule.rs`. The program that first showed it depended on timing, and is gone.
+`a_loading_on_a_disk_that_can_do_more_has_the_whole_budget_and_no_more` in `crates/server/src/host/budget/schedule.rs`. The program that first showed it depended on timing, and is gone.

@@ -13,5 +13,5 @@ In one run a repair got 0.6 MB/s beside a loading that got 2.4, and that had to 
 
 **Cost.** Such checkpoints take from loading and repair. With the default settings that begins at 1.2 GB of log after the last one.
 
-**Tests.** Script `catching_up/checkpoints_that_fall_behind_are_hurried`, and `a_repair_has_a_refund_before_the_loading_that_earned_it` in `crates/server/src/host/schedule.rs`.
+**Tests.** Script `catching_up/checkpoints_that_fall_behind_are_hurried`, and `a_repair_has_a_refund_before_the_loading_that_earned_it` in `crates/server/src/host/budget/schedule.rs`.
 With these alone the audit still broke in three runs of three, for [H253](h253-a-follower-chased-its-leader.md).

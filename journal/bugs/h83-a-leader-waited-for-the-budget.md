@@ -16,5 +16,5 @@ while it waits for its turn. The staged case now takes 0.2 s.
 
 **Cost.** A leader that loads its state goes beyond `--recovery-budget`, at the speed of the disk or of one core, and may slow its neighbours' syncs meanwhile. The rack drill was not run again.
 
-**Tests.** [`h83_a_leader_waits_for_the_budget`](../../bug-tests/fixed/h83_a_leader_waits_for_the_budget.py), and `a_job_that_is_raised_while_it_waits_goes_on` in `host/budget.rs`.
+**Tests.** [`h83_a_leader_waits_for_the_budget`](../../bug-tests/fixed/h83_a_leader_waits_for_the_budget.py), and `a_job_that_is_raised_while_it_waits_goes_on` in `host/budget/tests.rs`.
 [`a_leader_without_its_state_makes_way`](../../crates/sim/scripts/faults/a_leader_without_its_state_makes_way) shows the transfer, which worked before.

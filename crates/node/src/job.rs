@@ -45,6 +45,10 @@ pub trait Pace {
     /// Once `flag` is set, the rest of the work has `priority`, even if it is waiting for its turn then. Of several, the highest holds.
     fn raise_when(&mut self, _flag: Arc<AtomicBool>, _priority: Priority) {}
 
+    /// For a checkpoint: waits until few of the machine's nodes are writing one, and clients have no backlog. It waits for some
+    /// seconds at most, and not once it `is_urgent` or has been raised.
+    fn take_turn(&mut self, _is_urgent: &AtomicBool) {}
+
     /// For work that is optional: whether `bytes` could be moved before the claim runs out.
     fn allows(&mut self, _bytes: u64) -> bool {
         true

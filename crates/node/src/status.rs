@@ -150,6 +150,8 @@ pub struct Status {
     pub lacking_bytes: u64,
     /// Every byte has been read and checked since this process started, and no log is left to fetch.
     pub verified: bool,
+    /// About how many seconds the first reading of everything will still take, at its present pace. `None` until that is known, and afterwards.
+    pub verified_in_s: Option<u64>,
     /// The scrubber may have left some bytes unread for longer than `--scrub-interval`.
     pub scrub_overdue: bool,
     /// The key-value state is in memory, with all its values, and follows the log. A node may serve before that.

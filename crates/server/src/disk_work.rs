@@ -10,13 +10,14 @@ use std::time::Duration;
 
 /// Until it is whole, a segment has a temporary name, and is written only with its fill.
 const FILES: [(&str, &str); 6] = [
-    ("log-", "own-log"),
+    ("log-", LOG),
     ("meta", "own-metadata"),
     ("tmp-", "own-fill"),
     ("repair-", "own-repair-journal"),
     ("checkpoint-", "own-checkpoint"),
     ("index-", "own-index"),
 ];
+pub const LOG: &str = "own-log";
 /// For the directory itself, and the many small files that only mark something.
 pub const OTHER_FILES: &str = "own-other";
 

@@ -27,6 +27,14 @@ pub struct Metrics {
     pub job_bytes: [Counter; 5],
     /// How long they waited for it, likewise.
     pub job_waited_micros: [Counter; 5],
+    pub share: Mutex<ShareReading>,
+}
+
+/// What the machine's nodes had found out about its disk, when this one last reported a sync.
+#[derive(Clone, Copy, Default)]
+pub struct ShareReading {
+    pub spare_bytes_per_second: f64,
+    pub base_sync_seconds: f64,
 }
 
 #[derive(Default)]

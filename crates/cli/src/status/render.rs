@@ -113,9 +113,12 @@ fn row(node: &NodeReport) -> [String; 9] {
     };
     let mut damage: Vec<_> = status.damage.iter().take(MAX_DAMAGE_SHOWN).map(describe).collect();
     match status.damage.len() {
-        0 => damage.push(
-            if status.verified || status.role == Role::Keeper { "none" } else { "none found so far" }.into(),
-        ),
+        0 => damage.push(match status.verified_in_s {
+            _ if status.verified || status.role == Role::Keeper => "none".into(),
+            Some(seconds @ ..120) => format!("none found so far, {seconds} s to go"),
+            Some(seconds) => format!("none found so far, {} to go", minutes(seconds)),
+            None => "none found so far".into(),
+        }),
         count if count > MAX_DAMAGE_SHOWN => damage.push(format!("{} more", count - MAX_DAMAGE_SHOWN)),
         _ => {}
     }

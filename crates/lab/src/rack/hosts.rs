@@ -160,7 +160,7 @@ impl<'a> Hosts<'a> {
         dirs.iter().try_for_each(|dir| Ok(rustix::fs::syncfs(std::fs::File::open(dir)?)?))
     }
 
-    /// Starts the nodes that are down and `wanted`, and tells them the budget of the machine that they make up.
+    /// Starts the nodes that are down and `wanted`.
     fn start_where(
         &mut self,
         wanted: impl Fn(&Host) -> bool + Sync,
@@ -175,14 +175,14 @@ impl<'a> Hosts<'a> {
                 return Ok(());
             }
             let neighbours = run_dirs.iter().filter(|&dir| *dir == host.node.run_dir).count();
-            let (verify, budget) = if naive { ("full", 0) } else { ("budget", plan.budget_for(neighbours)) };
+            let told = (plan.tell_budget || plan.private_shares).then(|| plan.budget_for(neighbours));
+            let (verify, budget) = if naive { ("full", Some(0)) } else { ("budget", told) };
             if host.node.has_faulty_disk() {
                 host.node.steer(Faults { unjournalled: true, ..Faults::default() })?;
             }
             let usual = host.node.args.clone();
-            host.node
-                .args
-                .extend([format!("--verify-on-start={verify}"), format!("--recovery-budget={budget}")]);
+            host.node.args.push(format!("--verify-on-start={verify}"));
+            host.node.args.extend(budget.map(|budget| format!("--recovery-budget={budget}")));
             host.node.process_group = host.loses_power().then(|| process_group.clone());
             host.record.started = Some(cut.elapsed().as_secs_f64());
             let fetching = match host.record.metadata {

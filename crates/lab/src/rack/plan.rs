@@ -83,6 +83,11 @@ pub struct Plan {
     /// What the outage does to them
     #[arg(long, value_enum, default_value_t = Damage::Standard, conflicts_with_all = ["worst_case", "all_drop_fsyncs"])]
     pub damage: Damage,
+    /// Give the nodes a --recovery-budget of nine tenths of their share of the disk, as --private-shares does
+    // Off because nodes must find out for themselves what the disk gives. Turn it on to drill the cap, or a build from before they did.
+    // See journal/sharing-the-disk.md.
+    #[arg(long)]
+    pub tell_budget: bool,
     /// No node may borrow another's share of the disk, or of the budget
     // Shows what a member can do on a machine whose other nodes all need their shares too. Off because the nodes of a real
     // machine do share. Turn it on with few clusters, after a change to catching up. See journal/harder-drills.md.

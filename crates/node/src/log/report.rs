@@ -48,6 +48,7 @@ impl Replica {
         match &self.life {
             Life::Open(open) => {
                 open.describe(&self.context, &mut status);
+                status.verified_in_s = open.first_pass_left(&self.context).map(|left| left.as_secs() + 1);
                 status.scrub_overdue = open.scrubber.is_overdue(self.now());
                 if let Some(caller) = &self.door.doubted {
                     let caller = caller.escape_debug();

@@ -171,6 +171,9 @@ fn machine(page: &mut Page, metrics: &Metrics) {
     page.one("caulk_connections_refused_total", "Connections turned away.", metrics.connections_refused.get());
     page.one("caulk_shed_total", "Connections, requests and answers that found no room.", metrics.shed.get());
     page.one("caulk_disk_wait_seconds_total", "How long the node's thread waited for the disk.", metrics.disk_wait.total().as_secs_f64());
+    let share = *metrics.share.lock();
+    page.one("caulk_budget_spare_bytes_per_second", "What the machine's background work may move.", share.spare_bytes_per_second);
+    page.one("caulk_budget_base_sync_seconds", "What a write of the log takes here without background work.", share.base_sync_seconds);
     page.family("caulk_budget_bytes_total", "What jobs drew from the machine's budget.");
     for (priority, bytes) in PRIORITY_NAMES.iter().zip(&metrics.job_bytes) {
         page.sample(&format!(r#"priority="{priority}""#), bytes.get());

@@ -5,7 +5,7 @@
 //! ends: they follow each other closely, and the memory that they allocate becomes the store.
 
 use super::Budget;
-use super::schedule::{CLASSES, class_of};
+use super::budget::queues::{CLASSES, class_of};
 use crate::disk_work::as_job;
 use caulk_node::{Done, Job, Priority};
 use std::io;
@@ -53,7 +53,7 @@ impl Jobs {
 
     pub fn start(&self, job: Job, finish: impl FnOnce(Done) + Send + 'static) {
         let (priority, budget) = (job.priority, self.budget.clone());
-        let run = move || finish(as_job(job.name, || job.run(&mut budget.claim(priority))));
+        let run = move || finish(as_job(job.name, || budget.run(job)));
         if priority == Priority::Batch {
             return self.batches.send(Box::new(run)).expect("a panic ends the process");
         }

@@ -1,12 +1,13 @@
 //! A wrapper around the disk that counts its bytes, charges them to the budget, and times its calls.
 
 use super::Budget;
-use crate::disk_work::{OTHER_FILES, purpose_of_file};
+use crate::disk_work::{LOG, OTHER_FILES, purpose_of_file};
 use crate::metrics::Metrics;
 use caulk_node::storage::{Disk, File, Origin, Subvolume};
+use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub(crate) struct MeteredDisk {
     pub disk: Arc<dyn Disk>,
@@ -19,12 +20,20 @@ struct MeteredFile {
     purpose: &'static str,
     metrics: Arc<Metrics>,
     budget: Budget,
+    /// What has been written since the last sync, and how long that took.
+    unsynced: Mutex<(u64, Duration)>,
 }
 
 impl MeteredDisk {
     fn wrap(&self, name: &str, file: Box<dyn File>) -> Box<dyn File> {
         let purpose = purpose_of_file(name);
-        Box::new(MeteredFile { file, purpose, metrics: self.metrics.clone(), budget: self.budget.clone() })
+        Box::new(MeteredFile {
+            file,
+            purpose,
+            metrics: self.metrics.clone(),
+            budget: self.budget.clone(),
+            unsynced: Mutex::default(),
+        })
     }
 }
 
@@ -75,9 +84,8 @@ impl Disk for MeteredDisk {
     }
 }
 
-impl File for MeteredFile {
-    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
-        self.budget.note_read(into.len());
+impl MeteredFile {
+    fn read_piece(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         let began = Instant::now();
         self.metrics
             .disk_wait
@@ -86,14 +94,44 @@ impl File for MeteredFile {
             .inspect(|&bytes| self.metrics.disk_work.note(self.purpose, "read", bytes, began.elapsed()))
     }
 
-    fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
-        self.budget.note_moved(blocks.len());
+    fn write_piece(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         let began = Instant::now();
         self.metrics
             .disk_wait
             .during(|| self.file.write(offset, blocks))
             .inspect(|()| self.metrics.disk_written_bytes.add(blocks.len() as u64))
             .inspect(|()| self.metrics.disk_work.note(self.purpose, "write", blocks.len(), began.elapsed()))
+    }
+}
+
+impl File for MeteredFile {
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        self.budget.note_read(into.len());
+        self.budget.call(into.len(), |piece_bytes| {
+            let mut read = 0;
+            for piece in into.chunks_mut(piece_bytes) {
+                let bytes = self.read_piece(offset + read as u64, piece)?;
+                read += bytes;
+                if bytes < piece.len() {
+                    break;
+                }
+            }
+            Ok(read)
+        })
+    }
+
+    fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        self.budget.note_moved(blocks.len());
+        let began = Instant::now();
+        let result = self.budget.call(blocks.len(), |piece_bytes| {
+            let mut pieces = blocks.chunks(piece_bytes).enumerate();
+            pieces.try_for_each(|(number, piece)| {
+                self.write_piece(offset + (number * piece_bytes) as u64, piece)
+            })
+        });
+        let (bytes, time) = &mut *self.unsynced.lock();
+        (*bytes, *time) = (*bytes + blocks.len() as u64, *time + began.elapsed());
+        result
     }
 
     fn set_len(&self, bytes: u64) -> io::Result<()> {
@@ -105,7 +143,12 @@ impl File for MeteredFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        timed(&self.metrics, self.purpose, || self.file.sync())
+        let (began, (bytes, time)) = (Instant::now(), std::mem::take(&mut *self.unsynced.lock()));
+        timed(&self.metrics, self.purpose, || self.file.sync())?;
+        if self.purpose == LOG {
+            self.budget.note_sync(bytes, time + began.elapsed());
+        }
+        Ok(())
     }
 
     fn origin(&self) -> io::Result<Origin> {

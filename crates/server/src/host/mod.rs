@@ -17,7 +17,6 @@ mod no_memo;
 mod private_dir;
 pub mod process;
 mod run_dir;
-mod schedule;
 mod time;
 mod watched_memo;
 

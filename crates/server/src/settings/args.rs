@@ -201,16 +201,15 @@ pub struct StorageArgs {
     // time or test a start. See journal/lazy-verification.md and journal/bugs/k04-damage-that-nobody-has-read.md.
     #[arg(long, value_name = "HOW", value_parser = verify_on_start(), default_value = "budget")]
     pub verify_on_start: VerifyOnStart,
-    /// Every byte on the disk is read and checked at least this often, as far as --recovery-budget allows
+    /// Every byte on the disk is read and checked at least this often, if the disk has the time
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "1h")]
     pub scrub_interval: Duration,
-    /// Bytes a second on the disk of all nodes that share --run-dir. Repair, checkpoints and scrubbing get what
-    /// clients leave of it; 0 is no limit
-    // With 0, a restart of five nodes with 152 MB of log each was verified in 2.0 s, against 13.9 s at 100MB. It was
-    // not measured against the default. That is a limit so that scrubbers do not crowd out clients and urgent repairs.
-    // Choose 0 for a node that has a fast disk to itself. See journal/machine-budget.md.
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "900MB")]
-    pub recovery_budget: u64,
+    /// A cap on the bytes a second that all nodes with this --run-dir move. Repair, checkpoints and scrubbing get at most
+    /// what clients leave of it. With a cap or without, they give way when the log's syncs slow down; with 0 they do not
+    // A cap keeps part of a disk or a link free for other programs. It is off because no one rate fits every disk: one that is too
+    // low slows repairs for nothing. Set it where bandwidth is metered. See journal/sharing-the-disk.md.
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub recovery_budget: Option<u64>,
 }
 
 #[derive(Clone, Debug, clap::Args)]

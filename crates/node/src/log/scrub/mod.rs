@@ -163,6 +163,26 @@ impl Open {
         Ok(())
     }
 
+    /// About how long the first pass will still take.
+    pub(super) fn first_pass_left(&self, context: &Context) -> Option<Duration> {
+        let log = self.consensus.log();
+        let checkpoints = |upto: Offset| {
+            let held = log.checkpoints().iter().filter(|held| held.is_whole() && held.at.end <= upto);
+            held.count() as u64 * context.checkpoint_bytes
+        };
+        let bytes = match &self.scrubber.place {
+            Place::Log(rest) => {
+                let ranges = log.holdings().ranges().iter();
+                let unread =
+                    ranges.map(|it| it.last.end.min(rest.end).saturating_sub(it.after.end.max(rest.start)));
+                unread.sum::<u64>() + checkpoints(Offset::MAX)
+            }
+            Place::Checkpoint(upto, _) => checkpoints(*upto),
+            Place::Fill(_) => 0,
+        };
+        self.scrubber.pacing.first_pass_left(context.now(), bytes.div_ceil(context.config.io_unit_bytes))
+    }
+
     /// Whether this node's vote waits for a first pass through a log that is full of holes.
     pub(super) fn is_mending(&self) -> bool {
         self.scrubber.holes_found >= SCATTERED_HOLES

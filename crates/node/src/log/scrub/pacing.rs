@@ -37,6 +37,8 @@ pub struct Pacing {
     passes: u64,
     /// About how many I/O units this pass has still to read. It is not kept up during the first.
     units_left: u64,
+    /// The units of the last job that was not much smaller than those before it, and how long it took.
+    measured: Option<(u64, Duration)>,
     calm_since: Time,
     has_met_damage: bool,
 }
@@ -51,6 +53,7 @@ impl Pacing {
             checked_since: now,
             passes: 0,
             units_left: 0,
+            measured: None,
             calm_since: now,
             has_met_damage: false,
         }
@@ -77,6 +80,14 @@ impl Pacing {
         now - self.checked_since > self.interval
     }
 
+    /// How long so many `units` of it will take at the last job's pace, or at the present one's, if that is already slower.
+    pub fn first_pass_left(&self, now: Time, units: u64) -> Option<Duration> {
+        let (done, took) = self.measured.filter(|_| self.passes == 0)?;
+        let running = if self.due_at == Time::MAX { now - self.job_began_at } else { Duration::ZERO };
+        let pace = took.max(running);
+        Some(pace.mul_f64(units as f64 / done as f64).saturating_sub(running))
+    }
+
     pub fn put_off_until(&mut self, time: Time) {
         self.due_at = time;
     }
@@ -98,6 +109,9 @@ impl Pacing {
 
     pub fn end_job(&mut self, now: Time, units: u64) {
         self.units_left = self.units_left.saturating_sub(units);
+        if self.measured.is_none_or(|(most, _)| 2 * units > most) {
+            self.measured = Some((units, now - self.job_began_at));
+        }
         self.due_at = now;
         if self.passes > 0 {
             let earned = now + (now - self.job_began_at) * PAUSE_PER_READ;
@@ -184,6 +198,19 @@ mod tests {
         let mut pacing = Pacing::new(Time::ZERO, HOUR);
         pacing.end_pass(HOUR * 3 / 4, 1);
         assert!(!pacing.is_overdue(HOUR) && pacing.is_overdue(HOUR * 5 / 4));
+    }
+
+    #[test]
+    fn the_rest_of_the_first_pass_is_reckoned_from_the_last_job_or_a_slower_one_that_runs() {
+        let (mut pacing, second) = (Pacing::new(Time::ZERO, HOUR), Duration::from_secs(1));
+        assert_eq!(pacing.first_pass_left(second, 100), None);
+        pacing.begin_job(second);
+        pacing.end_job(3 * second, 10);
+        pacing.begin_job(3 * second);
+        assert_eq!(pacing.first_pass_left(4 * second, 90), Some(17 * second));
+        assert_eq!(pacing.first_pass_left(13 * second, 90), Some(80 * second));
+        pacing.end_pass(20 * second, 100);
+        assert_eq!(pacing.first_pass_left(20 * second, 100), None);
     }
 
     #[test]

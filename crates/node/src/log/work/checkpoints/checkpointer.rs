@@ -102,6 +102,7 @@ impl Open {
         let priority = raised.fold(self.checkpoint_priority(), Priority::min);
         self.start_checkpoint_job(context, "checkpoint", priority, move |pace| {
             raises.into_iter().for_each(|(flag, priority)| pace.raise_when(flag, priority));
+            pace.take_turn(&is_urgent);
             let spend = &mut |bytes| {
                 pay(pace, bytes, is_urgent.load(Relaxed) || is_awaited.load(Relaxed));
                 done_bytes.fetch_add(bytes, Relaxed);

@@ -1,31 +1,14 @@
-//! The arithmetic of the machine's I/O budget: a queue for each class of work.
+//! The arithmetic of `--recovery-budget`: a fixed rate for all that the machine's nodes move.
 //!
-//! The processes that share this can die at any moment, so it holds only numbers, and nothing that must be given back.
-//! Work is measured in the time that it takes at the budget's rate. Each class has two running totals: what was asked
-//! for, and what was served. Whoever reads the schedule first shares out the time that has passed since the last
-//! reader, most urgent class first. A job's position is the total that was asked for before it, and it may start once
-//! that much is served. So a job that dies while it waits costs the others only its own turn.
+//! Work is measured in the time that it takes at that rate. Whoever reads the schedule first shares out the time that has
+//! passed since the last reader among the [`Queues`].
 //!
 //! I/O for clients never waits. It is charged afterwards, and is served before all the rest.
 
-use caulk_node::{Priority, Time};
+use super::ledger::Shared;
+use super::queues::{CLASSES, LOADING, QUORUM, QueuePosition, Queues, REPAIR, SCRUB};
+use caulk_node::Time;
 use std::time::Duration;
-
-/// What a node must read before it can talk to its peers. It is little, and all its other work waits for it.
-pub(super) const STARTING: usize = 0;
-const QUORUM: usize = STARTING + 1;
-/// Work for a quorum is ranked by what its node lacks: under 1 MiB, under 2 MiB, and so on to 1 GiB and over.
-const QUORUM_CLASSES: usize = 12;
-/// The last of those is also for loading the state, which no election waits for.
-const LOADING: usize = REPAIR - 1;
-const REPAIR: usize = QUORUM + QUORUM_CLASSES;
-/// Followers that load their state are ranked by how far behind they are: under 16 MiB, and so on to 256 MiB and
-/// over. The first of these classes is that of repair, so that a follower that is only a little behind soon catches up.
-const FOLLOWER_CLASSES: usize = 6;
-const ROOM: usize = REPAIR + FOLLOWER_CLASSES;
-const CHECKPOINT: usize = ROOM + 1;
-const SCRUB: usize = CHECKPOINT + 1;
-pub(super) const CLASSES: usize = SCRUB + 1;
 
 /// The largest share that is counted for clients. They may use more, but a budget that is too small must not stop a
 /// repair.
@@ -43,39 +26,6 @@ const MOST_REFUNDABLE: Duration = Duration::from_secs(1);
 /// this long, less urgent work does not take its place.
 const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
 
-/// `None` for work that a client waits for, which never queues.
-pub(super) fn class_of(priority: Priority) -> Option<usize> {
-    match priority {
-        Priority::Batch | Priority::Client | Priority::Page => None,
-        Priority::Quorum { lacking_bytes } => Some(QUORUM + rank(lacking_bytes >> 20, QUORUM_CLASSES)),
-        Priority::Repair => Some(REPAIR),
-        Priority::Loading { behind_bytes } => Some(REPAIR + rank(behind_bytes >> 24, FOLLOWER_CLASSES)),
-        Priority::Room => Some(ROOM),
-        Priority::Checkpoint => Some(CHECKPOINT),
-        Priority::Scrub => Some(SCRUB),
-    }
-}
-
-/// By powers of two, so that the schedule has a fixed size.
-fn rank(size: u64, ranks: usize) -> usize {
-    size.checked_ilog2().map_or(0, |log| log as usize + 1).min(ranks - 1)
-}
-
-/// The percentage that a class gets whatever waits above it. Without checkpoints, logs would grow for ever.
-fn floor_percent(class: usize) -> u64 {
-    match class {
-        REPAIR | SCRUB => 5,
-        CHECKPOINT => 12,
-        _ => 1,
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct QueuePosition {
-    class: usize,
-    ahead: u64,
-}
-
 /// All in nanoseconds.
 #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(super) struct Schedule {
@@ -86,39 +36,45 @@ pub(super) struct Schedule {
     /// What they have been served lately, and no loading has had back.
     refundable: u64,
     kept_until: u64,
-    asked: [u64; CLASSES],
-    served: [u64; CLASSES],
+    queues: Queues,
 }
 
-impl Schedule {
-    /// False for a schedule that cannot be right, such as one that another build wrote in another layout.
-    pub fn adds_up(&self) -> bool {
-        self.served.iter().zip(self.asked).all(|(&served, asked)| served <= asked)
+impl Shared for Schedule {
+    const FILE_NAME: &str = "budget-4";
+    const FILE_BYTES: usize = 512;
+
+    fn adds_up(&self) -> bool {
+        self.queues.adds_up()
     }
 
-    pub fn advance(&mut self, now: Time) {
+    fn queues(&self) -> &Queues {
+        &self.queues
+    }
+
+    fn wait(&self, position: QueuePosition) -> Duration {
+        let kept = if position.class < LOADING { 0 } else { self.kept_until.saturating_sub(self.at) };
+        Duration::from_nanos(self.queues.before(position, self.queues.backlog(0..position.class).max(kept)))
+    }
+
+    fn advance(&mut self, now: Time) {
         let now = now.as_nanos() as u64;
         let passed = now.saturating_sub(std::mem::replace(&mut self.at, now));
-        let for_quorum: u64 = (QUORUM..LOADING).map(|class| self.backlog(class)).sum();
+        let for_quorum = self.queues.backlog(QUORUM..LOADING);
         if for_quorum > 0 {
             self.kept_until = now - passed + for_quorum.min(passed) + KEPT_FOR_QUORUM.as_nanos() as u64;
         }
         let mut left = passed - self.serve_clients(passed);
-        for class in 0..CLASSES {
-            left -= self.serve(class, left.min(passed / 100 * floor_percent(class)));
-        }
-        for class in 0..CLASSES {
-            if class == LOADING {
-                left = left.min(now.saturating_sub(self.kept_until));
-            }
-            left -= self.serve(class, left);
-        }
+        left -= self.queues.serve_floors(0..CLASSES, passed, left);
+        left -= self.queues.serve(0..LOADING, left);
+        self.queues.serve(LOADING..CLASSES, left.min(now.saturating_sub(self.kept_until)));
     }
+}
 
+impl Schedule {
     /// Returns how much of the time that has `passed` was theirs.
     fn serve_clients(&mut self, passed: u64) -> u64 {
         let share = passed / 100 * CLIENTS_PERCENT;
-        let for_repairs: u64 = (0..=REPAIR).map(|class| self.backlog(class)).sum();
+        let for_repairs = self.queues.backlog(0..REPAIR + 1);
         let burst_left = (CLIENTS_BURST.as_nanos() as u64).saturating_sub(self.burst);
         let beyond = (passed - share).saturating_sub(for_repairs).min(burst_left);
         let served = self.owed_by_clients.min(share + beyond);
@@ -128,17 +84,9 @@ impl Schedule {
         served
     }
 
-    /// The place at the end of a class's queue.
-    pub fn next_position(&self, class: usize) -> QueuePosition {
-        QueuePosition { class, ahead: self.asked[class] }
-    }
-
-    /// A job waits for the work before it, and not for its own. So a lone job never waits for its first I/O unit, and an
-    /// urgent one keeps its class busy while it works, where less urgent work would otherwise slip in.
-    ///
     /// Scrubbing pays half as much again. It goes on for minutes, and a disk that is kept full makes every sync wait.
     pub fn enqueue(&mut self, class: usize, cost: Duration) {
-        self.asked[class] += cost.as_nanos() as u64 * if class == SCRUB { 3 } else { 2 } / 2;
+        self.queues.enqueue(class, cost.as_nanos() as u64 * if class == SCRUB { 3 } else { 2 } / 2);
     }
 
     pub fn charge_clients(&mut self, cost: Duration) {
@@ -149,35 +97,15 @@ impl Schedule {
     /// For a loading on a disk that can do far more than the budget. It gets back what the clients have taken, and so has the whole
     /// budget at most. More urgent work has that first, or a repair would be slower than the loading beside it.
     pub fn refund(&mut self, class: usize) {
-        (0..=class).for_each(|class| self.refundable -= self.serve(class, self.refundable));
-    }
-
-    /// About how long until this position's turn, if nothing more urgent arrives. Zero means now.
-    pub fn wait(&self, QueuePosition { class, ahead }: QueuePosition) -> Duration {
-        // A position beyond the queue's end is from before the run directory was emptied.
-        if ahead <= self.served[class] || ahead > self.asked[class] {
-            return Duration::ZERO;
-        }
-        let own = ahead - self.served[class];
-        let above: u64 = (0..class).map(|class| self.backlog(class)).sum();
-        let above = if class < LOADING { above } else { above.max(self.kept_until.saturating_sub(self.at)) };
-        Duration::from_nanos((own + above).min(own.saturating_mul(100) / floor_percent(class)))
-    }
-
-    fn backlog(&self, class: usize) -> u64 {
-        self.asked[class] - self.served[class]
-    }
-
-    fn serve(&mut self, class: usize, most: u64) -> u64 {
-        let served = self.backlog(class).min(most);
-        self.served[class] += served;
-        served
+        self.refundable -= self.queues.serve(0..class + 1, self.refundable);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::queues::class_of;
     use super::*;
+    use caulk_node::Priority;
 
     const SLICE: Duration = Duration::from_millis(1);
 
@@ -195,7 +123,7 @@ mod tests {
             for (job, priority) in jobs.into_iter().enumerate() {
                 let class = class_of(priority).unwrap();
                 let position = *positions[job].get_or_insert_with(|| {
-                    let position = schedule.next_position(class);
+                    let position = schedule.queues.next_position(class);
                     schedule.enqueue(class, SLICE);
                     position
                 });
@@ -229,12 +157,12 @@ mod tests {
         let (mut schedule, loading, mut ticks) = (Schedule::default(), REPAIR + 1, 1..);
         schedule.enqueue(loading, Duration::from_secs(100));
         clients.map(|percent| {
-            let before = schedule.served[loading];
+            let before = schedule.queues.backlog(0..CLASSES);
             for tick in ticks.by_ref().take(1000) {
                 schedule.charge_clients(SLICE * percent / 100);
                 schedule.advance(SLICE * tick);
             }
-            (schedule.served[loading] - before) / 10_000_000
+            (before - schedule.queues.backlog(0..CLASSES)) / 10_000_000
         })
     }
 
@@ -257,9 +185,9 @@ mod tests {
         [REPAIR, loading].into_iter().for_each(|class| schedule.enqueue(class, cost));
         schedule.charge_clients(cost);
         schedule.advance(cost * 5 / 4);
-        assert!(schedule.backlog(REPAIR) > 0);
+        assert!(schedule.queues.backlog(0..loading) > 0);
         schedule.refund(loading);
-        assert!(schedule.backlog(REPAIR) == 0 && schedule.backlog(loading) > 0);
+        assert!(schedule.queues.backlog(0..loading) == 0 && schedule.queues.backlog(loading..CLASSES) > 0);
     }
 
     /// H100.
@@ -267,13 +195,13 @@ mod tests {
     fn a_loading_on_a_disk_that_can_do_more_has_the_whole_budget_and_no_more() {
         for percent in [0, 75, 150] {
             let (mut schedule, mut units) = (Schedule::default(), 0);
-            let mut position = schedule.next_position(REPAIR);
+            let mut position = schedule.queues.next_position(REPAIR);
             for tick in 1..=100_000 {
                 schedule.charge_clients(SLICE / 10 * percent / 100);
                 schedule.advance(SLICE / 10 * tick);
                 schedule.refund(REPAIR);
                 if schedule.wait(position).is_zero() {
-                    position = schedule.next_position(REPAIR);
+                    position = schedule.queues.next_position(REPAIR);
                     schedule.enqueue(REPAIR, 100 * SLICE);
                     units += 1;
                 }
@@ -310,7 +238,7 @@ mod tests {
         let mut schedule = Schedule::default();
         schedule.enqueue(QUORUM, SLICE);
         schedule.enqueue(REPAIR, 20 * SLICE);
-        let position = schedule.next_position(REPAIR);
+        let position = schedule.queues.next_position(REPAIR);
         schedule.advance(KEPT_FOR_QUORUM / 2);
         assert!(!schedule.wait(position).is_zero());
         schedule.advance(KEPT_FOR_QUORUM * 2);
@@ -321,7 +249,7 @@ mod tests {
     fn a_job_that_dies_waiting_costs_one_turn() {
         let mut schedule = Schedule::default();
         schedule.enqueue(0, SLICE);
-        let position = schedule.next_position(0);
+        let position = schedule.queues.next_position(0);
         assert_eq!(schedule.wait(position), SLICE);
         schedule.advance(SLICE);
         assert!(schedule.wait(position).is_zero());
