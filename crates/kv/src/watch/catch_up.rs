@@ -32,7 +32,7 @@ impl CatchUp {
 
     /// The work of delivering `changes`: how often a watcher would be compared with one. It counts no further than `most`.
     pub fn looks(&self, changes: &[Change], most: usize) -> usize {
-        changes.iter().flat_map(|change| self.index.candidates(change.record.key())).take(most).count()
+        changes.iter().flat_map(|change| self.index.watchers_of(change.record.key())).take(most).count()
     }
 
     /// Whether any of them wants the previous versions of `key`. If not, the cost of finding them can be

@@ -5,7 +5,7 @@
 //! waits for its turn to catch up. Too many watchers therefore make events late, and do not hold up the node.
 
 use super::catch_up::MAX_READY;
-use super::index::{Index, count_candidacies};
+use super::index::{Index, count_among};
 use super::twins::Twins;
 use super::{LeftInLog, State, Watcher, Watchers};
 use crate::api::{Keys, Revision};
@@ -82,7 +82,7 @@ impl<'a> Budget<'a> {
 
     /// The same for all of a large revision that a watcher of `keys` will be compared with, if it begins that.
     fn spend_large_events(&mut self, keys: &Keys) -> bool {
-        let events = count_candidacies(keys, &self.large_keys) * looks_to_compare(keys);
+        let events = count_among(keys, &self.large_keys) * looks_to_compare(keys);
         let before = self.large_events;
         self.large_events = before.saturating_sub(events);
         events <= 1 || before > 0
@@ -97,7 +97,7 @@ impl Watcher {
     fn judge(&self, change: &Change, is_stream_full: bool, budget: &mut Budget) -> Verdict {
         let (record, watch) = (&change.record, &self.watch);
         let filtered = if record.is_deletion() { watch.no_deletes } else { watch.no_puts };
-        let wants = budget.revision >= self.next && !filtered && watch.keys.contains(record.key());
+        let wants = budget.revision >= self.next && !filtered;
         let (begins_message, looks) = (wants && self.gathered.0.is_empty(), looks_to_compare(&watch.keys));
         let pay = |budget: &mut Budget| match begins_message {
             true => {
@@ -165,7 +165,7 @@ impl Watchers {
             }
             budget.note_change(revision, rest.clone());
             rest.next();
-            for number in index.candidates(change.record.key()) {
+            for number in index.watchers_of(change.record.key()) {
                 let watcher = self.watchers.get_mut(&number).expect("an index has only those that exist");
                 let stream = self.streams.get_mut(&watcher.stream).expect("a watcher ends with its stream");
                 match watcher.judge(change, self.room.is_full(stream), &mut budget) {

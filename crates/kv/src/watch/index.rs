@@ -1,23 +1,18 @@
 //! Finds the watchers of a key without asking each of them.
 //!
-//! A range is filed under a prefix that all its keys share. Most ranges *are* prefixes, and in practice those
-//! have few different lengths, so a key costs one look-up for each length in use. No budget counts those,
-//! so a prefix is cut at [`LONGEST_PREFIX`]. The watchers that then share one are candidates, which are counted.
+//! Single keys are in a map, and ranges in an interval tree. So the work for a key follows the number of its own watchers,
+//! and the logarithm of all the others, however alike their ranges are.
 
+use super::intervals::Intervals;
 use crate::api::Keys;
 use bytes::Bytes;
-use std::collections::BTreeMap;
-
-const LONGEST_PREFIX: usize = 64;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Index {
-    singles: Bucket,
-    /// By the length of the prefix.
-    ranges: BTreeMap<usize, Bucket>,
+    singles: BTreeMap<Bytes, BTreeSet<u64>>,
+    ranges: Intervals,
 }
-
-type Bucket = BTreeMap<Bytes, BTreeMap<u64, Keys>>;
 
 impl Index {
     pub fn is_empty(&self) -> bool {
@@ -25,80 +20,37 @@ impl Index {
     }
 
     pub fn insert(&mut self, keys: &Keys, watcher: u64) {
-        let prefix = prefix(keys);
-        // A slice would keep all of this watcher's key alive for as long as any other shares the prefix.
-        let prefix = if keys.is_single() { prefix } else { Bytes::copy_from_slice(&prefix) };
-        let bucket =
-            if keys.is_single() { &mut self.singles } else { self.ranges.entry(prefix.len()).or_default() };
-        bucket.entry(prefix).or_default().insert(watcher, keys.clone());
+        if keys.is_single() {
+            self.singles.entry(keys.key.clone()).or_default().insert(watcher);
+        } else {
+            self.ranges.insert(keys, watcher);
+        }
     }
 
     pub fn remove(&mut self, keys: &Keys, watcher: u64) {
-        let prefix = prefix(keys);
-        let bucket =
-            if keys.is_single() { &mut self.singles } else { self.ranges.entry(prefix.len()).or_default() };
-        if let Some(watchers) = bucket.get_mut(&prefix) {
-            watchers.remove(&watcher);
-            if watchers.is_empty() {
-                bucket.remove(&prefix);
-            }
-        }
-        if bucket.is_empty() && !keys.is_single() {
-            self.ranges.remove(&prefix.len());
+        if !keys.is_single() {
+            self.ranges.remove(keys, watcher);
+        } else if self.singles.get_mut(&keys.key).is_some_and(|all| all.remove(&watcher) && all.is_empty()) {
+            self.singles.remove(&keys.key);
         }
     }
 
     pub fn watches(&self, key: &[u8]) -> bool {
-        self.near(key).any(|(_, keys)| keys.contains(key))
+        self.watchers_of(key).next().is_some()
     }
 
-    /// All the watchers of `key`, and those whose ranges only share a prefix with it.
-    pub fn candidates(&self, key: &[u8]) -> impl Iterator<Item = u64> {
-        self.near(key).map(|(&watcher, _)| watcher)
-    }
-
-    fn near(&self, key: &[u8]) -> impl Iterator<Item = (&u64, &Keys)> {
-        let ranges = self.ranges.range(..=key.len()).filter_map(|(&len, bucket)| bucket.get(&key[..len]));
-        self.singles.get(key).into_iter().chain(ranges).flatten()
+    pub fn watchers_of(&self, key: &[u8]) -> impl Iterator<Item = u64> {
+        self.singles.get(key).into_iter().chain(self.ranges.around(key)).flatten().copied()
     }
 }
 
-/// For how many of the `sorted` keys a watcher of `keys` is a candidate.
-pub(super) fn count_candidacies(keys: &Keys, sorted: &[&[u8]]) -> usize {
-    let prefix = prefix(keys);
-    let rest = &sorted[sorted.partition_point(|&key| key < &prefix[..])..];
-    rest.partition_point(|&key| if keys.is_single() { key == prefix } else { key.starts_with(&prefix) })
-}
-
-fn prefix(keys: &Keys) -> Bytes {
-    let Keys { key, end } = keys;
-    if keys.is_single() {
-        return key.clone();
-    }
-    if keys.is_open_ended() {
-        return Bytes::new();
-    }
-    let shared = key.iter().zip(end).take(LONGEST_PREFIX).take_while(|(a, b)| a == b).count();
-    // The keys from "ab…" up to "ac" all begin with "ab".
-    let one_more = end.len() == shared + 1
-        && key.get(shared).is_some_and(|&byte| end[shared].checked_sub(1) == Some(byte));
-    key.slice(..LONGEST_PREFIX.min(shared + usize::from(one_more)))
+/// How many of the `sorted` keys are among `keys`.
+pub(super) fn count_among(keys: &Keys, sorted: &[&[u8]]) -> usize {
+    sorted[sorted.partition_point(|&key| key < &keys.key[..])..].partition_point(|&key| keys.contains(key))
 }
 
 #[test]
-fn prefixes_of_many_lengths_cost_a_key_few_look_ups() {
-    let mut index = Index::default();
-    for length in 1..1000 {
-        let [key, end] = ["b", "c"].map(|last| ("a".repeat(length) + last).into());
-        index.insert(&Keys { key, end }, length as u64);
-    }
-    assert!(index.ranges.len() <= LONGEST_PREFIX);
-    let is_watched = |last| index.watches(("a".repeat(500) + last).as_bytes());
-    assert_eq!(["a", "b", "bb", "c"].map(is_watched), [false, true, true, false]);
-}
-
-#[test]
-fn a_shared_prefix_does_not_keep_the_key_of_a_watcher_that_has_ended() {
+fn the_key_of_a_watcher_that_has_ended_is_not_kept() {
     let mut index = Index::default();
     let [long, short] = [vec![b'a'; 1000], vec![b'a']].map(|key| Keys { key: key.into(), end: "b".into() });
     index.insert(&long, 1);

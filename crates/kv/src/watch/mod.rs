@@ -11,6 +11,7 @@
 mod catch_up;
 mod fan_out;
 mod index;
+mod intervals;
 mod left_in_log;
 mod news;
 mod room;

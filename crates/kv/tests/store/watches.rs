@@ -310,16 +310,19 @@ fn a_large_revision_is_given_whole_to_a_few_watchers_at_a_time_and_filters_do_no
     assert_eq!(passes(true).iter().sum::<usize>(), 0);
 }
 
-/// Each watcher wants only the first key. But it is compared with all the others, which takes longer if its own are long.
 #[test]
-fn a_pass_counts_the_keys_that_a_watcher_is_only_compared_with_and_their_length() {
-    for (stem, count) in [("k".repeat(100), 1500), ("k".repeat(10_000), 70)] {
-        let mut cluster = Cluster::new();
+fn a_pass_counts_only_the_keys_that_a_watcher_watches_and_their_length() {
+    let passes = |length, count, watched: usize| {
+        let (mut cluster, stem) = (Cluster::new(), "k".repeat(length));
         (0..4000).for_each(|key| _ = cluster.op(put(&format!("{stem}{key:04}"), "")));
-        let watch = Watch { keys: keys(&format!("{stem}0000"), &format!("{stem}0001")), ..Watch::default() };
-        let passes = events_in_each_pass(&mut cluster, count, watch, delete("k", "l"));
-        assert!(passes.len() > 1 && passes.iter().sum::<usize>() == count as usize, "{passes:?}");
-    }
+        let keys = keys(&format!("{stem}0000"), &format!("{stem}{watched:04}"));
+        let passes =
+            events_in_each_pass(&mut cluster, count, Watch { keys, ..Watch::default() }, delete("k", "l"));
+        assert_eq!(passes.iter().sum::<usize>(), count as usize * watched);
+        passes.len()
+    };
+    assert_eq!([passes(100, 1500, 1), passes(100, 70, 4000)], [1, 1]);
+    assert!(passes(100, 1500, 4000) > 1 && passes(10_000, 70, 4000) > 1);
 }
 
 #[test]
