@@ -100,8 +100,9 @@ impl Recent {
     /// The keys at `revision`, if every change since then is here, with what it replaced. `store` must be the state after
     /// the last change pushed.
     pub fn rewind(&self, store: &Store, keys: &Keys, revision: Revision) -> Option<HistoricalView> {
+        let changes = self.from(Revision(revision.0 + 1))?;
         let mut rewind = Rewind::new(store, keys, revision);
-        for change in self.from(Revision(revision.0 + 1))? {
+        for change in changes {
             if rewind.wants(change.record.key()) {
                 if change.lacks_previous() {
                     return None;

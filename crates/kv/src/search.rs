@@ -44,6 +44,7 @@ pub struct Search {
     version_bytes: u64,
     list_bytes: u64,
     allowance: u64,
+    is_given_up: bool,
 }
 
 impl Search {
@@ -58,6 +59,11 @@ impl Search {
             } else if !is_listing {
                 search.follow(record.key().into(), record.offset());
             }
+        }
+        // A key that has existed ever since need not be sought among the deletions.
+        if keys.is_single() && keys.select(&tree).any(|record| record.header().created <= revision) {
+            search.floor = revision;
+            return search;
         }
         for (key, offset) in deletions.since(&keys, revision) {
             if is_listing { search.list(key, offset) } else { search.follow(key.into(), offset) }
@@ -83,12 +89,17 @@ impl Search {
     fn seeking_nothing(rewind: Rewind, floor: Revision, allowance: u64) -> Search {
         let (sought, trails, located, version_bytes, list_bytes) = Default::default();
         let reached = rewind.view.revision;
-        Search { rewind, sought, trails, located, reached, floor, version_bytes, list_bytes, allowance }
+        Search { rewind, sought, trails, located, reached, floor, version_bytes, list_bytes, allowance, is_given_up: false }
     }
 
     /// Whether it has exceeded its allowance. It then keeps nothing more, and is of no further use.
     pub fn is_too_large(&self) -> bool {
-        self.bytes() > self.allowance
+        self.is_given_up || self.bytes() > self.allowance
+    }
+
+    /// From now on it counts as too large.
+    pub fn give_up(&mut self) {
+        self.is_given_up = true;
     }
 
     /// The memory that it has taken so far.

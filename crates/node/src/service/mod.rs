@@ -113,6 +113,7 @@ enum Finished {
         call: u64,
         result: ReadResult,
     },
+    LookedUp(calls::LookedUp),
     HistoricalView(Rewound),
     Search(Searched),
     CatchUp(CaughtUp),
@@ -233,6 +234,10 @@ impl Service {
             Some(Finished::Read { call, result }) => {
                 let (handlers, mut cx) = self.enter(replica);
                 handlers.calls.finish_read(call, result, &mut cx);
+            }
+            Some(Finished::LookedUp(looked_up)) => {
+                let (handlers, mut cx) = self.enter(replica);
+                handlers.calls.finish_lookups(looked_up, &mut cx);
             }
             Some(Finished::HistoricalView(rewound)) => {
                 self.views.finish(rewound, &self.config, replica);
@@ -455,6 +460,12 @@ impl<'a> Context<'a> {
             self.applier.state().map(|state| state.at).into_iter().chain(self.replica.commit_told_by(leader));
         others
             .fold(self.replica.last_commit(), |newest, it| if it.index > newest.index { it } else { newest })
+    }
+
+    /// Whether a job that reads the log may come to an entry at which others must wait for it.
+    fn has_bulky_entry(&self) -> bool {
+        self.bulk_gate.is_taken()
+            || self.applier.state().is_some_and(|state| state.bulky_entry_end > self.replica.trim().end)
     }
 
     /// The state, if clients may see it. After a forced recovery its revision is lower than some clients have

@@ -66,6 +66,8 @@ pub(super) struct ViewCache {
     /// In the order of their last use. A large one stays here for as long as any call has it.
     kept: Vec<Kept>,
     running: Vec<Wanted>,
+    /// The jobs that have ended since the blocked reads were last tried.
+    news: Vec<Wanted>,
     /// For the pages of listings. It goes with the last view.
     links: Option<LinkCache>,
     /// The sizes of the small views that jobs have made, and what calls held of them when this step began.
@@ -227,9 +229,17 @@ pub(super) fn find(
     share: Option<&Share>,
     cx: &mut Context,
 ) -> Found {
-    let Some(state) = cx.applier.state().filter(|state| state.store.revision() >= revision) else {
-        return Found::Later;
-    };
+    at_hand(keys, revision, held, cx).map_or_else(|| make(keys, revision, extent, held, share, cx), Found::Ready)
+}
+
+/// The first half of [`find`]: a view that is cached, or that the changes in memory give.
+pub(super) fn at_hand(
+    keys: &Keys,
+    revision: Revision,
+    held: Option<&[HistoricalView]>,
+    cx: &mut Context,
+) -> Option<HistoricalView> {
+    let state = cx.applier.state().filter(|state| state.store.revision() >= revision)?;
     let (store, cache) = (&state.store, &mut *cx.views);
     let listing = held.unwrap_or_default().iter().find(|view| view.lists(keys, revision));
     let (is_wide, may_list) = (store.count(keys) > WIDE_KEYS, held.is_some() && listing.is_none());
@@ -247,10 +257,27 @@ pub(super) fn find(
         let weight = Weight { most_bytes, tree_bytes: view.tree_bytes(), replaced_bytes };
         Some((view, weight, None))
     };
-    if let Some((view, weight, charge)) = known.or_else(from_memory) {
-        cache.kept.push(Kept { view: view.clone(), weight, used: cx.now, is_awaited: false, charge });
-        return Found::Ready(view);
-    }
+    let (view, weight, charge) = known.or_else(from_memory)?;
+    cache.kept.push(Kept { view: view.clone(), weight, used: cx.now, is_awaited: false, charge });
+    Some(view)
+}
+
+/// The second half: it starts a job for the view, if it can.
+pub(super) fn make(
+    keys: &Keys,
+    revision: Revision,
+    extent: Extent,
+    held: Option<&[HistoricalView]>,
+    share: Option<&Share>,
+    cx: &mut Context,
+) -> Found {
+    let Some(state) = cx.applier.state().filter(|state| state.store.revision() >= revision) else {
+        return Found::Later;
+    };
+    let (store, cache) = (&state.store, &mut *cx.views);
+    let listing = held.unwrap_or_default().iter().find(|view| view.lists(keys, revision));
+    let (is_wide, may_list) = (store.count(keys) > WIDE_KEYS, held.is_some() && listing.is_none());
+    let replaced_bytes = listing.is_none().then_some(state.replaced_bytes);
     let holds = held.unwrap_or_default().iter().map(small_bytes).sum::<u64>();
     if holds > TRIFLE_BYTES && cache.small_bytes_held > SMALL_POOL_BYTES {
         return Found::Refused(Error::Overloaded);
@@ -344,6 +371,17 @@ impl ViewCache {
         self.running.len()
     }
 
+    /// Whether a read that was told to wait for this view, and has no listing of it, need not even ask. Every job that ends wakes all
+    /// such reads, and only one of them can have the next.
+    pub fn has_nothing_for(&self, keys: &Keys, revision: Revision) -> bool {
+        !self.has_job_for(Priority::Client)
+            && !self.news.iter().any(|job| job.revision == revision && job.keys.covers(keys))
+    }
+
+    pub fn forget_news(&mut self) {
+        self.news.clear();
+    }
+
     fn has_job_for(&self, priority: Priority) -> bool {
         let most = if priority == Priority::Page { MAX_PAGE_JOBS } else { MAX_JOBS };
         self.running.iter().filter(|job| job.priority == priority).count() < most
@@ -408,7 +446,7 @@ impl ViewCache {
         replica: &mut Replica,
     ) {
         if let Some(at) = self.running.iter().position(|job| *job == wanted) {
-            self.running.remove(at);
+            self.news.push(self.running.remove(at));
         }
         match result {
             Ok(Some((view, weight))) => {

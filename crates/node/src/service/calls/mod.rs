@@ -9,6 +9,7 @@ mod effort;
 mod in_doubt;
 mod kind;
 mod lateness;
+mod lookups;
 mod members;
 mod overruled;
 mod peer_answers;
@@ -16,6 +17,7 @@ mod reads;
 mod turns;
 
 pub(super) use effort::ReadResult;
+pub(super) use lookups::LookedUp;
 pub(super) use in_doubt::Searched;
 
 use super::Context;

@@ -17,6 +17,7 @@ use super::super::views::{self, Extent, Found};
 use super::super::{Context, Finished};
 use super::effort::{Effort, ReadResult};
 use super::kind::Read;
+use super::lookups::Lookups;
 use super::peer_answers::{PeerAnswers, large_size};
 use super::turns::Turns;
 use super::{Call, Caller, Calls, Stage};
@@ -75,6 +76,7 @@ pub(super) struct Reads {
     long_jobs: Vec<u64>,
     /// Those whose jobs read the log.
     log_jobs: Vec<u64>,
+    pub lookups: Lookups,
     turns: Turns,
     peer_answers: PeerAnswers,
     /// What reads have cost the node's own thread in this step.
@@ -112,11 +114,11 @@ impl Reads {
 }
 
 impl Call {
-    fn read(&self) -> &Read {
+    pub(super) fn read(&self) -> &Read {
         self.kind.read().expect("it was routed as a read")
     }
 
-    fn read_mut(&mut self) -> &mut Read {
+    pub(super) fn read_mut(&mut self) -> &mut Read {
         self.kind.read_mut().expect("it was routed as a read")
     }
 
@@ -312,6 +314,8 @@ impl Calls {
                 _ => {}
             }
         }
+        cx.views.forget_news();
+        self.start_lookups(cx);
     }
 
     fn serve(&mut self, number: u64, state: &State, cx: &mut Context) {
@@ -319,6 +323,9 @@ impl Calls {
         let effort = call.read().effort;
         let for_peer = matches!(call.caller, Caller::Peer(_));
         if effort > Effort::Inline && !self.reads.has_job_for(effort) || call.awaits_values(cx.applier) {
+            return self.block(number, cx);
+        }
+        if call.read().awaits_view.as_deref().is_some_and(|(keys, at)| cx.views.has_nothing_for(keys, *at)) {
             return self.block(number, cx);
         }
         if for_peer
@@ -444,8 +451,7 @@ impl Calls {
         read: impl FnOnce(History) -> Result<Result<WireReply, Error>, ReadError> + Send + 'static,
         cx: &mut Context,
     ) {
-        let is_bulky = cx.bulk_gate.is_taken()
-            || cx.applier.state().is_some_and(|state| state.bulky_entry_end > cx.replica.trim().end);
+        let is_bulky = cx.has_bulky_entry();
         if !self.reads.has_job_for(Effort::Short) || is_bulky && self.reads.log_jobs.len() >= MAX_BULKY_JOBS {
             return self.block(number, cx);
         }
@@ -476,6 +482,11 @@ impl Calls {
         self.reads.long_jobs.retain(|&other| other != number);
         self.reads.log_jobs.retain(|&other| other != number);
         self.unblock();
+        self.take_result(number, result, cx);
+    }
+
+    /// From a job.
+    pub(super) fn take_result(&mut self, number: u64, result: ReadResult, cx: &mut Context) {
         if let ReadResult::Unreadable(ReadError::Suspect(suspect)) = result {
             cx.replica.handle_suspect(suspect);
         }
@@ -511,6 +522,7 @@ impl Calls {
     }
 
     fn conclude(&mut self, number: u64, result: ReadResult, cx: &mut Context) {
+        self.calls.get_mut(&number).expect("it is being served").read_mut().awaits_view = None;
         match result {
             ReadResult::Done(Ok(reply)) => self.answer(number, reply, cx),
             ReadResult::Done(Err(error)) => self.finish(number, Err(error), cx),
@@ -523,10 +535,16 @@ impl Calls {
             }
             ReadResult::Absent(absent) => self.await_values(number, absent, cx),
             ReadResult::Needs(keys, revision) => {
+                let held = &self.calls[&number].read().views;
+                let (at_hand, holds_none) = (views::at_hand(&keys, revision, Some(held), cx), held.is_empty());
+                if at_hand.is_none() && holds_none && self.await_lookup(number, &keys, cx) {
+                    return;
+                }
                 let call = &self.calls[&number];
                 let (extent, held) = (Extent::of(&call.request), &call.read().views);
-                let jobs = cx.views.jobs();
-                let found = views::find(&keys, revision, extent, Some(held), call.share.as_ref(), cx);
+                let (jobs, is_page) = (cx.views.jobs(), held.iter().any(|view| view.lists(&keys, revision)));
+                let make = || views::make(&keys, revision, extent, Some(held), call.share.as_ref(), cx);
+                let found = at_hand.map_or_else(make, Found::Ready);
                 if cx.views.jobs() > jobs {
                     self.reads.turns.note_served(call.address());
                 }
@@ -537,7 +555,11 @@ impl Calls {
                         self.unblock();
                     }
                     Found::Refused(error) => self.finish(number, Err(error), cx),
-                    Found::Later => self.block(number, cx),
+                    Found::Later => {
+                        let read = self.calls.get_mut(&number).expect("it is being served").read_mut();
+                        read.awaits_view = (!is_page).then(|| Box::new((keys, revision)));
+                        self.block(number, cx)
+                    }
                     Found::Unavailable => self.fail_here(number, cx),
                 }
             }
@@ -563,7 +585,7 @@ impl Calls {
         self.block(number, cx);
     }
 
-    fn block(&mut self, number: u64, cx: &Context) {
+    pub(super) fn block(&mut self, number: u64, cx: &Context) {
         self.enter(number, Stage::Blocked, cx);
         self.reads.blocked.push(number);
     }

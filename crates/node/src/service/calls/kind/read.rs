@@ -1,7 +1,7 @@
 //! What a read keeps from one try to the next.
 
 use super::super::effort::Effort;
-use caulk_kv::{Absent, HistoricalView, Revision};
+use caulk_kv::{Absent, HistoricalView, Keys, Revision};
 
 #[derive(Default)]
 pub(in crate::service::calls) struct Read {
@@ -12,6 +12,10 @@ pub(in crate::service::calls) struct Read {
     pub views: Vec<HistoricalView>,
     /// The values that it was last found to lack.
     pub awaits: Option<Absent>,
+    /// The view that it was last told to wait for.
+    pub awaits_view: Option<Box<(Keys, Revision)>>,
+    /// It has been in the line for lookups, and if it needs more, that takes a view.
+    pub has_had_lookup: bool,
     /// The least that it is known to need.
     pub effort: Effort,
     /// This node has tried it and failed, so the leader should.
@@ -31,6 +35,6 @@ impl Read {
 
     /// A forced recovery has replaced the history.
     pub fn forget_history(&mut self) {
-        (self.views, self.awaits, self.shown) = Default::default();
+        (self.views, self.awaits, self.awaits_view, self.shown) = Default::default();
     }
 }
