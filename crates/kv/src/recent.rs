@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 pub struct Recent {
     /// Every change above `floor`, in order.
     changes: VecDeque<Change>,
-    floor: Revision,
+    pub(crate) floor: Revision,
     bytes: u64,
 }
 

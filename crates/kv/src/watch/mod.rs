@@ -31,6 +31,7 @@ use index::Index;
 use news::NOW;
 use room::Room;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 const MAX_WATCHERS: usize = 1 << 20;
@@ -77,6 +78,10 @@ pub struct Watchers {
     ready: BTreeSet<u64>,
     /// The watcher that the last catch-up from the log began with.
     turn: u64,
+    /// Every other one begins with the watcher that is furthest behind.
+    is_oldests_turn: bool,
+    /// A watcher that needs one of these next can go on, but only from the log.
+    only_in_log: RangeInclusive<Revision>,
     /// The streams that wait for an answer to a progress request.
     asking: BTreeSet<u64>,
     out: VecDeque<Delivery>,
@@ -138,6 +143,8 @@ impl Watchers {
             waiting: VecDeque::new(),
             ready: BTreeSet::new(),
             turn: 0,
+            is_oldests_turn: true,
+            only_in_log: Revision(1)..=Revision(0),
             asking: BTreeSet::new(),
             out: VecDeque::new(),
             is_in_background: false,

@@ -497,3 +497,39 @@ fn a_watch_from_a_deletion_that_ended_the_history_is_shown_it_from_memory_or_fro
     );
     assert_eq!(watchers.start_catch_up().unwrap().first, start);
 }
+
+#[test]
+fn thousands_of_watchers_that_resume_share_about_one_reading_of_the_log() {
+    const STEP: i64 = 100;
+    let mut cluster = Cluster::new();
+    (0..5000).for_each(|key| _ = cluster.op(put(&format!("k{key}"), "")));
+    cluster.recent.shrink_to(0);
+    let reads = |start: fn(i64) -> i64| {
+        let mut watchers = Watchers::new(4 << 20);
+        watchers.advance(&cluster.follower, &cluster.recent);
+        for key in 0..5000 {
+            let (keys, start) = (keys(&format!("k{key}"), ""), Revision(start(key)));
+            watchers.handle_request(0, WatchRequest::Create(Watch { keys, start, ..Watch::default() }));
+        }
+        let (mut reads, mut told) = (0, Vec::new());
+        watchers.advance(&cluster.follower, &cluster.recent);
+        while let Some(catch_up) = watchers.start_catch_up() {
+            let next = Revision(5002.min(catch_up.first.0 + STEP));
+            let changes = cluster.changes_from(catch_up.first);
+            watchers.finish_catch_up(catch_up, changes.iter().filter(|it| it.record.revision() < next), next);
+            watchers.advance(&cluster.follower, &cluster.recent);
+            reads += 1;
+            while let Some(delivery) = watchers.poll() {
+                if let WatchNews::Events { watch, events, .. } = delivery.response.news {
+                    told.extend(events.iter().map(|event| (watch.0, event.record.revision().0)));
+                }
+            }
+        }
+        told.sort();
+        assert!(told.into_iter().eq((0..5000).map(|key| (key, key + 2))));
+        reads
+    };
+    assert_eq!(reads(|_| 2), 5000 / STEP);
+    let scattered = reads(|key| 2 + key * 7919 % 1009 * key / 1009);
+    assert!(scattered <= 5 * 5000 / STEP / 2, "{scattered}");
+}

@@ -284,8 +284,8 @@ impl Watches {
             let most = most_looks(cx.config);
             cx.out.spawn("catch up", Priority::Client, move |_| {
                 let result = history.and_then(|history| history.changes(&mut catch_up, &mut versions));
-                let is_bulk =
-                    result.as_ref().is_ok_and(|(changes, _)| catch_up.looks(changes, most + 1) > most);
+                let looks = result.as_ref().map_or(0, |(changes, _)| catch_up.looks(changes, most + 1));
+                let is_bulk = looks.max(catch_up.watchers()) > most;
                 Finished::CatchUp(CaughtUp { catch_up: Box::new(catch_up), versions, result, is_bulk })
             });
         }

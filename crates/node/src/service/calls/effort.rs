@@ -6,6 +6,7 @@
 //! the pages of other lists, and so that only a few huge answers are in the making at once.
 
 use super::super::forwarder::{MAX_ANSWER_BYTES, WireReply};
+use super::tail_pages::TailPage;
 use crate::api::Error;
 use caulk_kv::{
     self as kv, Absent, Command, Cost, Credential, HistoricalView, Keys, Meter, NotRun, Response, Revision,
@@ -30,6 +31,8 @@ pub(in crate::service) enum Effort {
 
 pub(in crate::service) enum ReadResult {
     Done(Result<WireReply, Error>),
+    /// The same, with a page that other Tails can use.
+    Tailed(WireReply, TailPage),
     /// Its caller lacks a permission.
     Denied(Error),
     Needs(Keys, Revision),

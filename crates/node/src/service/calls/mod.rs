@@ -14,6 +14,7 @@ mod members;
 mod overruled;
 mod peer_answers;
 mod reads;
+mod tail_pages;
 mod turns;
 
 pub(super) use effort::ReadResult;

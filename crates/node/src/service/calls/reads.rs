@@ -19,6 +19,7 @@ use super::effort::{Effort, ReadResult};
 use super::kind::Read;
 use super::lookups::Lookups;
 use super::peer_answers::{PeerAnswers, large_size};
+use super::tail_pages::{Place, TailPage, TailPages};
 use super::turns::Turns;
 use super::{Call, Caller, Calls, Stage};
 use crate::api::{Error, Origin, Reply, Request, Snapshot};
@@ -37,6 +38,8 @@ const MAX_BULKY_JOBS: usize = 2;
 /// Blocked reads are tried by [`Turns`] for so long, and then for as long in the order of arrival.
 const ORDER_LASTS_MS: u128 = 7;
 const STRETCHES_RETAINED: u64 = 4;
+/// After so much work in one step, further Tails wait for the next.
+const TAIL_VISITS_PER_STEP: usize = 65_536;
 
 /// The lists may name calls that have since moved on, so a call's own stage is what counts.
 #[derive(Default)]
@@ -77,6 +80,7 @@ pub(super) struct Reads {
     /// Those whose jobs read the log.
     log_jobs: Vec<u64>,
     pub lookups: Lookups,
+    tail_pages: TailPages,
     turns: Turns,
     peer_answers: PeerAnswers,
     /// What reads have cost the node's own thread in this step.
@@ -410,8 +414,11 @@ impl Calls {
                     }
                 }
             }
+            Request::ReadLog { from, after, limit, wait: true } if !for_peer && from > cx.replica.trim().index => {
+                self.tail(number, (from, after), limit, state, cx)
+            }
             Request::ReadLog { from, after, limit, .. } => {
-                self.read_history(number, from, move |log| log.records(from, after, limit), cx)
+                self.read_history(number, from, move |log| log.records(from, after, limit, drop), cx)
             }
             Request::Check(receipt) => {
                 self.read_history(
@@ -434,6 +441,29 @@ impl Calls {
         }
     }
 
+    /// Of the Tails that stand at one place, one reads the log, and the others wait for its page.
+    fn tail(&mut self, number: u64, place: Place, limit: usize, state: &State, cx: &mut Context) {
+        let Reads { tail_pages: pages, step_visits: visits, .. } = &mut self.reads;
+        if *visits >= TAIL_VISITS_PER_STEP {
+            self.unblock();
+        } else if let Some(reply) = pages.answer(place, limit, state.at.index, cx.config.io_unit_bytes, visits) {
+            return self.finish(number, Ok(reply), cx);
+        } else if pages.reading.iter().all(|&(_, other)| other != place) {
+            let read = move |log: History| {
+                let mut passed = Vec::new();
+                let result = log.records(place.0, place.1, limit, |entry| passed.push(entry))?;
+                let page = result.as_ref().ok().and_then(|reply| TailPage::of(place, passed, reply));
+                Ok(match (result, page) {
+                    (Ok(reply), Some(page)) => ReadResult::Tailed(reply, page),
+                    (result, _) => ReadResult::Done(result),
+                })
+            };
+            self.start_log_job(number, place.0, read, cx);
+            return self.reads.tail_pages.reading.extend(self.is_running(number).then_some((number, place)));
+        }
+        self.block(number, cx);
+    }
+
     fn deny(&mut self, number: u64, error: Error, cx: &mut Context) {
         let call = self.calls.get_mut(&number).expect("it is being served");
         if call.is_serializable() {
@@ -451,6 +481,16 @@ impl Calls {
         read: impl FnOnce(History) -> Result<Result<WireReply, Error>, ReadError> + Send + 'static,
         cx: &mut Context,
     ) {
+        self.start_log_job(number, near, move |log| read(log).map(ReadResult::Done), cx)
+    }
+
+    fn start_log_job(
+        &mut self,
+        number: u64,
+        near: Index,
+        read: impl FnOnce(History) -> Result<ReadResult, ReadError> + Send + 'static,
+        cx: &mut Context,
+    ) {
         let is_bulky = cx.has_bulky_entry();
         if !self.reads.has_job_for(Effort::Short) || is_bulky && self.reads.log_jobs.len() >= MAX_BULKY_JOBS {
             return self.block(number, cx);
@@ -465,7 +505,7 @@ impl Calls {
         self.reads.log_jobs.push(number);
         self.start_job(
             number,
-            move || read(history).map_or_else(ReadResult::Unreadable, ReadResult::Done),
+            move || read(history).unwrap_or_else(ReadResult::Unreadable),
             cx,
         );
     }
@@ -481,6 +521,7 @@ impl Calls {
         self.reads.jobs -= 1;
         self.reads.long_jobs.retain(|&other| other != number);
         self.reads.log_jobs.retain(|&other| other != number);
+        self.reads.tail_pages.reading.retain(|&(other, _)| other != number);
         self.unblock();
         self.take_result(number, result, cx);
     }
@@ -525,6 +566,10 @@ impl Calls {
         self.calls.get_mut(&number).expect("it is being served").read_mut().awaits_view = None;
         match result {
             ReadResult::Done(Ok(reply)) => self.answer(number, reply, cx),
+            ReadResult::Tailed(reply, page) => {
+                self.reads.tail_pages.keep(page, cx.config.io_unit_bytes);
+                self.answer(number, reply, cx)
+            }
             ReadResult::Done(Err(error)) => self.finish(number, Err(error), cx),
             ReadResult::Denied(error) => self.deny(number, error, cx),
             ReadResult::Unreadable(_) => self.fail_here(number, cx),

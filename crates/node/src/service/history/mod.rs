@@ -79,11 +79,13 @@ impl History {
     }
 
     /// The log service's records from entry `from` on. A page ends at a gap, and the next says that it has passed over that.
+    /// `pass` is shown each entry of the page, whether or not it has a record.
     pub fn records(
         &self,
         from: Index,
         after: Option<Receipt>,
         limit: usize,
+        mut pass: impl FnMut(Receipt),
     ) -> Result<Result<WireReply, Error>, ReadError> {
         if let Err(error) = self.follows(after)? {
             return Ok(Err(error));
@@ -105,6 +107,7 @@ impl History {
                 continue;
             }
             (next, last) = (Index(identity.index.0 + 1), Some(identity));
+            pass(Receipt::of(identity, &self.eras));
             if let Content::Data(payload) = &content
                 && let (Action::LogRecord(record), _) =
                     Effects::action_of(payload).map_err(|_| ReadError::Absent)?
