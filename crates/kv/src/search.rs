@@ -89,7 +89,18 @@ impl Search {
     fn seeking_nothing(rewind: Rewind, floor: Revision, allowance: u64) -> Search {
         let (sought, trails, located, version_bytes, list_bytes) = Default::default();
         let reached = rewind.view.revision;
-        Search { rewind, sought, trails, located, reached, floor, version_bytes, list_bytes, allowance, is_given_up: false }
+        Search {
+            rewind,
+            sought,
+            trails,
+            located,
+            reached,
+            floor,
+            version_bytes,
+            list_bytes,
+            allowance,
+            is_given_up: false,
+        }
     }
 
     /// Whether it has exceeded its allowance. It then keeps nothing more, and is of no further use.

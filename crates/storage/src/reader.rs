@@ -75,7 +75,23 @@ impl Reader {
     /// The entries that touch `span`, as far as they are all held and of one leader.
     pub fn span(&self, span: Range<Offset>) -> Result<Batch, ReadError> {
         let range = self.holdings.at(span.start).ok_or(ReadError::Absent)?;
+        self.span_in(range, span, Cursor::new(&self.segments))
+    }
+
+    /// The same, but it begins with one read of all of `span`, for a disk that allows few reads.
+    pub fn sweep(&self, span: Range<Offset>) -> Result<Batch, ReadError> {
+        let range = self.holdings.at(span.start).ok_or(ReadError::Absent)?;
         let mut cursor = Cursor::new(&self.segments);
+        cursor.bytes(span.start..span.end.min(range.last.end));
+        self.span_in(range, span, cursor)
+    }
+
+    fn span_in<'a>(
+        &'a self,
+        range: EntryRange,
+        span: Range<Offset>,
+        mut cursor: Cursor<'a>,
+    ) -> Result<Batch, ReadError> {
         cursor.turn = self.turn.as_ref();
         let first = cursor.previous_in(&range, span.start).filter(|entry| entry.header.id.end > span.start);
         let after = first.ok_or(ReadError::Suspect(Suspect::Log(span.start)))?.parent;

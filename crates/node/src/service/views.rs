@@ -229,7 +229,8 @@ pub(super) fn find(
     share: Option<&Share>,
     cx: &mut Context,
 ) -> Found {
-    at_hand(keys, revision, held, cx).map_or_else(|| make(keys, revision, extent, held, share, cx), Found::Ready)
+    at_hand(keys, revision, held, cx)
+        .map_or_else(|| make(keys, revision, extent, held, share, cx), Found::Ready)
 }
 
 /// The first half of [`find`]: a view that is cached, or that the changes in memory give.

@@ -18,8 +18,8 @@ mod tail_pages;
 mod turns;
 
 pub(super) use effort::ReadResult;
-pub(super) use lookups::LookedUp;
 pub(super) use in_doubt::Searched;
+pub(super) use lookups::LookedUp;
 
 use super::Context;
 use super::forwarder::{CallId, ForwardRequest, ForwardResponse, UNASKED, WireReply};

@@ -414,7 +414,9 @@ impl Calls {
                     }
                 }
             }
-            Request::ReadLog { from, after, limit, wait: true } if !for_peer && from > cx.replica.trim().index => {
+            Request::ReadLog { from, after, limit, wait: true }
+                if !for_peer && from > cx.replica.trim().index =>
+            {
                 self.tail(number, (from, after), limit, state, cx)
             }
             Request::ReadLog { from, after, limit, .. } => {
@@ -446,7 +448,9 @@ impl Calls {
         let Reads { tail_pages: pages, step_visits: visits, .. } = &mut self.reads;
         if *visits >= TAIL_VISITS_PER_STEP {
             self.unblock();
-        } else if let Some(reply) = pages.answer(place, limit, state.at.index, cx.config.io_unit_bytes, visits) {
+        } else if let Some(reply) =
+            pages.answer(place, limit, state.at.index, cx.config.io_unit_bytes, visits)
+        {
             return self.finish(number, Ok(reply), cx);
         } else if pages.reading.iter().all(|&(_, other)| other != place) {
             let read = move |log: History| {
@@ -503,11 +507,7 @@ impl Calls {
         }
         let Some(history) = History::near(near, cx) else { return self.fail_here(number, cx) };
         self.reads.log_jobs.push(number);
-        self.start_job(
-            number,
-            move || read(history).unwrap_or_else(ReadResult::Unreadable),
-            cx,
-        );
+        self.start_job(number, move || read(history).unwrap_or_else(ReadResult::Unreadable), cx);
     }
 
     fn start_job(&mut self, call: u64, read: impl FnOnce() -> ReadResult + Send + 'static, cx: &mut Context) {
@@ -581,7 +581,8 @@ impl Calls {
             ReadResult::Absent(absent) => self.await_values(number, absent, cx),
             ReadResult::Needs(keys, revision) => {
                 let held = &self.calls[&number].read().views;
-                let (at_hand, holds_none) = (views::at_hand(&keys, revision, Some(held), cx), held.is_empty());
+                let (at_hand, holds_none) =
+                    (views::at_hand(&keys, revision, Some(held), cx), held.is_empty());
                 if at_hand.is_none() && holds_none && self.await_lookup(number, &keys, cx) {
                     return;
                 }

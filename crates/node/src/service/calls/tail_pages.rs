@@ -103,7 +103,8 @@ fn pages_are_joined_and_serve_no_tail_of_another_history() {
         let passed = Vec::from_iter((first..=last).map(|index| receipt(index, 0)));
         let records = passed.iter().step_by(2).map(|&entry| (entry, Bytes::from("record"))).collect();
         let (next, place) = (Index(last + 1), (Index(first), Some(receipt(first - 1, 0))));
-        let reply = WireReply::Records { records, next, last: passed.last().copied(), more: false, lost: None };
+        let reply =
+            WireReply::Records { records, next, last: passed.last().copied(), more: false, lost: None };
         pages.keep(TailPage::of(place, passed, &reply).unwrap(), 1 << 20);
     }
     let answer = |from, hash, limit| {
@@ -114,5 +115,8 @@ fn pages_are_joined_and_serve_no_tail_of_another_history() {
     };
     assert_eq!(answer(5, 0, 0), Some((vec![5, 7, 9, 11], 13, false)));
     assert_eq!(answer(6, 0, 2), Some((vec![7, 9], 10, true)));
-    assert_eq!([answer(4, 0, 0), answer(13, 0, 0), answer(5, 1, 0), answer(7, 1, 0)], [None, None, None, None]);
+    assert_eq!(
+        [answer(4, 0, 0), answer(13, 0, 0), answer(5, 1, 0), answer(7, 1, 0)],
+        [None, None, None, None]
+    );
 }

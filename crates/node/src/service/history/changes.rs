@@ -2,9 +2,10 @@
 //!
 //! Most entries only point at the version that they replaced. Following each pointer with a read of its own is
 //! slower than the log grows. So the pointers are gathered first, and where they lie close together the log
-//! between them is read in one sweep.
+//! between them is read in one sweep. What that passes is remembered, if the state is small. Otherwise there are [`Forecasts`].
 
 use super::History;
+use super::foresight::Forecasts;
 use caulk_consensus::Offset;
 use caulk_kv::{CatchUp, Change, Effects, LogOffset, PrevVersion, Record, Revision};
 use caulk_storage::{Content, Entry, ReadError};
@@ -12,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Enough for the whole of the usual state.
 const IO_UNITS_OF_VERSIONS: u64 = 64;
+/// Fewer versions than this are not worth a forecast.
+const FEW_VERSIONS: usize = 16;
 /// The most that one read fetches of the versions that were replaced, unless a single revision needs more.
 const IO_UNITS_FETCHED: u64 = 16;
 /// If that needs more than this, they are left in the log.
@@ -22,6 +25,7 @@ const MOST_BYTES_OF_ONE_REVISION: u64 = 32 << 20;
 pub(in crate::service) struct Versions {
     by_key: BTreeMap<Box<[u8]>, Record>,
     bytes: u64,
+    forecasts: Forecasts,
 }
 
 impl Versions {
@@ -49,8 +53,9 @@ impl History {
     ) -> Result<(Vec<Change>, Revision), ReadError> {
         let room = IO_UNITS_OF_VERSIONS * self.io_unit;
         if seen.bytes > 2 * room {
-            *seen = Versions::default();
+            (seen.by_key, seen.bytes) = Default::default();
         }
+        let remembers = self.state_bytes <= room;
         let (mut changes, mut missing, mut next) = (Vec::new(), Missing::new(), catch_up.first);
         let (mut start, mut end, mut kept) = (None, 0, 0);
         for found in self.revisions_from(next)? {
@@ -64,12 +69,15 @@ impl History {
                     if let PrevVersion::At(offset) = *prev {
                         previous =
                             seen.by_key.get(record.key()).filter(|seen| seen.offset() == offset).cloned();
+                        previous = previous.or_else(|| seen.forecasts.previous(record, offset));
                         if previous.is_none() {
                             missing.push((offset, changes.len()));
                         }
                     }
-                    seen.insert(record);
-                    kept += record.bytes();
+                    if remembers {
+                        seen.insert(record);
+                    }
+                    kept += previous.as_ref().unwrap_or(record).bytes();
                 }
                 kept += record.bytes();
                 changes.push(Change { record: record.clone(), previous });
@@ -79,11 +87,24 @@ impl History {
                 break;
             }
         }
+        seen.forecasts.note_read(catch_up.first..next);
+        if !remembers && missing.len() >= FEW_VERSIONS {
+            self.foresee(catch_up, changes[missing[0].1].record.revision(), &mut seen.forecasts);
+            missing.retain(|&(offset, at)| {
+                changes[at].previous = seen.forecasts.previous(&changes[at].record, offset);
+                changes[at].previous.is_none()
+            });
+        }
         // A sweep also serves the reads that follow this one, so it pays off much sooner than in a rewind.
-        let gap = if seen.bytes < room && next <= self.revision { self.io_unit } else { self.io_unit / 8 };
+        let gap = if remembers && seen.bytes < room && next <= self.revision {
+            self.io_unit
+        } else {
+            self.io_unit / 8
+        };
         let mut keep = |record: &Record| {
             let replaced = |seen: &Record| (record.offset()..end).contains(&seen.offset());
-            if seen.bytes < room
+            if remembers
+                && seen.bytes < room
                 && catch_up.wants_previous(record.key())
                 && !seen.by_key.get(record.key()).is_some_and(replaced)
             {

@@ -4,6 +4,7 @@
 //! begins between two landmarks.
 
 mod changes;
+mod foresight;
 mod left_in_log;
 mod link_cache;
 mod redo;
@@ -45,6 +46,7 @@ pub(super) struct History {
     end: EntryId,
     /// The revision at `end`.
     revision: Revision,
+    state_bytes: u64,
     io_unit: u64,
     /// Entries on either side of what is going to be read.
     landmarks: [Option<EntryId>; 2],
@@ -68,6 +70,7 @@ impl History {
             unbroken_from: cx.replica.unbroken_from(),
             end: state.at,
             revision: state.store.revision(),
+            state_bytes: state.store.bytes(),
             io_unit: cx.config.io_unit_bytes,
             landmarks: [None; 2],
         })
