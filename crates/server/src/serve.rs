@@ -155,6 +155,9 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
         shares: listener.shares(),
     };
 
+    if args.tuning.client_threads == 1 {
+        listener.allow_relief();
+    }
     let listener = Arc::new(listener);
     let ports_and_routes = [(client_ports, Routes::Everything), (monitoring_ports, Routes::Monitoring)];
     let runtime = Arc::new(runtime(args.tuning.client_threads.into(), naps)?);

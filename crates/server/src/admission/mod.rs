@@ -8,6 +8,7 @@
 //! - `pools` does the same for the memory that requests and answers take.
 //! - `line` is where reads wait for that memory.
 //! - `time_slicer` does the same for the node's thread.
+//! - `relief` moves costly tasks to other threads while they would fill that one.
 //! - `node_room` limits what one source has inside the node, to what the cluster can answer in time.
 //! - `renewals` does the same for the renewals of leases, from all sources together.
 //! - `refusals` tells the operator who was turned away, and why.
@@ -21,6 +22,7 @@ mod line;
 mod node_room;
 mod pools;
 mod refusals;
+pub(crate) mod relief;
 mod renewals;
 mod source;
 mod time_slicer;

@@ -12,6 +12,7 @@
 
 use super::line::{LastRelease, Line, until_released};
 use super::node_room::{Admitted, Ageing, Crowd, NodeRoom};
+use super::relief::Relief;
 use super::renewals::{RenewalTurn, Renewals};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
@@ -220,6 +221,10 @@ pub(crate) struct Claim {
 }
 
 impl Pools {
+    pub fn relief(&self) -> &Relief {
+        self.slicers.relief()
+    }
+
     pub fn new(refusals: Arc<Refusals>, ageing: Arc<Ageing>) -> Arc<Pools> {
         Arc::new(Pools {
             pools: Default::default(),

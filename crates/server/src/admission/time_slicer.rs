@@ -5,6 +5,7 @@
 //! peers for seconds. Instead, each source's tasks run for a slice of time, and then wait until the sockets have been
 //! looked at and everybody else has run.
 
+use super::relief::{self, Relief};
 use futures_util::future::{FutureExt, lazy};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -38,6 +39,7 @@ struct Crowd {
     begun: AtomicUsize,
     /// How often those have come to [`BEGUN_AT_A_TIME`], and the sockets been looked at since.
     number: AtomicU64,
+    relief: Arc<Relief>,
 }
 
 /// Spawns the tasks of one source.
@@ -47,9 +49,15 @@ pub(crate) struct TimeSlicer(Arc<TimeSlice>);
 struct TimeSlice {
     /// Held by each source's slice, and by their maker.
     sources: Arc<Crowd>,
-    spent_nanos: AtomicU64,
+    /// For its tasks on the node's thread, and for those on relief threads.
+    lanes: [Lane; 2],
     /// Its calls that have begun, and not yet run.
     unstarted: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Lane {
+    spent_nanos: AtomicU64,
     waiting: Mutex<Waiting>,
 }
 
@@ -65,14 +73,18 @@ struct Waiting {
 
 impl TimeSlicers {
     pub fn for_new_source(&self) -> TimeSlicer {
-        let (spent_nanos, unstarted, waiting) = Default::default();
-        TimeSlicer(Arc::new(TimeSlice { sources: self.0.clone(), spent_nanos, unstarted, waiting }))
+        let (lanes, unstarted) = Default::default();
+        TimeSlicer(Arc::new(TimeSlice { sources: self.0.clone(), lanes, unstarted }))
+    }
+
+    pub fn relief(&self) -> &Relief {
+        &self.0.relief
     }
 }
 
 impl TimeSlicer {
     pub fn spawn(&self, task: impl Future + Send + 'static) {
-        tokio::spawn(self.slice(task).map(drop));
+        self.0.sources.relief.spawn(self.slice(task).map(drop));
     }
 
     /// Begins a call that has a task of its own.
@@ -96,7 +108,7 @@ impl TimeSlicer {
 
     /// A number for this spell, if too many calls have just begun for much to be read from any connection.
     pub fn crowd(&self) -> Option<u64> {
-        let Crowd { begun, number } = &*self.0.sources;
+        let Crowd { begun, number, .. } = &*self.0.sources;
         (begun.load(Relaxed) >= BEGUN_AT_A_TIME).then(|| number.load(Relaxed))
     }
 
@@ -123,27 +135,32 @@ impl TimeSlicer {
 }
 
 impl TimeSlice {
+    /// That of the calling thread.
+    fn lane(&self) -> &Lane {
+        &self.lanes[usize::from(relief::is_relief_thread())]
+    }
+
     fn is_over(&self) -> bool {
-        self.spent_nanos.load(Relaxed) >= SLICE_NANOS
+        self.lane().spent_nanos.load(Relaxed) >= SLICE_NANOS
     }
 
     fn charge(&self, run: Duration) {
         let (nanos, is_alone) = (run.as_nanos() as u64, Arc::strong_count(&self.sources) <= 2);
         if !is_alone {
-            self.spent_nanos.fetch_add(SHARED_WEIGHT * nanos, Relaxed);
+            self.lane().spent_nanos.fetch_add(SHARED_WEIGHT * nanos, Relaxed);
         } else if nanos > ORDINARY_NANOS {
-            self.spent_nanos.fetch_add(nanos, Relaxed);
+            self.lane().spent_nanos.fetch_add(nanos, Relaxed);
         }
     }
 
     /// Returns false if the next slice has just begun.
     fn wait(self: &Arc<TimeSlice>, waker: &Waker, has_waited: bool) -> bool {
-        let mut waiting = self.waiting.lock();
+        let mut waiting = self.lane().waiting.lock();
         if !self.is_over() {
             return false;
         }
         if !std::mem::replace(&mut waiting.is_attended, true) {
-            tokio::spawn(self.clone().begin_slices());
+            relief::spawn_here(self.clone().begin_slices());
         }
         if has_waited {
             waiting.again.push(waker.clone())
@@ -157,8 +174,8 @@ impl TimeSlice {
         loop {
             // Tokio resumes a task that yields only after it has looked at the sockets.
             tokio::task::yield_now().await;
-            let Waiting { again, rest, is_attended } = &mut *self.waiting.lock();
-            self.spent_nanos.store(0, Relaxed);
+            let Waiting { again, rest, is_attended } = &mut *self.lane().waiting.lock();
+            self.lane().spent_nanos.store(0, Relaxed);
             let more = WOKEN_PER_SLICE.saturating_sub(again.len()).min(rest.len());
             again.drain(..).chain(rest.drain(..more)).for_each(Waker::wake);
             *is_attended = !rest.is_empty();

@@ -8,6 +8,7 @@ use super::services::{Caller, ClientCertificate, StreamLimit};
 use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
 use super::{Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
+use crate::admission::relief;
 use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot};
 use crate::arrival::Arrival;
 use crate::audit::{Ending, brief};
@@ -135,6 +136,11 @@ impl Listener {
     pub fn shares(&self) -> caulk_node::MemoryShares {
         let pools = self.ports[Routes::Everything as usize].pools.clone();
         Box::new(move |client| pools.account(client.into()))
+    }
+
+    /// Lets the client port's costly tasks move to other threads.
+    pub fn allow_relief(&self) {
+        self.ports[Routes::Everything as usize].pools.relief().allow();
     }
 
     pub fn new(
@@ -331,6 +337,7 @@ impl Listener {
         let _present = self.closing.subscribe();
         let (activity, client) = (Arc::<Activity>::default(), &connection.client);
         let note_request = || {
+            relief::note_call();
             // Anybody can make a request of a metrics port, so that earns a connection no standing.
             if activity.requests.fetch_add(1, Relaxed) == 0 && connection.routes == Routes::Everything {
                 slot.establish();

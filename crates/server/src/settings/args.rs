@@ -246,11 +246,11 @@ pub struct TuningArgs {
     /// The most client connections. Past it, the address with the most loses one
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), default_value = "10000")]
     pub max_client_connections: u32,
-    /// Threads that serve clients. With one, the node's own does that until it has too much work
+    /// Threads that serve clients. With one, the node's own does that, and up to five more help while it has too much work
     // More threads gained little: 129,200 writes a second with three and 126,300 with one, which is within the spread
     // of the runs. One is the default because it takes less CPU: with 45 nodes, 1,155 to 1,197 µs a write, where an
-    // earlier build with four took 1,256 to 1,273. Try more if serving clients keeps a node's threads busy while cores
-    // are idle. See journal/saturation.md and journal/cpu-per-write.md.
+    // earlier build with four took 1,256 to 1,273. Watchers and large lists get threads by themselves. Try more if
+    // small calls keep a node's threads busy while cores are idle. See journal/saturation.md and journal/cpu-per-write.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256), default_value = "1")]
     pub client_threads: u16,
 }
