@@ -6,6 +6,7 @@ pub mod cap;
 pub mod change_members;
 pub mod chaos;
 pub mod clients;
+pub mod cliffs;
 pub mod cluster;
 pub mod compare;
 pub mod cost;

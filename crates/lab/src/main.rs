@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use caulk_lab::{
-    Findings, bench, bulk, change_members, chaos, compare, cost, demo, failover, full_log, harm, hostile,
-    migration, node, rack, record, services, train,
+    Findings, bench, bulk, change_members, chaos, cliffs, compare, cost, demo, failover, full_log, harm,
+    hostile, migration, node, rack, record, services, train,
 };
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -30,6 +30,7 @@ enum Command {
     FanOut(bulk::fan_out::Args),
     ChangeMembers(change_members::Args),
     Chaos(chaos::Args),
+    Cliffs(cliffs::Args),
     Compare(compare::Args),
     CompareMerge(compare::MergeArgs),
     Cost(cost::Args),
@@ -60,6 +61,7 @@ fn main() -> Result<ExitCode> {
         Command::Bulk(args) => conclude(&bulk::run(args)?, json),
         Command::ChangeMembers(args) => conclude(&change_members::run(&args)?, json),
         Command::Chaos(args) => conclude(&chaos::run(args)?, json),
+        Command::Cliffs(args) => conclude(&cliffs::run(args)?, json),
         Command::Compare(args) => conclude(&compare::run(args)?, json),
         Command::CompareMerge(args) => conclude(&compare::merge(args)?, json),
         Command::Services(args) => conclude(&services::run(args)?, json),

@@ -16,6 +16,8 @@ pub struct Usage {
     /// From files, whatever supplied them.
     #[serde(default)]
     pub file_read_bytes: u64,
+    /// The calls that read those.
+    pub read_calls: u64,
     /// Sent to the device, or made dirty in the page cache. The file system's own journal is not counted.
     pub disk_written_bytes: u64,
 }
@@ -30,6 +32,7 @@ impl Usage {
             peak_memory_bytes: field(&status, "VmHWM:")? * 1024,
             disk_read_bytes: field(&io, "read_bytes:")?,
             file_read_bytes: field(&io, "rchar:")?,
+            read_calls: field(&io, "syscr:")?,
             disk_written_bytes: field(&io, "write_bytes:")?,
         })
     }
@@ -44,6 +47,7 @@ impl Usage {
                 peak_memory_bytes: all.peak_memory_bytes.max(one.peak_memory_bytes),
                 disk_read_bytes: all.disk_read_bytes + one.disk_read_bytes,
                 file_read_bytes: all.file_read_bytes + one.file_read_bytes,
+                read_calls: all.read_calls + one.read_calls,
                 disk_written_bytes: all.disk_written_bytes + one.disk_written_bytes,
             })
         })

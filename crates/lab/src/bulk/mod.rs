@@ -6,7 +6,7 @@
 mod changes;
 pub mod fan_out;
 pub mod old_pages;
-mod prefix;
+pub(crate) mod prefix;
 mod reads;
 
 use crate::Findings;
@@ -42,7 +42,7 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-struct UnderTest {
+pub(crate) struct UnderTest {
     /// Another build of caulk to run, in place of this one
     #[arg(long, value_name = "PATH")]
     caulk: Option<PathBuf>,
@@ -126,7 +126,11 @@ pub async fn run(args: Args) -> Result<Report> {
 }
 
 impl UnderTest {
-    async fn found(&self, nodes: usize) -> Result<(Cluster, Vec<Endpoint>)> {
+    pub fn is_etcd(&self) -> bool {
+        self.etcd.is_some()
+    }
+
+    pub async fn found(&self, nodes: usize) -> Result<(Cluster, Vec<Endpoint>)> {
         let (program, flags) = match (&self.caulk, &self.etcd) {
             (Some(caulk), _) => (Program::CaulkAt(caulk.clone()), Vec::new()),
             (_, Some(etcd)) => (Program::Etcd(etcd.clone()), ETCD_FLAGS.map(String::from).into()),

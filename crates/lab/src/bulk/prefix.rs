@@ -29,23 +29,33 @@ impl Prefix {
 
     /// Puts every key.
     pub async fn fill(&mut self, node: &Pool) -> Result<()> {
+        self.put_all(node, &Vec::from_iter(self.all())).await
+    }
+
+    /// No key may be named twice.
+    pub async fn put_all(&mut self, node: &Pool, numbers: &[u32]) -> Result<()> {
         let this = &*self;
-        let put = |first: u32| async move {
-            let numbers = first..this.all().end.min(first + KEYS_PER_FILL);
+        let put = |numbers: Vec<u32>| async move {
             let op = |number| pb::RequestOp { request: Some(Request::RequestPut(this.put(number))) };
-            let txn = pb::TxnRequest { success: numbers.clone().map(op).collect(), ..Default::default() };
+            let txn =
+                pb::TxnRequest { success: numbers.iter().copied().map(op).collect(), ..Default::default() };
             anyhow::Ok((numbers, revision_of(&node.call(&txn).await?.header)))
         };
-        let firsts = stream::iter(this.all().step_by(KEYS_PER_FILL as usize));
-        let filled: Vec<_> = firsts.map(put).buffered(8).try_collect().await?;
+        let groups = stream::iter(Vec::from_iter(numbers.chunks(KEYS_PER_FILL as usize).map(Vec::from)));
+        let filled: Vec<_> = groups.map(put).buffered(8).try_collect().await?;
         for (numbers, revision) in filled {
-            numbers.for_each(|number| self.note(number, revision, true));
+            numbers.into_iter().for_each(|number| self.note(number, revision, true));
         }
         Ok(())
     }
 
     pub fn note(&mut self, number: u32, revision: i64, is_put: bool) {
         self.changes[number as usize].push((revision, is_put));
+    }
+
+    /// Of its latest change.
+    pub fn last_revision(&self) -> i64 {
+        self.changes.iter().flatten().map(|&(revision, _)| revision).max().unwrap_or(0)
     }
 
     pub fn all(&self) -> Range<u32> {

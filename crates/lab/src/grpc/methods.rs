@@ -46,5 +46,6 @@ methods! {
     "/v3lockpb.Lock/Unlock": lock::UnlockRequest => lock::UnlockResponse;
     "/caulk.v1.Log/Append": log::AppendRequest => log::AppendResponse;
     "/caulk.v1.Log/Read": log::ReadRequest => log::ReadResponse;
+    "/caulk.v1.Log/Tail": log::TailRequest => log::ReadResponse;
     "/caulk.v1.Log/Check": log::CheckRequest => log::CheckResponse;
 }

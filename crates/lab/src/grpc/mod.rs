@@ -254,13 +254,18 @@ impl Pool {
 
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Response, Failure> {
         let call = async {
-            let (response, mut body) = self.begin(R::PATH).await?;
-            body.send_data(frame(request), true)?;
-            let mut replies = Replies::accept(response).await?;
+            let mut replies = self.subscribe(request).await?;
             let reply = replies.next().await?.ok_or(Failure::Garbled)?;
             replies.next().await?.map_or(Ok(reply), |_| Err(Failure::Garbled))
         };
         self.in_time(call).await
+    }
+
+    /// Sends the one request of a call that may have many replies.
+    pub async fn subscribe<R: Request>(&self, request: &R) -> Result<Replies<R::Response>, Failure> {
+        let (response, mut body) = self.begin(R::PATH).await?;
+        body.send_data(frame(request), true)?;
+        Replies::accept(response).await
     }
 
     pub async fn in_time<T>(&self, call: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
