@@ -127,6 +127,11 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Reading an old revision without reading all that was written since](reading-old-revisions.md)
 - [Many lists in pages, each at an old revision](pages-at-old-revisions.md)
 - [Thousands of watchers of one prefix](watch-fan-out.md)
+- [An interval tree finds a key's watchers](watch-index.md)
+- [Reads of a few keys at an old revision wait in a line](old-reads-of-single-keys.md)
+- [Previous values are fetched far ahead](previous-values-ahead.md)
+- [Watchers that resume, and Tails, share their reading of the log](shared-catching-up.md)
+- [Costly client tasks move to relief threads](relief-threads.md)
 - [A watch's header is its own position](watch-headers.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
 - [Most renewals of leases need no entry](renewals-without-entries.md)

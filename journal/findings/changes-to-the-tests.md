@@ -945,3 +945,10 @@ so `recover` refused, and said that a reboot ends that. The product was right. T
 
 Somebody who wrote none of them read three more changes, and found each as strict: which keeper must show a loss, the emptied directory, and the reboot of added members. With L1404 planted again,
 the same four `aftermath` seeds fail under the old check of keepers and the new.
+
+## With the interval tree of watchers
+
+| Change | Why |
+|---|---|
+| `a_pass_counts_the_keys_that_a_watcher_is_only_compared_with_and_their_length` became `a_pass_counts_only_the_keys_that_a_watcher_watches_and_their_length` | A watcher is no longer compared with keys outside its range, so those take one pass. The new test asks that, and that many or long keys within the range still take several |
+| `prefixes_of_many_lengths_cost_a_key_few_look_ups` became one case of `a_key_is_compared_with_few_ranges_however_alike_they_are` | The map of lengths that it counted is gone |
