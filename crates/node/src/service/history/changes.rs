@@ -9,10 +9,11 @@ use super::foresight::Forecasts;
 use caulk_consensus::Offset;
 use caulk_kv::{CatchUp, Change, Effects, LogOffset, PrevVersion, Record, Revision};
 use caulk_storage::{Content, Entry, ReadError};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Enough for the whole of the usual state.
 const IO_UNITS_OF_VERSIONS: u64 = 64;
+const BOOKMARKS: usize = 64;
 /// Fewer versions than this are not worth a forecast.
 const FEW_VERSIONS: usize = 16;
 /// The most that one read fetches of the versions that were replaced, unless a single revision needs more.
@@ -26,6 +27,8 @@ pub(in crate::service) struct Versions {
     by_key: BTreeMap<Box<[u8]>, Record>,
     bytes: u64,
     forecasts: Forecasts,
+    /// Where the latest reads ended, and the revision that follows there. To bisect the log can take a hundred reads.
+    bookmarks: VecDeque<(Revision, Offset)>,
 }
 
 impl Versions {
@@ -58,7 +61,9 @@ impl History {
         let remembers = self.state_bytes <= room;
         let (mut changes, mut missing, mut next) = (Vec::new(), Missing::new(), catch_up.first);
         let (mut start, mut end, mut kept) = (None, 0, 0);
-        for found in self.revisions_from(next)? {
+        let bookmark =
+            seen.bookmarks.iter().find(|&&(revision, _)| revision == next).map(|&(_, offset)| offset);
+        for found in self.revisions_at(next, bookmark)? {
             let effects;
             (end, effects) = found?;
             for (record, prev) in effects.changes().iter().filter(|(record, _)| catch_up.wants(record.key()))
@@ -87,6 +92,8 @@ impl History {
                 break;
             }
         }
+        seen.bookmarks.truncate(BOOKMARKS - 1);
+        seen.bookmarks.push_front((next, end));
         seen.forecasts.note_read(catch_up.first..next);
         if !remembers && missing.len() >= FEW_VERSIONS {
             self.foresee(catch_up, changes[missing[0].1].record.revision(), &mut seen.forecasts);
@@ -197,10 +204,24 @@ impl History {
         &self,
         first: Revision,
     ) -> Result<impl Iterator<Item = Result<(Offset, Effects), ReadError>>, ReadError> {
+        self.revisions_at(first, None)
+    }
+
+    /// The same, without a search if the revision before `first` is known to end at `bookmark`.
+    fn revisions_at(
+        &self,
+        first: Revision,
+        bookmark: Option<Offset>,
+    ) -> Result<impl Iterator<Item = Result<(Offset, Effects), ReadError>>, ReadError> {
         // A forced recovery compacts every revision, so none is sought before a gap.
-        let start = self.seek(self.stretch_at(self.end.index), |entry| {
-            Ok(revision(&entry.content)?.map(|revision| revision < first))
-        })?;
+        let stretch = self.stretch_at(self.end.index);
+        let bookmark = bookmark.filter(|offset| (stretch.0.end + 1..stretch.1.end).contains(offset));
+        let start = match bookmark.and_then(|offset| self.reader.entry_at(offset).ok()) {
+            Some(entry) => entry.parent,
+            None => {
+                self.seek(stretch, |entry| Ok(revision(&entry.content)?.map(|revision| revision < first)))?
+            }
+        };
         let (mut rest, mut next) = (self.entries_after(start), Some(first));
         let mut read = move |wanted| loop {
             let entry = rest.next().ok_or(ReadError::Absent)??;
