@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle};
 
 const MOST_THREADS: usize = 4;
-/// What a task may spend for each call that it begins.
-const ALLOWED_PER_CALL: Duration = Duration::from_micros(200);
-/// A task is costly from when it has spent this much beyond that, until its calls have made up for it.
+/// What a task may spend for each call that it begins. That clears any debt, or a rare caller with cold caches would be moved among the crowd.
+const ALLOWED_PER_CALL: Duration = Duration::from_millis(3);
+/// A task is costly once it has spent this much beyond that, and until its next call.
 const COSTLY_DEBT: Duration = Duration::from_micros(1200);
 /// No run adds more to its debt, since the system may have paused the thread.
 const MOST_DEBT_PER_RUN: Duration = Duration::from_micros(300);
