@@ -17,7 +17,8 @@ run again unless a job is free, or one has made what they want. A key that has e
 ## Result
 
 On a machine with more load than cores, and with the log in memory, 1, 10, 100 and 1,000 callers got 2,400, 6,700, 9,800 and 15,600 reads a second.
-The last cost 120 µs of CPU each, where 0.3 took 4,400. **30,000 a second has not been seen.** It needs 3.6 cores, or cheaper reads.
+The last cost 120 µs of CPU each, where 0.3 took 4,400. In the lab's case, in turn on that machine, caulk answered 27,400 a second, etcd 24,200 and 0.3 230.
+Another client's puts took 6, 25 and 27 ms. **30,000 a second has not been seen.**
 
 Each read made four calls to the disk for 66 kB, and decoded two whole entries, one of them with 100 keys. To decode only the wanted key is the next step.
 `caulk-lab cliffs old-keys` repeats the load.

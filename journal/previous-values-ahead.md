@@ -15,6 +15,9 @@ With 200 MB of keys, 1,000 writes and 500 reads a second, a watch with `prev_kv`
 | Read the log ahead for its pointers, and fetch them in one sweep | 1,400–1,900 | A wrong guess: a span of 1 MiB was not one read. The cursor begins at 8 KiB, and reads averaged 106 kB |
 | **The same, and each span of up to 4 MiB begins with one read** | 3,000 | Reads average 170 kB |
 
+Every step of a catch-up also bisected the log, which takes a hundred reads among large entries. It now resumes from a bookmark. Before that, the lab's case got
+5.3 events for each read, and 0.3 got 0.7.
+
 Each figure is one run on a busy machine. Forecasts hold a quarter of the state, or 64 MiB if that is more. A state that fits the old memory
 still uses that, since it reads the log only once.
 

@@ -16,3 +16,17 @@ A task keeps its sockets and timers in the first runtime, so the four threads ne
 for its own lists. A connection that both watches much and calls little moves as a whole. With `--client-threads` above 1, nothing moves.
 
 `caulk-lab cliffs busy-watchers large-lists` repeats both loads.
+
+## Result
+
+One run each, on a machine with twice as much load as cores, and before the last change below.
+
+| | caulk | 0.3 | etcd |
+|---|---|---|---|
+| Puts beside 16 lists, p50 and p99 in ms | 4.3, 35 | 37, 123 | 1.2, 100 |
+| Lists a second | 34 | 14 | 7 |
+| Puts beside 1,000 watchers at one address | 8, 609 | 3, 1,275 | 9, 80 |
+| Their events | 1,191, 2,354 | 11,609, 19,647 | 26, 80 |
+
+A wrong guess: 200 µs for each call was taken to be ample. With watchers at 1,000 addresses, the member sent all 1,200 MB/s, but a put every 0.3 s still took 357 ms.
+A call now clears its connection's debt.

@@ -18,4 +18,4 @@ with one look-up for each length in use. To bound those, prefixes were cut at 64
 ## Result
 
 At 2,000 puts a second on a busy machine, events took a median of 11.8 ms under a folder of 74 bytes, and 12.4 ms under one of 10. The puts took 11 ms of that.
-A test counts at most 24 nodes for a key among 5,000 ranges. `caulk-lab cliffs long-prefixes` repeats the load.
+In the lab's case, the long folder took 11.7 ms, against 4,496 in 0.3 and 1.7 in etcd. A test counts at most 24 nodes for a key among 5,000 ranges. `caulk-lab cliffs long-prefixes` repeats the load.
