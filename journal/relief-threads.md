@@ -29,4 +29,4 @@ One run each, on a machine with twice as much load as cores, and before the last
 | Their events | 1,191, 2,354 | 11,609, 19,647 | 26, 80 |
 
 A wrong guess: 200 µs for each call was taken to be ample. With watchers at 1,000 addresses, the member sent all 1,200 MB/s, but a put every 0.3 s still took 357 ms.
-A call now clears its connection's debt.
+A call now clears its connection's debt. What that gains has yet to be measured, and so has why events at one address are so late.
