@@ -62,6 +62,9 @@ So the last row belongs with [compression](compression.md), behind the same swit
 A saved map can be stale: the log may have been cut, damaged, or run by release 0.3 since. An entry's id fixes all the bytes before it, so a map names its last entry, and counts only if the node holds that and all back to the segment's start.
 No write has to invalidate a file.
 
+A seed then found a gap. A block was damaged while its node was down, and its segment was trimmed before the scrubber got there. It was recycled unread after that pass had ended, so a node that called itself verified had a spoiled block
+in its blank space. Now, when the first pass comes to the blank space, the saved maps of all that it has missed cease to count. The figures above are from before that, which costs the reading of a few more segments.
+
 We first read the files only once there was a leader, to keep a start short. But the leader's first word may trim the log, and the maps of just those segments are needed first. A job now reads them at once.
 
 ## Trimmed segments at a restart

@@ -60,6 +60,8 @@ pub struct HeaderMaps {
     maps: BTreeMap<Offset, HeaderMap>,
     /// That of the next save.
     sequence: u64,
+    /// Some are of an earlier run, and their segments may have been damaged since.
+    pub has_adopted: bool,
 }
 
 impl HeaderMaps {
@@ -124,7 +126,7 @@ impl HeaderMaps {
 
     /// Takes over the maps of an earlier run, as far as they are of entries that are `held`.
     pub fn adopt(&mut self, saved: SavedMaps, held: &Holdings) {
-        self.sequence = saved.sequence + 1;
+        (self.sequence, self.has_adopted) = (saved.sequence + 1, true);
         for map in saved.maps.into_iter().filter(|map| map.is_of(held)) {
             self.maps.entry(map.span.end).or_insert(map);
         }

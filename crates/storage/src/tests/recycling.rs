@@ -201,6 +201,24 @@ fn a_saved_map_is_not_used_for_entries_that_have_been_replaced_since() {
     assert_eq!(cost_of_a_spare(&mut node), SEGMENT);
 }
 
+/// The first is being prepared as the scrubber comes to the blank space, and the second waits.
+#[test]
+fn a_saved_map_does_not_vouch_for_a_segment_that_the_first_scrub_has_missed() {
+    let mut node = Node::new();
+    node.grow_to(2 * SEGMENT, &[10]);
+    node.save_maps();
+    node.restart_with_maps();
+    for at in [4 * BLOCK, SEGMENT + 4 * BLOCK] {
+        node.harm(at..at + BLOCK, |block| block.fill(0));
+    }
+    node.trim_all();
+    let early = node.storage.spare_wanted(u64::MAX).unwrap().prepare(&mut |_| {}).unwrap();
+    node.storage.distrust_adopted_maps(&node.metadata.holdings);
+    node.storage.install(early).unwrap();
+    assert_eq!(node.segments().end(), 3 * SEGMENT);
+    assert_eq!(cost_of_a_spare(&mut node), SEGMENT);
+}
+
 #[test]
 fn a_saved_map_is_not_used_for_a_segment_with_a_hole() {
     let mut node = Node::new();

@@ -244,7 +244,10 @@ impl Open {
                             return Some(self.checkpoint_job(held.at, chunk, units * size));
                         }
                         Some(held) => Place::Checkpoint(held.at.end, 0),
-                        None => Place::Fill(0..self.storage.unwritten().end),
+                        None => {
+                            self.storage.distrust_adopted_maps(log.holdings());
+                            Place::Fill(0..self.storage.unwritten().end)
+                        }
                     }
                 }
                 // Until the node knows where its log ends, what lies beyond `synced_to` is evidence.
