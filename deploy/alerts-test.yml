@@ -17,6 +17,90 @@ tests:
         exp_samples:
           - { labels: '{alertname="CaulkTakesNoWrites", cluster="waiting"}', value: 1 }
           - { labels: '{alertname="CaulkLoss", cluster="lost"}', value: 1 }
+  - name: a leader that is no target pages no one, unless its followers' requests fail
+    interval: 10s
+    input_series:
+      - { series: 'caulk_takes_writes{cluster="idle", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_has_leader{cluster="idle", instance="n1"}', values: 1x40 }
+      - { series: 'etcd_server_is_leader{cluster="idle", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_proposals_failed_total{cluster="idle", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_proposals_committed_total{cluster="idle", instance="n1"}', values: 5x40 }
+      - { series: 'caulk_takes_writes{cluster="busy", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_has_leader{cluster="busy", instance="n1"}', values: 1x40 }
+      - { series: 'etcd_server_is_leader{cluster="busy", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_proposals_failed_total{cluster="busy", instance="n1"}', values: 0+1x40 }
+      - { series: 'etcd_server_proposals_committed_total{cluster="busy", instance="n1"}', values: 0+9x40 }
+      - { series: 'caulk_takes_writes{cluster="stuck", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_has_leader{cluster="stuck", instance="n1"}', values: 1x40 }
+      - { series: 'etcd_server_is_leader{cluster="stuck", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_proposals_failed_total{cluster="stuck", instance="n1"}', values: 0+1x40 }
+      - { series: 'etcd_server_proposals_committed_total{cluster="stuck", instance="n1"}', values: 5x40 }
+      - { series: 'caulk_takes_writes{cluster="leaderless", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_has_leader{cluster="leaderless", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_is_leader{cluster="leaderless", instance="n1"}', values: 0x40 }
+      - { series: 'caulk_takes_writes{cluster="full", instance="n1"}', values: 0x40 }
+      - { series: 'etcd_server_has_leader{cluster="full", instance="n1"}', values: 1x40 }
+      - { series: 'etcd_server_is_leader{cluster="full", instance="n1"}', values: 1x40 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (max_over_time(ALERTS{alertstate="firing"}[6m]))
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="CaulkTakesNoWrites", cluster="stuck"}', value: 1 }
+          - { labels: '{alertname="CaulkTakesNoWrites", cluster="leaderless"}', value: 1 }
+          - { labels: '{alertname="CaulkTakesNoWrites", cluster="full"}', value: 1 }
+          - { labels: '{alertname="CaulkLeaderNotScraped", cluster="idle"}', value: 1 }
+          - { labels: '{alertname="CaulkLeaderNotScraped", cluster="busy"}', value: 1 }
+          - { labels: '{alertname="CaulkLeaderNotScraped", cluster="stuck"}', value: 1 }
+  - name: a rack that a cluster cannot do without is named, unless a member is held
+    interval: 1m
+    input_series:
+      - { series: 'caulk_counts{cluster="whole", instance="n0", rack="a"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="whole", instance="n1", rack="a"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="whole", instance="n2", rack="b"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="whole", instance="n3", rack="b"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="whole", instance="n4", rack="c"}', values: 1x20 }
+      - { series: 'caulk_voters{cluster="whole", instance="n0"}', values: 5x20 }
+      - { series: 'caulk_takes_writes{cluster="whole", instance="n0"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="short", instance="n0", rack="a"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="short", instance="n1", rack="b"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="short", instance="n2", rack="b"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="short", instance="n3", rack="c"}', values: 1x20 }
+      - { series: 'caulk_voters{cluster="short", instance="n0"}', values: 5x20 }
+      - { series: 'caulk_takes_writes{cluster="short", instance="n0"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="held", instance="n0", rack="a"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="held", instance="n1", rack="b"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="held", instance="n2", rack="b"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="held", instance="n3", rack="c"}', values: 1x20 }
+      - { series: 'caulk_voters{cluster="held", instance="n0"}', values: 5x20 }
+      - { series: 'caulk_takes_writes{cluster="held", instance="n0"}', values: 1x20 }
+      - { series: 'caulk_held{cluster="held", instance="n0", target="n4"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (cluster, rack) (ALERTS{alertname="CaulkRackOutageWouldStop", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{cluster="short", rack="b"}', value: 1 }
+  - name: a silent machine is named once, with the length of its silence
+    interval: 1m
+    input_series:
+      - { series: 'up{job="caulk", cluster="a", instance="dead-a", machine="dead", rack="r1"}', values: 1x5 0x30 }
+      - { series: 'up{job="caulk", cluster="b", instance="dead-b", machine="dead", rack="r1"}', values: 1x5 0x30 }
+      - { series: 'up{job="caulk", cluster="a", instance="never-a", machine="never", rack="r1"}', values: 0x36 }
+      - { series: 'up{job="caulk", cluster="a", instance="alive-a", machine="alive", rack="r1"}', values: 0x36 }
+      - { series: 'up{job="caulk", cluster="b", instance="alive-b", machine="alive", rack="r1"}', values: 1x36 }
+      - { series: 'up{job="caulk", cluster="a", instance="held-a", machine="held", rack="r1"}', values: 1x5 0x30 }
+      - { series: 'caulk_held{cluster="a", instance="n0", target="held-a"}', values: 1x36 }
+    alert_rule_test:
+      - alertname: CaulkMachineSilent
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning, machine: dead, rack: r1 }
+            exp_annotations:
+              summary: "Nothing has answered on dead, in rack r1, for at least 25m 0s."
+              action: "Bring it back, or follow the steps for a dead machine in the fleet's runbook."
+          - exp_labels: { severity: warning, machine: never, rack: r1 }
+            exp_annotations:
+              summary: "Nothing has answered on never, in rack r1, for at least 30m 0s."
+              action: "Bring it back, or follow the steps for a dead machine in the fleet's runbook."
   - name: a cluster that has gone silent is noticed
     interval: 10s
     input_series:

@@ -50,12 +50,29 @@ groups:
           summary: "Cluster {{ $labels.cluster }} has {{ $labels.instance }} on a disk that drops synced writes."
           action: "Make its write cache safe. Then delete `drops-syncs` from one data directory on it, and restart that member."
       - alert: CaulkTakesNoWrites
-        expr: max by (cluster) (caulk_takes_writes) == 0 unless max by (cluster) (caulk_loss) == 1
+        # Only the leader reports that it takes writes. If that is no target, its followers' word stands until their requests fail.
+        expr: >-
+          max by (cluster) (caulk_takes_writes) == 0
+          unless max by (cluster) (caulk_loss) == 1
+          unless (
+            max by (cluster) (etcd_server_has_leader) > max by (cluster) (etcd_server_is_leader)
+            unless (
+              max by (cluster) (increase(etcd_server_proposals_failed_total[1m])) > 0
+              unless max by (cluster) (increase(etcd_server_proposals_committed_total[1m])) > 0
+            )
+          )
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "Cluster {{ $labels.cluster }} has taken no writes for 30 seconds."
           action: "`caulk status` says which members it waits for."
+      - alert: CaulkLeaderNotScraped
+        expr: max by (cluster) (etcd_server_has_leader) > max by (cluster) (etcd_server_is_leader)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has a leader that Prometheus does not reach."
+          action: "If members have moved, give Prometheus the new targets. Until then, an outage may be noticed late."
       - alert: CaulkAllMembersDown
         expr: max by (cluster) (up{job="caulk"}) == 0
         for: 1m
@@ -70,6 +87,32 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has lacked {{ $labels.instance }} for ten minutes."
           action: "Bring it back, with its old data directory or an empty one."
+      - alert: CaulkMachineSilent
+        # This and the next need the labels of `caulk fleet render prometheus`. The value is the seconds of silence, up to a day.
+        expr: >-
+          time() - (
+            max by (machine, rack) (max_over_time(timestamp(up{job="caulk", machine!=""} == 1)[1d:1m]))
+            or max by (machine, rack) (min_over_time(timestamp(up{job="caulk", machine!=""})[1d:1m]))
+          )
+          and max by (machine, rack) (
+            up{job="caulk"} unless on (cluster, instance) label_replace(max by (cluster, target) (caulk_held), "instance", "$1", "target", "(.+)")
+          ) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Nothing has answered on {{ $labels.machine }}, in rack {{ $labels.rack }}, for at least {{ $value | humanizeDuration }}."
+          action: "Bring it back, or follow the steps for a dead machine in the fleet's runbook."
+      - alert: CaulkRackOutageWouldStop
+        expr: >-
+          2 * (
+            sum by (cluster) (caulk_counts{rack!=""}) - on (cluster) group_right sum by (cluster, rack) (caulk_counts{rack!=""} == 1)
+          ) <= on (cluster) group_left max by (cluster) (caulk_voters and on (cluster, instance) caulk_takes_writes == 1)
+          unless on (cluster) caulk_held
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} would stop if rack {{ $labels.rack }} went dark."
+          action: "Bring back or replace the voters that `caulk fleet status` names. If it names none, give Prometheus the new targets."
       - alert: CaulkMemberGone
         # A pod that is deleted, or cannot be scheduled, is no target, and so has no `up` at all.
         expr: >-

@@ -115,6 +115,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A hold is a lease without keys](holds.md)
 - [A command pins its cluster](pinning-the-cluster.md)
 - [Restoring a fleet, and shipping its backups](restoring-a-fleet.md)
+- [Saying what the next rack outage would stop](the-next-rack-outage.md)
 - [Separate authorities, and a log of who did what](separate-authorities.md)
 - [One index of a folder of backups](one-index-of-a-folder.md)
 - [Who a member is, when its flags do not say](identity-and-flags.md)

@@ -3,6 +3,7 @@
 mod backups;
 mod cause;
 mod drift;
+mod exposure;
 mod held;
 mod outages;
 mod page;
@@ -116,6 +117,7 @@ fn causes(clusters: &[Seen]) -> Vec<Cause> {
     let mut causes = outages::causes(clusters);
     causes.extend(troubles::causes(clusters));
     causes.extend(drift::causes(clusters));
+    causes.extend(exposure::causes(clusters));
     causes.extend(backups::cause(clusters));
     causes.sort_by_key(|cause| cause.section);
     causes

@@ -101,6 +101,23 @@ fn a_fleet_loses_nothing_through_outages_moves_and_a_rolling_restart() -> Result
 }
 
 #[test]
+fn status_names_the_clusters_that_the_next_rack_outage_stops() -> Result<()> {
+    let trial = &Trial::found(&five_machines("cell-1"))?;
+    let is_silent_on_racks = || {
+        let screen = trial.caulk(0, &format!("fleet status {WAIT}"))?;
+        ensure!(!screen.contains("An outage of rack"), "{screen}");
+        Ok(())
+    };
+    is_silent_on_racks()?;
+    trial.order("power-off m1")?;
+    trial.comes_to_say(1, "fleet status", "An outage of rack r2 would now stop 1 cluster: cell-1")?;
+    trial.order("power-off rack=r2")?;
+    trial.comes_to_say(3, "fleet status", "0 of 1 cluster take writes")?;
+    trial.order("power-on m[1-4]")?;
+    is_silent_on_racks()
+}
+
+#[test]
 fn after_a_blackout_a_machine_is_given_up_only_by_a_plan_that_a_person_has_accepted() -> Result<()> {
     let trial = &Trial::found(&five_machines("cell-[1-3]"))?;
     let load = Load::start(trial)?;
