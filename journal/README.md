@@ -106,6 +106,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A new directory votes once it has the state](new-directories.md)
 - [Load the leader's state first](loading-the-leader-first.md)
 - [A follower returns without starving the writes](a-follower-returns.md)
+- [How fetched bytes and a cold state come in](how-fetched-bytes-come-in.md)
 - [Sparing a healthy neighbour during a recovery](the-neighbour.md)
 - [Timers, the allocator and peer links](threads-and-links.md)
 - [Finding peers while DNS is down or behind](names-and-callers.md)
