@@ -35,3 +35,47 @@ A follower for which commits wait has no rule of its own. Its log's syncs slow i
 | At least four places | On a modelled disk of 22 MB/s the p99 was 138 ms. With one it is 61, and scrubbing gets 14 MB/s in place of 13 |
 | The least delay ever seen as the base | Not built. Clients' own queueing and other programs would hold background work at its floor for ever |
 | Lock files as places | Not built. The kernel frees a dead process's, but not a paused one's |
+
+## What each part gains
+
+On the modelled disk of `budget/modelled_disk.rs`, where 45 logs write 300 MB/s and 27 jobs scrub. The disk has just halved, from 1,000 to 500 MB/s. A p99 of 9 ms is the logs' own beat.
+
+| | p99, ms | Scrubbing, MB/s | With a backlog: scrubbing in its last 3 s, MB/s |
+|---|---|---|---|
+| A fixed 650 MB/s for background work, and nothing else | 283 | 220 | Not measured |
+| All parts | 17 | 193 | 12 |
+| Without the bound on places | 53 | 140 | 44 |
+| Without pieces | 24 | 162 | 33 |
+| Without the steering by delay | 16 | 200 | 44 |
+
+**We had guessed that the steering would matter most, and the bound does.** On a disk that goes in order, the places and Little's law find the rate alone. The steering adds only that a backlog has the disk to itself.
+It should matter more on a device whose reads stay quick while they slow its syncs, but we have not shown that. Turns were not measured by themselves.
+
+## On a full machine
+
+    caulk-lab rack-outage --clusters 9 --busy 9 --log-size 500MB --keys 100000 --dark 5s --lasting 25s --seed 91505 --trace
+
+These are single runs, on virtual machines with 32 AMD EPYC cores that ran nothing else. The logs are half the size of the target's. A bad stretch is [as in the trace](full-machine-trace.md#method).
+The *later* builds also [move fewer bytes](fewer-bytes.md). The last column is how long the processors waited for their host, in a run of about 2,500 s of theirs. No run lost a write.
+
+| Disk | Build | First write, s | Full rate, s | Bad stretches | Later falls, and their seconds | Usual and later p99, ms | Waited, s |
+|---|---|---|---|---|---|---|---|
+| `1GB,500MB@20s`, filled like the load | Fixed budget | 0.82 | 5.5 | 89 of 227 | 12, 234 | 25, 3,211 | 3 |
+| | Steered | 0.96 | 4.5 | 0 of 225 | 14, 14 | 28, 58 | 34 |
+| | Steered, later | 0.90 | 5.0 | 0 of 227 | 0 | 29, 64 | 108 |
+| `1GB`, large values | Steered | 0.84 | 4.0 | 3 of 225 | 4, 6 | 37, 104 | 4 |
+| | Steered, later | 1.19 | 5.5 | 2 of 226 | 2, 3 | 37, 96 | 29 |
+| The real one, large values | Steered | 1.16 | 16.0 | 124 of 279 | 25, 31 | 477, 811 | 15 |
+| | Fixed budget, later | 2.6 | 10.5 | 202 of 256 | 41, 97 | 1,909, 3,703 | 121 |
+| | Steered, later | 0.58 | 5.5 | 65 of 226 | 31, 31 | 367, 377 | 31 |
+
+In the later run at 1 GB/s, every returning log was verified after 63 s. The disk moved 950 MB/s in the first 25 s and 1,000 afterwards, so little that was spare went unused.
+
+## What is left
+
+- **The real disk still has falls with large values.** It was behind before the outage, with 460 MB/s of log and fill, which wait for nothing. Fills come in waves of up to 550 MB/s, and take no place in flight.
+- **The full rate takes 4 to 5.5 s,** and should take 4 at most.
+- **A spare segment ranks behind repair and loading,** so a member that catches up still makes some on its own thread.
+- **One cluster on its share of a disk, with no `--recovery-budget`, may be slower to its full rate.** With `--clusters 1 --log-size 250MB` it took 8.0, 18.1 and 11.6 s, against 4.5, 15.1 and 12.0 with a budget that was told the share.
+  That machine had a load of 60 to 110 on 32 cores, so this needs a quiet one. `--tell-budget` gives the old arrangement.
+- We did not run logs of 1 GB, `--dark 60s`, 600 small clusters, or a search for the most clusters. Pieces and places have not met a real cloud disk.
