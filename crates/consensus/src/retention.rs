@@ -12,6 +12,8 @@ pub struct Retention {
     deleted: EntryId,
     /// How much of the disk is free, if it can tell.
     pub free_bytes: Option<u64>,
+    /// About how much a checkpoint takes up.
+    pub checkpoint_room: u64,
 }
 
 impl Retention {
@@ -36,8 +38,9 @@ impl Retention {
         let (chain, trim) = (log.chain(), log.trim());
         let free = if own.end < trim.end { own } else { trim };
         // What a jump has left before the chain's start is of use only if all the newer checkpoints are lost. So it waits
-        // for this node's own, unless the disk may have no room for the new log beside it.
-        let has_room = self.free_bytes.is_some_and(|bytes| bytes / 2 > chain.end().end - chain.start().end);
+        // for this node's own, unless the disk may have no room for the new log and checkpoint beside it.
+        let for_log = self.free_bytes.map(|bytes| bytes.saturating_sub(self.checkpoint_room));
+        let has_room = for_log.is_some_and(|bytes| bytes / 2 > chain.end().end - chain.start().end);
         if free.end < chain.start().end { (!has_room).then(|| chain.start()) } else { Some(free) }
     }
 

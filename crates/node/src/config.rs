@@ -49,10 +49,6 @@ pub struct Config {
     pub batch_interval: Duration,
     /// A batch of this many commands is made by a job.
     pub background_batch_commands: usize,
-    /// A write of the log ends in a later step than it begins, and the node goes on meanwhile.
-    // It gains nothing yet, since the node's thread still carries the write out. So only the simulator turns it on, to try every
-    // order of events. It becomes the only way once a job can write (journal/numbered-writes.md).
-    pub defers_writes: bool,
     /// Rounded up to whole blocks.
     pub segment_bytes: u64,
     /// The most segments that a busy log has ready, beyond the one that it needs next. Of those that are cheap to recycle,
@@ -193,7 +189,6 @@ impl Config {
             request_timeout: Duration::from_secs(7),
             batch_interval: Duration::from_millis(1),
             background_batch_commands: 128,
-            defers_writes: false,
             segment_bytes: 16 << 20,
             segments_in_stock: 2,
             retain_bytes: 2_000_000_000,
@@ -291,6 +286,8 @@ pub trait Clock: Send + Sync {
     fn now(&self) -> Time;
     /// In microseconds since 1970. It may be wrong, and may jump.
     fn wall_clock(&self) -> u64;
+    /// This thread has waited for another, which read `time` as it ended. Only a simulated clock can be behind that.
+    fn catch_up_with(&self, _time: Time) {}
 }
 
 /// All that a node can observe, apart from what it is handed.

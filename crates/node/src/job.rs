@@ -7,6 +7,8 @@ use std::sync::atomic::AtomicBool;
 /// Who goes first when the nodes of a machine compete for its disk and link. Lower is sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
+    /// Writing the log. A node has one at a time, and it must never wait for a thread.
+    Write,
     /// Building a batch, for which every write waits. It only computes, and a leader has one at a time.
     Batch,
     /// A client waits for it, or soon will. Never held back.

@@ -252,19 +252,27 @@ impl Node {
         }
     }
 
-    /// Acts on all that was handed in, and on the time. This is where the node writes and syncs its log,
+    /// Acts on all that was handed in, and on the time. This is where a write of the log begins,
     /// so hand in everything that is at hand first: it shares one sync.
     pub fn step(&mut self) {
         match &mut self.0 {
             Kind::Full(replica, service) => {
+                // Before the storage is lent again, and after a step that may have waited for it.
+                hand_over_withheld(replica, service);
                 replica.step();
+                hand_over_withheld(replica, service);
                 service.step(replica);
             }
             Kind::Keeper(keeper) => keeper.step(),
         }
     }
 
-    /// Whether the next step will sync, as after one that has made a batch.
+    /// Whether the next step will begin a write, as after one that has made a batch.
+    pub fn can_begin_write(&self) -> bool {
+        matches!(&self.0, Kind::Full(replica, _) if replica.can_begin_write())
+    }
+
+    /// Whether anything has yet to be synced, for a checker.
     pub fn has_writes(&self) -> bool {
         match &self.0 {
             Kind::Full(replica, _) => replica.has_writes(),
@@ -399,5 +407,11 @@ impl Node {
             }
             Kind::Keeper(keeper) => keeper.status(),
         }
+    }
+}
+
+fn hand_over_withheld(replica: &mut Replica, service: &mut Service) {
+    for (from, forwarded) in replica.take_withheld() {
+        service.handle_forward_batch(from, forwarded, replica);
     }
 }

@@ -1,7 +1,7 @@
 //! Counts the disk's calls by purpose, so that `/metrics` can tell where its bytes and its time go.
 //!
 //! The purpose of a job's call is the job's name. Any other call is put down to the kind of its file, with `own-` before that.
-//! Nearly all of those are made on the node's own thread, so every client waits for them.
+//! Nearly all of those are made by the log's writes, so every client that writes waits for them.
 
 use parking_lot::Mutex;
 use std::cell::Cell;

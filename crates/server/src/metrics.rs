@@ -2,10 +2,10 @@
 
 use crate::disk_work::DiskWork;
 use caulk_node::{Member, Priority};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use std::cell::Cell;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
-use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 /// Totals since the process started.
@@ -50,7 +50,7 @@ pub const PRIORITY_NAMES: [&str; 5] = ["client", "quorum", "repair", "checkpoint
 /// A priority's position in [`PRIORITY_NAMES`].
 pub fn priority_class(priority: Priority) -> usize {
     match priority {
-        Priority::Batch | Priority::Client | Priority::Page => 0,
+        Priority::Write | Priority::Batch | Priority::Client | Priority::Page => 0,
         Priority::Quorum { .. } => 1,
         Priority::Repair | Priority::Loading { .. } => 2,
         Priority::Room | Priority::Checkpoint => 3,
@@ -71,35 +71,51 @@ impl Counter {
     }
 }
 
-/// For how long the node's own thread has waited for the disk. It tells a step that hangs there from one that is busy.
+/// For how long the node's own thread, or its write, has waited for the disk. It tells a step that hangs there from one that is busy.
 #[derive(Default)]
-pub struct DiskWait {
-    thread: OnceLock<ThreadId>,
-    /// The calls that have returned, and the start of one that has not.
-    waits: Mutex<(Duration, Option<Instant>)>,
+pub struct DiskWait(Mutex<Waits>);
+
+#[derive(Clone, Copy, Default)]
+struct Waits {
+    ended: Duration,
+    /// How many calls have not returned, and since when there has been one.
+    calls: usize,
+    since: Option<Instant>,
+}
+
+thread_local! {
+    static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
 }
 
 impl DiskWait {
-    pub fn watch_this_thread(&self) {
-        self.thread.set(thread::current().id()).expect("a node has one thread");
+    pub fn watch_this_thread() {
+        IS_WATCHED.set(true);
     }
 
-    /// Makes a call of the disk. On a job's thread it is not counted, since the node goes on meanwhile.
+    /// Makes a call of the disk. On any other job's thread it is not counted, since no write waits for that.
     pub fn during<T>(&self, call: impl FnOnce() -> T) -> T {
-        if self.thread.get() != Some(&thread::current().id()) {
+        if !IS_WATCHED.get() {
             return call();
         }
-        let began = Instant::now();
-        self.waits.lock().1 = Some(began);
-        let result = call();
-        let mut waits = self.waits.lock();
-        *waits = (waits.0 + began.elapsed(), None);
+        let mut waits = self.0.lock();
+        waits.calls += 1;
+        waits.since.get_or_insert_with(Instant::now);
+        let result = MutexGuard::unlocked(&mut waits, call);
+        waits.calls -= 1;
+        if waits.calls == 0 {
+            *waits = Waits { ended: waits.total(), ..Waits::default() };
+        }
         result
     }
 
     pub fn total(&self) -> Duration {
-        let (returned, since) = *self.waits.lock();
-        returned + since.map_or(Duration::ZERO, |since| since.elapsed())
+        self.0.lock().total()
+    }
+}
+
+impl Waits {
+    fn total(self) -> Duration {
+        self.ended + self.since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 }
 

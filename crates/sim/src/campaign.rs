@@ -26,11 +26,6 @@ pub struct Args {
     /// In which seeds the cluster has keepers
     #[arg(long, value_enum, default_value_t)]
     pub keepers: WithKeepers,
-    /// Have each write of the log end in a later step than it begins, with messages and faults in between
-    // Tries the node with a sync in flight. Off because the product still syncs inline. Turn it on after any change to what waits
-    // for a write (journal/numbered-writes.md).
-    #[arg(long)]
-    pub deferred_writes: bool,
     /// Stop early, once this many crashes have been simulated
     #[arg(long)]
     pub crashes: Option<u64>,
@@ -111,7 +106,6 @@ pub fn run(args: &Args) -> Report {
                             args.first_seed.wrapping_add(number),
                             args.climate,
                             args.keepers,
-                            args.deferred_writes,
                             args.trace,
                         ),
                     ));

@@ -83,7 +83,6 @@ fn in_world(input: &[u8], forge: impl FnOnce(&mut World, usize, &[u8]) -> Check)
             u16::from_le_bytes([low, high]).into(),
             Climate::Usual,
             WithKeepers::default(),
-            false,
             Detail::Off,
         );
         world.found()?;

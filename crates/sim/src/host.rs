@@ -63,8 +63,8 @@ pub struct HostState {
     /// There are two machines that the disk can be plugged into, and each has its own memory.
     memos: [Option<Vec<u8>>; 2],
     pub machine: usize,
-    /// If writes are deferred: the last memo from before this step, and those of the step.
-    pub stored_memos: Option<Vec<caulk_consensus::Memo>>,
+    /// The last memo from before this step, and those of the step.
+    pub stored_memos: Vec<caulk_consensus::Memo>,
     pub activity: Activity,
     rng: Rng,
 }
@@ -77,9 +77,8 @@ pub struct Activity {
     pub lengthened: bool,
     pub writes: Vec<(u64, Range<u64>)>,
     pub synced: bool,
-    /// The runs of writes to the log that no sync comes between, and whether one is under way.
-    pub log_writes: usize,
-    is_writing_log: bool,
+    /// It has waited for a write that another thread carried out.
+    pub waited: bool,
     pub sync_failed: bool,
     /// The name and the bytes of each segment whose sync failed, from before that spoiled them.
     pub spoiled: Vec<(String, Vec<u8>)>,
@@ -120,7 +119,7 @@ impl Host {
             is_forged: false,
             memos: [None, None],
             machine: 0,
-            stored_memos: setup.config.defers_writes.then(Vec::new),
+            stored_memos: Vec::new(),
             activity: Activity::default(),
             rng,
         };
@@ -175,9 +174,9 @@ impl HostState {
         self.booted = self.ticks();
     }
 
-    pub fn take_memos_of_step(&mut self) -> Option<Vec<caulk_consensus::Memo>> {
-        let last = Vec::from_iter(self.stored_memos.as_ref()?.last().cloned());
-        self.stored_memos.replace(last)
+    pub fn take_memos_of_step(&mut self) -> Vec<caulk_consensus::Memo> {
+        let last = Vec::from_iter(self.stored_memos.last().cloned());
+        std::mem::replace(&mut self.stored_memos, last)
     }
 
     pub fn has_memo(&self) -> bool {
@@ -243,12 +242,7 @@ impl HostState {
             }
             _ => {}
         }
-        if matches!(call, Call::Write { inode, .. } if !self.activity.is_writing_log && is_named(disk, inode, "log-"))
-        {
-            (self.activity.log_writes, self.activity.is_writing_log) = (self.activity.log_writes + 1, true);
-        }
         if call.is_sync() {
-            self.activity.is_writing_log = false;
             self.time += self.rng.up_to(self.sync_time) + self.faults.latency;
             self.activity.synced = true;
         }
@@ -345,6 +339,13 @@ impl Clock for Host {
         state.ticks() - state.booted
     }
 
+    fn catch_up_with(&self, time: Duration) {
+        if Clock::now(self) < time {
+            let mut state = self.state();
+            (state.time, state.activity.waited) = (state.when(time), true);
+        }
+    }
+
     fn wall_clock(&self) -> u64 {
         let state = self.state();
         WALL_CLOCK_AT_START + state.time.as_micros() as u64 - state.clock_behind.as_micros() as u64
@@ -368,7 +369,7 @@ impl Memory for Memo {
         if !state.survives() {
             return Ok(());
         }
-        state.stored_memos.iter_mut().for_each(|stored| stored.extend(caulk_storage::memo_in(memo)));
+        state.stored_memos.extend(caulk_storage::memo_in(memo));
         let kept = state.memos[state.machine].get_or_insert_default();
         kept.resize(kept.len().max(memo.len()), 0);
         kept[..memo.len()].copy_from_slice(memo);

@@ -456,10 +456,6 @@ impl World {
         let current = self.those(|status| {
             status.state == State::Serving && status.applied_index == top && status.lacking_bytes == 0
         });
-        // A follower applies what is committed, though its own write of that may be in flight.
-        let is_writing =
-            |member: NodeId| self[member].process.as_ref().is_some_and(|it| it.node.has_writes());
-        let current = current.filter(|member| !(self.setup.config.defers_writes && is_writing(member)));
         self.setup
             .everyone()
             .except(current)

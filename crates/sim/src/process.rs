@@ -26,6 +26,12 @@ pub struct Process {
     pub countdowns: Countdowns,
     /// The times in which the simulator holds one of its batches back, beyond what a job usually waits.
     pub late_batches: Vec<Range<Duration>>,
+    /// A write's sync has failed, and the node has yet to hear of it.
+    pub has_failed_a_write: bool,
+    /// The last message that it heard, while the write that this may have caused has not ended.
+    pub last_heard: Option<Packet>,
+    /// In how many steps it has written or synced itself, or waited for a write.
+    pub waits_for_disk: u32,
 }
 
 pub enum Input {
@@ -38,6 +44,8 @@ pub enum Input {
     WatchSent(StreamId, u64),
     WatchClosed(StreamId),
     Done(Done),
+    /// The same for a write that has waited for the disk.
+    Synced(Done),
     TransferLeadership,
     AnnounceStop,
     /// It takes effect at the end of the step.
@@ -70,7 +78,7 @@ impl Process {
             std::cmp::max_by_key(seen, (node.era(), node.commit()), |(era, commit)| (*era, commit.end))
         };
         let mut seen = (node.era(), node.commit());
-        let (mut messages, mut stops) = (0, false);
+        let (mut messages, mut stops, mut synced) = (0, false, false);
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message(Packet { sender, .. }) | Input::Link(sender, _)
@@ -90,6 +98,10 @@ impl Process {
                 Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),
                 Input::WatchClosed(stream) => node.handle_watch_closed(stream),
                 Input::Done(done) => node.handle_done(done),
+                Input::Synced(done) => {
+                    synced = true;
+                    node.handle_done(done)
+                }
                 Input::AnnounceStop => {
                     self.is_stopping = true;
                     node.announce_stop()
@@ -119,9 +131,10 @@ impl Process {
             end: node.end(),
             trim: node.trim(),
             messages,
-            synced: false,
+            synced,
             sync_failed: false,
             is_writing: false,
+            saved_vote: None,
             time: Duration::ZERO,
         };
         (outputs, observed, heard)

@@ -9,7 +9,6 @@ fn simulate(climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
 
 fn simulate_with(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
     let report = run(&Args {
-        deferred_writes: false,
         keepers,
         climate,
         seeds,
@@ -240,15 +239,12 @@ fn fresh_seeds_keep_the_promises() {
 #[test]
 fn a_seed_replays_exactly_and_tracing_changes_nothing() {
     for seed in 0..8 {
-        let traced = run_seed(seed, Climate::Usual, WithKeepers::Sometimes, false, Detail::All);
+        let traced = run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Detail::All);
         assert!(
-            traced == run_seed(seed, Climate::Usual, WithKeepers::Sometimes, false, Detail::All),
+            traced == run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Detail::All),
             "seed {seed} went another way"
         );
-        assert_eq!(
-            traced.tally,
-            run_seed(seed, Climate::Usual, WithKeepers::Sometimes, false, Detail::Off).tally
-        );
+        assert_eq!(traced.tally, run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Detail::Off).tally);
     }
 }
 
@@ -256,7 +252,7 @@ fn a_seed_replays_exactly_and_tracing_changes_nothing() {
 fn nothing_is_promised_before_a_deferred_write_has_ended() {
     for (climate, seeds) in [(Climate::Usual, 0..16), (Climate::Blackout, 0..4)] {
         for seed in seeds {
-            let stop = run_seed(seed, climate, WithKeepers::Sometimes, true, Detail::Off).stop;
+            let stop = run_seed(seed, climate, WithKeepers::Sometimes, Detail::Off).stop;
             assert!(!stop.as_ref().is_some_and(crate::Stop::is_failure), "{climate:?} seed {seed}: {stop:?}");
         }
     }

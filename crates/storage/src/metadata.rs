@@ -269,6 +269,10 @@ impl Writer {
         if std::mem::replace(&mut self.stored.is_guarded, true) { Ok(()) } else { self.save_again(disk) }
     }
 
+    pub fn is_guarded(&self) -> bool {
+        self.stored.is_guarded
+    }
+
     fn save_again(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
         if self.has_saved { self.save_lazily(disk, self.stored.metadata.clone(), false) } else { Ok(()) }
     }

@@ -64,6 +64,7 @@ impl std::fmt::Display for Name {
     }
 }
 
+/// A name for a new file, which the next boot removes unless it has been renamed.
 pub fn temporary_name(number: u64) -> String {
     format!("{TEMPORARY}{number:016x}")
 }

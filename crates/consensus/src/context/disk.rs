@@ -316,7 +316,7 @@ impl Context {
     pub fn on_synced(&mut self, now: Time, write: WriteNumber) -> (Duration, Option<EntryId>) {
         let (sync, window) = (self.out.on_synced(write), self.config.fsync_window);
         let took = now.saturating_sub(sync.began_at);
-        self.lag.note(took, now, &self.config);
+        self.lag.note_sync(took, now, &self.config);
         self.now = now;
         if sync.waits_for_disk {
             self.schedule.note_sync_time(took);
@@ -345,7 +345,7 @@ impl Context {
 
     pub fn poll_message(&mut self) -> Option<(Member, Message)> {
         self.out.number_outputs(self.has_unwritten());
-        self.out.pop_message()
+        self.out.pop_message(self.is_hard_state_synced())
     }
 
     /// Tasks wait like messages, so that one never reads what is not yet written.

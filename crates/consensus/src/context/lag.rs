@@ -55,6 +55,14 @@ impl LocalLag {
         }
     }
 
+    /// One that outlasts a heartbeat counts twice, as a standstill that also made a wake-up late would. The peers' disks may be as slow.
+    pub fn note_sync(&mut self, took: Duration, now: Time, config: &Config) {
+        self.note(took, now, config);
+        if took > config.heartbeat_interval {
+            self.note(took - config.heartbeat_interval, now, config);
+        }
+    }
+
     pub fn note(&mut self, delay: Duration, now: Time, config: &Config) {
         // A standstill that strikes a sync makes the next wake-up late too, and is still only one delay.
         let is_standstill = delay > config.election_timeout;

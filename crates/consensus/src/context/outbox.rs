@@ -2,7 +2,7 @@
 
 use super::Held;
 use crate::message::{Append, AppendPayload, Body, Request};
-use crate::{EntryRange, Event, LeaderId, Member, Message, Task, Term, Time, Write, WriteNumber};
+use crate::{EntryRange, Event, Index, LeaderId, Member, Message, Task, Term, Time, Write, WriteNumber};
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -23,6 +23,8 @@ pub struct Outbox {
     synced_term: Option<(LeaderId, Term)>,
     /// The entries that count as held, each with the write that has yet to make that true.
     unsynced: VecDeque<(WriteNumber, EntryRange)>,
+    /// The checkpoints whose files are to go, each with the write that does that.
+    deletions: Vec<(WriteNumber, Index)>,
     messages: Held<(Member, Message)>,
     tasks: Held<Task>,
     events: VecDeque<Event>,
@@ -44,6 +46,9 @@ impl Outbox {
         let ranges = write.batches().iter().map(|batch| &batch.range).chain(claimed);
         let number = self.next_write();
         self.unsynced.extend(ranges.map(|&range| (number, range)));
+        if let Write::DeleteCheckpoint(at) = write {
+            self.deletions.push((number, at));
+        }
         self.writes.push_back(write);
     }
 
@@ -111,6 +116,10 @@ impl Outbox {
         self.unsynced.iter().map(|(_, range)| range)
     }
 
+    pub fn is_deleting_checkpoint(&self, at: Index) -> bool {
+        self.deletions.iter().any(|&(_, index)| index == at)
+    }
+
     pub(super) fn has_queued_writes(&self) -> bool {
         !self.writes.is_empty()
     }
@@ -148,6 +157,7 @@ impl Outbox {
         let sync = self.in_flight.take().filter(|_| write == self.synced.next());
         let sync = sync.expect("only the write in flight can end");
         (self.synced, self.synced_term) = (write, Some(sync.term));
+        self.deletions.retain(|&(number, _)| number > write);
         self.unsynced.retain(|&(number, _)| number > write);
         sync
     }
@@ -164,11 +174,11 @@ impl Outbox {
         self.tasks.number(write);
     }
 
-    pub(super) fn pop_message(&mut self) -> Option<(Member, Message)> {
-        self.messages.pop(self.synced).or_else(|| self.pop_heartbeat())
+    pub(super) fn pop_message(&mut self, is_hard_state_synced: bool) -> Option<(Member, Message)> {
+        self.messages.pop(self.synced).or_else(|| is_hard_state_synced.then(|| self.pop_heartbeat())?)
     }
 
-    /// A heartbeat promises only its term. If it passes entries, it names the one before them, or it would not join the follower's log.
+    /// A heartbeat rests only on the term and the records. If it passes entries, it names the one before them, or it would not join the follower's log.
     fn pop_heartbeat(&mut self) -> Option<(Member, Message)> {
         let (place, after) = self.messages.waiting().enumerate().find_map(|(place, (to, message))| {
             let beat = append_in(message).filter(|it| matches!(it.payload, AppendPayload::Nothing))?;

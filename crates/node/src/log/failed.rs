@@ -59,7 +59,7 @@ impl Replica {
         let (now, since) = (self.now(), &mut self.context.full_since);
         self.context.ran_out = failure
             .is_disk_full()
-            .then(|| RanOut::new(now, storage.free_bytes()).after_failures(*since.get_or_insert(now)));
+            .then(|| RanOut::new(now, storage.view().free_bytes()).after_failures(*since.get_or_insert(now)));
         if failure.is_displacement() {
             self.fail(&failure).displaced = Some(storage);
         } else {

@@ -137,7 +137,10 @@ impl Open {
                 write => writes.push(write),
             }
         }
-        let (bytes, kept) = (given_up.iter().map(EntryRange::bytes).sum(), self.storage.give_up(&given_up)?);
+        let (bytes, kept) = (
+            given_up.iter().map(EntryRange::bytes).sum(),
+            self.with_storage(context, |storage, _| storage.give_up(&given_up))?,
+        );
         if kept < bytes {
             let text =
                 format!("of {bytes} bytes of entries that are given up, {kept} could be read and set aside");
@@ -145,12 +148,12 @@ impl Open {
         }
         let was_cut = writes.iter().any(|write| matches!(write, Write::Cut(_)));
         for write in writes {
-            match write {
+            self.with_storage(context, |storage, memory| match write {
                 Write::DeleteCheckpoint(at) if at > recovery.chain.start().index => {
-                    self.storage.give_up_checkpoint(at)?
+                    storage.give_up_checkpoint(at)
                 }
-                write => self.storage.write(write, &mut *context.machine.memory)?,
-            }
+                write => storage.write(write, memory),
+            })?;
         }
         Ok(was_cut)
     }

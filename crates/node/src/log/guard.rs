@@ -102,12 +102,21 @@ impl Replica {
     /// A full disk is no reason to stop: the next step tries again.
     pub(super) fn save_guard(&mut self) {
         self.with_open(|open, context| {
-            let result = open.storage.set_guard(context.guard, &mut *context.machine.memory);
-            context.is_guard_on_disk = open.storage.has_guard_marker();
-            match result {
-                Err(failure) if failure.is_disk_full() => Ok(()),
-                result => result.and_then(|()| open.storage.guard_metadata()),
+            let (guard, mut is_on_disk) = (context.guard, context.is_guard_on_disk);
+            if open.storage.records(guard) {
+                context.is_guard_on_disk = guard != Guard::Never;
+                return Ok(());
             }
+            let saved = open.with_storage(context, |storage, memory| {
+                let result = storage.set_guard(guard, memory);
+                is_on_disk = storage.has_guard_marker();
+                match result {
+                    Err(failure) if failure.is_disk_full() => Ok(()),
+                    result => result.and_then(|()| storage.guard_metadata()),
+                }
+            });
+            context.is_guard_on_disk = is_on_disk;
+            saved
         });
     }
 }

@@ -113,15 +113,19 @@ impl Replica {
         self.log().map_or(EntryId::GENESIS, Log::end)
     }
 
-    /// The newest entry known to be committed. It is on this node's chain, though perhaps not yet fetched.
+    /// The newest entry known to be committed. It is on this node's synced chain, though perhaps not yet fetched.
     /// It falls back if the node has to read its disk afresh.
     pub fn commit(&self) -> EntryId {
-        self.log().map_or(EntryId::GENESIS, Log::commit)
+        self.log().and(self.opened()).map_or(EntryId::GENESIS, Open::written_commit)
     }
 
-    /// As `commit`, but it stays where it was while the disk is failed.
+    /// As `commit`, but it does not wait for this node's write, and stays where it was while the disk is failed.
     pub fn last_commit(&self) -> EntryId {
-        if let Life::Failed(_) = self.life { self.context.commit } else { self.commit() }
+        if let Life::Failed(_) = self.life {
+            self.context.commit
+        } else {
+            self.log().map_or(EntryId::GENESIS, Log::commit)
+        }
     }
 
     /// Entries up to this one may be gone.
@@ -166,7 +170,8 @@ impl Replica {
 
     /// Whether the entry after `after` is on this node's disk, as far as it knows.
     pub fn holds_after(&self, after: EntryId) -> bool {
-        self.log().is_some_and(|log| log.holdings().after(after).is_some())
+        let synced = self.log().zip(self.consensus()).map(|(log, it)| it.synced_part(log.holdings()));
+        synced.is_some_and(|held| held.after(after).is_some())
     }
 
     /// `None` while the node has no usable disk, or does not know which history it answers for.
@@ -323,7 +328,8 @@ impl Replica {
     /// The history from there to the commit.
     pub fn committed_since_base(&self) -> Option<Chain> {
         let (log, base) = (self.log()?, self.rebuild_from()?);
-        (base.end <= log.commit().end).then(|| log.chain().up_to(log.commit()).starting_at(base))
+        let commit = self.commit();
+        (base.end <= commit.end).then(|| log.chain().up_to(commit).starting_at(base))
     }
 
     pub fn indexes(&self) -> Option<Indexes> {

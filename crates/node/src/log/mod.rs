@@ -1,7 +1,7 @@
 //! The lower half of a node: its copy of the log, which is called the [`Replica`].
 //!
 //! Consensus does no I/O, and storage decides nothing, so this module joins them. It carries out consensus's writes
-//! and syncs them on the node's own thread, turns its slow tasks into jobs, and tells it of whatever damage a read
+//! in a job that borrows the storage, turns its slow tasks into other jobs, and tells it of whatever damage a read
 //! finds. `interface` is all that the upper half sees.
 //!
 //! A failed write or sync leaves the disk in an unknown state. The replica does not try to work around that: it drops
@@ -17,6 +17,7 @@ mod founding;
 mod given_up;
 mod guard;
 mod interface;
+mod lender;
 mod open;
 mod opening;
 mod overheard;
@@ -57,12 +58,13 @@ use caulk_consensus::{
     Configuration, Consensus, EntryId, LeaderId, Link, Loaded, Loss, Member, Rng, Term, Time, Unchained,
     Version,
 };
-use caulk_storage::{self as storage, ClusterId, Failure, Guard, Refusal, Storage};
+use caulk_storage::{self as storage, ClusterId, Failure, Guard, Refusal};
 use clocks::Clocks;
 use door::Door;
 use failed::Failed;
 use founding::Reservation;
 use guard::PeerGuards;
+use lender::{Lender, SharedMemory};
 use opening::Unreadable;
 use overheard::Overheard;
 use peers::Peers;
@@ -104,6 +106,8 @@ pub struct Replica {
 struct Context {
     config: Config,
     machine: Machine,
+    /// The same memory as the machine's.
+    memory: SharedMemory,
     contacts: Contacts,
     /// The callers through whom this node joined its cluster. They count as if they were in `--initial-cluster`.
     sponsors: Vec<String>,
@@ -160,7 +164,7 @@ enum Life {
 /// A disk that works, and all that is known from it. It is dropped whole if the disk fails.
 struct Open {
     consensus: Consensus,
-    storage: Storage,
+    storage: Lender,
     /// Tells this opening's jobs from those of an earlier one, whose results mean nothing now.
     opening: u64,
     room: Room,
@@ -181,6 +185,7 @@ struct Open {
     unchained: Unchained,
     write_date: storage::WriteDate,
     in_flight: Option<writes::InFlight>,
+    written: writes::Written,
     standing_on_disk: Option<writes::Standing>,
 }
 
@@ -201,7 +206,10 @@ impl Replica {
     pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Replica, Refusal> {
         let (rng, contacts) = (Rng::new(!machine.seed), Contacts::new(&config));
         let (output, counters, loaded, term, era, commit) = Default::default();
+        let memory = SharedMemory::new(machine.memory);
+        let machine = Machine { memory: Box::new(memory.clone()), ..machine };
         let context = Context {
+            memory,
             cluster: None,
             full_id: None,
             guard: Guard::Never,
@@ -291,8 +299,7 @@ impl Replica {
                 });
             }
             Packet::ForwardBatch { era, commit, forwarded } if is_ours && era == self.era().leader_id => {
-                self.pass_on(commit);
-                return Some(forwarded);
+                return self.pass_on(from, commit, forwarded);
             }
             Packet::AskCapacity if is_ours => self.measure_capacity_for(from),
             Packet::Capacity(bytes) if is_ours => self.context.capacities.on_answer(from, bytes),
@@ -368,6 +375,10 @@ impl Replica {
         self.consensus().is_some_and(Consensus::has_writes)
     }
 
+    pub fn can_begin_write(&self) -> bool {
+        self.opened().is_some_and(Open::can_begin_write)
+    }
+
     pub fn has_output(&self) -> bool {
         !self.context.output.is_empty()
     }
@@ -384,9 +395,10 @@ impl Replica {
         match &self.life {
             Life::Blank(blank) => blank.ask_at,
             Life::Failed(failed) => failed.retry_at(),
-            Life::Open(open) if open.consensus.has_output() || open.checkpointer.is_ready() => Time::ZERO,
+            Life::Open(open) if open.has_output() || open.checkpointer.is_ready() => Time::ZERO,
             Life::Open(open) => {
-                open.consensus.deadline().min(open.room.deadline()).min(open.scrubber.deadline())
+                let writes = open.write_deadline(&self.context);
+                open.consensus.deadline().min(open.room.deadline()).min(open.scrubber.deadline()).min(writes)
             }
         }
     }
@@ -415,7 +427,7 @@ impl Replica {
                 };
                 self.remembered.keep_all_of(&open);
                 self.leave_commit_in_memo();
-                self.close(open.storage, failure);
+                self.close(open.storage.into_storage(), failure);
                 None
             }
         }

@@ -4,7 +4,7 @@
 
 use super::scrub::Scrubber;
 use super::work::{Backfill, Checkpointer, Gatherer, Room};
-use super::{Context, Open, Peers};
+use super::{Context, Lender, Open, Peers};
 use caulk_consensus::{AckBound, Consensus, Member, Message, gap_depends_on_the_clock, leaps_in_doubt};
 use caulk_storage::{self as storage, Boot, Failure};
 
@@ -28,7 +28,7 @@ impl Open {
             era_on_disk: consensus.era(),
             unchained: consensus.log().unchained().clone(),
             consensus,
-            storage: boot.storage,
+            storage: Lender::new(boot.storage, context.rng.draw()),
             opening: context.rng.draw(),
             room: Room::default(),
             read_metadata_at: now,
@@ -41,6 +41,7 @@ impl Open {
             damaged_after,
             write_date: storage::WriteDate::default(),
             in_flight: None,
+            written: Default::default(),
             standing_on_disk: None,
         }
     }

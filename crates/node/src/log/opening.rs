@@ -34,6 +34,8 @@ impl Unreadable {
 impl Replica {
     /// On an error the replica is left failed, and tries again by itself.
     pub(super) fn open_disk(&mut self, occasion: Occasion) -> Result<(), OpenError> {
+        // Nothing may write beside the new opening.
+        self.with_open(Open::end_write);
         match self.read_disk(occasion).inspect_err(|error| self.fail_to_open(error))? {
             Some(boot) => self.run_on(boot, occasion),
             None => {

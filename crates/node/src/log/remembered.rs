@@ -4,13 +4,18 @@
 //! this machine is the last that knows. The process may be restarted at any moment, so the memo must know too.
 
 use super::{Context, Open, Replica};
-use caulk_consensus::{AckBound, DirectoryId, TermIndex};
+use bytes::Bytes;
+use caulk_consensus::{AckBound, DirectoryId, LeaderId, Member, TermIndex};
 use caulk_storage::Storage;
 
 #[derive(Default)]
 pub struct Remembered {
     /// The highest commit that it may have told a client of, whatever state its disk was in.
     passed_on: TermIndex,
+    /// The highest that was left in the memo on its own.
+    in_memo: TermIndex,
+    /// Forward batches, each with its sender and its era, that wait until the write in flight has ended.
+    withheld: Vec<(Member, LeaderId, Bytes)>,
     /// The most that it may have acknowledged, from that directory. What the disk shows after a failure is a looser bound.
     bound: Option<(DirectoryId, AckBound)>,
     /// See [`caulk_consensus::Consensus::is_blameless`]. It goes with `bound`.
@@ -48,27 +53,48 @@ impl Remembered {
 
     /// It was of a cluster that is gone.
     pub fn forget_commit(&mut self) {
-        self.passed_on = TermIndex::default();
+        (self.passed_on, self.in_memo, self.withheld) = Default::default();
     }
 }
 
 impl Replica {
-    /// Answers that rest on `commit` are about to go to clients.
-    pub(super) fn pass_on(&mut self, commit: TermIndex) {
-        let is_news = commit > self.remembered.passed_on;
+    /// Answers that rest on `commit` are about to go to clients. Returns them, unless they must wait for the memo.
+    pub(super) fn pass_on(&mut self, from: Member, commit: TermIndex, forwarded: Bytes) -> Option<Bytes> {
         self.remembered.passed_on = self.remembered.passed_on.max(commit);
-        self.with_open(|open, context| {
-            open.consensus.remember(commit);
-            // A proven node's memo names the end of its log anyway.
-            let is_named = open.consensus.is_proven() && commit <= open.consensus.log().end().term_index();
-            if is_news && !is_named {
-                open.storage.add_commit_to_memo(commit, &mut *context.machine.memory)?;
-            }
-            Ok(())
-        });
-        if is_news && self.opened().is_none() {
-            self.leave_commit_in_memo();
+        self.consensus_mut().into_iter().for_each(|consensus| consensus.remember(commit));
+        if self.remembered.withheld.is_empty() && self.leave_in_memo(commit) {
+            return Some(forwarded);
         }
+        self.remembered.withheld.push((from, self.era().leader_id, forwarded));
+        None
+    }
+
+    /// The forward batches that have waited for the memo, and need not any longer.
+    pub fn take_withheld(&mut self) -> Vec<(Member, Bytes)> {
+        if self.remembered.withheld.is_empty() || !self.leave_in_memo(self.remembered.passed_on) {
+            return Vec::new();
+        }
+        let era = self.era().leader_id;
+        self.remembered.withheld.drain(..).filter(|it| it.1 == era).map(|it| (it.0, it.2)).collect()
+    }
+
+    /// Returns false if the memo does not know of `commit`, and a write has it.
+    fn leave_in_memo(&mut self, commit: TermIndex) -> bool {
+        // A proven node's memo names the end of its log anyway.
+        if commit <= self.remembered.in_memo || self.opened().is_some_and(|open| open.has_written(commit)) {
+            return true;
+        }
+        match self.opened() {
+            Some(open) if open.in_flight.is_some() => return false,
+            Some(_) => {
+                _ = self.with_open(|open, context| {
+                    open.with_storage(context, |storage, memory| storage.add_commit_to_memo(commit, memory))
+                })
+            }
+            None => self.leave_commit_in_memo(),
+        }
+        self.remembered.in_memo = commit;
+        true
     }
 
     /// With no disk open, nothing else writes the memo.

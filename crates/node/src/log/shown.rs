@@ -22,7 +22,9 @@ pub struct Shown {
 impl Replica {
     pub(super) fn remember_shown(&mut self, shown: Shown) {
         self.shown = Some(shown);
-        self.with_open(|open, _| open.storage.mark_shown(&shown));
+        self.with_open(|open, context| {
+            open.with_storage(context, |storage, _| storage.view().mark_shown(&shown))
+        });
     }
 
     /// For when a plan has been carried out. Its era outdates it too, but the metadata and the log that name the era may be lost.

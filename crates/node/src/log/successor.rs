@@ -7,6 +7,7 @@
 use super::{Life, Occasion, Replica};
 use crate::api::Level;
 use caulk_consensus::{Member, Members, PerMember};
+use caulk_storage::{Memory, Storage};
 
 /// The other cluster that each peer last called from.
 #[derive(Default)]
@@ -34,14 +35,17 @@ impl Replica {
         if 2 * agreeing <= peers.len() || !has_no_log {
             return;
         }
-        let machine = &mut self.context.machine;
-        match open.storage.discard(&*machine.disk, &mut *machine.memory) {
+        let (disk, forgotten) = (self.context.machine.disk.clone(), open.storage.cluster().public());
+        let discard = |storage: &mut Storage, memory: &mut dyn Memory| Ok(storage.discard(&*disk, memory));
+        let Some(discarded) = self.with_open(|open, context| open.with_storage(context, discard)) else {
+            return;
+        };
+        match discarded {
             Ok(false) => self.foreign_peers = None,
             Ok(true) => {
                 let text = format!(
-                    "this disk is empty, and most of its peers are of cluster {cluster:x} now: forgetting cluster {:x}, which \
-                     this machine remembered",
-                    open.storage.cluster().public()
+                    "this disk is empty, and most of its peers are of cluster {cluster:x} now: forgetting cluster {forgotten:x}, \
+                     which this machine remembered"
                 );
                 self.context.notice(Level::Warning, text);
                 let context = &mut self.context;

@@ -6,6 +6,7 @@
 use super::{Life, Replica};
 use crate::api::Level;
 use caulk_consensus::{Condition, Metadata};
+use caulk_storage::{Memory, Storage};
 
 impl Replica {
     pub(super) fn take_metadata_back(&mut self) {
@@ -25,10 +26,11 @@ impl Replica {
             old.hard_state.forced_recovery.as_ref().map(|it| it.era)
                 == open.consensus.forced_recovery().map(|it| it.era)
         };
-        let Some(old) = open.storage.unread_metadata().filter(is_of_this_era) else { return };
+        let old = open.storage.home().and_then(Storage::unread_metadata);
+        let Some(old) = old.filter(is_of_this_era) else { return };
         self.context.notice(Level::Info, "its metadata can be read again".into());
-        if self.with_open(|open, context| open.storage.take_back(old, &mut *context.machine.memory)).is_some()
-        {
+        let take_back = |storage: &mut Storage, memory: &mut dyn Memory| storage.take_back(old, memory);
+        if self.with_open(|open, context| open.with_storage(context, take_back)).is_some() {
             self.take_second_look(None);
         }
     }

@@ -1,17 +1,30 @@
-//! Carries out consensus's writes, one at a time, and lets out what has waited for them.
+//! Carries out consensus's writes, one at a time and in a job, and lets out what has waited for them.
 
 use super::scrub::UnsavedDamage;
 use super::{Context, Era, Open};
 use crate::packet::Packet;
-use caulk_consensus::{Consensus, LeaderId, Offset, Write, WriteNumber};
-use caulk_storage::Failure;
+use caulk_consensus::{Consensus, EntryId, LeaderId, Time, Write, WriteNumber};
+use caulk_storage::{Failure, Memory, Storage};
+
+/// A node goes on beside a write for this part of an election timeout. Then it waits for the disk, and is silent like a dead node.
+/// So its peers replace it, and nothing piles up behind a disk that hangs.
+const PATIENCE_PER_ELECTION_TIMEOUT: u32 = 4;
 
 /// A write that has begun. Consensus knows what it carries, and has yet to hear that it is synced.
 pub struct InFlight {
     pub number: WriteNumber,
-    parts: Vec<Write>,
-    /// Where it leaves the log's end, if it cuts the log.
-    end_after_cut: Option<Offset>,
+    began_at: Time,
+    /// Where it leaves the log's end.
+    end: EntryId,
+    cuts: bool,
+}
+
+/// How far the disk and the memo have followed consensus.
+#[derive(Default)]
+pub struct Written {
+    end: EntryId,
+    /// The last that [`Open::written_commit`] was.
+    commit: EntryId,
 }
 
 /// What the service and the operator take from consensus at its word. So a change of it is synced in its own step.
@@ -33,30 +46,81 @@ impl Standing {
 impl Open {
     /// Lets out what it can, and begins the next write if none is in flight.
     pub(super) fn keep_writing(&mut self, context: &mut Context) -> Result<(), Failure> {
-        if !context.config.defers_writes || self.standing_on_disk != Some(Standing::of(&self.consensus)) {
+        // Until a jump is saved, the old log looks as if it would keep its room.
+        let has_jumped = self.written.end.end < self.consensus.log().chain().start().end;
+        if has_jumped || self.standing_on_disk != Some(Standing::of(&self.consensus)) {
             return self.flush(context);
         }
-        if self.consensus.can_begin_write() {
-            let number = self.begin_write(context)?;
-            self.end_write_later(context, number);
+        if self.in_flight.is_some() && self.write_deadline(context) <= context.now() {
+            // The next begins in a step of its own, once all that has waited for the storage has had it.
+            self.end_write(context)?;
+        } else if self.can_begin_write() {
+            let (number, work) = self.begin_write(context)?;
+            self.start_write(context, number, work);
         }
         self.release(context);
         Ok(())
+    }
+
+    pub(super) fn can_begin_write(&self) -> bool {
+        self.consensus.can_begin_write() || self.in_flight.is_none() && self.storage.has_errands()
+    }
+
+    pub(super) fn has_output(&self) -> bool {
+        self.can_begin_write() || self.consensus.has_output()
+    }
+
+    /// When the node stops going on beside the write in flight.
+    pub(super) fn write_deadline(&self, context: &Context) -> Time {
+        let patience = context.config.election_timeout / PATIENCE_PER_ELECTION_TIMEOUT;
+        self.in_flight.as_ref().map_or(Time::MAX, |write| write.began_at + patience)
+    }
+
+    /// The commit, as far as this node's own log has been synced. So whatever it applies is on its disk, and in its memo (R6).
+    pub(super) fn written_commit(&self) -> EntryId {
+        let (log, Written { end, commit }) = (self.consensus.log(), &self.written);
+        let limit = if log.chain().contains(*end) { *end } else { *commit };
+        let is_limited = self.consensus.has_writes() && limit.end < log.commit().end;
+        if is_limited && log.trim().end <= limit.end && log.chain().contains(limit) {
+            limit
+        } else {
+            log.commit()
+        }
+    }
+
+    /// Whether the memo names a log that reaches `commit`.
+    pub(super) fn has_written(&self, commit: caulk_consensus::TermIndex) -> bool {
+        let end = self.written.end.term_index().min(self.consensus.log().end().term_index());
+        self.consensus.is_proven() && commit <= end
     }
 
     /// Makes all that consensus has decided durable, and waits for that.
     pub(super) fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
         self.end_write(context)?;
-        while self.consensus.has_writes() {
-            self.begin_write(context)?;
+        while self.can_begin_write() {
+            _ = self.begin_write(context)?;
             self.end_write(context)?;
         }
+        self.written.end = self.consensus.log().end();
         self.standing_on_disk = Some(Standing::of(&self.consensus));
         self.release(context);
         Ok(())
     }
 
-    fn begin_write(&mut self, context: &mut Context) -> Result<WriteNumber, Failure> {
+    /// Waits for the write in flight, and then uses the disk on the node's thread. It is for what is rare: the rest are errands.
+    pub(super) fn with_storage<T>(
+        &mut self,
+        context: &mut Context,
+        act: impl FnOnce(&mut Storage, &mut dyn Memory) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        self.end_write(context)?;
+        self.storage.at_home(|storage| act(storage, &mut context.memory)).expect("no write is in flight")
+    }
+
+    fn begin_write(
+        &mut self,
+        context: &mut Context,
+    ) -> Result<(WriteNumber, impl FnOnce() + Send + use<>), Failure> {
         let mut cuts = false;
         if let Some(recovery) =
             self.consensus.forced_recovery().filter(|new| new.era != self.era_on_disk).cloned()
@@ -76,18 +140,21 @@ impl Open {
         let number = self.consensus.begin_sync();
         self.write_date.on_write_begun();
         self.unchained.clone_from(self.consensus.log().unchained());
-        let end_after_cut = cuts.then(|| self.consensus.log().end().end);
-        self.in_flight = Some(InFlight { number, parts, end_after_cut });
-        Ok(number)
+        let end = self.consensus.log().end();
+        self.in_flight = Some(InFlight { number, began_at: context.now(), end, cuts });
+        Ok((number, self.storage.lend(context, parts)))
     }
 
-    /// Carries out the write in flight, if there is one.
+    /// Waits for the write in flight, if there is one, and acts on its end.
     pub(super) fn end_write(&mut self, context: &mut Context) -> Result<(), Failure> {
-        let Some(InFlight { number, parts, end_after_cut }) = self.in_flight.take() else { return Ok(()) };
-        parts.into_iter().try_for_each(|write| self.storage.write(write, &mut *context.machine.memory))?;
-        self.storage.sync()?;
+        let Some(InFlight { number, end, cuts, .. }) = self.in_flight.take() else { return Ok(()) };
+        let sequels = self.storage.take_back(&*context.machine.clock)?;
         self.consensus.handle_synced(context.now(), number);
-        end_after_cut.map_or(Ok(()), |end| self.look_before_rewriting(context, end))
+        self.written.end = end;
+        if cuts {
+            self.look_before_rewriting(context, end.end)?;
+        }
+        sequels.into_iter().try_for_each(|sequel| sequel(self, context))
     }
 
     fn release(&mut self, context: &mut Context) {
@@ -95,6 +162,7 @@ impl Open {
             context.unsaved_damage = UnsavedDamage::default();
             self.unchained.clone_from(self.consensus.log().unchained());
         }
+        self.written.commit = self.written_commit();
         context.term = context.term.max(self.consensus.term());
         context.commit = self.consensus.log().commit();
         context.era = Era::of(&self.consensus);

@@ -2,11 +2,12 @@
 //!
 //! A job sleeps on its thread while it waits for the budget. With one pool, an urgent job could wait for a thread that
 //! a less urgent one sleeps on. So each class of the budget has threads of its own. Batches have one thread that never
-//! ends: they follow each other closely, and the memory that they allocate becomes the store.
+//! ends: they follow each other closely, and the memory that they allocate becomes the store. So have the log's writes.
 
 use super::Budget;
 use super::budget::queues::{CLASSES, class_of};
 use crate::disk_work::as_job;
+use crate::metrics::DiskWait;
 use caulk_node::{Done, Job, Priority};
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -26,6 +27,7 @@ pub(crate) struct Jobs {
     threads: [Arc<Semaphore>; CLASSES + 1],
     pages: Arc<Semaphore>,
     batches: mpsc::Sender<Task>,
+    writes: mpsc::Sender<Task>,
 }
 
 impl Jobs {
@@ -47,12 +49,21 @@ impl Jobs {
             budget,
             threads,
             pages: Arc::new(Semaphore::new(THREADS_FOR_PAGES)),
-            batches: batch_thread()?,
+            batches: own_thread("batch")?,
+            writes: own_thread("write")?,
         })
     }
 
     pub fn start(&self, job: Job, finish: impl FnOnce(Done) + Send + 'static) {
         let (priority, budget) = (job.priority, self.budget.clone());
+        if priority == Priority::Write {
+            // Its calls are put down to their files, as those of the node's own thread are.
+            let run = move || {
+                DiskWait::watch_this_thread();
+                finish(budget.run(job))
+            };
+            return self.writes.send(Box::new(run)).expect("a panic ends the process");
+        }
         let run = move || finish(as_job(job.name, || budget.run(job)));
         if priority == Priority::Batch {
             return self.batches.send(Box::new(run)).expect("a panic ends the process");
@@ -71,9 +82,9 @@ impl Jobs {
     }
 }
 
-fn batch_thread() -> io::Result<mpsc::Sender<Task>> {
+fn own_thread(name: &str) -> io::Result<mpsc::Sender<Task>> {
     let (sender, tasks) = mpsc::channel::<Task>();
-    let thread = std::thread::Builder::new().name("batch".into());
+    let thread = std::thread::Builder::new().name(name.into());
     thread.spawn(move || tasks.into_iter().for_each(|task| task()))?;
     Ok(sender)
 }

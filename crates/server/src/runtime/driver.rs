@@ -1,12 +1,12 @@
 //! The node's thread: take in all that is at hand, step once, send what came of it, serve clients, sleep.
 //!
-//! A step blocks while the log syncs. Meanwhile requests and messages gather in the sockets, and
-//! they share the next sync. That is all the batching there is on this side of the node.
+//! The log is synced on another thread. What the node takes in meanwhile shares the next sync.
 
 use crate::admission::Account;
 use crate::admission::ConnectionLimits;
 use crate::handle::{Delivery, Handle, Input, ReplySender, Watcher};
 use crate::host::{Budget, Crowding, Jobs, Monotonic, Naps, Timer};
+use crate::metrics::DiskWait;
 use crate::migrating::Migration;
 use crate::net::{Names, Port};
 use crate::peer::{self, Event, Handshaker, Links};
@@ -75,7 +75,7 @@ impl NodeThread {
             naps,
             shares,
         } = self;
-        handle.metrics().disk_wait.watch_this_thread();
+        DiskWait::watch_this_thread();
         if let Some(migration) = migration {
             let links = async { Links::start(handshaker, ports, limits, names, naps) };
             let waiting = async { peer::migrate(links.await, migration, &*machine.disk).await };
@@ -158,7 +158,7 @@ impl Driver {
     fn step(&mut self) -> ControlFlow<()> {
         let mut inputs = std::mem::take(&mut self.inputs);
         self.handle.0.inbox.collect(&mut inputs);
-        // First, while the node holds nothing that is not synced, and before a sync could keep the reader waiting.
+        // First, before a step that waits for a slow disk could keep the reader waiting.
         if inputs.iter().any(|input| matches!(input, Input::StatusWanted)) {
             self.publish_status();
         }
@@ -190,13 +190,13 @@ impl Driver {
             self.take_in(input);
         }
         self.inputs = inputs;
-        // Jobs are started before the step, so that a large batch is built on another thread while this one syncs.
+        // Jobs are started before the step, so that a large batch is built on another thread meanwhile.
         let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
         self.node.set_crowding(|| self.crowding.level(began));
         self.node.step();
         has_sent |= self.carry_out_all();
         // A new batch is synced at once, unless the sockets need a turn first.
-        if !has_sent && self.node.has_writes() && began.elapsed() < BRIEF_STEP {
+        if !has_sent && self.node.can_begin_write() && began.elapsed() < BRIEF_STEP {
             self.node.step();
             self.carry_out_all();
         }

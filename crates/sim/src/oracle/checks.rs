@@ -6,31 +6,9 @@ use crate::outcome::{Check, Stop, require};
 use crate::trace::standing;
 use caulk_consensus::{EntryId, Index, Term};
 use caulk_node::{Damage, Role, State, Status};
-use caulk_storage::Header;
 use std::rc::Rc;
 
 impl Oracle {
-    /// A survey takes an entry that is marked as the first of a write to show that all before it was synced. So a leader may mark no
-    /// more of them in a step than it made `writes`.
-    pub fn check_marks(&self, member: NodeId, seen: &Observation, writes: usize) -> Check {
-        let from = self.nodes[member].end;
-        let has_led = seen.before.role == Role::Leader
-            && (seen.before.term, from.leader_id) == (seen.end.leader_id.term.0, seen.end.leader_id);
-        if !has_led || writes == 0 || from.end >= seen.end.end {
-            return Ok(());
-        }
-        let is_marked = |entry: &&Rc<Written>| {
-            let header = Header::read(self.ledger.cluster, entry.parent.end, &entry.bytes);
-            entry.id.leader_id == from.leader_id && header.is_some_and(|header| header.time & 1 == 1)
-        };
-        let marks = self.ledger.ending_in(from.end..seen.end.end).filter(is_marked).count();
-        require!(
-            marks <= writes,
-            "{member:?} marked {marks} entries as the first of a write, and made {writes}"
-        );
-        Ok(())
-    }
-
     /// A node that recovers after a term was won may have helped to win it, and so has no vote left in it.
     pub(super) fn check_vote(&mut self, member: NodeId, before: &Status, status: &Status) -> Check {
         let leads = (status.role == Role::Leader).then_some(status.term);

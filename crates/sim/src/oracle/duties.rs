@@ -81,7 +81,8 @@ impl Duties {
             // A second message may have raised the term after the vote, which was then not of this term.
             self.0[member].voted_in = Some(term).filter(|_| seen.messages <= 1 && is_true_term);
         }
-        self.0[member].may_be_unwritten &= seen.is_writing;
+        let duty = &mut self.0[member];
+        duty.may_be_unwritten &= seen.is_writing && seen.saved_vote < duty.voted_in;
         Ok(())
     }
 

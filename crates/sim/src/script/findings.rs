@@ -218,6 +218,18 @@ impl Story {
         ))
     }
 
+    /// Whose own thread has, since this was last asked.
+    pub fn waited_for_disk(&mut self) -> String {
+        let mut waited = NodeSet::default();
+        for node in self.world.running().iter() {
+            if self.world[node].process.as_mut().is_some_and(|it| std::mem::take(&mut it.waits_for_disk) > 0)
+            {
+                waited = waited.with(node);
+            }
+        }
+        format!("waited for the disk: {waited:?}")
+    }
+
     /// The nodes that have lacked room for a segment at any time.
     pub fn have_been_full(&self) -> String {
         let says_so =

@@ -133,6 +133,7 @@ impl Story {
             "written" => return Ok(self.written()),
             "sources" => return Ok(self.sources()),
             "have-been-full" => return Ok(self.have_been_full()),
+            "waited-for-disk" => return Ok(self.waited_for_disk()),
             "copies" => return self.copies(args),
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),
             "recycling" => return self.recycling(nodes),

@@ -56,7 +56,6 @@ impl Story {
         setup.timing.link_hints &= !args.has("no-link-hints");
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
-        config.defers_writes = args.has("deferred-writes");
         if args.has("verify-tail") {
             config.verify_on_start = VerifyOnStart::Tail;
         } else if args.has("verify-full") {
@@ -76,8 +75,9 @@ impl Story {
         config.retain_time = args.time("retain-time")?.unwrap_or(config.retain_time);
         config.max_retain_bytes = args.number("max-retain")?.unwrap_or(config.max_retain_bytes);
         config.large_state_bytes = args.number("large")?.unwrap_or(config.large_state_bytes);
+        let detail = if args.has("trace") { Detail::All } else { Detail::Story };
         let mut story = Story {
-            world: World::new(setup, Rng::with_seed(args.number("seed")?.unwrap_or(0)), Detail::Story),
+            world: World::new(setup, Rng::with_seed(args.number("seed")?.unwrap_or(0)), detail),
             values: BTreeMap::new(),
             lease: None,
             plan: None,

@@ -1,7 +1,6 @@
 //! Decides whether what the scrubber or a reader suspects is really damaged, and repairs what needs no peer.
 //!
-//! Those run on other threads, and can race with a write. This runs on the node's own thread, where none is under
-//! way.
+//! Those run on other threads, and can race with a write. This has the storage to itself, so none is under way.
 
 use super::Storage;
 use crate::failure::Failure;
@@ -33,11 +32,6 @@ impl Storage {
     /// another entry may lie in it.
     pub fn examine_unchained(&self, unchained: &Unchained, span: Range<Offset>) -> Vec<EntryRange> {
         self.check(unchained.ranges(), span).holes
-    }
-
-    /// Searches `span` for intact entries that are not `held`. What is about to be deleted is left out.
-    pub fn search(&self, held: &Holdings, span: Range<Offset>) -> Unchained {
-        scan::unlisted_in(&self.log.segments, held, span.start.max(self.deletable_to)..span.end)
     }
 
     pub(super) fn check(&self, ranges: &[EntryRange], span: Range<Offset>) -> Findings {

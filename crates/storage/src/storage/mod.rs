@@ -8,26 +8,25 @@ mod examine;
 mod recycling;
 mod salvage;
 mod shown;
+mod view;
 
 pub use boot::{Boot, Fallback, OpenError};
+pub use view::View;
 
 use crate::aside::{self, Reason};
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
 use crate::guard::Guard;
-use crate::index::{self, Indexes};
+use crate::index;
 use crate::memo::StoredMemo;
 use crate::metadata;
 use crate::spare::Spare;
 use crate::unread::UnreadMetadata;
 use crate::writer::Writer;
-use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Owner, Reader, version};
+use crate::{ClusterId, Memory, Owner, version};
 use caulk_consensus::{
-    AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Metadata, Offset,
-    TermIndex, Version, Versions, Write,
+    AckBound, DirectoryId, EntryRange, Index, Metadata, Offset, TermIndex, Version, Versions, Write,
 };
-use std::ops::Range;
-use std::sync::Arc;
 
 /// Of entries that a later leader replaces, this many I/O units are set aside. The node waits for the copy.
 const UNITS_KEPT_OF_A_CUT: u64 = 8;
@@ -185,33 +184,9 @@ impl Storage {
         self.bytes_set_aside
     }
 
-    /// Begins a batch of this leader's that follows `after`. Whichever of its entries state a configuration, state this one.
-    pub fn draft(&self, after: EntryId, leader_id: LeaderId, configuration: Arc<Configuration>) -> Draft {
-        Draft::new(
-            self.cluster(),
-            self.log.segments.block_bytes(),
-            self.settings.segment_bytes,
-            after,
-            leader_id,
-            configuration,
-            self.version(),
-        )
-    }
-
-    /// A reader of these entries, and of the checkpoints, for any thread.
-    pub fn reader(&self, holdings: &Holdings) -> Reader {
-        let (segments, checkpoints) = (self.log.segments.clone(), self.checkpoints.clone());
-        Reader { segments, checkpoints, holdings: holdings.clone(), turn: None }
-    }
-
     /// The checkpoint files.
     pub fn checkpoints(&self) -> &Checkpoints {
         &self.checkpoints
-    }
-
-    /// The index files.
-    pub fn indexes(&self) -> Indexes {
-        Indexes { disk: self.log.segments.disk.clone(), cluster: self.cluster() }
     }
 
     /// Gives those up, because something else needs the space.
@@ -223,17 +198,6 @@ impl Storage {
         let retired =
             files.filter(|name| index::is_index(name)).map(|name| self.log.retire(&name).unwrap_or(name));
         self.retired.extend(Vec::from_iter(retired));
-    }
-
-    /// Whether there is a file for this checkpoint, whole or not.
-    pub fn has_checkpoint_file(&self, at: EntryId) -> bool {
-        self.log.segments.disk.open(&checkpoint::name(at)).is_ok()
-    }
-
-    /// The size of the checkpoint files together, or zero if they cannot be listed.
-    pub fn checkpoint_file_bytes(&self) -> u64 {
-        let files = self.log.segments.disk.list().unwrap_or_default();
-        files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)).map(|(_, bytes)| bytes).sum()
     }
 
     /// A name for a new file, which the next boot removes unless it has been renamed.
@@ -257,11 +221,6 @@ impl Storage {
         self.retired.extend(self.log.recycle_at_most(0));
     }
 
-    /// The part of the segments that is yet to be written.
-    pub fn unwritten(&self) -> Range<Offset> {
-        self.log.end()..self.log.segments.end()
-    }
-
     /// The next segment, if there is less [room](Self::room) than is `wanted`.
     pub fn spare_wanted(&mut self, wanted: u64) -> Option<Spare> {
         self.log.spare_wanted(wanted)
@@ -281,20 +240,10 @@ impl Storage {
         Ok(())
     }
 
-    /// Whether entries can be put in `span` without first making a segment.
-    pub fn has_room_for(&self, span: Range<Offset>) -> bool {
-        self.log.segments.unbroken_to(span.start) >= span.end + HEADER_BYTES as u64
-    }
-
     /// Creates the segments for the log to grow to `end`. Call this before consensus is given the entries, so that a
     /// full disk refuses them while nothing is half done.
     pub fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
         self.log.grow(end)
-    }
-
-    /// Whether the next segment could be made, as far as the disk can tell.
-    pub fn can_grow(&self) -> bool {
-        self.log.can_grow()
     }
 
     /// Keeps the blocks for a missing segment again, once those have been used and there is room.
@@ -376,7 +325,7 @@ impl Storage {
 
     /// Keeps a copy of entries that a forced recovery gives up, as far as there is room. Returns how many bytes that was.
     pub fn give_up(&mut self, ranges: &[EntryRange]) -> Result<u64, Failure> {
-        self.set_aside(ranges, Reason::GivenUp, self.room_to_set_aside().unwrap_or(u64::MAX))
+        self.set_aside(ranges, Reason::GivenUp, self.view().room_to_set_aside().unwrap_or(u64::MAX))
     }
 
     /// Takes a checkpoint that a forced recovery gives up out of use, and keeps its file.
@@ -389,48 +338,6 @@ impl Storage {
     /// Replaces [`Settings::recyclable_bytes`], from the next trim on.
     pub fn set_recyclable_bytes(&mut self, bytes: u64) {
         self.settings.recyclable_bytes = bytes;
-    }
-
-    /// How much of the disk is free, if it can tell.
-    pub fn free_bytes(&self) -> Option<u64> {
-        self.log.segments.disk.free_bytes()
-    }
-
-    /// Whether segments from before a jump will be deleted as soon as the resting copies of the metadata allow.
-    pub fn is_deleting_old_log(&self) -> bool {
-        let (segments, end) = (&self.log.segments, self.deletable_to.min(self.metadata.next_log_start()));
-        let first = segments.all().next().filter(|first| first.end <= end);
-        first.is_some_and(|first| segments.unbroken_to(first.start) < self.deletable_to)
-    }
-
-    /// Whether deleting the log up to `end` would free a segment.
-    pub fn has_segment_before(&self, end: Offset) -> bool {
-        self.log.segments.all().next().is_some_and(|first| first.end <= end)
-    }
-
-    /// How many bytes of entries can be set aside, if the disk can tell. The rest is left for the node to run on.
-    pub fn room_to_set_aside(&self) -> Option<u64> {
-        let spare = self.free_bytes()?.saturating_sub(4 * self.settings.segment_bytes);
-        // The copy is a little larger than its entries.
-        Some(spare - spare / 32)
-    }
-
-    /// What is free, and what a trim at this entry would free, if the disk can tell.
-    pub fn room_after_trim(&self, trim: EntryId) -> Option<u64> {
-        let is_trimmed = |name: &str| {
-            crate::segments::parse_name(name).is_some_and(|name| name.span.end <= trim.end)
-                || checkpoint::parse_name(name).is_some_and(|index| index < trim.index)
-        };
-        let files = self.log.segments.disk.list().ok()?;
-        Some(self.free_bytes()? + files.iter().filter(|it| is_trimmed(&it.0)).map(|it| it.1).sum::<u64>())
-    }
-
-    /// How much of `span` is in no segment, so that it would take new room.
-    pub fn bytes_without_segment(&self, span: Range<Offset>) -> u64 {
-        let shared = |it: Range<Offset>| it.end.min(span.end).saturating_sub(it.start.max(span.start));
-        span.end
-            .saturating_sub(span.start)
-            .saturating_sub(self.log.segments.within(span.clone()).map(shared).sum())
     }
 
     fn set_aside(&mut self, ranges: &[EntryRange], reason: Reason, max_bytes: u64) -> Result<u64, Failure> {
@@ -504,7 +411,7 @@ impl Storage {
     }
 
     /// Ends the use of a disk that has failed, and gives the failure back.
-    pub fn close(self, failure: Failure, memory: &mut dyn Memory) -> Failure {
+    pub fn close(&self, failure: Failure, memory: &mut dyn Memory) -> Failure {
         forget_on_failed_sync(failure, memory, &self.settings)
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Storage;
 use crate::HEADER_BYTES;
-use crate::header_map::{MapFiles, SavedMaps};
+use crate::header_map::SavedMaps;
 use caulk_consensus::Holdings;
 
 impl Storage {
@@ -10,11 +10,6 @@ impl Storage {
     /// The fill shows a tear to the word.
     pub fn may_recycle(&self) -> bool {
         !self.metadata.is_lone()
-    }
-
-    /// The files in which the maps of headers outlast a run.
-    pub fn map_files(&self) -> MapFiles {
-        MapFiles { disk: self.log.segments.disk.clone(), cluster: self.cluster() }
     }
 
     /// Takes over those of the `saved` maps whose segments are `held` as they were then. Call it before any are saved.
@@ -33,7 +28,7 @@ impl Storage {
         self.log.headers.unsaved_bytes()
     }
 
-    /// What to write to the [`MapFiles`].
+    /// What to write to the [`MapFiles`](crate::MapFiles).
     pub fn maps_for_saving(&mut self) -> SavedMaps {
         self.log.headers.for_saving()
     }

@@ -48,7 +48,7 @@ fn a_disk_that_is_short_of_room_keeps_the_first_entries_and_room_for_the_log() {
     let (mut node, entries) = long_log();
     let free = 6 * super::SEGMENT;
     node.disk.state().free_bytes = Some(free);
-    let room = node.storage.room_to_set_aside().unwrap();
+    let room = node.storage.view().room_to_set_aside().unwrap();
     let kept = node.storage.give_up(node.metadata.holdings.ranges()).unwrap();
     assert!(room < free && (room..room + 4 * BLOCK).contains(&kept));
     assert!(entries.starts_with(&read(&node, GIVEN_UP).0));

@@ -248,7 +248,7 @@ proptest! {
         let found = reopen(&node.disk).found;
         assert_eq!(found.holdings, node.metadata.holdings);
         assert!(found.tail.max(found.corrupt) <= AckBound { term: LEADER.term, end: end.end });
-        let read = node.storage.reader(&found.holdings).batch(EntryId::GENESIS, end.end, u64::MAX).unwrap();
+        let read = node.storage.view().reader(&found.holdings).batch(EntryId::GENESIS, end.end, u64::MAX).unwrap();
         assert!(read.range.last == end && verify(CLUSTER, &read));
     }
 }
@@ -323,7 +323,7 @@ fn a_checkpoint_that_a_start_takes_for_a_spare_never_gets_its_name() {
             open(node.disk.clone(), Settings { segment_bytes: 1 << 20, ..settings() }).unwrap();
         }
     });
-    assert!(written.is_err() && !node.storage.has_checkpoint_file(at));
+    assert!(written.is_err() && !node.storage.view().has_checkpoint_file(at));
 }
 
 #[test]

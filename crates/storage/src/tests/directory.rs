@@ -152,7 +152,8 @@ fn nothing_is_synced_into_a_segment_that_was_removed_moved_or_replaced() {
         let segment = files.find(|file| file.file_name().to_string_lossy().starts_with("log-")).unwrap();
         harm(&segment.path(), &root.path().join("elsewhere")).unwrap();
 
-        let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+        let mut draft =
+            node.storage.view().draft(node.metadata.synced_to.end(), LEADER, configuration().into());
         draft.push(b"never acknowledged");
         assert!(matches!(node.write(Write::Put(draft.finish(0))), Err(Failure::Write(_))));
     }

@@ -104,8 +104,12 @@ fn a_full_disk_repairs_an_entry(mounted: &Mounted, before_it_fills: &str) -> Res
     let mut node = mounted.found("disk/data")?;
     let batch = node.append(&[10, 10_000, 10]);
     node.save();
-    let entry =
-        node.storage.reader(&node.metadata.holdings).span(each(&batch)[2].span()).expect("it is intact");
+    let entry = node
+        .storage
+        .view()
+        .reader(&node.metadata.holdings)
+        .span(each(&batch)[2].span())
+        .expect("it is intact");
     mounted.run(before_it_fills)?;
     mounted.run(
         "for size in 1M 4k 64k 4096; do dd if=/dev/zero of=disk/filler-$size bs=$size || sync -f disk; done",

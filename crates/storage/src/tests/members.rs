@@ -95,7 +95,7 @@ fn a_directory_with_a_packed_backup_is_opened_only_to_unpack_it() {
 #[test]
 fn a_boot_finds_the_configuration_in_each_entry_that_the_metadata_does_not_list() {
     let mut node = Node::new();
-    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+    let mut draft = node.storage.view().draft(node.metadata.synced_to.end(), LEADER, configuration().into());
     draft.push(b"data");
     draft.push_trim(node.metadata.trim);
     draft.push_configuration();

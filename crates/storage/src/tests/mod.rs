@@ -116,7 +116,7 @@ impl<D> Node<D> {
     /// Writes a batch with payloads of these sizes. The first batch begins with the opening entry too.
     fn append(&mut self, sizes: &[usize]) -> Batch {
         let configuration = self.metadata.configurations.newest().unwrap().configuration.clone();
-        let mut draft = self.storage.draft(self.metadata.synced_to.end(), LEADER, configuration);
+        let mut draft = self.storage.view().draft(self.metadata.synced_to.end(), LEADER, configuration);
         for &size in sizes {
             draft.push(&Vec::from_iter((b'a'..=b'z').cycle().take(size)));
         }

@@ -17,7 +17,7 @@ fn sample() -> Node {
     let mut node = Node::new();
     let at = each(&node.append(&[3, 1500]))[1].last;
     node.checkpoint(at, &["first", "second"]);
-    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+    let mut draft = node.storage.view().draft(node.metadata.synced_to.end(), LEADER, configuration().into());
     draft.push(&[b'x'; 400]);
     draft.push_trim(at);
     draft.push_configuration();
@@ -52,7 +52,7 @@ fn read(version: u8) -> Metadata {
     let boot = open(disk, Settings { versions, ..settings() }).unwrap();
     assert_eq!(boot.local_damage, 0);
     let metadata = boot.found.metadata.unwrap();
-    let reader = boot.storage.reader(&boot.found.holdings);
+    let reader = boot.storage.view().reader(&boot.found.holdings);
     let log = reader.batch(EntryId::GENESIS, u64::MAX, u64::MAX).unwrap();
     let words = entries(&log).map(|entry| match entry.content {
         Content::Data(payload) => payload.len().to_string(),
@@ -122,7 +122,9 @@ fn after_a_migration_an_entry_of_version_1_does_not_pass_for_the_first_of_a_writ
         let mut node = Node::new();
         node.metadata.configurations = read(version).configurations;
         let configuration = node.metadata.configurations.newest().unwrap().configuration.clone();
-        node.put(node.storage.draft(EntryId::GENESIS, LEADER, configuration).finish(1_800_000_000_000_001));
+        node.put(
+            node.storage.view().draft(EntryId::GENESIS, LEADER, configuration).finish(1_800_000_000_000_001),
+        );
         node.save();
         assert_eq!(super::reopen(&node.disk).found.past_a_sync.is_some(), is_believed);
     }

@@ -151,7 +151,7 @@ fn a_segment_that_was_damaged_or_cut_or_has_shrunk_is_read_first() {
 
 impl Node {
     fn save_maps(&mut self) {
-        self.storage.map_files().write(&self.storage.maps_for_saving()).unwrap();
+        self.storage.view().map_files().write(&self.storage.maps_for_saving()).unwrap();
     }
 
     /// A power loss, and the start after it.
@@ -159,7 +159,7 @@ impl Node {
         self.save();
         self.storage = reopen(&self.disk).storage;
         self.write(Write::Cut(self.end())).unwrap();
-        if let Some(saved) = self.storage.map_files().read() {
+        if let Some(saved) = self.storage.view().map_files().read() {
             self.storage.adopt_maps(saved, &self.metadata.holdings);
         }
     }
@@ -192,7 +192,8 @@ fn a_saved_map_is_not_used_for_entries_that_have_been_replaced_since() {
     node.write(Write::Cut(node.end())).unwrap();
     let leader = LeaderId { term: Term(2), ..LEADER };
     while node.end() < 2 * SEGMENT {
-        let mut draft = node.storage.draft(node.metadata.synced_to.end(), leader, configuration().into());
+        let mut draft =
+            node.storage.view().draft(node.metadata.synced_to.end(), leader, configuration().into());
         draft.push(&[1; 900]);
         node.put(draft.finish(0));
     }
@@ -308,7 +309,7 @@ fn a_cut_erases_an_entry_that_shares_its_block_with_an_old_header() {
 #[test]
 fn a_put_that_ends_within_a_block_leaves_the_rest_of_it_blank() {
     let mut node = Node::recycling(&[60]);
-    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+    let mut draft = node.storage.view().draft(node.metadata.synced_to.end(), LEADER, configuration().into());
     for size in [70, 10] {
         draft.push(&vec![1; size]);
     }
@@ -469,7 +470,7 @@ fn a_corrupt_entry_that_imitates_an_old_header_does_not_pass_for_torn() {
     let mut value = vec![7; 6 * BLOCK as usize];
     let guess = &old[(start % SEGMENT + 4 * BLOCK) as usize..][..HEADER_BYTES];
     value[4 * BLOCK as usize - HEADER_BYTES..][..HEADER_BYTES].copy_from_slice(guess);
-    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+    let mut draft = node.storage.view().draft(node.metadata.synced_to.end(), LEADER, configuration().into());
     draft.push(&value);
     node.put(draft.finish(0));
     assert_eq!(node.acked_at_most(), node.end());

@@ -43,7 +43,7 @@ fn a_repair_fills_the_hole_and_empties_the_journal() {
 #[test]
 fn an_entry_that_is_intact_though_its_last_byte_is_cut_off_stays_intact() {
     let mut node = Node::new();
-    let mut draft = node.storage.draft(EntryId::GENESIS, LEADER, configuration().into());
+    let mut draft = node.storage.view().draft(EntryId::GENESIS, LEADER, configuration().into());
     draft.push(&[crate::segments::UNREADABLE; 64]);
     draft.push(b"the next entry");
     let cut = each(&node.put(draft.finish(0)))[1];
@@ -173,8 +173,11 @@ fn an_append_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read()
 #[test]
 fn an_append_and_what_shows_through_its_padding_are_both_found() {
     let (mut source, mut node) = (Node::new(), Node::new());
-    let mut newer =
-        node.storage.draft(EntryId::GENESIS, LeaderId { term: Term(2), ..LEADER }, configuration().into());
+    let mut newer = node.storage.view().draft(
+        EntryId::GENESIS,
+        LeaderId { term: Term(2), ..LEADER },
+        configuration().into(),
+    );
     newer.push(&[]);
     let newer = newer.finish(0);
     node.write(Write::Put(newer.clone())).unwrap();
@@ -209,7 +212,7 @@ fn what_is_cut_is_gone_and_the_fill_proves_the_new_end() {
 fn the_padding_of_a_discarded_entry_is_not_restored_over_what_a_repair_put_there() {
     let (mut source, mut node) = (Node::new(), Node::new());
     let mut discarded =
-        node.storage.draft(EntryId::GENESIS, LeaderId { nonce: 8, ..LEADER }, configuration().into());
+        node.storage.view().draft(EntryId::GENESIS, LeaderId { nonce: 8, ..LEADER }, configuration().into());
     discarded.push(&[]);
     let discarded = discarded.finish(0);
     node.write(Write::Put(discarded.clone())).unwrap();

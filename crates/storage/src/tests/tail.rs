@@ -154,7 +154,8 @@ fn case_f_a_missing_last_segment_does_not_look_like_a_short_log() {
 fn a_later_write_shows_a_sync_although_its_first_entry_is_gone() {
     let (mut node, _) = log();
     let [earlier, later] = [1001, 2001].map(|date| {
-        let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+        let mut draft =
+            node.storage.view().draft(node.metadata.synced_to.end(), LEADER, configuration().into());
         draft.push(&[1; 200]);
         draft.push(&[2; 200]);
         each(&node.put(draft.finish(date)))

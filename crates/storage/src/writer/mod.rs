@@ -48,7 +48,7 @@ enum Content {
     Blank,
 }
 
-/// Only the node's own thread has one.
+/// A directory has only one.
 pub struct Writer {
     pub segments: Segments,
     segment_bytes: u64,
@@ -271,12 +271,6 @@ impl Writer {
     /// The same for entries that can still be refused, and so do not get the reserve.
     pub fn grow(&mut self, end: Offset) -> Result<(), Failure> {
         self.provide_with(self.end..end.max(self.end) + HEADER_BYTES as u64, false)
-    }
-
-    /// Whether another segment would fit, as far as the disk can tell. One that waits to be recycled does not count: the
-    /// trim that would free the next needs room for a checkpoint.
-    pub fn can_grow(&self) -> bool {
-        self.segments.disk.free_bytes().is_none_or(|free| free >= self.segment_bytes)
     }
 
     /// Makes the reserve, if there is none and the disk shows room for it. A quiet log may never need another segment.

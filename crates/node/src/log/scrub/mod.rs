@@ -159,6 +159,7 @@ impl Open {
             let scrubbed = job(pace);
             context.counters.bytes_read_at_start += scrubbed.bytes;
             self.on_scrubbed(context, scrubbed)?;
+            self.flush(context)?;
         }
         Ok(())
     }
@@ -351,18 +352,22 @@ impl Open {
     }
 
     /// Checks the metadata, and that every segment is there at its size. That is too cheap to do only once in a pass.
-    fn check_files(&mut self, context: &mut Context) -> Result<(), Failure> {
-        context.report_local_damage(self.storage.repair_metadata()?, "a copy of the metadata");
-        self.storage.absent_parts()?.into_iter().try_for_each(|span| self.examine_log(context, span))
+    fn check_files(&mut self) {
+        self.storage.errand(
+            |storage| Ok((storage.repair_metadata()?, storage.absent_parts()?)),
+            |open, context, (repaired, absent)| {
+                context.report_local_damage(repaired, "a copy of the metadata");
+                absent.into_iter().try_for_each(|span| open.examine_log(context, span))
+            },
+        );
     }
 
     pub(super) fn on_scrubbed(&mut self, context: &mut Context, scrubbed: Scrubbed) -> Result<(), Failure> {
         self.scrubber.pacing.end_job(context.now(), (scrubbed.bytes / context.config.io_unit_bytes).max(1));
         self.scrubber.place = scrubbed.next;
         context.counters.bytes_scrubbed += scrubbed.bytes;
-        self.flush(context)?;
         if self.scrubber.jobs.is_multiple_of(JOBS_PER_FILE_CHECK) {
-            self.check_files(context)?;
+            self.check_files();
         }
         self.scrubber.jobs += 1;
         match scrubbed.suspicion {
@@ -373,9 +378,13 @@ impl Open {
                     .into_iter()
                     .try_for_each(|chunk| self.examine(context, Suspect::Checkpoint { at, chunk }))?;
             }
-            Some(Suspicion::Fill(span)) => {
-                context.report_local_damage(self.storage.repair_fill(span)?, "unwritten space")
-            }
+            Some(Suspicion::Fill(span)) => self.storage.errand(
+                |storage| storage.repair_fill(span),
+                |_, context, repaired| {
+                    context.report_local_damage(repaired, "unwritten space");
+                    Ok(())
+                },
+            ),
         }
         Ok(())
     }
@@ -385,6 +394,7 @@ impl Open {
         match suspect {
             Suspect::Log(offset) => self.examine_bout(context, offset),
             Suspect::Checkpoint { at, chunk } => {
+                self.flush(context)?;
                 self.report_if_bad(context, at, chunk);
                 self.flush(context)
             }
@@ -442,6 +452,7 @@ impl Open {
         let Some((first, last)) = suspects.ranges().first().zip(suspects.ranges().last()) else {
             return Ok(());
         };
+        self.flush(context)?;
         let mut held = Holdings::default();
         for suspect in suspects.ranges() {
             let ranges = self.consensus.log().holdings().ranges().iter();
@@ -458,10 +469,15 @@ impl Open {
         context: &mut Context,
         holes: &[EntryRange],
     ) -> Result<(), Failure> {
-        let doubtful = holes.iter().filter(|hole| !self.storage.read_ends(hole.span()));
-        let edges = Vec::from_iter(doubtful.flat_map(|hole| [hole.after.end, hole.last.end]));
+        if holes.iter().all(|hole| self.storage.is_aligned(&hole.span())) {
+            return Ok(());
+        }
+        let doubtful = self.with_storage(context, |storage, _| {
+            Ok(Vec::from_iter(holes.iter().filter(|hole| !storage.read_ends(hole.span()))))
+        })?;
+        let edges = Vec::from_iter(doubtful.into_iter().flat_map(|hole| [hole.after.end, hole.last.end]));
         for edge in edges {
-            if self.storage.unreadable_at(edge).is_some() {
+            if self.with_storage(context, |storage, _| Ok(storage.unreadable_at(edge)))?.is_some() {
                 self.flush(context)?;
                 self.look_before_rewriting(context, edge)?;
             }
@@ -475,7 +491,7 @@ impl Open {
         context: &mut Context,
         edge: Offset,
     ) -> Result<(), Failure> {
-        if let Some(block) = self.storage.unreadable_at(edge) {
+        if let Some(block) = self.with_storage(context, |storage, _| Ok(storage.unreadable_at(edge)))? {
             let held = self.consensus.synced_part(self.consensus.log().holdings()).into_owned();
             self.report_damage_among(context, &held, block.clone())?;
             self.consensus.handle_unreadable(block);
@@ -493,9 +509,12 @@ impl Open {
         held: &Holdings,
         span: Range<Offset>,
     ) -> Result<(), Failure> {
-        let log = self.consensus.log();
-        let (mut holes, repaired_padding) = self.storage.examine(held, span.clone())?;
-        holes.extend(self.storage.examine_unchained(log.unchained(), span));
+        let unchained = self.consensus.log().unchained().clone();
+        let (holes, repaired_padding) = self.with_storage(context, |storage, _| {
+            let (mut holes, repaired_padding) = storage.examine(held, span.clone())?;
+            holes.extend(storage.examine_unchained(&unchained, span));
+            Ok((holes, repaired_padding))
+        })?;
         context.report_local_damage(repaired_padding, "padding in the log");
         if repaired_padding || !holes.is_empty() {
             self.scrubber.pacing.on_damage(context.now());

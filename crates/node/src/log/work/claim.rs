@@ -22,7 +22,7 @@ const SHORT_PARTS: u64 = 6;
 
 impl Open {
     /// About the most that a checkpoint of the present state takes up. Each of its parts is padded to whole blocks.
-    fn checkpoint_room(context: &Context) -> u64 {
+    pub(super) fn checkpoint_room(context: &Context) -> u64 {
         let parts = context.checkpoint_bytes / context.config.chunk_bytes + SHORT_PARTS;
         context.checkpoint_bytes + parts * (context.machine.disk.block_bytes() + MANIFEST_BYTES_PER_CHUNK)
     }

@@ -4,7 +4,7 @@
 use super::Outcome;
 use crate::job::Priority;
 use crate::log::{Context, Open};
-use caulk_storage::SavedMaps;
+use caulk_storage::{Failure, SavedMaps};
 
 /// Each save has all the maps, so a longer log is saved less often. A start lacks the maps of about this part of it.
 const SAVES_PER_LOG: u64 = 32;
@@ -34,27 +34,37 @@ impl Open {
                 let is_due = unsaved > 0
                     && config.is_worth_an_index(unsaved)
                     && unsaved * SAVES_PER_LOG >= log.holdings().bytes();
-                if !is_due {
+                if !is_due || !self.can_spare(context, 0) {
                     return;
                 }
-                let (files, maps) = (self.storage.map_files(), self.storage.maps_for_saving());
-                if !self.can_spare(context, 0) {
-                    return;
-                }
-                self.start(context, "maps", Priority::Room, move |_| {
-                    // The next save has them all again.
-                    _ = files.write(&maps);
-                    Outcome::Mapped(None)
-                });
+                self.storage.errand(
+                    |storage| Ok(storage.maps_for_saving()),
+                    |open, context, maps| {
+                        let files = open.storage.map_files();
+                        open.start(context, "maps", Priority::Room, move |_| {
+                            // The next save has them all again.
+                            _ = files.write(&maps);
+                            Outcome::Mapped(None)
+                        });
+                        Ok(())
+                    },
+                );
             }
         }
         self.room.maps = Maps::Busy;
     }
 
-    pub(super) fn on_mapped(&mut self, found: Option<SavedMaps>) {
+    /// Maps are found once after a start. The node waits for its write then, since no cut may come between the holdings and their use.
+    pub(super) fn on_mapped(
+        &mut self,
+        context: &mut Context,
+        found: Option<SavedMaps>,
+    ) -> Result<(), Failure> {
         self.room.maps = Maps::Idle;
         if let Some(saved) = found {
-            self.storage.adopt_maps(saved, self.consensus.log().holdings());
+            self.end_write(context)?;
+            self.storage.at_home(|storage| storage.adopt_maps(saved, self.consensus.log().holdings()));
         }
+        Ok(())
     }
 }

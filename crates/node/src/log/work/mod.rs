@@ -1,4 +1,4 @@
-//! The replica's slow work. The node's own thread must stay free to write the log, so anything else that reads or
+//! The replica's slow work. The node's own thread must stay free, so anything that reads or
 //! writes much becomes a job. This module starts those, and acts on their outcomes.
 
 mod backfill;
@@ -41,7 +41,7 @@ enum Outcome {
     SegmentsWritten(Vec<(FetchedSegment, Result<(), Failure>)>),
     Scrubbed(Scrubbed),
     Removed,
-    WriteIsDue(WriteNumber),
+    Written(WriteNumber),
     /// Who asked for the disk's capacity, and what that is.
     Measured(Member, Option<u64>),
 }
@@ -91,9 +91,16 @@ impl Open {
         context.output.push_back(Output::Job(job));
     }
 
-    /// Storage belongs to the node's thread, so this job only says when that is to carry the write out.
-    pub(super) fn end_write_later(&self, context: &mut Context, write: WriteNumber) {
-        self.start(context, "write", Priority::Client, move |_| Outcome::WriteIsDue(write));
+    pub(super) fn start_write(
+        &self,
+        context: &mut Context,
+        write: WriteNumber,
+        work: impl FnOnce() + Send + 'static,
+    ) {
+        self.start(context, "write", Priority::Write, move |_| {
+            work();
+            Outcome::Written(write)
+        });
     }
 
     /// A repair keeps the rank that it began with. If it rose as the repair went on, equal repairs would finish one
@@ -116,7 +123,7 @@ impl Open {
         if self.consensus.log().is_complete() {
             self.backfill = Backfill::default();
         }
-        if let Some(remove) = self.storage.take_removals() {
+        while let Some(remove) = self.storage.take_removal() {
             self.start(context, "remove", Priority::Client, |_| {
                 remove();
                 Outcome::Removed
@@ -158,15 +165,15 @@ impl Open {
             Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
             Outcome::Checkpoint(outcome) => self.finish_checkpoint_job(context, outcome)?,
             Outcome::Prepared(spare) => self.on_prepared(context, spare)?,
-            Outcome::Mapped(found) => self.on_mapped(found),
+            Outcome::Mapped(found) => self.on_mapped(context, found)?,
             Outcome::SegmentsWritten(files) => self.on_segments_written(context, files)?,
             Outcome::Scrubbed(scrubbed) => self.on_scrubbed(context, scrubbed)?,
             Outcome::Removed => {}
-            Outcome::WriteIsDue(write) if self.in_flight.as_ref().is_some_and(|it| it.number == write) => {
+            Outcome::Written(write) if self.in_flight.as_ref().is_some_and(|it| it.number == write) => {
                 self.end_write(context)?
             }
             // A flush has ended it.
-            Outcome::WriteIsDue(_) => {}
+            Outcome::Written(_) => {}
             Outcome::Measured(asker, bytes) => self.on_measured(context, asker, bytes),
         }
         Ok(())
@@ -184,8 +191,8 @@ impl Open {
     }
 }
 
-/// Waits for the budget. Unless the work is urgent, it first pauses, to keep the disk free for the log: the node's
-/// thread blocks on each write of that, so a delay there holds up every request.
+/// Waits for the budget. Unless the work is urgent, it first pauses, to keep the disk free for the log: a delay
+/// there holds up every write.
 fn pay(pace: &mut dyn Pace, bytes: u64, is_urgent: bool) {
     if !is_urgent {
         pace.make_way();

@@ -168,6 +168,7 @@ impl Open {
 
     /// Tells consensus how much of the disk is free. Others may fill it too, so that is looked up now and then.
     pub(in crate::log) fn measure_disk(&mut self, context: &mut Context) -> Result<(), Failure> {
+        self.consensus.set_checkpoint_room(Open::checkpoint_room(context));
         if self.room.measure_at <= context.now() {
             self.room.measure_at = context.now() + context.config.election_timeout / 2;
             self.room.free_bytes = self.storage.free_bytes();
@@ -193,7 +194,7 @@ impl Open {
             if self.room.is_left() && self.consensus.is_serving() {
                 let (end, free) = (self.consensus.log().end().end, self.storage.free_bytes());
                 self.room.demand.measure(now, end, &context.config, free);
-                self.storage.renew_reserve()?;
+                self.storage.renew_reserve();
             }
         }
         Ok(())
@@ -300,9 +301,24 @@ impl Open {
             }
             return;
         }
-        let wanted = self.consensus.log().is_anchored().then(|| self.storage.spare_wanted(enough));
-        let Some(spare) = wanted.flatten() else { return self.room.next = NextSegment::NotNeeded };
+        if room >= enough || !self.consensus.log().is_anchored() {
+            return self.room.next = NextSegment::NotNeeded;
+        }
         self.room.next = NextSegment::Preparing { full: !self.room.is_left() };
+        self.storage.errand(
+            move |storage| Ok(storage.spare_wanted(enough)),
+            move |open, context, spare| {
+                match spare {
+                    Some(spare) => open.start_preparing(context, spare, needed, is_brisk),
+                    None => open.room.next = NextSegment::NotNeeded,
+                }
+                Ok(())
+            },
+        );
+    }
+
+    fn start_preparing(&mut self, context: &mut Context, spare: Spare, needed: u64, is_brisk: bool) {
+        let (room, segment) = (self.storage.room(), context.config.segment_bytes);
         let priority = if room < needed { Priority::Client } else { Priority::Room };
         self.room.demand.on_ordered(context.now(), room < needed);
         let (room, is_short, mut unfilled) =
@@ -326,17 +342,19 @@ impl Open {
     ) -> Result<(), Failure> {
         self.room.demand.on_delivered();
         match spare {
-            Ok(spare) => {
-                self.flush(context)?;
-                self.storage.install(spare)?;
-                self.room.next = NextSegment::NotNeeded;
-            }
+            Ok(spare) => self.storage.errand(
+                |storage| storage.install(spare),
+                |open, _, ()| {
+                    open.room.next = NextSegment::NotNeeded;
+                    Ok(())
+                },
+            ),
             Err(failure) => self.on_no_room(context, &failure),
         }
         Ok(())
     }
 
-    /// Returns whether entries can go in `span`, making a segment on the spot if the spare is not ready.
+    /// Returns whether entries can go in `span`, even if the spare is not ready.
     pub(in crate::log) fn make_room(
         &mut self,
         context: &mut Context,
@@ -348,9 +366,15 @@ impl Open {
         if !self.room.is_left() {
             return Ok(false);
         }
+        // The write makes the segments that it lacks. Only on a disk that may be too full must the node know first.
+        let lacking = self.storage.bytes_without_segment(span.clone());
+        if self.storage.free_bytes().is_some() && self.can_spare(context, lacking) {
+            return Ok(true);
+        }
         self.flush(context)?;
         let lacking = self.storage.bytes_without_segment(span.clone()).max(1);
-        match self.respect_claim(context, lacking).and_then(|()| self.storage.make_room(span.end)) {
+        let claimed = self.respect_claim(context, lacking);
+        match claimed.and_then(|()| self.with_storage(context, |storage, _| storage.make_room(span.end))) {
             Err(failure @ Failure::Write(_)) if failure.is_disk_full() => {
                 self.on_no_room(context, &failure);
                 Ok(false)

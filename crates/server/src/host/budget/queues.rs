@@ -26,7 +26,7 @@ pub(in crate::host) const CLASSES: usize = SCRUB + 1;
 /// `None` for work that a client waits for, which never queues.
 pub(in crate::host) fn class_of(priority: Priority) -> Option<usize> {
     match priority {
-        Priority::Batch | Priority::Client | Priority::Page => None,
+        Priority::Write | Priority::Batch | Priority::Client | Priority::Page => None,
         Priority::Quorum { lacking_bytes } => Some(QUORUM + rank(lacking_bytes >> 20, QUORUM_CLASSES)),
         Priority::Repair => Some(REPAIR),
         Priority::Loading { behind_bytes } => Some(REPAIR + rank(behind_bytes >> 24, FOLLOWER_CLASSES)),

@@ -140,11 +140,13 @@ impl Open {
         at: EntryId,
         bad: Result<ChunkSet, Failure>,
     ) -> Result<(), Failure> {
+        // A damaged checkpoint of the same name may have been given up meanwhile, and this file with it.
+        if self.consensus.is_deleting_checkpoint(at) {
+            self.flush(context)?;
+        }
         self.checkpointer.writing = None;
         self.checkpointer.done_bytes.store(0, Relaxed);
         self.room.on_checkpoint(bad.as_ref().is_err_and(Failure::is_disk_full));
-        // A damaged checkpoint of the same name may have been given up meanwhile, and this file with it.
-        self.flush(context)?;
         match bad {
             Ok(bad) if self.storage.has_checkpoint_file(at) => {
                 context.counters.checkpoints_written += 1;
