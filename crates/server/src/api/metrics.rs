@@ -170,7 +170,7 @@ fn machine(page: &mut Page, metrics: &Metrics) {
     page.one("caulk_disk_written_bytes_total", "Written to the disk.", metrics.disk_written_bytes.get());
     page.one("caulk_connections_refused_total", "Connections turned away.", metrics.connections_refused.get());
     page.one("caulk_shed_total", "Connections, requests and answers that found no room.", metrics.shed.get());
-    page.one("caulk_disk_wait_seconds_total", "How long the node's thread waited for the disk.", metrics.disk_wait.total().as_secs_f64());
+    page.one("caulk_disk_wait_seconds_total", "How long the node's thread or its write waited for the disk.", metrics.disk_wait.total().as_secs_f64());
     let share = *metrics.share.lock();
     page.one("caulk_budget_spare_bytes_per_second", "What the machine's background work may move.", share.spare_bytes_per_second);
     page.one("caulk_budget_base_sync_seconds", "What a write of the log takes here without background work.", share.base_sync_seconds);
