@@ -25,7 +25,7 @@ pub fn has_entries_that_we_cannot_read(node: &Node) -> Result<bool> {
         Fallback { cluster: None, directory: None, goes_by_checkpoints: false },
     );
     let boot = Storage::open(disk, &mut NoMemory, settings, 0, nothing)?.context("the directory is blank")?;
-    let reader = boot.storage.reader(&boot.found.holdings);
+    let reader = boot.storage.view().reader(&boot.found.holdings);
     for range in boot.found.holdings.ranges() {
         let batch = reader.batch(range.after, u64::MAX, u64::MAX).ok().context("the log cannot be read")?;
         let is_unreadable = |content: &Content| matches!(content, Content::Data(payload) if Effects::decode(payload).is_err());

@@ -383,6 +383,10 @@ impl Replica {
         !self.context.output.is_empty()
     }
 
+    pub fn has_messages(&self) -> bool {
+        self.context.output.iter().any(|output| matches!(output, Output::Send { .. }))
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.context.output.pop_front()
     }

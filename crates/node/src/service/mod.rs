@@ -295,7 +295,7 @@ impl Service {
         handlers.watches.step(handlers.calls, &mut cx);
         cx.views.forget_unused(cx.applier.state(), cx.out, cx.now);
 
-        if cx.forwarder.intake.sends(cx.now, cx.config.batch_interval, cx.replica.has_output()) {
+        if cx.forwarder.intake.sends(cx.now, cx.config.batch_interval, cx.replica.has_messages()) {
             self.forwarder
                 .flush(self.config.io_unit_bytes, |to, batch| replica.send_forward_batch(to, batch));
         }

@@ -54,6 +54,11 @@ impl Jobs {
         })
     }
 
+    pub fn run_here(&self, job: Job) -> Done {
+        let priority = job.priority;
+        job.run(&mut self.budget.claim(priority))
+    }
+
     pub fn start(&self, job: Job, finish: impl FnOnce(Done) + Send + 'static) {
         let (priority, budget) = (job.priority, self.budget.clone());
         if priority == Priority::Write {

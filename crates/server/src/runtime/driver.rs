@@ -1,6 +1,6 @@
 //! The node's thread: take in all that is at hand, step once, send what came of it, serve clients, sleep.
 //!
-//! The log is synced on another thread. What the node takes in meanwhile shares the next sync.
+//! The log is synced on another thread, unless the disk is very quick. What the node takes in meanwhile shares the next sync.
 
 use crate::admission::Account;
 use crate::admission::ConnectionLimits;
@@ -12,10 +12,11 @@ use crate::net::{Names, Port};
 use crate::peer::{self, Event, Handshaker, Links};
 use crate::restoring::Restoring;
 use crate::runtime::arrears::make_up_for;
+use crate::runtime::quick_disk::WriteTime;
 use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
 use caulk_node::storage::Unsupported;
-use caulk_node::{Clock, Config, Error, Level, Machine, Node, Output, RequestId, StreamId};
+use caulk_node::{Clock, Config, Error, Job, Level, Machine, Node, Output, Priority, RequestId, StreamId};
 use fnv::FnvHashMap;
 use std::collections::BTreeMap;
 use std::collections::HashMap;
@@ -94,6 +95,8 @@ impl NodeThread {
             node,
             links: Links::start(handshaker, ports, limits, names, naps.clone()),
             jobs: Jobs::new(budget)?,
+            write_time: WriteTime::new(),
+            quick_write: None,
             timer,
             naps,
             crowding: Crowding::new(),
@@ -133,6 +136,9 @@ struct Driver {
     node: Node,
     links: Rc<Links>,
     jobs: Jobs,
+    write_time: WriteTime,
+    /// A write that this thread is about to carry out itself.
+    quick_write: Option<Job>,
     timer: Timer,
     naps: Arc<Naps>,
     crowding: Crowding,
@@ -193,12 +199,10 @@ impl Driver {
         // Jobs are started before the step, so that a large batch is built on another thread meanwhile.
         let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
         self.node.set_crowding(|| self.crowding.level(began));
-        self.node.step();
-        has_sent |= self.carry_out_all();
+        has_sent |= self.step_node();
         // A new batch is synced at once, unless the sockets need a turn first.
         if !has_sent && self.node.can_begin_write() && began.elapsed() < BRIEF_STEP {
-            self.node.step();
-            self.carry_out_all();
+            self.step_node();
         }
         self.links.configuration.replace(self.node.configuration());
         // In this order, so that no client is answered by a node whose status does not yet show why.
@@ -210,6 +214,32 @@ impl Driver {
         }
         self.handle.0.outbox.post_all(&mut self.deliveries);
         if self.refusal.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    /// Returns whether there was any output.
+    fn step_node(&mut self) -> bool {
+        self.node.step();
+        let has_output = self.carry_out_all();
+        if let Some(write) = self.quick_write.take() {
+            let began = Instant::now();
+            self.node.handle_done(self.jobs.run_here(write));
+            self.write_time.note(began.elapsed());
+            self.node.step();
+            self.carry_out_all();
+            // The sockets need a turn first.
+            self.quick_write.take().into_iter().for_each(|next| self.start(next));
+        }
+        has_output
+    }
+
+    fn start(&self, job: Job) {
+        let (handle, naps) = (self.handle.clone(), self.naps.clone());
+        let timing = (job.priority == Priority::Write).then(|| (self.write_time.clone(), Instant::now()));
+        self.jobs.start(job, move |done| {
+            timing.into_iter().for_each(|(write_time, began)| write_time.note(began.elapsed()));
+            handle.0.inbox.post(Input::Done(done));
+            naps.interrupt();
+        });
     }
 
     fn publish_status(&mut self) {
@@ -326,13 +356,10 @@ impl Driver {
                 self.handle.0.peers_changed.notify_one();
             }
             Output::Exit(refusal) => self.refusal = Some(refusal),
-            Output::Job(job) => {
-                let (handle, naps) = (self.handle.clone(), self.naps.clone());
-                self.jobs.start(job, move |done| {
-                    handle.0.inbox.post(Input::Done(done));
-                    naps.interrupt();
-                });
+            Output::Job(job) if job.priority == Priority::Write && self.write_time.is_quick() => {
+                self.quick_write = Some(job)
             }
+            Output::Job(job) => self.start(job),
             Output::Notice { level: Level::Info, text } => tracing::info!("{text}"),
             Output::Notice { level: Level::Warning, text } => tracing::warn!("{text}"),
             Output::Notice { level: Level::Error, text } => tracing::error!("{text}"),

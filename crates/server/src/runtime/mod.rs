@@ -6,4 +6,5 @@
 
 mod arrears;
 pub(crate) mod driver;
+mod quick_disk;
 pub(crate) mod standby;

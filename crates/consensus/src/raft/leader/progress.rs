@@ -231,7 +231,9 @@ impl Progress {
 
     pub fn on_ack(&mut self, ack: Ack, leaders_end: Offset, now: Time) {
         if self.ack.is_none_or(|best| (best.upto.end, best.read_seq) <= (ack.upto.end, ack.read_seq)) {
-            self.ack = Some(ack);
+            // A heartbeat may have passed these entries, and confirmed a later read.
+            let read_seq = self.ack.map_or(0, |best| best.read_seq).max(ack.read_seq);
+            self.ack = Some(Ack { read_seq, ..ack });
         }
         self.on_reply(now);
         self.is_newly_started = ack.conditions.is_newly_started;
