@@ -55,8 +55,7 @@ impl Jobs {
     }
 
     pub fn run_here(&self, job: Job) -> Done {
-        let priority = job.priority;
-        job.run(&mut self.budget.claim(priority))
+        self.budget.run(job)
     }
 
     pub fn start(&self, job: Job, finish: impl FnOnce(Done) + Send + 'static) {

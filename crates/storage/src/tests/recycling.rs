@@ -418,7 +418,7 @@ fn a_segment_that_is_late_is_filled_in_fewer_calls() {
     let least = &mut |left| if left == segment_bytes { 300_000 } else { u64::MAX };
     storage.install(spare.prepare_in_steps(least, &mut |bytes| steps.push(bytes >> 10)).unwrap()).unwrap();
     assert_eq!(steps, [512, 4096, 1536]);
-    assert!(storage.reader(&Default::default()).is_blank(0..2 * segment_bytes));
+    assert!(storage.view().reader(&Default::default()).is_blank(0..2 * segment_bytes));
 }
 
 /// The blocks of the disk in memory are too small for this.
