@@ -49,7 +49,10 @@ fn appends(n1: &mut Consensus) -> Vec<(EntryId, Option<EntryId>)> {
 
 /// n2, n3 and n4 reply to `append`. With n1 they are a quorum that need not wait.
 fn acknowledge(n1: &mut Consensus, append: &Message, upto: EntryId) {
-    let Body::Request { round, .. } = append.body else { panic!("{append:?} is no request") };
+    let Body::Request { round, request: Request::Append(sent), .. } = &append.body else {
+        panic!("{append:?} is no append")
+    };
+    let round = *round;
     for peer in 2..=4 {
         let (aged, conditions, checkpoint, fitness, usual_delay) = Default::default();
         let reply = Reply::Ack(Box::new(Ack {
@@ -58,7 +61,7 @@ fn acknowledge(n1: &mut Consensus, append: &Message, upto: EntryId) {
             aged,
             is_epoch_aged: true,
             conditions,
-            read_seq: 0,
+            read_seq: sent.read_seq,
             further: None,
             checkpoint,
             fitness,
@@ -102,6 +105,22 @@ fn entries_leave_with_their_own_write_and_a_heartbeat_passes_them() {
     assert_eq!(appends(&mut n1), [(opening, Some(first))]);
     settle(&mut n1);
     assert_eq!(appends(&mut n1), [(first, Some(second))]);
+}
+
+#[test]
+fn a_read_stays_confirmed_when_the_entries_that_its_heartbeat_passed_are_acknowledged() {
+    let (mut n1, _) = leading();
+    let (opening, first) = (n1.log().end(), propose(&mut n1));
+    let write = begin(&mut n1);
+    let asked = n1.request_confirmation().unwrap();
+    n1.advance(NOW);
+    let heartbeat = to_n2(&mut n1).remove(0);
+    acknowledge(&mut n1, &heartbeat, opening);
+    assert_eq!(n1.confirmed(), asked);
+    n1.handle_synced(NOW, write);
+    let entries = to_n2(&mut n1).remove(0);
+    acknowledge(&mut n1, &entries, first);
+    assert_eq!((n1.log().commit(), n1.confirmed()), (first, asked));
 }
 
 /// R5: a start takes the first entry of a write to show that all before it was synced.
