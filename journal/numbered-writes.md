@@ -1,7 +1,5 @@
 # Numbering the writes, so that a node can go on while its disk works
 
-This was first a patch of three commits. It makes nothing faster by itself.
-
 ## Problem
 
 On a machine with 45 busy nodes, syncs [wait behind background work](full-machine-trace.md). A node is silent while it syncs, so a slow
@@ -19,15 +17,20 @@ number, and later calls `handle_synced` with it. Any input may come in between.
 2. **What a write carries is noted when it begins,** and only that takes effect when it ends.
 3. **A message or a task waits for the write that carries the last change before it.** It gets its number when it is first polled,
    or when a write begins. So no sender has to say what it depends on, and none can get that wrong.
-4. **A heartbeat waits only for its term.** If it passes entries that are held, it names the entry before them.
+4. **A heartbeat waits only for its term and its records.** If it passes entries that are held, it names the entry before them.
 5. **An ageing timer has three states:** unwritten, in flight with a number, and done at a time. A change resets it to the first.
 6. **A leader still syncs before it sends,** for [the reason that we measured](sending-before-the-sync.md).
+7. **The write borrows the whole `Storage`,** and the node goes on with a `View`. Other changes to the files go along as *errands*.
+   The node can take the storage back at any moment: it waits for the job, or does its work if that has not begun.
+8. **The service sees no commit beyond the node's synced log,** and a forwarded answer waits until the memo names its commit.
+9. **After a quarter of an election timeout, the node waits for its write.** That bounds what is held, and a disk that hangs looks as it always did.
+10. **While writes take under 0.5 ms on average, the server carries them out on the node's thread.** The node does not know of that.
 
 ### Every place that relied on the rule
 
 Paths are under `crates/consensus/src`, unless they begin with a crate's name.
 
-| Where | With a sync in flight | In the patch |
+| Where | With a sync in flight | Now |
 |---|---|---|
 | `context/disk.rs` holds every message while any write is pending | Heartbeats starve under load | Rules 3 and 4, in `context/held.rs` and `outbox.rs` |
 | `context/outbox.rs` asserts that nothing is queued when a sync ends | A panic | It asserts that when the sync begins |
@@ -45,25 +48,25 @@ Paths are under `crates/consensus/src`, unless they begin with a crate's name.
 | A keeper sends all its replies after each flush | A reply leaves with an earlier write | Replies and entries are numbered |
 | A keeper's gate ages from any save of every copy | A gate that was shut and opened meanwhile ages too early | Rule 5 |
 | The service and `status` take a new era or state of health at its word | A node says that it serves before its repair is written | Such a change is synced in its own step: `Standing` in `node/log/writes.rs` |
-| A second look opens the disk afresh | It drops the write in flight | It flushes first |
+| A second look opens the disk afresh | It drops the write in flight | Every opening ends that write first |
+| A proven node's memo names the end of its log, so it passes answers on at once | **A crash forgets a commit that a client was told of** | Rule 8 |
+| A failed sync revokes the memo when the node hears of it | A crash in between leaves a memo that vouches for that disk | The job revokes it |
+| A lazy save is queued whenever its timer fires | On a slow disk several pile up in one write, each with its syncs | None is queued beside a write |
+| A slow sync also made the next wake-up late, and so counted twice towards patience | Nodes on slow disks suspect their leader | `note_sync` counts it twice |
+| The leader keeps the acknowledgement that reaches furthest | One for passed entries takes back a read's confirmation | It keeps the highest `read_seq` |
 
 ### The simulator
 
-With `Config::defers_writes`, the node begins a write and starts a job named `write`, which does nothing. When that job's result
-comes back, the node carries the write out and ends it. So messages, crashes, power losses and failures of the disk come in
-between, and scripts can hold a write with `hold-jobs`. Only the simulator sets it: `--deferred-writes`, or `deferred-writes` in a
-script's first line. The node's thread still does the I/O.
+Each write is a job named `write`, so messages, crashes, power losses and failures of the disk come between its beginning and its end.
+Scripts can hold it with `hold-jobs`, and `waited-for-disk` tells whose own thread has written, synced or waited.
 
 `sim/oracle/completed.rs` judges by the memos that the machine was given, and knows no numbers. No vote, append or acknowledgement
-may leave before a memo backs it. A leader may not commit beyond its memo, and must mark just the first entry of each write.
-
-Four older checks change in that mode, and **need a second reader.** A vote need not be synced in its own step, and a crash may take
-one whose write may not have ended. While a write is pending, the oracle takes a proven node's log to end where its memo does.
-`check_marks` gives way to the check above. The final audit waits until no node has a write pending. No excuse was added or changed.
+may leave before a memo backs it. A leader may not commit beyond its memo, and must mark just the first entry of each write. A crash may
+take a vote only until a memo has it. While a write is pending, the oracle takes a proven node's log to end where its memo does.
 
 ## Options
 
-Only the chosen ones were built, so the others have no numbers.
+Only those with numbers were built.
 
 | Question | Chosen | Other | Why |
 |---|---|---|---|
@@ -72,60 +75,31 @@ Only the chosen ones were built, so the others have no numbers.
 | What a heartbeat names | It is changed as it passes entries | Always the synced end | A node that syncs inline then sends the same heartbeats as before |
 | Events | They are not held | Held like messages | The oracle, like an operator, reads the counters beside the state. So the log may tell of a vote that a crash then takes |
 | What the simulator defers | The whole write | Only the last sync | A `Memo` or a `Save` syncs the log itself, so nothing would have been left in flight |
+| How `Storage` is shared | It is lent whole, beside a view | A queue and a reader that share locks | Nothing inside storage had to change, and rare paths can still use it directly |
+| How a hung disk shows | The node waits, and so is silent | Heartbeats carry the age of the oldest write | It needs no new format and no new rule. With heartbeats that never stop, a hung leader was replaced after 6 to 9 s, and now within 2.4 s |
+| What a follower applies | Only what it has synced | Every commit | Checkpoints, indexes, history and `status` all take "applied" to mean "on this disk" |
+| Where a very quick write runs | On the node's thread | Always on its own | See below |
 
-## What is done and checked
+## What it gains and costs
 
-| Commit | Has |
-|---|---|
-| 1 | `model/src/numbered_writes.rs`: an exhaustive search of one node, with 3 entries, 2 changes of its records and 4 writes. It has 102,856 states. Each of five weakened rules fails it: the three in bold, promises that leave together, and a cut entry that still counts |
-| 2 | Consensus and the keeper, with the node still syncing inline |
-| 3 | Deferred writes, the oracle's checks, three scripts in `in_flight`, eight tests of consensus, and five planted bugs |
+Five real nodes had their files in memory, and each sync was delayed by 5 ms or not at all. The machine was very busy, with a load of 60 to 115
+on 32 cores, so trust only large ratios. "Before" also lacks the other changes of the same day. Each cell has two runs, and rows are in ms.
 
-With the whole patch, the 203 tests of consensus pass, and 858 of the simulator's, which include every script. So did those of the node and of
-storage, and clippy, a few commits earlier. The second commit alone passed the tests of consensus, the node and storage, and the 773 scripts of its day,
-before it was rebased.
+| | Before | Always on its own thread | Before, again | With rule 10 and the highest `read_seq` |
+|---|---|---|---|---|
+| 5 ms, beside 500 puts a second: a follower's serializable read, p50 | 1.5, 1.6 | 0.55, 0.44 | 1.8, 2.3 | 0.8, 1.1 |
+| The same, p99 | 15, 14 | 7.8, 7.7 | 17, 16 | 9, 16 |
+| Its linearizable read, p50 | 32, 33 | **60, 62** | 39, 36 | 36, 36 |
+| Those puts, p50 | 27, 28 | 26, 26 | 32, 30 | 30, 30 |
+| 5 ms: a lone put, p50 | 12.4, 12.4 | 13.8, 14.6 | 12.8, 14.7 | 14.7, 19.6 |
+| No delay: a lone put, p50 | 0.75, 0.66 | 1.08, 1.08 | 0.88, 0.91 | 1.11, 1.28 |
+| Its CPU on all nodes, in µs | 896, 915 | 1,553, 1,535 | 967, 1,096 | 1,207, 1,545 |
+| No delay: CPU at 5,000 puts a second, in µs | 142, 135 | 155, 159 | 118, 110 | 157, 116 |
 
-These seeds ran while the patch was being made, on several bases. Only the last row ran on exactly this patch. None had a needless refusal.
+A lone put still costs more than it did. On so busy a machine a thread is often late, which counts as a slow write, so rule 10 may have applied only in part. Measure it again on a quiet one.
 
-| Climate | Seeds | Writes | Crashes | Violations | Lost writes that an older rule excuses |
-|---|---|---|---|---|---|
-| `usual` | 0–299 | inline | 16,514 | 0 | 0 |
-| `usual` | 0–299 | deferred | 17,083 | 0 | 1 |
-| `usual`, always with keepers | 1000–1199 | deferred | 15,642 | 0 | 1 |
-| `ragged` | 0–199 | inline, and deferred | 1,547 and 1,644 | 0 | 8 and 7 |
-| `aftermath` | 0–199 | inline, and deferred | 1,573 and 1,487 | 0 | 13 and 14 |
-| `blackout`, `rack`, `drill`, `unruly` | 100, 100, 40, 20 | deferred | 9,281 | 0 | 0 |
-| `harsh` | 0–299 | deferred | 4,979 | 0 | 0 |
-| `harsh` | 1000–1499 | deferred | 8,656 | **3**, of the final audit: see below | 1 |
-| `harsh`, with that audit changed | 1000–1999 | deferred | 17,560 | 0 | 1 |
-| `harsh` | 3000–3149 | deferred | 2,756 | 0 | 0 |
-
-The switch redraws a seed, so the counts of lost writes are too small to compare. In seed 98 of `usual`, disks that drop syncs lost the write.
-
-Each planted bug was put in and seen to fail its test.
-
-| Planted bug | Caught by |
-|---|---|
-| `leader-counts-an-unsynced-copy` | A test of consensus. 20 seeds miss it: followers get only synced entries, so it needs a lone voter |
-| `unsaved-records-age` | A test of consensus. 20 seeds miss it: the oracle has no check of when records age |
-| `writes-overlap` | A test of consensus |
-| `dated-by-the-write-in-flight` | The oracle, in seed 2 |
-| `promise-leaves-with-an-earlier-write` | The oracle, in seed 0, and a test of consensus |
-
-**Not run:** the fixed seeds and their ceilings, the older planted bugs, the lab's tests, and any real cluster. The patch can move
-the time of a commit or a refresh even with inline syncs, so the ceilings may have to be drawn again.
-
-### The older scripts, with writes deferred
-
-We ran all 773 once with the switch forced on, and 759 gave their usual results. The other 14 are written for inline syncs, and pass so.
-
-| Scripts | What differs |
-|---|---|
-| `a_slow_member_of_a_trio_is_not_given_up_for_one_that_keeps_restarting` | **A needless refusal:** no write in 30 s, with two of a trio on disks that take 400 ms. Not traced. Start here |
-| `a_used_reserve_is_made_again`, `one_tight_disk_keeps_the_usual_units` | Three full disks take no writes after their repair, and a tight disk fills up. Not traced |
-| `row4a_recover_ends_a_wait_for_a_disk_that_its_plan_counts` | Four disks drop a commit. The cluster reports a loss where it used to wait, and `recover` gives that commit up. Not traced |
-| `a_member_that_skipped_an_entry_is_no_witness_for_it`, `only_a_learner_has_heard_of_a_trim`, `a_removal_that_was_undone_is_not_made_again`, and two of `a_backfill_…` | The story takes another course, probably since its faults strike at other moments. Not traced |
-| Two in `pace`, two in `away` and one in `keepers` | Only times, or who is first. The simulated job adds up to a millisecond to each commit |
+`model/src/numbered_writes.rs` searches one node exhaustively, with 3 entries, 2 changes of its records and 4 writes. It has 102,856 states, and each of
+five weakened rules fails it. In the study of blackouts, "three drop, over 1 s" had 7 needless reports in 40 seeds before, and 4 afterwards.
 
 ## What failed, and wrong guesses
 
@@ -136,37 +110,17 @@ We ran all 773 once with the switch forced on, and 759 gave their usual results.
   those jobs too. The same flushes shorten the time in flight in random seeds.
 - **The first check of the marks missed its planted bug.** A batch that is dated by the write in flight lacks a mark, and we had looked
   only for marks too many.
-- **A follower now applies commits that its own disk lacks.** Seeds 1005, 1051 and 1140 of `harsh` failed, because the audit stopped a
-  follower once it had applied everything, and then read its disk. A quorum has those entries, so we changed the audit and not the node.
-  Any tool that takes `applied_index` to mean "on this disk" has the same fault. We have not looked for one.
-- **Heartbeats that do not wait hide a hung disk.** A leader whose write never ends was replaced after 6 to 9 s, by the rule for one that
-  commits nothing. A leader that syncs inline falls silent, and is suspected like a dead one. Mend this before the switch is turned on.
+- **At first a follower applied commits that its own disk lacked,** and we changed the final audit to allow that. It also weakened R6, so rule 8 took its place, and the audit is as it was.
+- **We took a needless refusal on disks of 400 ms for the work of numbered writes.** With other seeds, that script failed once in ten before, and never in ten afterwards.
+  Two more scripts that differed failed for 2 and 3 seeds in ten before. Try other seeds on both sides before tracing a script.
+- **Two scripts did show faults.** A lease ended late, since lazy saves piled up and cost the leader its place. And a tight disk said that it was full after a jump, in 3 seeds
+  of ten, and in 1 of 34 before. We first blamed a stale view. But it had kept the old log without leaving room for a checkpoint.
+- **Linearizable reads took twice as long,** and no test noticed. Only the measurement on real processes showed it.
 
-## What is left, in order
+## What is left
 
-1. **Land the patch.** Have it read, run all of CI and a long run in both modes, and describe the numbers in `protocol.md`.
-2. **Trace the scripts above.** Then give a share of CI's seeds deferred writes, and have the oracle check when records age.
-3. **Close the gaps that we know of.**
-   - `Held` has no bound. On a disk that hangs, replies pile up, and `pop_heartbeat` searches them all.
-   - A candidate counts its own vote under records that may be unsaved. Its entries and commits wait for them, but its heartbeats do not.
-   - Room and unreadable blocks are judged by the disk as it is, and not as the write in flight will leave it. After a cut, the next
-     write could fail where it should have been refused.
-   - A keeper still ends each write in the step that begins it. Only tests of consensus have one in flight. A leader's heartbeats to
-     keepers are held like entries.
-4. **Judge a disk by the age of its oldest unsynced write.** Let heartbeats and their replies carry that age, and depose a leader by it.
-   A follower needs a reply that promises nothing, since its acknowledgements wait for its disk. That is a new format.
-5. **Split `Storage`.** This has not been begun. Its methods fall into three groups.
-
-   | Group | Methods | Becomes |
-   |---|---|---|
-   | Answered from memory | `cluster`, `directory`, `version`, `guard`, `draft`, `reader`, `checkpoints`, `indexes`, `room`, `unwritten`, `has_room_for`, `bytes_without_segment`, `is_deleting_old_log`, `memo_error` and the like | A view, which each write's result replaces |
-   | Changes the disk | `write`, `sync`, `install`, `make_room`, `renew_reserve`, `release_space`, `raise_version`, `set_guard`, `repair_fill`, `repair_metadata`, `give_up`, `take_back` | Parts of a write, in the one queue |
-   | Reads the disk, and must not race a write | `examine`, `search`, `read_ends`, `unreadable_at`, `absent_parts`, `has_checkpoint_file` | Parts of a write too, with a result |
-
-6. **Give the writer and the memo to the `write` job,** and take them back with its result. Delete `defers_writes`. The job must never
-   wait for a thread behind other jobs. Measure what the two changes of thread add to a commit. Do the same for a keeper's store.
-7. **Remove the flushes.** `node/log` calls `flush` in 22 places besides the step. Those of the scrubber, a prepared segment and a
-   finished checkpoint come in normal running, so they go first. Each becomes a part of a write, and what follows it waits for that
-   number. `Standing` and the second loop in `read_only.rs` go with the last.
-8. **No bulk I/O on the node's thread.** Repairs are then written by the job already. What remains is a segment that is made on the spot,
-   setting entries aside, installing a checkpoint and the second look. Have the simulator fail any step that calls the disk.
+- The node's thread still waits in the cases that [the code map](../docs/internals/code-map.md#a-write-from-end-to-end) lists. Confirming damage is the one that matters after an outage.
+  A script guards normal running, but random seeds do not check that list.
+- A keeper still syncs on its own thread. It serves no clients, so little would be gained.
+- The oracle does not check when records age. A test of consensus does.
+- A write makes a missing segment itself if the disk shows plenty of room. Under a quota that can close the disk, where the entries used to be refused.
