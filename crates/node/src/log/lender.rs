@@ -4,7 +4,7 @@
 
 use super::{Context, Open};
 use crate::config::Clock;
-use caulk_consensus::{Rng, Time, Write};
+use caulk_consensus::{Holdings, Rng, Time, Write};
 use caulk_storage::{self as storage, Failure, Memory, Storage, View};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -162,6 +162,12 @@ impl Lender {
         if self.view.unwritten().end > self.view.unwritten().start + kept {
             self.chore(move |storage| storage.release_stock(kept));
         }
+    }
+
+    /// See [`Storage::distrust_adopted_maps`].
+    pub fn distrust_adopted_maps(&mut self, held: &Holdings) {
+        let held = held.clone();
+        self.chore(move |storage| storage.distrust_adopted_maps(&held));
     }
 
     fn chore(&mut self, work: impl FnOnce(&mut Storage) + Send + 'static) {
