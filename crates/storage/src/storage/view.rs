@@ -29,6 +29,7 @@ pub struct View {
     bytes_set_aside: u64,
     has_unread_metadata: bool,
     wants_reserve: bool,
+    has_adopted_maps: bool,
     is_next_spare_cheap: bool,
     bytes_with_unsaved_maps: u64,
     may_recycle: bool,
@@ -55,6 +56,7 @@ impl Storage {
             may_recycle: self.may_recycle(),
             bytes_with_unsaved_maps: self.bytes_with_unsaved_maps(),
             is_next_spare_cheap: self.is_next_spare_cheap(),
+            has_adopted_maps: self.log.headers.has_adopted,
             wants_reserve: self.log.wants_reserve,
         }
     }
@@ -144,6 +146,11 @@ impl View {
     /// Whether [`Storage::renew_reserve`] may have anything to do.
     pub fn wants_reserve(&self) -> bool {
         self.wants_reserve
+    }
+
+    /// Whether [`Storage::distrust_adopted_maps`] may have anything to do.
+    pub fn has_adopted_maps(&self) -> bool {
+        self.has_adopted_maps
     }
 
     /// Whether a write of `span` would share no block with other entries.
