@@ -40,6 +40,7 @@
 
 mod aged_logs;
 mod answer;
+mod catch_up;
 mod checker;
 mod config;
 mod configuration;

@@ -7,6 +7,38 @@ use super::trace::note;
 use super::world::World;
 
 impl World {
+    /// A minority is away while the rest go on writing. Faults strike while it catches up: a leader's death or a second outage, say.
+    pub fn return_after_long_absences(&mut self) -> Check {
+        let (everyone, timeout, pause) =
+            (self.setup.everyone(), self.setup.config.election_timeout, self.setup.load.pause);
+        self.calm();
+        self.start_all(everyone)?;
+        self.run_quietly_for(self.patience())?;
+        let count = self.rng.usize(1..=self.setup.size() - self.setup.majority());
+        let absent = self.rng.subset(everyone, count);
+        note!(self, Story, "== {absent:?} are away for long");
+        self.tally.add("long absences", 1);
+        for member in absent.iter() {
+            let kill = self.draw_kill();
+            self.kill(member, kill)?;
+        }
+        self.setup.load.pause = timeout / 10;
+        let absence = self.patience() * self.rng.u32(1..=3);
+        self.run_for(absence)?;
+        self.network.distant = (absent, timeout / self.rng.pick(&[10, 30, 1000]));
+        self.start_all(absent)?;
+        let until_faults = self.rng.up_to(timeout * 3);
+        self.run_for(until_faults)?;
+        if self.rng.percent(70) {
+            let victim = if self.rng.bool() { self.leader() } else { self.rng.one_of(absent) };
+            self.attack(everyone, victim)?;
+        }
+        let until_episodes = self.rng.up_to(self.patience());
+        self.run_for(until_episodes)?;
+        (self.network.distant, self.setup.load.pause) = (Default::default(), pause);
+        self.suffer_episodes(2)
+    }
+
     /// One member is down for good. Three of the other four then lose power, and two or three of those return.
     pub fn outage_with_one_away_ends(&mut self) -> Check {
         self.await_normal_operation()?;

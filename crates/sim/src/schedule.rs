@@ -312,7 +312,7 @@ impl World {
     }
 
     /// Ends an episode: some of the group crash or lose power, and disks are damaged.
-    fn attack(&mut self, group: NodeSet, doer: Option<NodeId>) -> Check {
+    pub fn attack(&mut self, group: NodeSet, doer: Option<NodeId>) -> Check {
         let (everyone, hazards) = (self.setup.everyone(), self.setup.hazards);
         let victims = match (self.rng.u32(..10), doer) {
             (0, _) => self.oracle.holders_of_newest_commit(),

@@ -240,6 +240,16 @@ impl Log {
         self.rebuild_from.is_none_or(|base| self.skipped.bytes_in(base.end..at.end) > 0)
     }
 
+    /// Whether it has skipped some of the log after its newest base.
+    pub fn skips_after_base(&self) -> bool {
+        self.skipped.bytes_in(self.rebuild_from.unwrap_or_default().end..Offset::MAX) > 0
+    }
+
+    /// The state needs none of the log up to here.
+    pub(crate) fn replay_from(&self) -> Offset {
+        self.rebuild_from.unwrap_or_default().end.max(self.recent.applied())
+    }
+
     /// Whether it is whole, and has nothing left to fetch either.
     pub fn is_complete(&self) -> bool {
         self.holes.is_empty() && self.is_whole()
@@ -386,10 +396,19 @@ impl Log {
         names_nothing && self.intact().next().is_none()
     }
 
-    /// This disk has never held anything. It gets no [excuse](Self::excuse), and so does not vote before it has the state.
+    /// This disk has never held anything.
     pub(crate) fn skip_all(&mut self) {
         self.skip_from(0);
+        self.forgo_excuse();
+    }
+
+    /// What it has skipped gets it no [excuse](Self::excuse), so it does not vote before it has the state.
+    pub(crate) fn forgo_excuse(&mut self) {
         self.skipped.checkpoints_after = None;
+    }
+
+    pub(crate) fn may_be_excused(&self) -> bool {
+        self.skipped.checkpoints_after.is_some()
     }
 
     /// Whether it has skipped some of the log, and can have no excuse, so that it votes only once it has the state.

@@ -40,6 +40,10 @@ impl Recent {
         self.spilled_bytes
     }
 
+    pub(crate) fn applied(&self) -> Offset {
+        self.applied
+    }
+
     pub(crate) fn push(&mut self, batch: Batch) {
         self.batches.push_back(batch);
     }

@@ -11,7 +11,7 @@ const CALM_PERIODS: u32 = 60;
 
 #[derive(Default)]
 pub struct Pace {
-    /// The last checkpoint that this node took on, unless it has caught up since.
+    /// The first checkpoint that this node took on in this attempt, unless it has caught up since. It may have changed to newer ones.
     transfer: Option<EntryId>,
     request: Option<Request>,
     leaders_commit: Offset,
@@ -29,7 +29,8 @@ struct Request {
 impl Pace {
     /// This node has taken on the checkpoint `at` an entry, from a peer whose trim point is `trim`.
     pub fn on_transfer(&mut self, at: EntryId, trim: EntryId) {
-        if self.transfer.replace(at).is_some_and(|last| last.end < trim.end) {
+        if self.transfer.get_or_insert(at).end < trim.end.min(at.end) {
+            self.transfer = Some(at);
             let bytes = self.request.as_ref().map_or(u64::MAX, |request| request.bytes / 2);
             self.request = Some(Request { bytes, calm_periods: 0 });
         }

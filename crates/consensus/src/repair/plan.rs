@@ -74,6 +74,13 @@ impl Repair {
                 })
                 .take(MAX_VOTERS),
         );
+        let size = units * config.io_unit_bytes;
+        // The newest first, since trimming takes the oldest away meanwhile.
+        if skipped.iter().map(|(_, span)| span.end - span.start).sum::<u64>() > size * LOOKAHEAD as u64 {
+            let parts =
+                skipped.iter().flat_map(|(id, span)| split(span.clone(), size).map(|part| (*id, part)));
+            skipped = Vec::from_iter(parts.rev().take(LOOKAHEAD));
+        }
         for holes in [below_trim, owed, doubted, skipped] {
             let are_many = holes.len() >= MANY_HOLES;
             let max_gap = match (self.fetcher.may_span_gaps(), are_many) {
@@ -81,11 +88,7 @@ impl Repair {
                 (true, false) => MAX_GAP_BYTES.min(config.io_unit_bytes),
                 (true, true) => MAX_GAP_AMONG_MANY_BYTES,
             };
-            requests.extend(entry_requests(
-                holes,
-                units * config.io_unit_bytes,
-                (units > 1 || are_many).then_some(max_gap),
-            ));
+            requests.extend(entry_requests(holes, size, (units > 1 || are_many).then_some(max_gap)));
         }
         // A pin keeps a checkpoint for as long as it is wanted, but only so much of the log that leads on from it.
         if self.fetcher.is_hurried() || log.rebuild_from().is_none() && self.awaited.is_none() {
@@ -110,9 +113,9 @@ impl Repair {
         }
     }
 
-    /// Whether a vote waits for this repair: there is no leader, or this is a new directory.
+    /// Whether a vote waits for this repair: there is no leader, this is a new directory, or no base stands for all that it has skipped.
     pub(super) fn is_vote_awaited(&self, log: &Log) -> bool {
-        self.awaited.is_some() || log.awaits_state()
+        self.awaited.is_some() || log.awaits_state() || log.skips_after_base()
     }
 
     fn likeliest_base(&self, log: &Log) -> Option<EntryId> {
@@ -191,7 +194,7 @@ fn bases(log: &Log) -> impl Iterator<Item = EntryId> {
 }
 
 /// Cuts `span` at the multiples of `size`, so that the parts stay the same while the span shrinks.
-fn split(span: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+fn split(span: Range<u64>, size: u64) -> impl DoubleEndedIterator<Item = Range<u64>> {
     (span.start / size..span.end.div_ceil(size))
         .map(move |n| (n * size).max(span.start)..((n + 1) * size).min(span.end))
 }

@@ -184,6 +184,19 @@ impl Replica {
         self.log().is_some_and(|log| entry.end < log.chain().start().end)
     }
 
+    /// While this holds, loading should wait. It could not get past the gap, and a newer checkpoint may make it needless.
+    pub fn is_closing_a_gap(&self) -> bool {
+        self.consensus().is_some_and(Consensus::is_closing_a_gap)
+    }
+
+    /// Whether to drop a state that is `at` this entry, and load the newest checkpoint instead.
+    pub fn is_overtaken(&self, at: EntryId) -> bool {
+        let (Some(open), Some(base)) = (self.opened(), self.rebuild_from()) else { return false };
+        let pays = |bytes| open.consensus.prefers_loading(bytes, base.end.saturating_sub(at.end));
+        // Its size takes a call to the disk.
+        pays(0) && pays(open.storage.checkpoints().bytes(base))
+    }
+
     /// While this holds, a replay should wait for the scrubber. It would stop at each damaged entry in turn, and each stop costs a save.
     pub fn is_mending(&self) -> bool {
         self.opened().is_some_and(Open::is_mending)
@@ -387,6 +400,9 @@ impl Replica {
     /// A checkpoint of the state would now hold so many `bytes`.
     pub fn expect_checkpoint_of(&mut self, bytes: u64) {
         self.context.checkpoint_bytes = bytes;
+        if let Life::Open(open) = &mut self.life {
+            open.consensus.set_state_bytes(bytes);
+        }
     }
 
     /// See [`crate::Status::restart_is_safe`]. `applied` is the entry that the state in memory is at.

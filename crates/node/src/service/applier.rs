@@ -231,9 +231,12 @@ impl Applier {
         }
         self.end_warming(config, replica, out);
         // It would take the budget from the fetching of a newer checkpoint.
-        self.loading.take_if(|it| replica.has_jumped_over(it.at)).into_iter().for_each(|it| out.discard(it));
+        self.loading
+            .take_if(|it| replica.has_jumped_over(it.at) || replica.is_overtaken(it.at))
+            .into_iter()
+            .for_each(|it| out.discard(it));
         if self.state.is_none() && self.loading.is_none() {
-            if replica.is_about_to_acknowledge() {
+            if replica.is_about_to_acknowledge() || replica.is_closing_a_gap() {
                 return;
             }
             self.try_index(config, replica, out);
@@ -414,7 +417,7 @@ impl Applier {
             && self.checkpoint_points_passed <= 1
             && replica.is_writing_checkpoint()
             && self.state.as_ref().is_some_and(is_far_behind);
-        if awaits_checkpoint || self.state.is_some() && replica.is_mending() {
+        if awaits_checkpoint || self.state.is_some() && replica.is_mending() || replica.is_closing_a_gap() {
             self.wake = replica.now() + config.heartbeat_interval;
             return;
         }
@@ -424,8 +427,10 @@ impl Applier {
         let units = if replica.leader().is_some() { IO_UNITS_PER_JOB } else { IO_UNITS_PER_LEADERLESS_JOB };
         let (io_unit, end) = (config.io_unit_bytes, replica.end().end);
         let log_after = |at: EntryId| end.saturating_sub(at.end);
-        let can_go_on =
-            |state: &mut State| replica.holds_after(state.at) || replica.recent(state.at).is_some();
+        let can_go_on = |state: &mut State| {
+            replica.recent(state.at).is_some()
+                || replica.holds_after(state.at) && !replica.is_overtaken(state.at)
+        };
         if let Some(state) = self.state.take_if(can_go_on) {
             self.state = (how == Replay::OnACopy).then(|| state.clone());
             let stretch = Stretch::after(state.at, units * io_unit, reader, replica);

@@ -28,7 +28,7 @@ impl Open {
             }
             Task::Check(spans) => {
                 let (reader, io_unit) = (self.reader(), context.config.io_unit_bytes);
-                let priority = match spans.iter().all(|span| self.consensus.do_writes_await(span.start)) {
+                let priority = match self.consensus.do_writes_await(Offset::MAX) {
                     true => Priority::Client,
                     false => {
                         Priority::Quorum { lacking_bytes: spans.iter().map(|it| it.end - it.start).sum() }

@@ -152,6 +152,9 @@ impl Warmer {
                 self.start("values", Priority::Client, config, replica, out, work);
             }
         }
+        if replica.is_closing_a_gap() {
+            return wake.min(now + config.heartbeat_interval);
+        }
         if now < self.sweep_at {
             return wake.min(self.sweep_at);
         }
