@@ -252,7 +252,7 @@ impl Log {
 
     /// Whether it is whole, and has nothing left to fetch either.
     pub fn is_complete(&self) -> bool {
-        self.holes.is_empty() && self.is_whole()
+        self.holes.is_empty() && self.is_whole() && self.unfinished().next().is_none()
     }
 
     /// Whether there is no known [damage](Self::damage), no bad chunk, nothing [unread](Self::unread), and a way to rebuild the state.
@@ -260,7 +260,26 @@ impl Log {
         self.damage().next().is_none()
             && self.unread.is_none()
             && self.rebuild_from.is_some()
-            && self.checkpoints.iter().all(|checkpoint| checkpoint.lacking().is_none())
+            && self.unfinished().all(|at| self.is_optional(at))
+    }
+
+    /// The checkpoints that lack chunks, oldest first.
+    pub fn unfinished(&self) -> impl Iterator<Item = EntryId> {
+        self.checkpoints.iter().filter(|held| held.lacking().is_some()).map(|held| held.at)
+    }
+
+    /// R9: whether the checkpoint `at` this entry would only save time. The disk has never had it, and the log leads there from another.
+    pub(crate) fn is_optional(&self, at: EntryId) -> bool {
+        let is_reached = |base: EntryId| {
+            base.end < at.end && self.holes.iter().all(|hole| !hole.touches(&(base.end..at.end)))
+        };
+        self.skipped.checkpoints_after.is_some_and(|had| had < at.end)
+            && self.rebuild_from.is_some_and(is_reached)
+    }
+
+    /// Any checkpoint beyond those that it has will only be on its way.
+    pub(crate) fn expect_checkpoint(&mut self) {
+        self.skipped.checkpoints_after.get_or_insert(self.checkpoints.last().map_or(0, |held| held.at.end));
     }
 
     /// Whether a proven node with this log may vote and lead.
@@ -274,8 +293,7 @@ impl Log {
         else {
             return false;
         };
-        let mut unfinished = self.checkpoints.iter().filter(|held| held.lacking().is_some());
-        self.holes.iter().all(|hole| self.is_skipped_commit(hole)) && unfinished.all(|held| held.at.end > had)
+        self.holes.iter().all(|hole| self.is_skipped_commit(hole)) && self.unfinished().all(|at| at.end > had)
     }
 
     fn is_skipped_commit(&self, hole: &EntryRange) -> bool {
@@ -408,7 +426,7 @@ impl Log {
     }
 
     pub(crate) fn may_be_excused(&self) -> bool {
-        self.skipped.checkpoints_after.is_some()
+        self.skipped.checkpoints_after.is_some() && !self.is_whole()
     }
 
     /// Whether it has skipped some of the log, and can have no excuse, so that it votes only once it has the state.
@@ -618,7 +636,8 @@ impl Log {
         let mut bases = whole.map(|checkpoint| checkpoint.at).chain([EntryId::GENESIS]);
         self.rebuild_from = bases.find(|&base| self.leads_on_from(base));
         if self.anchored && self.is_whole() {
-            (self.skipped.checkpoints_after, self.is_excused) = (None, false);
+            let had = self.skipped.checkpoints_after.filter(|_| self.unfinished().next().is_some());
+            (self.skipped.checkpoints_after, self.is_excused) = (had, false);
         }
     }
 }

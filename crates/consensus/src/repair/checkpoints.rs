@@ -1,6 +1,7 @@
 //! A checkpoint under repair: from the first bad chunk, or a peer's word that it exists, until it is whole or given up.
 
 use super::Repair;
+use super::optional::is_replaying;
 use crate::context::Context;
 use crate::message::{Note, Offer, Pin};
 use crate::{Checkpoint, ChunkSet, EntryId, FetchRequest, Log, Member, Stage, Task, Write};
@@ -152,11 +153,13 @@ impl Repair {
     /// A damaged checkpoint is given up if another will do, and this one is older or cannot be repaired. None will do for
     /// one that lies past a hole: if the hole is never filled, `caulk recover` may need these chunks.
     pub(super) fn drop_needless_checkpoints(&mut self, cx: &mut Context) {
-        let unfinished = cx.log.checkpoints().iter().filter(|checkpoint| checkpoint.lacking().is_some());
-        let unfinished: Vec<EntryId> = unfinished.map(|checkpoint| checkpoint.at).collect();
+        let unfinished = Vec::from_iter(cx.log.unfinished());
         for (older, &at) in unfinished.iter().enumerate() {
             let base = cx.log.rebuild_from();
+            let is_optional = cx.log.is_optional(at) && cx.log.chain().contains(at);
             let is_needless = match base {
+                // A late reply counts as a refusal, and is no reason to begin again.
+                _ if is_optional => !is_replaying(cx),
                 Some(base) => {
                     let is_reached = cx.log.holes().iter().all(|hole| hole.after.end >= at.end);
                     let is_hopeless = is_reached && self.hopeless.contains(&at);
@@ -170,7 +173,7 @@ impl Repair {
                 }
             };
             if is_needless {
-                self.wants_rebuild |= base.is_some_and(|base| base.end < at.end);
+                self.wants_rebuild |= !is_optional && base.is_some_and(|base| base.end < at.end);
                 cx.delete_checkpoint(at);
             }
         }

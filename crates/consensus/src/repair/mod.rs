@@ -3,11 +3,13 @@
 //! This file asks the peers and takes their replies. `plan` says what to ask for, `fetcher` keeps track of who has been
 //! asked, and `holes` and `checkpoints` put what arrives in its place. `pace` says when the leader must slow down.
 //! `renewal` keeps the peers from deleting what is still to come, and `doubts` says what may be lost.
+//! `optional` fetches a checkpoint in place of a long replay.
 
 mod checkpoints;
 mod doubts;
 mod fetcher;
 mod holes;
+mod optional;
 mod pace;
 mod plan;
 mod renewal;
@@ -164,6 +166,9 @@ impl Repair {
             cx.note(leader, Note::SlowDown(bytes));
         }
         let may_fetch = cx.log.is_anchored() && !cx.is_halted();
+        if let Some(leader) = leader.filter(|_| may_fetch) {
+            self.ask_if_replay_is_long(leader, cx);
+        }
         let is_damaged = may_fetch && !cx.log.is_whole();
         let is_over = std::mem::replace(&mut self.was_damaged, is_damaged) && !is_damaged;
         self.awaited = (is_damaged && leader.is_none()).then(|| self.awaited.unwrap_or(cx.now));

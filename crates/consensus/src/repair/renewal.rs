@@ -36,5 +36,5 @@ impl Renewal {
 }
 
 fn is_transferring(log: &Log) -> bool {
-    log.rebuild_from().is_none_or(|base| log.skipped().bytes_in(base.end..log.end().end) > 0)
+    log.rebuild_from().is_none() || log.skips_after_base() || log.unfinished().any(|at| log.is_optional(at))
 }

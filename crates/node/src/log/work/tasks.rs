@@ -69,7 +69,8 @@ impl Open {
     }
 
     fn fetches_only_backfill(&self) -> bool {
-        self.consensus.is_serving() && self.consensus.log().is_whole()
+        let log = self.consensus.log();
+        self.consensus.is_serving() && log.is_whole() && log.unfinished().next().is_none()
     }
 
     fn backfill_waits(&mut self, context: &Context) -> bool {
