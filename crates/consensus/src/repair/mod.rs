@@ -166,9 +166,6 @@ impl Repair {
             cx.note(leader, Note::SlowDown(bytes));
         }
         let may_fetch = cx.log.is_anchored() && !cx.is_halted();
-        if let Some(leader) = leader.filter(|_| may_fetch) {
-            self.ask_if_replay_is_long(leader, cx);
-        }
         let is_damaged = may_fetch && !cx.log.is_whole();
         let is_over = std::mem::replace(&mut self.was_damaged, is_damaged) && !is_damaged;
         self.awaited = (is_damaged && leader.is_none()).then(|| self.awaited.unwrap_or(cx.now));

@@ -11,8 +11,8 @@ use crate::{EntryId, Member};
 
 impl Repair {
     /// Asks `leader` what checkpoints it has, if one could be of use. None is written for it.
-    pub(super) fn ask_if_replay_is_long(&mut self, leader: Member, cx: &mut Context) {
-        if self.far_behind_at <= cx.now && would_pay(cx.log.commit(), 0, cx) {
+    pub fn ask_if_replay_is_long(&mut self, leader: Member, free_bytes: Option<u64>, cx: &mut Context) {
+        if self.far_behind_at <= cx.now && would_pay(cx.log.commit(), 0, free_bytes, cx) {
             self.far_behind_at = cx.now + cx.config.election_timeout;
             cx.note(leader, Note::FarBehind(0));
         }
@@ -29,7 +29,7 @@ impl Repair {
         let is_newest = |at: &EntryId| log.checkpoints().iter().all(|held| held.at.end < at.end);
         let fits = free_bytes.is_none_or(|bytes| bytes / 2 > offer.checkpoint_bytes);
         let newest = offer.checkpoints.iter().copied().rfind(is_known).filter(is_newest);
-        if let Some(at) = newest.filter(|&at| fits && would_pay(at, offer.checkpoint_bytes, cx)) {
+        if let Some(at) = newest.filter(|&at| fits && would_pay(at, offer.checkpoint_bytes, free_bytes, cx)) {
             under_way.into_iter().for_each(|old| cx.delete_checkpoint(old));
             cx.log.expect_checkpoint();
             self.list_checkpoint(at, cx);
@@ -44,13 +44,14 @@ pub(super) fn is_replaying(cx: &Context) -> bool {
 }
 
 /// Whether to fetch a checkpoint `at` this entry, which has so many `bytes`.
-fn would_pay(at: EntryId, bytes: u64, cx: &Context) -> bool {
+fn would_pay(at: EntryId, bytes: u64, free_bytes: Option<u64>, cx: &Context) -> bool {
     let log = &cx.log;
     let from = log.replay_from();
     let on_disk = log.recent().start().map_or(at.end, |start| start.end.min(at.end)).saturating_sub(from);
     // An index may spare it the replay, so it first loads what it has.
     let is_slower = log.recent().applied() > 0 && is_cheaper_than_log(bytes, on_disk, &cx.config);
-    // Log that the others have deleted piles up here.
-    let piles_up = log.trim().end.min(at.end).saturating_sub(from) > bytes.max(cx.config.far_bytes);
-    cx.evidence.is_proven() && log.is_whole() && is_replaying(cx) && (is_slower || piles_up)
+    // Log that the others have deleted takes more of this disk than is left.
+    let trimmed = log.trim().end.min(at.end).saturating_sub(from);
+    let piles_up = free_bytes.is_some_and(|free| trimmed > free.max(bytes));
+    log.is_whole() && is_replaying(cx) && (is_slower || piles_up)
 }

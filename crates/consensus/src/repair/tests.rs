@@ -77,20 +77,24 @@ fn a_reply_from_between_two_holes_is_not_asked_for_again() {
 
 /// It has skipped all five entries, and has taken on a checkpoint at entry 2 and then one at entry 4.
 #[test]
-fn a_node_that_an_election_waits_for_asks_only_for_what_its_vote_needs() {
+fn a_node_that_has_skipped_asks_first_for_what_its_vote_needs() {
     let mut log = Log::new(chain(0), holdings(&[]), Default::default(), e(0), e(0), Vec::new(), founded(3));
     log.adopt(chain(5), e(0), &founded(3));
     log.skip_from(0);
     log.learn_commit(e(5));
     [2, 4].into_iter().for_each(|at| log.set_stage(e(at), Some(Stage::Lacking(ChunkSet::all()))));
-    let cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+    let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
     let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
     let entries = |span| FetchRequest::Entries { leader_id: e(1).leader_id, span };
     let manifest = |at| FetchRequest::Chunks { at: e(at), chunks: 0..1 };
-    assert_eq!(repair.requests(&cx), [manifest(4), manifest(2), entries(400..500), entries(0..400)]);
+    for awaited in [Some(cx.now), None] {
+        repair.awaited = awaited;
+        assert_eq!(repair.requests(&cx), [manifest(4), entries(400..500)]);
+    }
 
-    repair.awaited = Some(cx.now);
-    assert_eq!(repair.requests(&cx), [manifest(4), entries(400..500)]);
+    cx.log.set_stage(e(4), Some(Stage::Aged));
+    cx.log.set_stage(e(2), None);
+    assert_eq!(repair.requests(&cx), [entries(400..500), entries(0..400)]);
 }
 
 /// It has skipped all five entries, and knows that three are committed.
