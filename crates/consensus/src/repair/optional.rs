@@ -4,7 +4,7 @@
 //! fill up. Such a checkpoint is *optional*: the node is not damaged while it lacks chunks of it, and gives it up if the replay ends first.
 
 use super::Repair;
-use crate::catch_up::is_cheaper_than_log;
+use crate::catch_up::{is_cheaper_than_log, is_worth_freeing};
 use crate::context::Context;
 use crate::message::{Note, Offer};
 use crate::{EntryId, Member};
@@ -50,8 +50,8 @@ fn would_pay(at: EntryId, bytes: u64, free_bytes: Option<u64>, cx: &Context) -> 
     let on_disk = log.recent().start().map_or(at.end, |start| start.end.min(at.end)).saturating_sub(from);
     // An index may spare it the replay, so it first loads what it has.
     let is_slower = log.recent().applied() > 0 && is_cheaper_than_log(bytes, on_disk, &cx.config);
-    // Log that the others have deleted takes more of this disk than is left.
+    // Log that the others have deleted piles up here.
     let trimmed = log.trim().end.min(at.end).saturating_sub(from);
-    let piles_up = free_bytes.is_some_and(|free| trimmed > free.max(bytes));
+    let piles_up = is_worth_freeing(bytes, trimmed, free_bytes, &cx.config);
     log.is_whole() && is_replaying(cx) && (is_slower || piles_up)
 }
