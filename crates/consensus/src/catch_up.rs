@@ -76,7 +76,12 @@ pub fn is_quicker_to_load(checkpoint_bytes: u64, log_bytes: u64, config: &Config
 }
 
 /// Whether it pays to fetch a checkpoint that lets so much trimmed log be deleted. The less room is left, the sooner it does.
-pub fn is_worth_freeing(checkpoint_bytes: u64, log_bytes: u64, free_bytes: Option<u64>, config: &Config) -> bool {
+pub fn is_worth_freeing(
+    checkpoint_bytes: u64,
+    log_bytes: u64,
+    free_bytes: Option<u64>,
+    config: &Config,
+) -> bool {
     let enough = checkpoint_bytes.saturating_mul(PASSES).min(free_bytes.unwrap_or(u64::MAX));
     log_bytes > enough.max(checkpoint_bytes).max(config.far_bytes)
 }

@@ -92,7 +92,7 @@ pub struct Append {
     pub attendance: Attendance,
     /// How often the leader has changed `attendance`, so that a late append cannot bring an old one back.
     pub attendance_changes: u32,
-    /// No longer used. It keeps its place, since release 0.3 reads that.
+    /// R5, since version 4: the newest commit that a majority holds among the voters that serve. The name is from version 1.
     pub wide: Option<Index>,
     /// R14: if the next append does not come within this time, the leader has probably failed.
     pub silence: Duration,

@@ -16,7 +16,7 @@ enum Rule {
     WaivesWithoutCommits,
     /// A waiver lasts until the member is whole.
     NeverLapses,
-    /// Any commit renews a waiver that has lapsed.
+    /// A commit that went through the member renews its waiver.
     RenewsByOwnAck,
     /// A member that acknowledges also votes.
     VotesOnAWaiver,
@@ -27,6 +27,9 @@ enum Rule {
 struct State {
     end: u8,
     commit: u8,
+    /// The newest commit that the others made alone, and the newest of those that the member has heard of.
+    unaided: u8,
+    heard_unaided: u8,
     /// The others cannot commit without the member.
     need_member: bool,
     /// Entry 1 has no intact copy.
@@ -56,8 +59,9 @@ impl State {
 
     fn hear_leader(&mut self, rule: Rule) {
         let has_advanced = std::mem::replace(&mut self.heard, self.commit) < self.commit;
-        let is_without_me = !self.is_proven || self.chain < self.commit || rule == Rule::RenewsByOwnAck;
-        self.is_waived |= has_advanced && is_without_me || rule == Rule::WaivesWithoutCommits;
+        let is_unaided = std::mem::replace(&mut self.heard_unaided, self.unaided) < self.unaided;
+        self.is_waived |=
+            is_unaided || has_advanced && rule == Rule::RenewsByOwnAck || rule == Rule::WaivesWithoutCommits;
     }
 
     fn may_be_proven(&self, rule: Rule) -> bool {
@@ -70,9 +74,9 @@ impl State {
         (self.chain, self.acked) = (self.end, self.end);
     }
 
-    /// For longer than a waiver lasts. The member has heard of the last one.
+    /// The others make none alone for longer than a waiver lasts, whatever goes through the member. It has heard of the last one.
     fn stop_commits(&mut self, rule: Rule) {
-        (self.heard, self.stopped_at) = (self.commit, Some(self.acked));
+        (self.heard_unaided, self.stopped_at) = (self.unaided, Some(self.acked));
         self.is_waived &= rule == Rule::NeverLapses;
     }
 
@@ -98,10 +102,10 @@ impl State {
         step(true, &|it| it.need_member = !it.need_member);
         step(true, &|it| it.stop_commits(rule));
         step(!self.need_member && self.commit < self.end, &|it| {
-            (it.commit, it.stopped_at) = (it.commit + 1, None)
+            (it.commit, it.unaided, it.stopped_at) = (it.commit + 1, it.commit + 1, None)
         });
         step(self.commit < self.acked, &State::commit_with_member);
-        step(self.chain == 0, &|it| (it.chain, it.heard) = (it.end, it.commit));
+        step(self.chain == 0, &|it| (it.chain, it.heard, it.heard_unaided) = (it.end, it.commit, it.unaided));
         step(self.chain > 0, &|it| it.hear_leader(rule));
         step(self.chain > 0 && !self.is_ruined, &|it| it.is_checked = true);
         for entry in 1..=self.chain {
