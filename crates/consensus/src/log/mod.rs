@@ -250,9 +250,9 @@ impl Log {
         self.rebuild_from.unwrap_or_default().end.max(self.recent.applied())
     }
 
-    /// Whether it is whole, and has nothing left to fetch either.
+    /// Whether it is whole, and has no log left to fetch either.
     pub fn is_complete(&self) -> bool {
-        self.holes.is_empty() && self.is_whole() && self.unfinished().next().is_none()
+        self.holes.is_empty() && self.is_whole()
     }
 
     /// Whether there is no known [damage](Self::damage), no bad chunk, nothing [unread](Self::unread), and a way to rebuild the state.

@@ -169,7 +169,7 @@ impl Repair {
         let is_damaged = may_fetch && !cx.log.is_whole();
         let is_over = std::mem::replace(&mut self.was_damaged, is_damaged) && !is_damaged;
         self.awaited = (is_damaged && leader.is_none()).then(|| self.awaited.unwrap_or(cx.now));
-        if !may_fetch || cx.log.is_complete() {
+        if !may_fetch || cx.log.is_complete() && cx.log.unfinished().next().is_none() {
             if std::mem::take(&mut self.is_active) && !is_over {
                 self.rest();
             }
