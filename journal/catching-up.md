@@ -28,11 +28,11 @@ passed the *last* one that it took on. An attempt now fails when the trim point 
 ## What it gains
 
 Each figure is one run of the drill, in seconds, on a machine with a load of 60 to 140 on 32 cores. Its usual p99 was 60 ms to 6 s, so only large ratios mean anything.
-Only the last two rows are of the finished code. We did not measure the changes one by one. No run lost a write or refused needlessly.
+The second and third rows are of unfinished code. We did not measure the changes one by one. No run lost a write or refused needlessly.
 
 | Case | Figure | Before | After | Target |
 |---|---|---|---|---|
-| Two were away for a minute | Full rate | 51 to over 75 | 16, and 7.5 once it learned commits and wrote whole segments | 4 |
+| Two were away for a minute | Full rate | 51 to over 75 | 6.0 (16 before it learned commits and wrote whole segments) | 4 |
 | The same, past the retained log | Full rate | over 75 | Not reached in 45, nor in 300 | 6 |
 | One is 600 MB behind | Acknowledges; votes | 92; 21 | 1.6; 20 | 2; 15 |
 | Three return without some segments | First write; full rate | 2.2 to 2.9; 15 to 28 | 0.78; 37 (0.59; 18 in an earlier run) | 0.5; 2.5 |
