@@ -4,9 +4,10 @@ use super::Settings;
 use super::tests::{framed, grpc, port};
 use crate::admission::Resource;
 use crate::handle::Input;
+use crate::host::Monotonic;
 use crate::proto::etcdserverpb::LeaseKeepAliveRequest;
-use caulk_node::kv::{AuthError, Outcome, Response};
-use caulk_node::{Error, Reply};
+use caulk_node::kv::{AuthError, Margin, Outcome, Response};
+use caulk_node::{Clock, Error, Freshness, Reply, Request};
 use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
 use std::time::{Duration, Instant};
@@ -108,4 +109,46 @@ async fn a_renewal_that_finds_the_cluster_full_does_not_end_its_stream() {
 #[tokio::test]
 async fn many_busy_streams_take_turns_and_none_is_ended() {
     assert!((1000..=4096).contains(&serve_streams(25, 4000, |_| None).await));
+}
+
+/// H1800. The member is busy with these very renewals, and the last of them are read a second after they were sent.
+#[tokio::test]
+async fn the_leader_is_not_told_of_a_wait_for_a_client_that_reads_late() {
+    const LATE: Duration = Duration::from_secs(1);
+    let backend = port(Settings::default()).0.backend;
+    backend.handle.publish_step(Default::default(), Instant::now() + Duration::from_secs(3600));
+    let requests = stream::iter(1..=20_000).map(|id| Ok(LeaseKeepAliveRequest { id }));
+    let mut answers = Box::pin(super::services::lease::keep_alive(backend.clone(), requests.boxed()));
+    let began = Instant::now();
+    let client = tokio::spawn(async move {
+        answers.next().await;
+        let paused = Instant::now();
+        tokio::time::sleep(LATE).await;
+        let paused = paused.elapsed();
+        assert_eq!(answers.count().await, 19_999);
+        paused
+    });
+    // Each notice's wait, and how long the stream had then lasted.
+    let mut told = Vec::new();
+    while !client.is_finished() {
+        let mut inputs = Vec::new();
+        tokio::task::yield_now().await;
+        backend.handle.0.inbox.collect(&mut inputs);
+        for input in inputs {
+            let Input::Request(.., request, reply_to, _) = input else { panic!() };
+            let Request::Kv { command, .. } = request else { panic!() };
+            told.extend(command.wait_of_renewals().map(|wait| (wait, began.elapsed())));
+            let renewed =
+                Response { revision: Default::default(), outcome: Outcome::Renewed { ttl_seconds: 5 } };
+            let freshness = Freshness {
+                since: Monotonic.now(),
+                margin: Margin::of(10 * LATE),
+                grace: Duration::from_millis(10),
+                sync_time: Duration::ZERO,
+            };
+            let _ = reply_to.send(Ok(Reply::Promised(renewed, freshness)));
+        }
+    }
+    let paused = client.await.unwrap();
+    assert!(told.iter().all(|&(wait, lasted)| lasted < paused || wait + paused / 2 < lasted), "{told:?}");
 }

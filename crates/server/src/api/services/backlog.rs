@@ -10,7 +10,7 @@ use futures_util::stream::{BoxStream, StreamExt};
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tonic::Status;
 
 /// In a shorter backlog no answer changes its place.
@@ -25,7 +25,7 @@ pub struct Renewal {
     pub lease: Answer<i64>,
     /// How many requests it answers.
     pub count: usize,
-    /// The first of them may have reached this machine so early.
+    /// The first of them may have reached this machine so early. It is later by as long as the client has since left answers unread.
     pub sent_at: Instant,
 }
 
@@ -39,20 +39,27 @@ pub struct Backlog {
     claim: Claim,
     /// Since when requests may have been left unread.
     behind_since: Option<Instant>,
+    /// How long the stream has waited for its client to take answers. The times above are of a clock that stood still meanwhile.
+    held_up: Duration,
     /// For a lease that came while the backlog was long: how many requests have joined the next of its renewals.
     repeats: HashMap<i64, usize>,
 }
 
 impl Backlog {
     pub fn new(requests: BoxStream<'static, Answer<i64>>, account: Arc<Account>) -> Backlog {
-        let (failure, waiting, behind_since, repeats) = Default::default();
+        let (failure, waiting, behind_since, held_up, repeats) = Default::default();
         let claim = account.charge(Resource::RequestBytes, 0);
-        Backlog { requests: Some(requests), failure, account, waiting, claim, behind_since, repeats }
+        Backlog { requests: Some(requests), failure, account, waiting, claim, behind_since, held_up, repeats }
+    }
+
+    /// That wait is the client's own doing, and must not put off the end of everybody's leases.
+    pub fn note_held_up(&mut self, time: Duration) {
+        self.held_up += time;
     }
 
     /// Call it whenever the stream is polled, also while no renewal can begin.
     pub fn read(&mut self, context: &mut Context) {
-        let sent_at = *self.behind_since.get_or_insert_with(Instant::now);
+        let sent_at = *self.behind_since.get_or_insert_with(|| Instant::now() - self.held_up);
         for _ in 0..READ_AT_A_TIME {
             let has_room =
                 self.waiting.len() < LONGEST && self.account.has_room(Resource::RequestBytes, WAITING_BYTES);
@@ -93,7 +100,7 @@ impl Backlog {
             };
         };
         let count = 1 + self.repeats.remove(&lease).unwrap_or(0);
-        Poll::Ready(Some(Renewal { lease: Ok(lease), count, sent_at }))
+        Poll::Ready(Some(Renewal { lease: Ok(lease), count, sent_at: sent_at + self.held_up }))
     }
 
     /// For the room that its tables have, which they keep until the backlog is empty.

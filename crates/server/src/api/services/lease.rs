@@ -116,7 +116,12 @@ pub fn keep_alive(
     let renewals = renewals.map(start);
     let mut answers =
         Box::pin(in_turn(renewals).map(finish).buffer_unordered(RENEWALS_AT_ONCE).try_flatten());
+    let mut answered_at = None::<Instant>;
     let answers = stream::poll_fn(move |context| {
+        // After an answer the stream is polled again at once, unless its client has no room for that.
+        if let Some(at) = answered_at {
+            backlog.lock().note_held_up(at.elapsed());
+        }
         // Answers go first. If more renewals began for each that is sent, those would pile up here and go stale.
         let mut answer = answers.poll_next_unpin(context);
         let mut is_cut_short = answer.is_pending();
@@ -130,6 +135,7 @@ pub fn keep_alive(
         } else {
             backlog.lock().read(context);
         }
+        answered_at = answer.is_ready().then(Instant::now);
         answer
     });
     denial_last(answers, move || holders.strong_count() > 1)
