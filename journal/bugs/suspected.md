@@ -107,3 +107,10 @@ Neither loses a write, and both end with a person rightly being needed.
   How n1 comes to go by that old configuration was not traced, and there is no script.
 - **9100003159 was the oracle's fault.** Two of three voters ran on keepers, and lost power together with those. One keeper was wiped, so the voters [wait for its disk](k1001-a-doubt-about-keepers-ends-beside-a-loss.md). The oracle allowed that wait only
   if it had no other reason for a refusal, and here an entry that was never acknowledged was gone too. It now allows the wait in both cases.
+
+## Renewed leases end under a fivefold overload
+
+[The trial of 150,000 leases on one core](../renewals-under-overload.md#method) was repeated on a machine with a load of 90 on 32 cores. The members answered 15,000 to 25,000 of 75,000 renewals a second, and ended no stream.
+But between 4,000 and 34,000 answers said that a lease had ended, in each of five runs. Renewals waited for up to 29 s.
+
+That was not traced. The load program was short of CPU too, and may have sent late. Or the leader's word of the wait, which holds for 2 s, may have lapsed, or lagged behind a line that was growing.

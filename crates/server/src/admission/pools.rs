@@ -431,8 +431,13 @@ impl Account {
         place
     }
 
+    /// While commits age, it first makes what room it can.
     pub fn must_renewals_wait(&self) -> bool {
-        self.pools.renewals.is_full()
+        let Pools { renewals, ageing, .. } = &*self.pools;
+        if renewals.is_full() && !ageing.get().is_zero() {
+            renewals.widen();
+        }
+        renewals.is_full()
     }
 
     /// Waits until a renewal that its client sent at this time may enter the node.

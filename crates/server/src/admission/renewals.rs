@@ -32,6 +32,8 @@ struct State {
     room: usize,
     /// The age of the last answer that had no crowd before it.
     usual_age: Duration,
+    /// It has been given all the room at once since then.
+    was_widened: bool,
     lately: Lately,
 }
 
@@ -56,7 +58,8 @@ pub(crate) struct RenewalTurn<'a> {
 
 impl Default for Renewals {
     fn default() -> Renewals {
-        let state = State { room: USUAL, usual_age: Duration::ZERO, lately: Lately::since(Instant::now()) };
+        let lately = Lately::since(Instant::now());
+        let state = State { room: USUAL, usual_age: Duration::ZERO, was_widened: false, lately };
         Renewals { free: Semaphore::new(USUAL), state: Mutex::new(state) }
     }
 }
@@ -64,6 +67,16 @@ impl Default for Renewals {
 impl Renewals {
     pub fn is_full(&self) -> bool {
         self.free.available_permits() == 0
+    }
+
+    /// For a crowd while commits age. Room that grew answer by answer would cost it W for each doubling, while its holders
+    /// count their leases down. It is given once, so that it can shrink again if answers go stale.
+    pub fn widen(&self) {
+        let mut state = self.state.lock();
+        if !std::mem::replace(&mut state.was_widened, true) {
+            self.free.add_permits(MOST - state.room);
+            state.room = MOST;
+        }
     }
 
     /// Only those who have one of their source's `places` stand in the common line, so that sources take turns.
@@ -90,7 +103,7 @@ impl RenewalTurn<'_> {
         let (Renewals { free, state }, prompt) = (self.renewals, freshness.grace / 2);
         let mut state = state.lock();
         if self.is_among_few {
-            state.usual_age = age;
+            (state.usual_age, state.was_widened) = (age, false);
             free.add_permits(USUAL.saturating_sub(state.room));
             state.room = state.room.max(USUAL);
         } else if age > state.usual_age + prompt + SYNCS_PER_ANSWER * freshness.sync_time {
@@ -123,8 +136,11 @@ impl Lately {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::admission::{Ageing, Pools, Refusals};
     use futures_util::FutureExt;
     use std::collections::VecDeque;
+    use std::net::SocketAddr;
+    use std::sync::Arc;
 
     const GRACE: Duration = Duration::from_millis(250);
     const FRESHNESS: Freshness = Freshness {
@@ -163,6 +179,24 @@ mod tests {
     #[test]
     fn distance_alone_takes_no_room() {
         assert!(flood(100_000, Duration::from_millis(600)).1 >= USUAL);
+    }
+
+    /// H1803.
+    #[test]
+    fn a_crowd_gets_all_the_room_at_once_while_commits_age_and_can_lose_it_again() {
+        for (ageing, room) in [(0, USUAL), (2, MOST)] {
+            let window = Arc::new(Ageing::default());
+            window.set(Duration::from_secs(ageing));
+            let pools = Pools::new(Arc::new(Refusals::new(Arc::default())), window);
+            let (account, now) = (pools.account(SocketAddr::from(([10, 0, 0, 1], 1)).into()), Instant::now());
+            let next =
+                || (!account.must_renewals_wait()).then(|| account.turn_to_renew(now).now_or_never())?;
+            let enter = || Vec::from_iter(std::iter::from_fn(next));
+            let mut inside = enter();
+            assert_eq!(inside.len(), room);
+            inside.pop().unwrap().finish(&FRESHNESS, 4 * GRACE, now);
+            assert!(enter().is_empty());
+        }
     }
 
     /// What the leader is told while so many renewals are answered in a second, each of which has waited 5 s.
