@@ -50,9 +50,9 @@ impl About {
 }
 
 /// The lives of a port's own certificate and of its last authority. An old one may stay in the file after a rotation.
-fn needed_certificates(tls: &Tls) -> Vec<Range<i64>> {
+pub(crate) fn needed_certificates(tls: &Tls) -> Vec<Range<i64>> {
     let all = tls.expiries();
-    let authorities = all.iter().filter(|(file, ..)| *file != all[0].0);
+    let authorities = all.iter().filter(|(file, ..)| *file != all[0].0 && !tls.lists_monitors_in(file));
     let needed = all.first().into_iter().chain(authorities.max_by_key(|(.., life)| life.end));
     needed.map(|(.., life)| life.clone()).collect()
 }

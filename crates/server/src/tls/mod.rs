@@ -59,6 +59,8 @@ pub(crate) struct Tls {
     protocols: Vec<Vec<u8>>,
     /// If there are any, the other side's certificate must be valid for one of them.
     allowed_hosts: Vec<ServerName<'static>>,
+    /// The peer port knows the monitors' authorities only to refuse them, since they may lie below its own.
+    refuses_monitors: bool,
     loaded: Mutex<Arc<Loaded>>,
     revocations: Option<Revocations>,
     complaints: Throttle,
@@ -74,6 +76,18 @@ struct Loaded {
     client: Option<Dialling>,
     /// If there are monitors: what accepts only a client, and what only a monitor.
     sorters: Option<[Arc<dyn ClientCertVerifier>; 2]>,
+}
+
+impl Loaded {
+    fn is_only_a_monitors(&self, chain: &[CertificateDer]) -> bool {
+        let Some(sorters) = &self.sorters else { return false };
+        let [is_client, is_monitor] = sorters.each_ref().map(|sorter| {
+            let verify = |(own, rest)| sorter.verify_client_cert(own, rest, UnixTime::now()).is_ok();
+            chain.split_first().is_some_and(verify)
+        });
+        // One authority may lie below the other. In doubt it gets the lesser right.
+        is_monitor || !is_client
+    }
 }
 
 type Dialling = (Arc<ClientConfig>, Arc<dyn ServerCertVerifier>);
@@ -150,12 +164,14 @@ impl Tls {
             certificate: args.peer_cert_file.clone(),
             key: args.peer_key_file.clone(),
             authorities: args.peer_trusted_ca_file.clone(),
-            monitors: None,
+            monitors: args.monitoring_trusted_ca_file.clone(),
             revoked: args.peer_crl_file.clone(),
         };
-        wanted
-            .then(|| Tls::new(files, provider(args)?, &[])?.allowing(&args.peer_cert_allowed_hostname))
-            .transpose()
+        let new = || {
+            let tls = Tls { refuses_monitors: true, ..Tls::new(files, provider(args)?, &[])? };
+            tls.allowing(&args.peer_cert_allowed_hostname)
+        };
+        wanted.then(new).transpose()
     }
 
     pub fn for_dialling(files: Files, protocols: &[&str]) -> Result<Tls> {
@@ -179,6 +195,7 @@ impl Tls {
             provider: Arc::new(provider),
             protocols: protocols.iter().map(|name| name.as_bytes().into()).collect(),
             allowed_hosts: Vec::new(),
+            refuses_monitors: false,
             loaded: Mutex::new(Arc::new(nothing)),
             complaints: Throttle::default(),
             rehearsed: Mutex::default(),
@@ -198,33 +215,33 @@ impl Tls {
         let loaded = self.current();
         let config = loaded.server.clone().expect("a port's TLS has a certificate");
         let stream = TlsAcceptor::from(config).accept(stream).await.map_err(reissue::explain)?;
-        let mut shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
-        if let Some(sorters) = &loaded.sorters {
-            let [is_client, is_monitor] = sorters.each_ref().map(|sorter| {
-                let verify = |(own, rest)| sorter.verify_client_cert(own, rest, UnixTime::now()).is_ok();
-                shown.chain.split_first().is_some_and(verify)
-            });
-            // One authority may lie below the other. In doubt it gets the lesser right.
-            shown.only_monitors = is_monitor || !is_client;
-        }
+        let shown = self.admit(&loaded, stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         Ok((self.unless_revoked(Box::new(stream), &shown)?, shown))
     }
 
     pub async fn connect(&self, url: &Url, stream: TcpStream) -> io::Result<(Box<dyn Stream>, Credentials)> {
-        let (config, _) = self.client()?;
+        let (loaded, (config, _)) = (self.current(), self.client()?);
         let stream =
             TlsConnector::from(config).connect(server_name(url)?, stream).await.map_err(reissue::explain)?;
-        let shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
+        let shown = self.admit(&loaded, stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         Ok((self.unless_revoked(Box::new(stream), &shown)?, shown))
     }
 
-    fn admit(&self, chain: &[CertificateDer<'static>]) -> io::Result<Credentials> {
-        let shown = Credentials { chain: chain.into(), only_monitors: false };
+    fn admit(&self, loaded: &Loaded, chain: &[CertificateDer<'static>]) -> io::Result<Credentials> {
+        let shown = Credentials { chain: chain.into(), only_monitors: loaded.is_only_a_monitors(chain) };
+        if shown.only_monitors && self.refuses_monitors {
+            let reason = "its certificate is only for monitoring, by --monitoring-trusted-ca-file";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
         if self.allowed_hosts.is_empty() || self.allowed_hosts.iter().any(|host| shown.is_valid_for(host)) {
             return Ok(shown);
         }
         let reason = "its certificate is for no host in --client-cert-allowed-hostname or --peer-cert-allowed-hostname";
         Err(io::Error::new(io::ErrorKind::InvalidData, reason))
+    }
+
+    pub fn lists_monitors_in(&self, file: &std::path::Path) -> bool {
+        self.files.monitors.as_deref() == Some(file)
     }
 
     /// Whether only certificates for certain hosts are accepted.
@@ -271,14 +288,15 @@ impl Tls {
     pub fn check_own(&self, url: &Url) -> Result<()> {
         let loaded = self.current();
         let ([Some(own), ..], Some(trust)) = (&loaded.contents, &loaded.trust) else { return Ok(()) };
-        let shown = self.admit(&certificates(own)?)?;
+        let shown = Credentials { chain: certificates(own)?, only_monitors: false };
         self.could_serve(&shown, url).map_err(reissue::explain)?;
         let as_caller = self.client_verifier(trust)?.verify_client_cert(
             &shown.chain[0],
             &shown.chain[1..],
             UnixTime::now(),
         );
-        as_caller.map(drop).context("as a client's")
+        as_caller.context("as a client's")?;
+        Ok(self.admit(&loaded, &shown.chain).map(drop)?)
     }
 
     /// Each certificate that is in use, the authorities' included: its file, its subject, and its life in Unix time.
@@ -366,7 +384,7 @@ impl Tls {
                 let (clients, of_monitors) = (clients_part(all, monitors), certificates(pem)?);
                 ensure!(
                     certificates(clients)?.iter().all(|it| !of_monitors.contains(it)),
-                    "an authority is listed both for clients and for monitoring"
+                    "an authority is listed both for monitoring and for clients or peers"
                 );
                 Some([self.client_verifier(&Trust::new(clients)?)?, self.client_verifier(&Trust::new(pem)?)?])
             }

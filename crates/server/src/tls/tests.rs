@@ -308,3 +308,34 @@ async fn a_revocation_breaks_that_certificates_open_connections_and_no_other() {
     near.write_u8(7).await.unwrap();
     assert_eq!(far.read_u8().await.unwrap(), 7);
 }
+
+/// S1801.
+#[tokio::test]
+async fn a_monitor_is_no_member_even_if_its_authority_lies_below_the_peers() {
+    let root = Authority::ending(3000, "root", None);
+    let monitors = Authority::new("monitors", Some(&root));
+    let (mut member, peer) = (Party::new(&root, &[&root], 1), Party::new(&root, &[&root], 2));
+    member.write("monitors", monitors.pem.as_bytes());
+    let flags = [
+        ("cert", "own"),
+        ("key", "key"),
+        ("trusted-ca", "root"),
+        ("peer-cert", "own"),
+        ("peer-key", "key"),
+        ("peer-trusted-ca", "root"),
+        ("monitoring-trusted-ca", "monitors"),
+    ];
+    let flags = flags.map(|(flag, file)| format!("--{flag}-file={}", member.dir.path().join(file).display()));
+    let command = <SecurityArgs as clap::Args>::augment_args(clap::Command::new("").no_binary_name(true));
+    let args = clap::FromArgMatches::from_arg_matches(&command.get_matches_from(flags)).unwrap();
+    member.tls = Arc::new(Tls::for_peer_port(&args).unwrap().unwrap());
+
+    let monitor = Party::new(&root, &[&monitors], 3);
+    assert_refused(&call(&monitor, &member).await[1], "only for monitoring");
+    assert_refused(&call(&member, &monitor).await[0], "only for monitoring");
+    assert!(call(&peer, &member).await.iter().chain(&call(&member, &peer).await).all(Result::is_ok));
+
+    // Nor does the monitors' authority stand in for one that ends before it.
+    let ends = crate::about::needed_certificates(&Tls::for_client_port(&args).unwrap().unwrap());
+    assert_eq!(ends[1].end, rcgen::date_time_ymd(3000, 1, 1).unix_timestamp());
+}
