@@ -22,7 +22,7 @@ The options below were weighed by argument. Only the chosen ones were built, and
 | Where the chosen backup waits | Outside any cluster's folder | As the new folder's first backup, a restore to a wrong moment that was abandoned would become `latest` |
 | Some clusters cannot be restored | Nothing is written | A partial lock would make the same command mean something else the second time |
 
-Without a lock, the old members are looked for where the file would place them. That finds a fleet that has never moved, and may miss any other. Hence the warning that a person must keep the old site off.
+Without a lock, the old members are looked for where the file would place them. That finds a fleet that has never moved, and may miss any other. The same goes for restores that the lock [has missed](bugs/w1802-an-old-lock-hides-a-restored-cluster.md). Hence the warning that a person must keep the old site off.
 
 ## Shipping
 

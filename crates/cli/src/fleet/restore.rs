@@ -11,12 +11,12 @@ use super::settings::ThisProgram;
 use super::work::{Hindrance, Work};
 use super::writer::Writer;
 use anyhow::{Context, Result, anyhow, bail};
-use caulk_fleet::{Backups, Consent, FleetFile, Lock, Selection};
+use caulk_fleet::{Backups, Consent, FORGOTTEN, FleetFile, Lock, Selection};
 use caulk_node::kv::Store;
 use caulk_node::{Version, Versions};
 use caulk_server::archive::{Archive, Moment};
 use caulk_server::backup::{self, Stamp};
-use caulk_server::load_etcds_snapshot;
+use caulk_server::{Url, load_etcds_snapshot};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use serde::Serialize;
@@ -68,19 +68,33 @@ struct Choice {
     hash: Option<String>,
 }
 
+/// Where members of the clusters may still run.
+struct Places<'a> {
+    old: &'a Lock,
+    /// From [`missed_restores`].
+    missed: &'a [Lock],
+    /// Where this restore would put them, and so would one that has left no backup yet.
+    next: &'a Lock,
+}
+
 impl RestoreArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let file = read_file(&self.file)?;
-        let old = self.old_lock(&file, scope)?;
-        let names = Vec::from_iter(file.cluster_names().filter(|name| scope.selection().takes(&old, name)));
+        let (foundings, known) = (Foundings::beside(&scope.lock)?, self.known_lock(&file, scope)?);
+        let names = Vec::from_iter(file.cluster_names().filter(|name| scope.selection().takes(&known, name)));
         let names_of_all = names.iter().map(|&name| (name.clone(), String::new())).collect();
         // Before hours are spent on the backups. It also says where those are, and which certificates to show.
-        let outline = self.plan(&file, &old, &names_of_all)?;
+        let outline = self.plan(&file, &known, &names_of_all)?;
         scope.selection().check(&outline).map_err(|cause| anyhow!(Misuse(cause)))?;
         let backups = outline.backups.as_ref().context(Misuse("the fleet file has no `backups`".into()))?;
         if matches!(self.at, Moment::Revision(_)) && names.len() > 1 {
             bail!(Misuse("a revision is one cluster's. Add --only cluster=NAME, or give a time".into()));
         }
+
+        let missed = missed_restores(&file, &known, backups);
+        let old = with_traces_of(&missed, &foundings, known);
+        let next = self.plan(&file, &old, &names_of_all)?;
+        let places = Places { old: &old, missed: &missed, next: &next };
 
         let work = Work::new(&self.reach, &outline)?;
         let choose = async |name: &String| {
@@ -95,13 +109,13 @@ impl RestoreArgs {
             let choice = choice.map_err(|error| Hindrance::for_a_person(format!("{error:#}")));
             Some((name.clone(), work.note(name, choice)?))
         };
-        let silent = silent_among(&work, &old, names.clone(), &BTreeMap::new()).await;
+        let silent = silent_among(&work, &places, names.clone(), &BTreeMap::new()).await;
         let choices = stream::iter(silent).map(choose).buffer_unordered(self.at_once.into());
         let mut choices: BTreeMap<String, Choice> = choices.filter_map(async |it| it).collect().await;
         // They may have returned meanwhile, and only now are their ids known without a lock.
         let silent = silent_among(
             &work,
-            &old,
+            &places,
             names.iter().copied().filter(|it| choices.contains_key(*it)).collect(),
             &choices,
         )
@@ -123,7 +137,7 @@ impl RestoreArgs {
         };
         let mut text = String::from_iter(choices.iter().map(line));
         if writes {
-            let lock = self.write(&file, &old, &choices, scope)?;
+            let lock = self.write(&file, &places, &choices, scope)?;
             text += &format!(
                 "Wrote {}, serial {}. Commit it, start the machines' members on it, and run `caulk fleet apply`. Clients then \
                  need the new `caulk fleet render endpoints`.\n{KEEP_IT_OFF}",
@@ -142,12 +156,12 @@ impl RestoreArgs {
     }
 
     /// Without one, the best guess at where the old members ran is where the file would put them.
-    fn old_lock(&self, file: &FleetFile, scope: &Scope) -> Result<Lock> {
-        let foundings = Foundings::beside(&scope.lock)?;
+    fn known_lock(&self, file: &FleetFile, scope: &Scope) -> Result<Lock> {
         if let Some(lock) = read_lock_if_any(&scope.lock)? {
-            return Ok(foundings.reserve_in(lock));
+            return Ok(lock);
         }
-        let (nothing, program) = (foundings.reserve_in(Lock::default()), ThisProgram::default());
+        let nothing = Foundings::beside(&scope.lock)?.reserve_in(Lock::default());
+        let program = ThisProgram::default();
         let plan = caulk_fleet::plan(file, &nothing, Selection::default(), Consent::default(), &program);
         Ok(plan.with_context(|| unusable(&self.file))?.lock)
     }
@@ -161,12 +175,12 @@ impl RestoreArgs {
     fn write(
         &self,
         file: &FleetFile,
-        old: &Lock,
+        Places { old, missed, .. }: &Places,
         choices: &BTreeMap<String, Choice>,
         scope: &Scope,
     ) -> Result<Lock> {
         let writer = Writer::wait_for(&scope.lock)?;
-        let present = self.old_lock(file, scope)?;
+        let present = with_traces_of(missed, &Foundings::beside(&scope.lock)?, self.known_lock(file, scope)?);
         if let Some(name) = choices.keys().find(|&name| present.clusters.get(name) != old.clusters.get(name))
         {
             bail!(
@@ -179,22 +193,55 @@ impl RestoreArgs {
     }
 }
 
-/// Those of which no member answers with any data, neither where `lock` has them, nor with the id of their backup elsewhere.
+/// The best guess at the locks that restores have written since this one, by the folders of their backups.
+fn missed_restores(file: &FleetFile, lock: &Lock, backups: &Backups) -> Vec<Lock> {
+    let mut restores = BTreeMap::<u64, BTreeMap<String, String>>::new();
+    for name in file.cluster_names() {
+        for serial in folders_of(backups, name).into_keys().filter(|&it| it > lock.serial) {
+            restores.entry(serial).or_default().insert(name.clone(), serial.to_string());
+        }
+    }
+    let mut missed = Vec::new();
+    for (serial, clusters) in restores {
+        let before = missed.last().unwrap_or(lock);
+        let plan = caulk_fleet::restore(file, before, &clusters, serial - 1, &ThisProgram::default());
+        missed.extend(plan.map(|it| it.lock));
+    }
+    missed
+}
+
+/// One to plan from, which uses no port and no serial again.
+fn with_traces_of(missed: &[Lock], foundings: &Foundings, mut lock: Lock) -> Lock {
+    lock.serial = missed.last().unwrap_or(&lock).serial;
+    let sockets = missed.iter().flat_map(|lock| lock.members().flat_map(|(_, it)| lock.sockets_of(it)));
+    foundings.reserve_in(lock).with_former_ports(sockets.map(|it| (FORGOTTEN, it)))
+}
+
+/// Those of which no member answers with any data, neither where it was or is to be, nor with the id of their backup elsewhere.
 async fn silent_among<'a>(
     work: &Work<'_>,
-    lock: &Lock,
+    &Places { old: lock, missed, next }: &Places<'_>,
     names: Vec<&'a String>,
     choices: &BTreeMap<String, Choice>,
 ) -> Vec<&'a String> {
-    let everywhere = lock.members().filter(|_| !choices.is_empty());
-    let answers = join_all(everywhere.map(|(_, it)| work.asker.status(client_url(lock, it)))).await;
-    let ids = BTreeSet::from_iter(answers.into_iter().flat_map(|it| it.status).map(|it| it.cluster_id));
+    let ids_at = async |urls: Vec<Url>| {
+        let answers = join_all(urls.into_iter().map(|url| work.asker.status(url))).await;
+        BTreeSet::from_iter(answers.into_iter().flat_map(|it| it.status).map(|it| it.cluster_id))
+    };
+    let locks = missed.iter().chain([lock]).filter(|_| !choices.is_empty());
+    let everywhere = locks.flat_map(|lock| lock.members().map(|(_, it)| client_url(lock, it)));
+    let ids = ids_at(everywhere.collect()).await;
+    let is_taken = async |name: &String| {
+        let members = next.clusters.get(name).into_iter().flat_map(|it| &it.members);
+        ids_at(members.map(|it| client_url(next, it)).collect()).await.iter().any(|&id| id != 0)
+    };
     let check = async |name: &'a String| {
         let answers = choices.get(name).is_some_and(|it| it.cluster_id.is_some_and(|id| ids.contains(&id)))
             || lock.clusters.contains_key(name)
-                && see(&work.asker, lock, name).await.heard().any(|(_, it)| it.cluster_id != 0);
-        let refusal = "members answer, and have data. If this is an earlier restore, run `caulk fleet apply`. Otherwise try \
-                       `caulk fleet recover`, or stop them all for good";
+                && see(&work.asker, lock, name).await.heard().any(|(_, it)| it.cluster_id != 0)
+            || is_taken(name).await;
+        let refusal = "members answer, and have data. If this is an earlier restore, run `caulk fleet apply` with its lock. Otherwise \
+                       try `caulk fleet recover`, or stop them all for good";
         work.note(name, if answers { Err(Hindrance::for_a_person(refusal)) } else { Ok(name) })
     };
     join_all(names.into_iter().map(check)).await.into_iter().flatten().collect()

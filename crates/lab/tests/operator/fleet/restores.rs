@@ -215,6 +215,30 @@ fn a_cluster_is_restored_to_a_moment_beside_its_old_directories_and_only_with_co
     Ok(())
 }
 
+/// W1802.
+#[test]
+fn a_lock_from_before_a_restore_neither_hides_the_restored_cluster_nor_gives_its_ports_away() -> Result<()> {
+    let trial = &Trial::found(&format!("{}backups: {{to: /mnt/backups}}\n", FILE.replace("  a:", "#")))?;
+    trial.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
+    fs::copy(trial.path("fleet.lock"), trial.path("old.lock"))?;
+    trial.order("power-off m[1-6]")?;
+    trial.caulk(0, "fleet restore --accept-loss")?;
+    trial.order("power-on m[1-6]")?;
+    trial.caulk(0, &format!("fleet apply {WAIT}"))?;
+
+    let again = "fleet restore --accept-loss --lock old.lock";
+    trial.says(3, again, "b: members answer")?;
+    trial.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
+    trial.says(3, again, "b: members answer")?;
+    trial.order("power-off m[1-6]")?;
+    trial.says(0, again, "backups/b@")?;
+    let endpoints = trial.caulk(0, "fleet render prometheus --lock old.lock")?;
+    for (_, url) in &trial.members()?["b"] {
+        ensure!(!endpoints.contains(url.trim_start_matches("https://")), "{url} is in {endpoints}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_fleet_begins_with_etcds_snapshots() -> Result<()> {
     let trial = &Trial::start(&format!("{}backups: {{to: /mnt/backups}}\n", FILE.replace("  a:", "#")))?;
