@@ -111,6 +111,7 @@ Neither loses a write, and both end with a person rightly being needed.
 ## Renewed leases end under a fivefold overload
 
 [The trial of 150,000 leases on one core](../renewals-under-overload.md#method) was repeated on a machine with a load of 90 on 32 cores. The members answered 15,000 to 25,000 of 75,000 renewals a second, and ended no stream.
-But between 4,000 and 34,000 answers said that a lease had ended, in each of five runs. Renewals waited for up to 29 s.
+But in six of seven runs, between 700 and 34,000 answers said that a lease had ended. Renewals waited for up to 29 s.
 
-That was not traced. The load program was short of CPU too, and may have sent late. Or the leader's word of the wait, which holds for 2 s, may have lapsed, or lagged behind a line that was growing.
+In the run with 700 answers, those were about 39 leases, and the client had sent every renewal within 2.1 s of the last. The cause was not traced. The leader hears of a wait only once that renewal has been answered,
+so a stream that waits far longer than the others may be too late. Or that word, which holds for 2 s, may have lapsed.
