@@ -115,3 +115,8 @@ But in six of seven runs, between 700 and 34,000 answers said that a lease had e
 
 In the run with 700 answers, those were about 39 leases, and the client had sent every renewal within 2.1 s of the last. The cause was not traced. The leader hears of a wait only once that renewal has been answered,
 so a stream that waits far longer than the others may be too late. Or that word, which holds for 2 s, may have lapsed.
+
+## A status that was not healthy just after `init`
+
+`only_an_administrator_founds_and_then_any_client_is_served` failed once at 6977580d, on a machine with a load of 100. `caulk status` exited 0 just after `init`, but did not say `healthy`.
+The test does not print what it said. It did not come back in 24 runs.
