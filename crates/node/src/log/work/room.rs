@@ -50,6 +50,8 @@ pub struct Room {
     deletion: Deletion,
     /// A job is finding out the disk's capacity.
     is_measuring: bool,
+    /// The stock has been given up because an earlier opening ran out of room.
+    has_shed_stock: bool,
 }
 
 /// A full disk is noticed half a segment before it matters.
@@ -169,6 +171,11 @@ impl Open {
     /// Tells consensus how much of the disk is free. Others may fill it too, so that is looked up now and then.
     pub(in crate::log) fn measure_disk(&mut self, context: &mut Context) -> Result<(), Failure> {
         self.consensus.set_checkpoint_room(Open::checkpoint_room(context));
+        // Opening the disk again has removed the trimmed segments that waited, but not those in stock.
+        if context.full_since.is_some() && !self.room.has_shed_stock {
+            self.room.has_shed_stock = self.consensus.log().is_anchored();
+            self.release_stock(context);
+        }
         if self.room.measure_at <= context.now() {
             self.room.measure_at = context.now() + context.config.election_timeout / 2;
             self.room.free_bytes = self.storage.free_bytes();
