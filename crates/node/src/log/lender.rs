@@ -166,10 +166,8 @@ impl Lender {
 
     /// See [`Storage::distrust_adopted_maps`].
     pub fn distrust_adopted_maps(&mut self, held: &Holdings) {
-        if self.view.has_adopted_maps() {
-            let held = held.clone();
-            self.chore(move |storage| storage.distrust_adopted_maps(&held));
-        }
+        let held = held.clone();
+        self.chore(move |storage| storage.distrust_adopted_maps(&held));
     }
 
     fn chore(&mut self, work: impl FnOnce(&mut Storage) + Send + 'static) {

@@ -149,7 +149,10 @@ impl Story {
                 self.world.oracle.resurface(member, entry);
             }
             "tear-next-repair" => world.set_trap(member),
-            "hold-jobs" => world[member].held = Some((args.get("named").ok_or("which?")?.into(), Vec::new())),
+            // Those that are held already stay so.
+            "hold-jobs" => {
+                world[member].held.get_or_insert_default().0 = args.get("named").ok_or("which?")?.into()
+            }
             "release-jobs" => world.release_jobs(member)?,
             "sync-fails" => {
                 world[member].host.state().bad_file = Some(args.get("file").ok_or("of which file?")?.into())

@@ -245,10 +245,15 @@ impl Open {
                             return Some(self.checkpoint_job(held.at, chunk, units * size));
                         }
                         Some(held) => Place::Checkpoint(held.at.end, 0),
-                        None => {
+                        // Until that has been done, a segment that was recycled unread may still be added to the blank space.
+                        None if self.storage.has_adopted_maps() => {
                             self.storage.distrust_adopted_maps(log.holdings());
-                            Place::Fill(0..self.storage.unwritten().end)
+                            self.scrubber
+                                .pacing
+                                .put_off_until(context.now() + context.config.heartbeat_interval);
+                            return None;
                         }
+                        None => Place::Fill(0..self.storage.unwritten().end),
                     }
                 }
                 // Until the node knows where its log ends, what lies beyond `synced_to` is evidence.
