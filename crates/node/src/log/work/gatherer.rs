@@ -19,6 +19,8 @@ const MOST_PARTIAL: usize = 3;
 const MOST_WHOLE: u64 = 2;
 /// Or, where segments are small, so many I/O units of them. Otherwise jobs that start late would limit the fetching.
 const MOST_WHOLE_UNITS: u64 = 32;
+/// Five segments may be in memory at once, so those of more than so many I/O units are not gathered.
+const MOST_UNITS_PER_SEGMENT: u64 = 64;
 
 #[derive(Default)]
 pub struct Gatherer {
@@ -85,6 +87,9 @@ impl Open {
     /// Keeps what it can of a verified `batch`, before consensus sees that.
     pub(in crate::log) fn gather(&mut self, context: &Context, batch: &Batch) {
         let segment_bytes = context.config.segment_bytes.next_multiple_of(context.machine.disk.block_bytes());
+        if segment_bytes > MOST_UNITS_PER_SEGMENT * context.config.io_unit_bytes {
+            return;
+        }
         for lacking in self.consensus.holes_in(&batch.range).iter().filter_map(|hole| batch.within(hole)) {
             for (span, range) in by_segment(&lacking, segment_bytes) {
                 // On a tight disk, only the log's own writes know how to make do.
