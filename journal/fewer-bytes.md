@@ -64,6 +64,7 @@ No write has to invalidate a file.
 
 A seed then found a gap. A block was damaged while its node was down, and its segment was trimmed before the scrubber got there. It was recycled unread after that pass had ended, so a node that called itself verified had a spoiled block
 in its blank space. Now, when the first pass comes to the blank space, the saved maps of all that it has missed cease to count. The figures above are from before that, which costs the reading of a few more segments.
+Once writes had a thread of their own, the gap was open again: the pass settled how much blank space to check while a write in flight was adding such a segment. It now waits until the maps have ceased to count.
 
 We first read the files only once there was a leader, to keep a start short. But the leader's first word may trim the log, and the maps of just those segments are needed first. A job now reads them at once.
 
@@ -74,6 +75,9 @@ Only reading it would tell, and that costs as much as filling a new one.
 
 So no file waits, if its map shows that at most a quarter needs the fill. It is prepared at once, and a restart finds it as a segment like any other. The stock grows from two segments to at most ten, and as many fewer may wait, so the disk holds
 no more. A start reads 64 KiB more for each. Two rules had to follow: a disk with no room for a checkpoint gives the extra stock up, and so does a voter that is left alone.
+
+A second reader found a third. A repair that runs out of room has the disk opened again, which used to remove the files that waited. The stock stayed, so a node with six segments to spare stayed damaged for want of one.
+An opening that follows a full disk now gives the stock up.
 
 ## Late segments
 
