@@ -149,10 +149,11 @@ impl Story {
                 self.world.oracle.resurface(member, entry);
             }
             "tear-next-repair" => world.set_trap(member),
-            // Those that are held already stay so.
-            "hold-jobs" => {
-                world[member].held.get_or_insert_default().0 = args.get("named").ok_or("which?")?.into()
+            "hold-jobs" if args.has("too") => {
+                let (names, _) = world[member].held.as_mut().ok_or("it holds no jobs")?;
+                *names = format!("{names},{}", args.get("named").ok_or("which?")?);
             }
+            "hold-jobs" => world[member].held = Some((args.get("named").ok_or("which?")?.into(), Vec::new())),
             "release-jobs" => world.release_jobs(member)?,
             "sync-fails" => {
                 world[member].host.state().bad_file = Some(args.get("file").ok_or("of which file?")?.into())

@@ -50,7 +50,7 @@ fn the_first_scrub_checks_a_segment_that_is_just_going_into_stock() {
             &format!(
                 "hold-jobs n2 named=scrub\nrestart n2\nwait 3s\nfill puts={first} bytes=100\nwait 15s\n"
             ),
-            &format!("hold-jobs n2 named=\"scrub,prepare\"\nfill puts={second} bytes=100\nwait 15s\n"),
+            &format!("hold-jobs n2 named=prepare too\nfill puts={second} bytes=100\nwait 15s\n"),
             "release-jobs n2\nhold-jobs n2 named=write\nwait 3s\nrelease-jobs n2\nwait 10s\ninspect n2\n---\n",
         ];
         let output = goldenscript::generate(&mut super::Runner(None), &script.concat()).expect("it runs");
