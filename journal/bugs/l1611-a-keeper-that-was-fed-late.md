@@ -16,7 +16,4 @@ then. But the cluster went on, and writes that all had dropped vanished in silen
 
 **Cost.** In seeds 0 to 999 of `aftermath --keepers always`, 575 seeds end in a report, against 570 before, and none in a needless one. Seeds that lose a write under an older excuse fell from 71 to 69.
 
-**The oracle had a fault beside it.** In seed 190 a keeper returned late with a lost commit, after every voter had trimmed its log past that entry. The manual says that nothing is reported
-then, and the oracle demanded a report. It now asks for one unless every serving voter has trimmed past the entry when the keeper starts.
-
 **Tests.** Script `drops/a_keeper_that_was_fed_late_is_no_second_disk`. Planted bug `a-late-keeper-shows-the-end`. Model `LateKeepersShowTheEnd`.

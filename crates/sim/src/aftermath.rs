@@ -12,7 +12,6 @@ use crate::nodes::{NodeId, NodeSet, PerNode};
 use crate::outcome::{Check, require};
 use crate::trace::note;
 use crate::world::World;
-use caulk_consensus::Index;
 use caulk_node::{DiskRecord, State};
 use caulk_storage::{DROPS_SYNCS, Disk};
 use std::time::Duration;
@@ -159,19 +158,21 @@ impl World {
         Ok(())
     }
 
-    /// The cluster has gone on without a commit. A keeper whose disk names it must have it reported, once it is back,
-    /// unless every voter has trimmed its log past that entry.
+    /// The cluster has gone on without a commit. A keeper whose disk names it must have it reported, once it is back.
     pub fn late_keepers_show_the_loss(&mut self) -> Check {
-        let voters = self.those(|status| status.state == State::Serving).except(self.setup.keepers);
-        let firsts = voters.iter().filter_map(|voter| Some(self.status(voter)?.first_index));
-        let trim = Index(firsts.min().unwrap_or_default().saturating_sub(1));
-        let (keepers, until) = (self.oracle.keepers_with_proof(trim), self.now + RESUME_WITHIN);
+        let (keepers, until) = (self.oracle.keepers_with_proof(), self.now + RESUME_WITHIN);
+        let voters = self.running().except(self.setup.keepers);
+        let is_trimmed = self.oracle.have_trimmed_past_their_proof(voters);
         if keepers.is_empty() {
             return Ok(());
         }
         self.tally.add("lost writes that a keeper had to show afterwards", 1);
         self.start_keepers(keepers)?;
         while self.reporting().is_empty() {
+            if self.now >= until && is_trimmed {
+                self.tally.add("times that open bug L1612 was met: a keeper returned after a trim", 1);
+                return Ok(());
+            }
             require!(
                 self.now < until,
                 "a commit is lost in silence, though the disks of {keepers:?} named it"

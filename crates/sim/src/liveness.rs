@@ -456,6 +456,10 @@ impl World {
         let current = self.those(|status| {
             status.state == State::Serving && status.applied_index == top && status.lacking_bytes == 0
         });
+        // The write in flight may be the one that deletes a half-fetched checkpoint, which the node has given up.
+        let is_writing =
+            |member: NodeId| self[member].process.as_ref().is_some_and(|it| it.node.has_writes());
+        let current = current.filter(|member| !is_writing(member) || self.oracle.damage(member).is_empty());
         self.setup
             .everyone()
             .except(current)

@@ -5,7 +5,7 @@ use crate::disk::drill::PlannedDamage;
 use crate::disk::{Faults, Remains, Rng};
 use crate::fault_kinds::Kill;
 use crate::nodes::{NodeId, NodeSet};
-use crate::outcome::{Check, Stop};
+use crate::outcome::{Check, Excuse, Stop};
 use crate::setup::Setup;
 use crate::trace::Detail;
 use crate::world::World;
@@ -30,6 +30,8 @@ struct Class {
     damaged: usize,
     /// The power fails over so long.
     stagger: u64,
+    /// Those that drop nothing are the last.
+    honest_last: bool,
     /// The mean time between two writes.
     pace: u64,
     before: Before,
@@ -92,6 +94,7 @@ fn classes() -> Vec<(&'static str, Class)> {
         remains: Remains::Nothing,
         damaged: 0,
         stagger: 0,
+        honest_last: false,
         pace: 1,
         before: Before::Nothing,
         caught: 0,
@@ -130,6 +133,7 @@ fn classes() -> Vec<(&'static str, Class)> {
         ("B: three drop", three),
         ("B: three drop, 10 writes/s", Class { pace: 100, ..three }),
         ("B: three drop, over 1 s", Class { stagger: 1000, ..three }),
+        ("B: three drop, over 1 s, and go first", Class { stagger: 1000, honest_last: true, ..three }),
         ("B: three drop, three damaged", Class { damaged: 3, ..three }),
         ("B: three drop, one was dead", Class { before: Before::Dead(1), ..three }),
         ("B: three drop, two were dead", Class { before: Before::Dead(2), pace: 4, ..three }),
@@ -206,7 +210,15 @@ fn a_voter_that_was_dead_corroborates_nothing() {
 #[test]
 fn a_blackout_in_which_three_disks_drop_syncs_needs_no_person() {
     always_ends("B: three drop", "resumed whole");
-    always_ends("B: three drop, over 1 s", "resumed whole");
+    always_ends("B: three drop, over 1 s, and go first", "resumed whole");
+}
+
+/// L1401: an honest disk that goes dark first lacks a commit, and so does not show where the log ends.
+#[test]
+fn in_any_other_order_they_need_one_only_if_a_single_disk_shows_the_end() {
+    let (_, class) = classes().into_iter().find(|&(it, _)| it == "B: three drop, over 1 s").unwrap();
+    let endings = endings(class, 0..4, 2);
+    assert!(endings.keys().all(|it| ["resumed whole", ONE_DISK].contains(&it.as_str())), "{endings:?}");
 }
 
 /// L850.
@@ -238,6 +250,8 @@ fn no_blackout_breaks_a_rule() {
     }
 }
 
+const ONE_DISK: &str = "NEEDLESS report, since one disk shows the end";
+
 fn ending(class: Class, seed: u64) -> String {
     let mut setup = Setup::plain(class.voters);
     (setup.config.segment_bytes, setup.config.io_unit_bytes) = (256 << 10, 128 << 10);
@@ -257,6 +271,7 @@ fn ending(class: Class, seed: u64) -> String {
     match (is_gone, result) {
         (_, Err(stop @ Stop::Violation(_))) => format!("seed {seed}: {stop}"),
         (true, _) if is_reported => "loss reported".into(),
+        (false, Err(Stop::Excused(Excuse::OneHonestDisk))) if is_reported => ONE_DISK.into(),
         (false, _) if is_reported => "NEEDLESS report".into(),
         (true, Err(Stop::Excused(excuse))) if !excuse.is_refusal() && was_kept => {
             "SILENT loss of a kept commit".into()
@@ -322,6 +337,11 @@ impl World {
         let start = self.now;
         let mut order = Vec::from_iter(dark.iter().map(|node| (self.between(0, class.stagger), node)));
         order.sort();
+        if class.honest_last {
+            let (times, mut nodes): (Vec<_>, Vec<_>) = order.into_iter().unzip();
+            nodes.sort_by_key(|&node| !dropping.contains(node));
+            order = times.into_iter().zip(nodes).collect();
+        }
         let was_kept = self.oracle.rests_on_keepers();
         for (after, node) in order {
             self.write_for((start + after).saturating_sub(self.now), class.pace, everyone.except(away))?;

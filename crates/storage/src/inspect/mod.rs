@@ -41,6 +41,9 @@ pub struct Inspection {
     /// The newest entry that the metadata records as synced.
     #[serde(skip)]
     pub synced_to: Option<EntryId>,
+    /// The trim point in that metadata.
+    #[serde(skip)]
+    pub trim: Option<EntryId>,
     /// The newest entry that it records as committed.
     #[serde(skip)]
     pub commit: Option<EntryId>,
@@ -124,6 +127,7 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
         copies.into_iter().max_by_key(|copy| copy.stored.sequence).map(|copy| copy.stored.metadata);
     report.name = Some(owner.name).filter(|name| !name.is_empty());
     report.term = metadata.as_ref().map(|metadata| metadata.hard_state.term.0);
+    report.trim = metadata.as_ref().map(|metadata| metadata.trim);
     report.synced_to = metadata.as_ref().map(|metadata| metadata.synced_to.end());
     report.commit = metadata.as_ref().map(|metadata| metadata.commit);
     report.saved_bound = metadata.as_ref().and_then(|metadata| metadata.acked_at_most);
