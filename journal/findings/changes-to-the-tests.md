@@ -952,3 +952,10 @@ the same four `aftermath` seeds fail under the old check of keepers and the new.
 |---|---|
 | `a_pass_counts_the_keys_that_a_watcher_is_only_compared_with_and_their_length` became `a_pass_counts_only_the_keys_that_a_watcher_watches_and_their_length` | A watcher is no longer compared with keys outside its range, so those take one pass. The new test asks that, and that many or long keys within the range still take several |
 | `prefixes_of_many_lengths_cost_a_key_few_look_ups` became one case of `a_key_is_compared_with_few_ranges_however_alike_they_are` | The map of lengths that it counted is gone |
+
+## After writes moved to their own thread
+
+- **The final audit** stopped a node while the write that deletes a half-fetched optional checkpoint was in flight, and then found that file damaged (seed 506 of `usual`, without keepers).
+  It now waits while a node has a write pending *and* inspection finds damage. It does not wait for entries, so what a node has applied must still be on its disk.
+- **`a_blackout_in_which_three_disks_drop_syncs_needs_no_person`** asked that no staggered blackout need a person. Since [L1401](../bugs/l1401-a-voter-that-went-dark-first.md) a tenth to a quarter do, by design, and its four seeds had missed those.
+  It now has the honest disks go dark last, and there asks the same. A second test has the old order, and accepts a report only if the oracle finds that a single disk shows the end.
