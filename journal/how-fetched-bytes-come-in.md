@@ -63,7 +63,7 @@ At most three partial segments are in memory, and fetching waits while two whole
 never filled before its repair, so the simulator counts the same either way. The gain is in what the log's own writes wait for.
 
 A second reader set `--segment-bytes 256MiB`. A wiped member with 1.6 GB to fetch then took 743 MB of memory, and the flag allows four times that size.
-So a segment of over 64 I/O units is not gathered.
+So a segment of over 64 I/O units is not gathered. It then took 163 MB, with 1.3 GB to fetch.
 
 These runs had an early draft of the change by which a member acknowledges first. Without that, most of the log is still chased through the leader, and a wiped
 member with 800 MB of log was ready in 128 s against 138.
