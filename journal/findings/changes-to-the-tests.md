@@ -957,5 +957,5 @@ the same four `aftermath` seeds fail under the old check of keepers and the new.
 
 - **The final audit** stopped a node while the write that deletes a half-fetched optional checkpoint was in flight, and then found that file damaged (seed 506 of `usual`, without keepers).
   It now waits while a node has a write pending *and* inspection finds damage. It does not wait for entries, so what a node has applied must still be on its disk.
-- **`a_blackout_in_which_three_disks_drop_syncs_needs_no_person`** asked that no staggered blackout need a person. Since [L1401](../bugs/l1401-a-voter-that-went-dark-first.md) a tenth to a quarter do, by design, and its four seeds had missed those.
+- **`a_blackout_in_which_three_disks_drop_syncs_needs_no_person`** asked that no staggered blackout need a person. Since [L1401](../bugs/l1401-a-voter-that-went-dark-first-vouched-for-the-end.md) a tenth to a quarter do, by design, and its four seeds had missed those.
   It now has the honest disks go dark last, and there asks the same. A second test has the old order, and accepts a report only if the oracle finds that a single disk shows the end.
