@@ -274,6 +274,13 @@ impl Repair {
         }
     }
 
+    /// It may have waited for this node's writes, which is no delay of the peer's. So its time limit begins again.
+    pub fn on_request_left(&mut self, peer: Member, request: &FetchRequest, now: Time) {
+        if self.fetcher.was_sent(peer) == Some(request) {
+            self.fetcher.send(peer, now);
+        }
+    }
+
     pub fn on_fetched(&mut self, from: Member, response: FetchResponse, cx: &mut Context) {
         let was_asked = self.fetcher.was_sent(from).is_some();
         if was_asked {
