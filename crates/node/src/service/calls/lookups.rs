@@ -89,7 +89,7 @@ impl Calls {
                     continue;
                 };
                 if source.as_ref().is_some_and(|(state, _)| state.store.revision() >= call.read().shown) {
-                    reads.push((number, call.request.clone(), call.credential.clone(), call.read().effort));
+                    reads.push((number, call.request.clone(), call.credential.clone()));
                     keys += count;
                     self.enter(number, Stage::Running, cx);
                 } else {
@@ -101,9 +101,9 @@ impl Calls {
             let past = Past::of(state, history, cx.config.io_unit_bytes / LOOKUPS_PER_IO_UNIT);
             self.reads.lookups.jobs += 1;
             cx.out.spawn("look up", Priority::Page, move |_| {
-                let results = reads.into_iter().map(|(number, request, credential, effort)| {
+                let results = reads.into_iter().map(|(number, request, credential)| {
                     let Request::Kv { command, .. } = &*request else { unreachable!("only those need keys") };
-                    (number, past.read(command, &credential, effort))
+                    (number, past.read(command, &credential))
                 });
                 Finished::LookedUp(LookedUp(results.collect()))
             });
@@ -131,10 +131,11 @@ impl Past {
         Past { store: state.store.clone(), deletions: state.deletions.clone(), history, allowance }
     }
 
-    fn read(&self, command: &Command, credential: &Credential, effort: Effort) -> ReadResult {
+    /// Hundreds of answers are in the making at once, so each gets the least effort.
+    fn read(&self, command: &Command, credential: &Credential) -> ReadResult {
         let (mut views, mut keys_sought, mut steps) = (Vec::new(), 0, 0);
         loop {
-            let result = effort.read(&self.store, credential, command, &views, false, &mut 0);
+            let result = Effort::Inline.read(&self.store, credential, command, &views, false, &mut 0);
             let ReadResult::Needs(keys, revision) = &result else { return result };
             keys_sought += self.store.count(keys).max(1);
             if keys_sought > MOST_KEYS {
