@@ -340,7 +340,7 @@ fn watches_and_tails_that_need_the_log_share_their_reads_of_it() -> Result<()> {
     let figure = |args: &str, name: &str| {
         lab(&format!("cliffs {args}"))?["rows"][0]["figures"][name].as_f64().context("a figure is missing")
     };
-    assert!(figure("previous-values", "events_per_read")? > 3.0);
+    assert!(figure("previous-values", "events_per_read")? > 6.0);
     assert!(figure("resumed-watches", "file_read_mb")? < 800.0);
     // There are a thousand appends.
     assert!(figure("tails --size 300", "file_reads")? < 10_000.0);

@@ -45,6 +45,7 @@ impl Versions {
 }
 
 /// Versions still to be read: the offset of each, and the place of the change that replaced it. There may be millions.
+/// One that a forecast has supplied stays here, so that it counts towards what a step may hold.
 pub(super) type Missing = Vec<(LogOffset, usize)>;
 
 impl History {
@@ -74,9 +75,9 @@ impl History {
                     if let PrevVersion::At(offset) = *prev {
                         previous =
                             seen.by_key.get(record.key()).filter(|seen| seen.offset() == offset).cloned();
-                        previous = previous.or_else(|| seen.forecasts.previous(record, offset));
                         if previous.is_none() {
                             missing.push((offset, changes.len()));
+                            previous = seen.forecasts.previous(record, offset);
                         }
                     }
                     if remembers {
@@ -95,12 +96,12 @@ impl History {
         seen.bookmarks.truncate(BOOKMARKS - 1);
         seen.bookmarks.push_front((next, end));
         seen.forecasts.note_read(catch_up.first..next);
-        if !remembers && missing.len() >= FEW_VERSIONS {
-            self.foresee(catch_up, changes[missing[0].1].record.revision(), &mut seen.forecasts);
-            missing.retain(|&(offset, at)| {
+        let unforeseen = Vec::from_iter(missing.iter().filter(|&&(_, at)| changes[at].previous.is_none()));
+        if !remembers && unforeseen.len() >= FEW_VERSIONS {
+            self.foresee(catch_up, changes[unforeseen[0].1].record.revision(), &mut seen.forecasts);
+            for &(offset, at) in unforeseen {
                 changes[at].previous = seen.forecasts.previous(&changes[at].record, offset);
-                changes[at].previous.is_none()
-            });
+            }
         }
         // A sweep also serves the reads that follow this one, so it pays off much sooner than in a rewind.
         let gap = if remembers && seen.bytes < room && next <= self.revision {
@@ -148,6 +149,9 @@ impl History {
         missing.sort_unstable_by_key(|&(offset, at)| (offset, changes[at].record.key()));
         let mut bytes: u64 =
             missing.iter().flat_map(|&(_, at)| &changes[at].previous).map(Record::bytes).sum();
+        if bytes > most_bytes {
+            return Ok(false);
+        }
         let unread = missing.iter().filter(|&&(_, at)| changes[at].previous.is_none());
         self.visit_entries(&unread.map(|&(offset, _)| offset).collect(), gap, |effects| {
             for (record, _) in effects.changes().iter().filter(|(record, _)| !record.is_deletion()) {
