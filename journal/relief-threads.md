@@ -29,4 +29,16 @@ One run each, on a machine with twice as much load as cores, and before the last
 | Their events | 1,191, 2,354 | 11,609, 19,647 | 26, 80 |
 
 A wrong guess: 200 µs for each call was taken to be ample. With watchers at 1,000 addresses, the member sent all 1,200 MB/s, but a put every 0.3 s still took 357 ms.
-A call now clears its connection's debt. What that gains has yet to be measured, and so has why events at one address are so late.
+A call now clears its connection's debt. On a busy machine, those puts then took a median of 14 ms, and at most 1.6 s.
+
+Events at one address still took 1.2 to 2.5 s, against etcd's 26 ms. The suspects were the address's room and its slices of time. But with `--client-threads 4`, which has both,
+they took 56 ms. The cause was the time until a crowd had moved: each of its 2,000 tasks had to spend 1.2 ms on the one thread, which makes 2.4 s of a run of five.
+Now a run counts for at least 150 µs, so a task is costly after eight runs without a call. These are three runs each, in turn, on a machine with twice as much load as cores:
+
+| In ms | Before | After |
+|---|---|---|
+| Events, p50 | 695, 642, 1,093 | 488, 39, 23 |
+| Events, p99 | 1,288, 1,375, 1,872 | 1,326, 439, 191 |
+| Puts, p99 | 418, 400, 568 | 69, 52, 30 |
+
+Some minutes earlier etcd's events took 1,269 and 2,365 ms there, so only a quiet machine can rank the two.

@@ -21,6 +21,8 @@ const ALLOWED_PER_CALL: Duration = Duration::from_millis(3);
 const COSTLY_DEBT: Duration = Duration::from_micros(1200);
 /// No run adds more to its debt, since the system may have paused the thread.
 const MOST_DEBT_PER_RUN: Duration = Duration::from_micros(300);
+/// Nor less. If each of a crowd's short runs counted only for itself, the one thread would be full for seconds before all had moved.
+const LEAST_DEBT_PER_RUN: Duration = Duration::from_micros(150);
 /// Costly tasks are moved once they have taken so much of one period, with no run counted for more than a tenth of that.
 const BUSY_FOR: Duration = Duration::from_millis(25);
 const PERIOD: Duration = Duration::from_millis(100);
@@ -132,7 +134,8 @@ impl Load {
 impl Debt {
     /// Returns whether the task is costly.
     fn note(&mut self, run: Duration, calls: u32) -> bool {
-        let time = (self.time + run.min(MOST_DEBT_PER_RUN)).saturating_sub(ALLOWED_PER_CALL * calls);
+        let run = run.clamp(LEAST_DEBT_PER_RUN, MOST_DEBT_PER_RUN);
+        let time = (self.time + run).saturating_sub(ALLOWED_PER_CALL * calls);
         self.time = time.min(2 * COSTLY_DEBT);
         self.is_costly = self.time >= COSTLY_DEBT || self.is_costly && !self.time.is_zero();
         self.is_costly
@@ -181,7 +184,7 @@ mod tests {
     fn a_pause_does_not_make_a_task_costly_and_a_light_load_moves_none() {
         let (mut caller, mut watcher, micros) = (Debt::default(), Debt::default(), Duration::from_micros);
         assert!((0..1000).all(|run| !caller.note(micros(if run % 10 == 0 { 50_000 } else { 40 }), run % 2)));
-        assert_eq!((1..).find(|_| watcher.note(micros(30), 0)), Some(40));
+        assert_eq!((1..).find(|_| watcher.note(micros(30), 0)), Some(8));
         let (mut load, start) = (Load::default(), Instant::now());
         assert!((0..10_000).all(|run| !load.note(micros(30), start + run * micros(200))));
         assert!((0..10_000).any(|run| load.note(micros(30), start + micros(2_000_000) + run * micros(60))));
