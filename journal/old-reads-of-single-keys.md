@@ -14,6 +14,9 @@ With 1,000 callers, 0.3 answered 190 such reads a second, and etcd 30,000. Each 
 A read that needs more than 64 keys, a quarter of a MiB or 1,024 entries is given up, and asks for a view as before. Those that wait for views are no longer
 run again unless a job is free, or one has made what they want. A key that has existed since the revision is not sought among the deletions.
 
+At first a read kept its effort in the line, so that 512 large answers could be in the making, where eight are allowed. Now the line runs only what the node's thread might.
+The script `old_reads_of_single_keys_share_few_jobs` counts the jobs.
+
 ## Result
 
 On a machine with more load than cores, and with the log in memory, 1, 10, 100 and 1,000 callers got 2,400, 6,700, 9,800 and 15,600 reads a second.

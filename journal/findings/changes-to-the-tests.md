@@ -953,6 +953,10 @@ the same four `aftermath` seeds fail under the old check of keepers and the new.
 | `a_pass_counts_the_keys_that_a_watcher_is_only_compared_with_and_their_length` became `a_pass_counts_only_the_keys_that_a_watcher_watches_and_their_length` | A watcher is no longer compared with keys outside its range, so those take one pass. The new test asks that, and that many or long keys within the range still take several |
 | `prefixes_of_many_lengths_cost_a_key_few_look_ups` became one case of `a_key_is_compared_with_few_ranges_however_alike_they_are` | The map of lengths that it counted is gone |
 
+Somebody who wrote neither read both, and found each as strict. The first still has the old case of 1,500 watchers, and the second still has ranges of many lengths, with exact answers.
+The drill's bound on previous values was lowered from 6 events a read to 3 after a run on a stale program, and is 6 again.
+The oracle now lets a read of the log be contradicted if its receipt is not genuine, as it does an append. No simulated client had sent one with a receipt.
+
 ## After writes moved to their own thread
 
 - **The final audit** stopped a node while the write that deletes a half-fetched optional checkpoint was in flight, and then found that file damaged (seed 506 of `usual`, without keepers).

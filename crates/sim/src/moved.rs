@@ -8,6 +8,8 @@ pub struct Bytes {
     pub read: u64,
     pub written: u64,
     pub paid: u64,
+    /// How many jobs have done that.
+    pub jobs: u64,
 }
 
 #[derive(Default)]
@@ -33,6 +35,7 @@ impl Moved {
         let bytes = self.by_job.entry(name).or_default();
         bytes.add(activity);
         bytes.paid += paid;
+        bytes.jobs += 1;
     }
 
     /// With no `job`, all that the node has.

@@ -223,7 +223,10 @@ impl Clients {
             // Only scripts have tokens, and they say when one has ended.
             (Error::Kv(kv::Error::Auth(_)), Request::Kv { command: Command::AuthUpdate(_), .. }) => true,
             (Error::Trimmed { .. }, Request::ReadLog { from, .. }) => *from <= self.trimmed,
-            (Error::Contradicted, Request::Append { after: Some(after), .. }) => !self.is_genuine(*after),
+            (
+                Error::Contradicted,
+                Request::Append { after: Some(after), .. } | Request::ReadLog { after: Some(after), .. },
+            ) => !self.is_genuine(*after),
             (Error::MayBeGivenUp, Request::Append { after: Some(after), .. }) => {
                 after.index <= self.trimmed && self.era_began.0 > 0
             }

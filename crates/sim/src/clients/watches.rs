@@ -10,6 +10,7 @@ use caulk_node::kv::{Event, Keys, Revision, Watch, WatchNews, WatchRequest, Watc
 use std::time::Duration;
 
 const MAX_WATCHERS: usize = 3;
+const LEFT_IN_LOG: &str = "revisions left in the log";
 
 pub struct Watcher {
     /// Each stream carries one watch.
@@ -24,7 +25,34 @@ pub struct Watcher {
     slowness: Duration,
 }
 
+impl Watcher {
+    fn open(&mut self, member: NodeId, stream: StreamId, shown: Revision) -> Input {
+        (self.stream, self.floor) = (Some((member, stream)), shown);
+        let (keys, start, prev_kv) = (self.keys.clone(), self.next, self.prev_kv);
+        let watch = Watch { keys, start, prev_kv, progress_notify: true, ..Watch::default() };
+        Input::Watch(stream, WatchRequest::Create(watch))
+    }
+}
+
 impl Clients {
+    /// Adds a watcher with previous values that begins at `next`, for a script.
+    #[cfg(test)]
+    pub fn add_watcher(&mut self, member: NodeId, keys: Keys, next: Revision) -> Input {
+        let (floor, slowness) = (Revision(0), Duration::ZERO);
+        let mut watcher = Watcher { stream: None, keys, next, floor, prev_kv: true, slowness };
+        self.streams += 1;
+        let input = watcher.open(member, StreamId(self.streams), self.shown[member]);
+        self.watchers.push(watcher);
+        input
+    }
+
+    /// With the first revision that each has not seen.
+    #[cfg(test)]
+    pub fn describe_watchers(&self) -> String {
+        let places = Vec::from_iter(self.watchers.iter().map(|watcher| watcher.next.0));
+        format!("watchers stand at {places:?}; {LEFT_IN_LOG}: {}", self.tally.get(LEFT_IN_LOG))
+    }
+
     /// Starts, ends, reconnects or prods a watcher.
     pub(super) fn tend_watchers(&mut self, awake: NodeSet, inputs: &mut Vec<(NodeId, Input)>) {
         if !self.winding_down && self.rng.percent(10) {
@@ -44,17 +72,7 @@ impl Clients {
                 }
                 (None, Some(member)) => {
                     self.streams += 1;
-                    let (stream, keys, prev_kv) =
-                        (StreamId(self.streams), watcher.keys.clone(), watcher.prev_kv);
-                    let watch = Watch {
-                        keys,
-                        start: watcher.next,
-                        prev_kv,
-                        progress_notify: true,
-                        ..Watch::default()
-                    };
-                    (watcher.stream, watcher.floor) = (Some((member, stream)), self.shown[member]);
-                    inputs.push((member, Input::Watch(stream, WatchRequest::Create(watch))));
+                    inputs.push((member, watcher.open(member, StreamId(self.streams), self.shown[member])));
                 }
                 _ => {}
             }
@@ -100,8 +118,13 @@ impl Clients {
                 Revision(revision.0 + 1)
             }
             WatchNews::Created(_) => watcher.next,
-            WatchNews::Events { events, .. } => {
-                let events = Vec::from_iter(events.iter().map(|change| change.to_event()));
+            WatchNews::Events { events: changes, left_in_log, .. } => {
+                let mut events = Vec::from_iter(changes.iter().map(|change| change.to_event()));
+                if let Some(log) = left_in_log {
+                    let is_read = log.complete(&changes, |at, change| events[at] = change.to_event());
+                    require!(is_read, "{stream:?} cannot read the previous values that were left in the log");
+                    self.tally.add(LEFT_IN_LOG, 1);
+                }
                 let last = self.check_events(watcher, &events)?;
                 require!(
                     last <= revision,

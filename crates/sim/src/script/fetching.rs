@@ -7,15 +7,18 @@ use crate::nodes::NodeId;
 
 impl Story {
     /// What a node, or its jobs that are `named` so, have `read` and `written` since it started, and how much of the former was `unpaid`.
-    /// Each that is asked for is compared with that limit, and must be `over` another.
+    /// It also counts those `jobs`. Each that is asked for is compared with that limit, and must be `over` another.
     pub fn moved(&self, member: NodeId, args: &Args) -> Result {
         let (job, least) = (args.get("named"), args.number("over")?);
         let bytes = self.world[member].moved.by(job);
         let unpaid = bytes.read.saturating_sub(bytes.paid);
         let mut findings = Vec::new();
-        for (key, bytes, least) in
-            [("read", bytes.read, least), ("written", bytes.written, least), ("unpaid", unpaid, None)]
-        {
+        for (key, bytes, least) in [
+            ("read", bytes.read, least),
+            ("written", bytes.written, least),
+            ("unpaid", unpaid, None),
+            ("jobs", bytes.jobs, least),
+        ] {
             findings.extend(args.number(key)?.map(|most| match least {
                 Some(least) if (least..most).contains(&bytes) => format!("{least} to {most} {key}"),
                 None if bytes < most => format!("under {most} {key}"),

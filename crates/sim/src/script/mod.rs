@@ -8,6 +8,7 @@
 mod args;
 mod calls;
 mod commands;
+mod crowds;
 mod fetching;
 mod findings;
 mod harm;
@@ -81,6 +82,10 @@ impl Story {
             "append" => return self.append(args, nodes),
             "records" => return self.records(nodes),
             "check" => return self.check(args, nodes),
+            "resume-watches" => return self.resume_watches(args, nodes),
+            "delete-range" => self.delete_range(args, nodes)?,
+            "tails" => return self.tails(args, nodes),
+            "old-reads" => return self.old_reads(args, nodes),
             "watch" => self.watch(args, nodes)?,
             "watching" => return Ok(self.watching()),
             "ended-watches" => return Ok(format!("{:?} have ended a watch", world.have_ended_watches)),
