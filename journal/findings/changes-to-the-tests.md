@@ -963,3 +963,5 @@ The oracle now lets a read of the log be contradicted if its receipt is not genu
   It now waits while a node has a write pending *and* inspection finds damage. It does not wait for entries, so what a node has applied must still be on its disk.
 - **`a_blackout_in_which_three_disks_drop_syncs_needs_no_person`** asked that no staggered blackout need a person. Since [L1401](../bugs/l1401-a-voter-that-went-dark-first-vouched-for-the-end.md) a tenth to a quarter do, by design, and its four seeds had missed those.
   It now has the honest disks go dark last, and there asks the same. A second test has the old order, and accepts a report only if the oracle finds that a single disk shows the end.
+- **`point_in_time`'s wait for `backup follow`** ended once the latest state could be restored. Once that was a full backup, three revisions ahead of the changes, and the test then asked for a revision in between.
+  It now also waits for the changes.

@@ -43,7 +43,11 @@ impl Follower {
     /// Waits until the cluster's present can be restored, and returns the revision that can.
     fn catch_up(&self, cluster: &Cluster) -> Result<i64> {
         let (wanted, now) = (everything(cluster)?.0, SystemTime::now());
-        let latest = || Archive::open(&self.dir).and_then(|archive| archive.state_at(Moment::Latest)).ok();
+        // A full backup may be ahead of the changes, and has none of the revisions in between.
+        let has_changes = |archive: &Archive| {
+            archive.last_file().is_ok_and(|file| file.is_some_and(|file| file.end().0.revision.0 >= wanted))
+        };
+        let latest = || Archive::open(&self.dir).ok().filter(has_changes)?.state_at(Moment::Latest).ok();
         let reached = poll(EVENTUALLY, || {
             latest().filter(|(store, stamp, _)| store.revision().0 >= wanted && stamp.at > now)
         });
