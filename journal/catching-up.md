@@ -9,7 +9,7 @@ three took 2 s for each write for [another 48 s or more](harder-drills.md#the-ba
 ## Decisions
 
 `consensus/src/catch_up.rs` weighs the ways, for the leader and for the member. [R5](../docs/internals/protocol.md#acknowledging-before-the-repair) and
-[R9](../docs/internals/protocol-history.md#a-member-that-is-far-behind) have the rules, and `model/src/waivers.rs` has five weakenings that fail.
+[R9](../docs/internals/protocol-history.md#a-member-that-is-far-behind) have the rules, and `model/src/waivers.rs` has seven weakenings that fail.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
@@ -38,12 +38,26 @@ The second and third rows are of unfinished code. We did not measure the changes
 | Three return without some segments | First write; full rate | 2.2 to 2.9; 15 to 28 | 0.78; 37 (0.59; 18 in an earlier run) | 0.5; 2.5 |
 | One is wiped | Acknowledges; votes; ready | 61; 25; over 275 | 3.9; 35; 196 | Ready in 160 |
 
+## What a second reader found
+
+None of these lost a write. Each has a script and a planted bug.
+
+| Fault | Cure | Not chosen, and why |
+|---|---|---|
+| A member whose process restarted forgot its waiver, and kept writes going on top of an entry that was ruined everywhere | One byte at the end of the memo, only while the check is owed | Inferring it from skipped log would also hold back a member that has jumped for a bare majority |
+| A frozen member took the appends in its socket for news, and started writes again 6 s after commits had stopped | A new nonce after a silence | Passing over the first append is too little, since the next is as old. A mark on each acknowledgement needs a new message |
+| Members that only acknowledged counted as working, so two of the three that had the log could be removed | Only voters that serve count for a change | |
+
+`a_witness_reads_the_newest_log_first` passed without its rule once the whole check had a client's priority. A test in `checker.rs` now guards the order.
+
 ## What is left
 
 - **Past the retained log the member's disk is saturated.** The log grows by 6.4 MB/s there, and each member wrote about 10 MB/s of fill on its own thread, in steps
   of up to 1.2 s. Its fetches must give way while commits wait for it, and the segments that a jump leaves behind should be recycled.
 - **A member that catches up still drags the p99.** Its log showed steps that waited 0.5 to 1.1 s for the disk, with thousands of slow calls after each. Calls that it only
   forwards wait for those steps too. Writes off the node's thread should cure that. We did not confirm it.
-- A waiver is not saved. A member whose process alone restarts is proven by its memo, and acknowledges like any damaged node.
+- A waiver lapses an election timeout after the last unaided commit, so writes go on through the member for that long.
+- A member that has only crashed, and takes a shortcut, owes no check. Like one that has jumped, it keeps writes going until its fetch meets a ruined entry.
+- While a commit is overdue, a witness's whole check is read outside the budget, and no longer only its newest part.
 - At version 3 there is no waiver and no shortcut. The chase stays for that, and for a large state.
-- H1161 is open, and the audit's `storm-laggards` was not run.
+- H1161 is open.

@@ -88,3 +88,19 @@ impl Checker {
             .then(|| owed.without(&self.intact))
     }
 }
+
+#[test]
+fn the_newest_log_is_read_before_an_old_entry_that_was_asked_for_with_it() {
+    use crate::tests::{chain, config, e, founded, holdings, n};
+    let held = holdings(&Vec::from_iter(1..=5000));
+    let mut log =
+        crate::Log::new(chain(5000), held, Default::default(), e(0), e(5000), Vec::new(), founded(3));
+    log.adopt(chain(5000), e(0), &founded(3));
+    let mut cx = Context::new(config(), Time::ZERO, crate::Rng::new(0), Default::default(), log);
+    cx.review_members();
+    let (old, newest) = (0..e(1).end, e(4999).end..e(5000).end);
+    let (recovery, spans) =
+        (crate::nonces::RecoveryId::draw(&mut cx.rng), Spans::from_iter([old, newest.clone()]));
+    Checker::default().on_request(n(2), Check { recovery, upto: e(5000), spans }, &mut cx);
+    assert!(matches!(cx.poll_task(), Some(Task::Check(spans)) if spans.iter().eq([newest])));
+}

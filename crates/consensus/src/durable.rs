@@ -121,6 +121,9 @@ pub struct MemoFile {
     /// The node has a leader, or had one when an earlier process ended and none since. From version 3, this follows the record.
     #[serde(skip)]
     pub is_led: bool,
+    /// R5: the node was proven on a waiver, and still owes the witness's check. From version 4, this comes last, and only if it is set.
+    #[serde(skip)]
+    pub owes_check: bool,
 }
 
 /// A memo file that a boot found, and how it relates to the disk.

@@ -20,6 +20,10 @@ enum Rule {
     RenewsByOwnAck,
     /// A member that acknowledges also votes.
     VotesOnAWaiver,
+    /// A proven member whose process restarts no longer owes the check.
+    ForgetsTheCheck,
+    /// News that has waited for a frozen member renews its waiver.
+    BelievesOldNews,
 }
 
 /// Entry 1 is committed, and the member has missed it. Entries are numbered from there.
@@ -74,9 +78,13 @@ impl State {
         (self.chain, self.acked) = (self.end, self.end);
     }
 
-    /// The others make none alone for longer than a waiver lasts, whatever goes through the member. It has heard of the last one.
+    /// The others make none alone for longer than a waiver lasts, whatever goes through the member. It has heard of the last one, or
+    /// its silence makes it pass over what is still on its way.
     fn stop_commits(&mut self, rule: Rule) {
-        (self.heard_unaided, self.stopped_at) = (self.unaided, Some(self.acked));
+        if rule != Rule::BelievesOldNews {
+            self.heard_unaided = self.unaided;
+        }
+        self.stopped_at = Some(self.acked);
         self.is_waived &= rule == Rule::NeverLapses;
     }
 
@@ -112,6 +120,10 @@ impl State {
             step(entry > 1 || !self.is_ruined, &|it| _ = it.held.insert(entry));
         }
         step(self.may_be_proven(rule), &|it| it.is_proven = true);
+        step(self.is_proven, &|it| {
+            (it.is_waived, it.heard_unaided) = (false, it.unaided);
+            it.is_checked |= rule == Rule::ForgetsTheCheck;
+        });
         step(self.is_proven && self.may_acknowledge(), &State::acknowledge);
         let votes = self.is_proven && (self.is_whole() || rule == Rule::VotesOnAWaiver);
         step(votes && !self.held.contains(&1), &|it| it.fault = Some("it votes without a commit"));
@@ -141,6 +153,8 @@ fn a_waiver_neither_counts_a_missing_copy_nor_restarts_writes() {
         (Rule::WaivesWithoutCommits, "writes begin again on top of a ruined entry"),
         (Rule::NeverLapses, "writes begin again on top of a ruined entry"),
         (Rule::RenewsByOwnAck, "writes begin again on top of a ruined entry"),
+        (Rule::ForgetsTheCheck, "writes begin again on top of a ruined entry"),
+        (Rule::BelievesOldNews, "writes begin again on top of a ruined entry"),
         (Rule::VotesOnAWaiver, "it votes without a commit"),
     ] {
         assert_eq!(search(rule).err(), Some(fault), "{rule:?}");

@@ -273,6 +273,7 @@ impl Context {
             term: self.term(),
             remembered: self.evidence.remembered(),
             is_led: self.evidence.is_led(),
+            owes_check: self.evidence.owes_check(),
         })));
     }
 }

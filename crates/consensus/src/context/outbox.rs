@@ -213,7 +213,7 @@ fn append_in(message: &Message) -> Option<&Append> {
 fn a_write_of_the_memo_alone_says_nothing_of_the_disk() {
     let memo = || {
         let (memo, acked_at_most, term, remembered) = Default::default();
-        Write::Memo(Box::new(crate::MemoFile { memo, acked_at_most, term, remembered, is_led: false }))
+        Write::Memo(Box::new(crate::MemoFile { memo, acked_at_most, term, remembered, ..Default::default() }))
     };
     let mut out = Outbox::default();
     let mut waits = |writes: Vec<Write>| {

@@ -31,6 +31,8 @@ pub(crate) struct Evidence {
     is_blamed: bool,
     /// See [`crate::MemoFile::is_led`].
     is_led: bool,
+    /// See [`crate::MemoFile::owes_check`].
+    owes_check: bool,
     /// See [`Testimony::left_first`].
     left_first: bool,
     /// See [`Found::is_torn`].
@@ -58,6 +60,7 @@ impl Evidence {
             disk_record: if found.drops_syncs { DiskRecord::Caught } else { DiskRecord::Clear },
             is_blamed: saved.is_some_and(|it| it.is_blamed),
             is_led,
+            owes_check: resumes && found.memo.as_ref().is_some_and(|memo| memo.file.owes_check),
             left_first: is_led,
             is_torn: found.is_torn,
             stamps: found.stamps.clone(),
@@ -193,6 +196,16 @@ impl Evidence {
         self.left_first &= !has_leader;
         let is_led = has_leader || self.left_first;
         std::mem::replace(&mut self.is_led, is_led) != is_led && self.is_proven()
+    }
+
+    pub fn owes_check(&self) -> bool {
+        self.owes_check
+    }
+
+    /// Returns whether the memo must be written.
+    #[must_use]
+    pub fn review_check(&mut self, is_owed: bool) -> bool {
+        std::mem::replace(&mut self.owes_check, is_owed) != is_owed && self.is_proven()
     }
 
     pub fn outlived(&self) -> TermIndex {
