@@ -40,13 +40,14 @@ The second and third rows are of unfinished code. We did not measure the changes
 
 ## What a second reader found
 
-None of these lost a write. Each has a script and a planted bug.
+None of these lost a write. The first three have a script and a planted bug each, and the last has a unit test.
 
 | Fault | Cure | Not chosen, and why |
 |---|---|---|
 | A member whose process restarted forgot its waiver, and kept writes going on top of an entry that was ruined everywhere | One byte at the end of the memo, only while the check is owed | Inferring it from skipped log would also hold back a member that has jumped for a bare majority |
 | A frozen member took the appends in its socket for news, and started writes again 6 s after commits had stopped | A new nonce after a silence | Passing over the first append is too little, since the next is as old. A mark on each acknowledgement needs a new message |
 | Members that only acknowledged counted as working, so two of the three that had the log could be removed | Only voters that serve count for a change | |
+| A candidate panicked: its replay wrote a checkpoint beyond a half-fetched optional one, which thereby became damage | The optional one is deleted first | To resign would hide the assertion that found it |
 
 `a_witness_reads_the_newest_log_first` passed without its rule once the whole check had a client's priority. A test in `checker.rs` now guards the order.
 

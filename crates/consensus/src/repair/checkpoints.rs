@@ -16,6 +16,10 @@ impl Repair {
     /// The checkpoint at `at` has been read back, and has no bad chunk.
     pub fn on_checkpoint_whole(&mut self, at: EntryId, cx: &mut Context) {
         if !matches!(cx.log.stage(at), Some(Stage::Verified { .. } | Stage::Aged)) {
+            // An optional checkpoint before this one would turn into damage.
+            let is_passed = |old: &EntryId| old.end < at.end && cx.log.is_optional(*old);
+            let passed = Vec::from_iter(cx.log.unfinished().filter(is_passed));
+            passed.into_iter().for_each(|old| cx.delete_checkpoint(old));
             cx.log.set_stage(at, Some(Stage::Verified { aged_at: cx.now + cx.config.fsync_window }));
             (self.wants_rebuild, self.progress_at) = (false, cx.now);
             cx.schedule.look_at(cx.now);

@@ -214,3 +214,18 @@ fn chunks_that_find_no_room_are_asked_for_again() {
     }
     assert!((10..=20).contains(&tries), "{tries} tries in ten election timeouts");
 }
+
+/// It is fetching a checkpoint at entry 3 in place of a replay, and that replay writes one at entry 4. It may be leading.
+#[test]
+fn a_checkpoint_of_its_own_does_not_turn_an_optional_one_into_damage() {
+    let held = holdings(&[1, 2, 3, 4, 5]);
+    let mut log = Log::new(chain(5), held, Default::default(), e(0), e(5), Vec::new(), founded(3));
+    log.adopt(chain(5), e(0), &founded(3));
+    let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+    let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
+    cx.log.expect_checkpoint();
+    repair.list_checkpoint(e(3), &mut cx);
+    assert!(cx.log.is_whole());
+    repair.on_checkpoint_whole(e(4), &mut cx);
+    assert!(cx.log.is_whole());
+}
