@@ -61,4 +61,5 @@ None of these lost a write. The first three have a script and a planted bug each
 - A member that has only crashed, and takes a shortcut, owes no check. Like one that has jumped, it keeps writes going until its fetch meets a ruined entry.
 - While a commit is overdue, a witness's whole check is read outside the budget, and no longer only its newest part.
 - At version 3 there is no waiver and no shortcut. The chase stays for that, and for a large state.
-- H1161 is open.
+- H1161 is open. One run of `storm-laggards` broke promise 5 ([H1860](bugs/h1860-a-shortcut-costs-a-vote-that-is-soon-needed.md)). It also broke promise 6, since
+  a member that served was not ready within 60 s, and took on three checkpoints in turn. That was not traced.
