@@ -227,5 +227,6 @@ These are diaries, not decisions.
 - [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict, [a review of those since 0785927](findings/reviewing-the-changed-tests.md), and [one of those since 0d3632f8](findings/reading-the-tests-of-the-last-fixes.md)
 - [Gaps in the hour's soak](findings/gaps-in-the-soak.md)
 - [Every run behind the results of 0.2](findings/measuring-0-2.md)
+- [Members that return, measured on a quiet machine](findings/measuring-the-return.md)
 - [What the fixes since 0.2 cost](findings/what-the-fixes-cost.md), and [every run that measured them](findings/measuring-the-fixes.md)
 - [The results of 0.1](findings/results-of-0-1.md), and [earlier ones](findings/earlier-results.md)
