@@ -51,6 +51,12 @@ None of these lost a write. The first three have a script and a planted bug each
 
 `a_witness_reads_the_newest_log_first` passed without its rule once the whole check had a client's priority. A test in `checker.rs` now guards the order.
 
+## The shortcut was taken out
+
+A member that had only crashed, or been cut off, was at first sent a *shortcut* too: a jump that merely saves time, after which it did not vote before it had the state. The audit showed that this can
+[stop a cluster](bugs/h1860-a-shortcut-costs-a-vote-that-is-soon-needed.md) that 0.3 keeps going. So such a member is sent the log in order again, and is slow to acknowledge. The figures above are of members that lost power,
+and were taken with the shortcut in. [The patch](catching-up-shortcut.patch) puts it back.
+
 ## What is left
 
 - **Past the retained log the member's disk is saturated.** The log grows by 6.4 MB/s there, and each member wrote about 10 MB/s of fill on its own thread, in steps
@@ -58,8 +64,7 @@ None of these lost a write. The first three have a script and a planted bug each
 - **A member that catches up still drags the p99.** Its log showed steps that waited 0.5 to 1.1 s for the disk, with thousands of slow calls after each. Calls that it only
   forwards wait for those steps too. Writes off the node's thread should cure that. We did not confirm it.
 - A waiver lapses an election timeout after the last unaided commit, so writes go on through the member for that long.
-- A member that has only crashed, and takes a shortcut, owes no check. Like one that has jumped, it keeps writes going until its fetch meets a ruined entry.
 - While a commit is overdue, a witness's whole check is read outside the budget, and no longer only its newest part.
-- At version 3 there is no waiver and no shortcut. The chase stays for that, and for a large state.
+- At version 3 there is no waiver. The chase stays for that, and for a member that has kept its power.
 - H1161 is open. One run of `storm-laggards` broke promise 5 ([H1860](bugs/h1860-a-shortcut-costs-a-vote-that-is-soon-needed.md)). It also broke promise 6, since
   a member that served was not ready within 60 s, and took on three checkpoints in turn. That was not traced.

@@ -133,8 +133,6 @@ pub enum AppendPayload {
     /// What the follower needs next is trimmed, or commits cannot wait for it (R9). It is to take this committed chain,
     /// which ends at `after`, and fetch what it lacks of it.
     Jump(History),
-    /// The same, where the follower could also have been sent the log in order. Since version 4.
-    Shortcut(History),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

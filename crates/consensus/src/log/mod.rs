@@ -414,19 +414,10 @@ impl Log {
         names_nothing && self.intact().next().is_none()
     }
 
-    /// This disk has never held anything.
+    /// This disk has never held anything. It gets no [excuse](Self::excuse), and so does not vote before it has the state.
     pub(crate) fn skip_all(&mut self) {
         self.skip_from(0);
-        self.forgo_excuse();
-    }
-
-    /// What it has skipped gets it no [excuse](Self::excuse), so it does not vote before it has the state.
-    pub(crate) fn forgo_excuse(&mut self) {
         self.skipped.checkpoints_after = None;
-    }
-
-    pub(crate) fn may_be_excused(&self) -> bool {
-        self.skipped.checkpoints_after.is_some() && !self.is_whole()
     }
 
     /// Whether it has skipped some of the log, and can have no excuse, so that it votes only once it has the state.

@@ -400,9 +400,6 @@ impl Replica {
     /// A checkpoint of the state would now hold so many `bytes`.
     pub fn expect_checkpoint_of(&mut self, bytes: u64) {
         self.context.checkpoint_bytes = bytes;
-        if let Life::Open(open) = &mut self.life {
-            open.consensus.set_state_bytes(bytes);
-        }
     }
 
     /// See [`crate::Status::restart_is_safe`]. `applied` is the entry that the state in memory is at.

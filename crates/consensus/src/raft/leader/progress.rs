@@ -46,8 +46,6 @@ pub struct Progress {
     read_at: Time,
     window: FetchWindow,
     pub chase: Chase,
-    /// Where it was last told to jump to, unless it has served since.
-    pub jumped_to: Option<Offset>,
     /// It is owed an append even if there are no entries for it.
     is_due: bool,
     sent_at: Time,
@@ -241,7 +239,6 @@ impl Progress {
         self.is_newly_started = ack.conditions.is_newly_started;
         self.marked_since = self.marked_since.or(Some(now)).filter(|_| ack.conditions.may_show_mark);
         (self.fitness, self.learner, self.offered) = (ack.fitness, None, (ack.upto.index, ack.aged.index));
-        self.jumped_to.take_if(|&mut to| ack.fitness.serving && to <= ack.upto.end);
         if ack.upto.end > self.landed {
             (self.landed, self.is_stuck) = (ack.upto.end, false);
         }
