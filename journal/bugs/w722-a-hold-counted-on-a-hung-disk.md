@@ -13,3 +13,5 @@ Reading that code also showed that a long move revoked, at its end, every id tha
 that had run out. A move now ends each hold as it takes the next. That part has no test, since it takes two minutes to stage.
 
 **Test.** [`w722_a_hold_counts_on_a_voter_whose_disk_hangs.py`](../../bug-tests/fixed/w722_a_hold_counts_on_a_voter_whose_disk_hangs.py).
+
+**It came back once,** when writes moved to their own thread: for a quarter of a second, `last_index` counted an entry whose write hung. The status now shows only what has been written.

@@ -209,11 +209,11 @@ impl Open {
         status.proven = consensus.is_proven();
         status.permits = consensus.undeniable_trios().into_iter().map(|trio| contacts.names(trio)).collect();
         status.disk_full = self.is_disk_full(context);
-        (status.first_index, status.last_index) = (log.trim().index.0 + 1, log.end().index.0);
-        // Tools take it to be on this disk.
-        let commit = self.written_commit();
+        // Tools take both to be on this disk (W722).
+        let (commit, end) = (self.written_commit(), self.written_end());
         status.commit_index = commit.index.0;
-        (status.last_term, status.commit_term) = (log.end().term_index().term.0, commit.term_index().term.0);
+        (status.first_index, status.last_index) = (log.trim().index.0 + 1, end.index.0);
+        (status.last_term, status.commit_term) = (end.term_index().term.0, commit.term_index().term.0);
         status.checkpoint_index = log.rebuild_from().map_or(0, |at| at.index.0);
         (status.log_bytes, status.lacking_bytes) = (log.holdings().bytes(), consensus.lacking_bytes());
         let unread = log.checkpoints().iter().any(|held| held.stage == Stage::Written);

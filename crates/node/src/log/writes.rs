@@ -88,6 +88,14 @@ impl Open {
         }
     }
 
+    /// The log's end, without the entries whose write has yet to end.
+    pub(super) fn written_end(&self) -> EntryId {
+        let (log, commit) = (self.consensus.log(), self.written_commit());
+        let written =
+            Some(self.written.end).filter(|&end| commit.end <= end.end && log.chain().contains(end));
+        if self.consensus.has_writes() { written.unwrap_or(commit) } else { log.end() }
+    }
+
     /// Whether the memo names a log that reaches `commit`.
     pub(super) fn has_written(&self, commit: caulk_consensus::TermIndex) -> bool {
         let end = self.written.end.term_index().min(self.consensus.log().end().term_index());
