@@ -60,3 +60,5 @@ The other three ran as seven drills at once, and waited 9.5 s in 4,223. The figu
   Without some segments, seeds 2 and 3 fell again after half a second, for 7 s, so their rate lasted only from 9.5 and 11.5 s at the soonest.
 - In the second, third and fourth cases, no member was ready when the watch ended. The slower of two voted after 28 to 41 s in the second, and after 38 to 50 s in the third.
 - We traced none of these misses, and did not run the restart with 2 GB of state, or a full machine.
+
+[The shortcut](../catching-up.md#the-shortcut-was-taken-out) was taken out after these runs, and they were not repeated.
