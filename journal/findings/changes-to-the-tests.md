@@ -965,3 +965,5 @@ The oracle now lets a read of the log be contradicted if its receipt is not genu
   It now has the honest disks go dark last, and there asks the same. A second test has the old order, and accepts a report only if the oracle finds that a single disk shows the end.
 - **`point_in_time`'s wait for `backup follow`** ended once the latest state could be restored. Once that was a full backup, three revisions ahead of the changes, and the test then asked for a revision in between.
   It now also waits for the changes.
+- **A fleet's trial could not listen at its start,** once. Its addresses follow from a hash of its folder, so we estimate that two trials share them in one run of a hundred. That is the likely cause, but was not confirmed.
+  Each trial now claims its subnet, and takes another folder if that is in use.

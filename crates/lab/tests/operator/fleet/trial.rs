@@ -9,6 +9,8 @@ use caulk_server::dial::DialArgs;
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -34,11 +36,22 @@ pub const WAIT: &str = "--wait 60s";
 pub struct Trial {
     _dev: Option<Running>,
     folder: TempDir,
+    /// No other test may have its addresses, which follow from the folder's name.
+    subnet: (String, UnixListener),
 }
 
 impl Trial {
     pub fn without_members() -> Result<Trial> {
-        Ok(Trial { _dev: None, folder: tempfile::tempdir()? })
+        loop {
+            let folder = tempfile::tempdir()?;
+            let name = folder.path().canonicalize()?.into_os_string();
+            let [second, third, ..] = xxhash_rust::xxh3::xxh3_64(name.as_encoded_bytes()).to_le_bytes();
+            let subnet = format!("127.{}.{third}", second.clamp(1, 254));
+            match UnixListener::bind_addr(&SocketAddr::from_abstract_name(format!("caulk-trial-{subnet}"))?) {
+                Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
+                claim => return Ok(Trial { _dev: None, folder, subnet: (subnet, claim?) }),
+            }
+        }
     }
 
     pub fn start(file: &str) -> Result<Trial> {
@@ -52,6 +65,10 @@ impl Trial {
         let mut dev = trial.command("dev --fleet fleet.yaml --dir .")?;
         trial._dev = Some(Running(dev.stdout(log.try_clone()?).stderr(log).spawn()?));
         wait_for_words(&trial.path("dev.log"), "machines on loopback")?;
+        ensure!(
+            trial.lock()?["trial"]["subnet"] == trial.subnet.0,
+            "it has not the addresses that were claimed"
+        );
         Ok(trial)
     }
 
