@@ -967,3 +967,5 @@ The oracle now lets a read of the log be contradicted if its receipt is not genu
   It now also waits for the changes.
 - **A fleet's trial could not listen at its start,** once. Its addresses follow from a hash of its folder, so we estimate that two trials share them in one run of a hundred. That is the likely cause, but was not confirmed.
   Each trial now claims its subnet, and takes another folder if that is in use.
+- **Chaos let any three of five disks forget during a removal,** and then asked for writes. With seed 286392282 the removal ends first, so that they are three of four voters, and the protocol prescribes a report.
+  That report is now counted, if it is uncertain, has one of those two reasons and lies beyond the other nodes' logs. `caulk recover` must then keep every acknowledged write. A second reader accepted a draft that had only the first reason.

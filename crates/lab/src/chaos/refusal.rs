@@ -25,6 +25,7 @@ impl Trial<'_> {
         if self.round.excused.contains(&loss.first)
             || self.cannot_be_denied(loss)
             || self.noise_leaves_a_doubt(loss)
+            || self.three_of_four_forgot(loss)
             || self.is_the_price_of_keepers(loss)
         {
             return Ok(());
@@ -71,6 +72,19 @@ impl Trial<'_> {
         self.round.all_went_dark
             && self.round.harmed.len() > unharmed.len()
             && !loss.certain
+            && self.unharmed_lack(loss)
+    }
+
+    /// R5: a removal leaves four voters, and three of those drop syncs. Then a majority has no witness, or one disk alone shows the end.
+    /// The report is counted. `caulk recover` must then keep every acknowledged write.
+    pub fn three_of_four_forgot(&self, loss: &Loss) -> bool {
+        let Some(change) = self.round.change.as_ref().filter(|_| self.cluster.all().len() == 5) else {
+            return false;
+        };
+        let reasons = ["may have acknowledged more", "so the one that is left may have too"];
+        self.round.harmed.iter().filter(|&&node| node != change.node).count() == 3
+            && !loss.certain
+            && reasons.iter().any(|words| loss.reason.contains(words))
             && self.unharmed_lack(loss)
     }
 

@@ -116,6 +116,12 @@ impl Trial<'_> {
                 self.round.excused.push(loss.first);
                 self.force_recovery()
             }
+            Some(Answer::Loss(loss)) if self.three_of_four_forgot(&loss) => {
+                self.tally("three of four voters cannot deny a loss");
+                self.report.lock().correct_refusals += 1;
+                self.round.excused.push(loss.first);
+                self.force_recovery()
+            }
             Some(Answer::Loss(loss)) if self.is_the_price_of_keepers(&loss) => {
                 self.tally("a majority and its keepers cannot rule out a loss");
                 self.report.lock().correct_refusals += 1;

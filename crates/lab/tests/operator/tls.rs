@@ -82,7 +82,10 @@ fn only_an_administrator_founds_and_then_any_client_is_served() -> Result<()> {
     fails(&format!("init {app}"), "administrator's certificate")?;
     fails(&format!("status {app}"), "blank")?;
     succeeds(&format!("init {root}"))?;
-    ensure!(succeeds(&format!("status {app}"))?.contains("healthy"));
+    // `init` returns once there is a leader, which a member may not have heard yet.
+    let is_healthy = || succeeds(&format!("status {app}")).ok().filter(|it| it.contains("healthy"));
+    poll(PROMISED_RECOVERY, is_healthy)
+        .with_context(|| format!("{:?}", succeeds(&format!("status {app}"))))?;
 
     let tools = std::env::var("CAULK_TEST_PYTHON").context("run this through `cargo xtask test`")?;
     for (words, answer) in [("put over tls", "OK"), ("get over", "tls")] {
