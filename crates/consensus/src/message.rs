@@ -182,6 +182,8 @@ pub enum Reply {
     TailWithRuns(Box<Tail>, crate::PastRuns, bool),
     /// As `Kept`, but it counts for no commit, since the keeper's gate has not been open for W.
     KeptBehindGate(Box<Kept>),
+    /// Since version 4: from a keeper whose disk keeps every sync. As `Kept` if it says that it counts, or else as `KeptBehindGate`.
+    KeptOnSafeDisk(Box<Kept>, bool),
 }
 
 impl Body {

@@ -21,6 +21,8 @@ pub struct Config {
     pub rack: Option<String>,
     /// `--keeper`: it holds only the entries that have not aged, and serves no client.
     pub is_keeper: bool,
+    /// `--power-safe-disk`: this keeper's disk is declared to keep every sync through a power cut.
+    pub has_power_safe_disk: bool,
     /// What its program supports. Only the simulator, which plays older and newer programs, has any other than
     /// [`Versions::SUPPORTED`].
     pub versions: Versions,
@@ -178,6 +180,7 @@ impl Config {
             lists_existing_cluster: false,
             rack: None,
             is_keeper: false,
+            has_power_safe_disk: false,
             versions: Versions::SUPPORTED,
             fsync_window: Duration::from_secs(2),
             survives: Outage::Three,

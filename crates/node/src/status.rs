@@ -112,6 +112,10 @@ pub struct Status {
     pub memo_error: Option<String>,
     /// Its disk has been caught dropping synced writes, and no person has deleted the record of that.
     pub drops_syncs: bool,
+    /// It is a keeper that runs with `--power-safe-disk`.
+    pub declared_power_safe: bool,
+    /// That declaration is in force.
+    pub power_safe: bool,
     /// It may be the only survivor of an outage, and its disk will show that within the fsync window. A clean stop waits for it.
     #[serde(skip)]
     pub is_outliving_its_log: bool,
@@ -291,6 +295,9 @@ pub struct KeeperStatus {
     pub answers: Option<bool>,
     /// This node leads, and a majority could commit together with that keeper now.
     pub counts: bool,
+    /// This node leads, and that keeper has told it that its disk is power-safe.
+    #[serde(default)]
+    pub power_safe: bool,
     /// What its program supports, if this node has lately heard from it.
     pub supported_versions: Option<Versions>,
 }

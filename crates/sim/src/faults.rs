@@ -30,6 +30,7 @@ impl World {
             Kill::Crash => {}
             Kill::PowerLoss { forget, remains } if member.is_keeper() => {
                 self.tally.add("power losses of a keeper", 1);
+                let forget = if self.setup.safe_disks.contains(member) { Duration::ZERO } else { forget };
                 self.cut_power(member, forget, remains, Offset::MAX);
                 self.reboot(member, was_running);
             }

@@ -37,6 +37,7 @@ pub struct Keeper {
     leader: Option<Following>,
     disk: KeeperDisk,
     is_partly_unread: bool,
+    is_power_safe: bool,
     /// Replies and entries, which rest on the disk.
     held: Held<(Member, Message)>,
     outbox: Vec<(Member, Message)>,
@@ -88,6 +89,7 @@ impl Keeper {
             leader,
             disk,
             is_partly_unread,
+            is_power_safe: false,
             outbox,
             held: Held::default(),
             begun: WriteNumber::default(),
@@ -131,6 +133,11 @@ impl Keeper {
     /// Whether the disk may have entries that could not be read. Call it whenever that changes.
     pub fn set_partly_unread(&mut self, is_partly_unread: bool) {
         self.is_partly_unread = is_partly_unread;
+    }
+
+    /// Whether the disk is taken to keep every sync, and the cluster's version can say so. Call it whenever that changes.
+    pub fn set_power_safe(&mut self, is_power_safe: bool) {
+        self.is_power_safe = is_power_safe;
     }
 
     /// A batch that a leader of `term` sent has turned out to be readable after all.
@@ -255,8 +262,12 @@ impl Keeper {
         keep: Keep,
     ) -> (Reply, Option<KeeperWork>) {
         let (kept, batch) = self.on_keep(now, from, keep);
-        let reply = if self.gate.lets_count(now) { Reply::Kept } else { Reply::KeptBehindGate };
-        (reply(Box::new(kept)), batch.map(|batch| KeeperWork::Put(term, batch)))
+        let reply = match (Box::new(kept), self.gate.lets_count(now)) {
+            (kept, counts) if self.is_power_safe => Reply::KeptOnSafeDisk(kept, counts),
+            (kept, true) => Reply::Kept(kept),
+            (kept, false) => Reply::KeptBehindGate(kept),
+        };
+        (reply, batch.map(|batch| KeeperWork::Put(term, batch)))
     }
 
     /// Returns the reply, and the entries that are new.
@@ -342,6 +353,11 @@ impl Keeper {
     /// All that it saves, but for the entries.
     pub fn state(&self) -> &KeeperState {
         &self.state
+    }
+
+    /// See [`Keeper::set_power_safe`].
+    pub fn is_power_safe(&self) -> bool {
+        self.is_power_safe
     }
 
     /// What it tells a survey, if its disk has these batches.

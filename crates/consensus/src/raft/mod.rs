@@ -250,8 +250,13 @@ impl Role {
                 self.act_on(outcome, follower, cx);
             }
             (Role::Leader(leader), Reply::Ack(ack)) => leader.on_ack(from, *ack, cx),
-            (Role::Leader(leader), Reply::Kept(kept)) => leader.on_kept(from, *kept, true, cx),
-            (Role::Leader(leader), Reply::KeptBehindGate(kept)) => leader.on_kept(from, *kept, false, cx),
+            (Role::Leader(leader), Reply::Kept(kept)) => leader.on_kept(from, *kept, true, false, cx),
+            (Role::Leader(leader), Reply::KeptBehindGate(kept)) => {
+                leader.on_kept(from, *kept, false, false, cx)
+            }
+            (Role::Leader(leader), Reply::KeptOnSafeDisk(kept, counts)) => {
+                leader.on_kept(from, *kept, counts, true, cx)
+            }
             (Role::Leader(leader), Reply::Mismatch { attempt, chain }) => {
                 leader.on_mismatch(from, attempt, &chain, cx);
             }

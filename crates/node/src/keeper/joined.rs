@@ -7,7 +7,7 @@ use crate::api::Level;
 use crate::packet::Packet;
 use caulk_consensus::{
     Batch, FetchRequest, Keeper, KeeperDisk, KeeperState, KeeperWork, Member, Message, TermIndex, Time,
-    WriteNumber,
+    Version, WriteNumber,
 };
 use caulk_storage::{self as storage, BadBatch, Failure, KeeperStore};
 
@@ -98,7 +98,7 @@ impl Joined {
             }
             None => {}
         }
-        self.review_disk();
+        self.review_disk(context);
     }
 
     pub fn step(&mut self, context: &mut Context) {
@@ -106,7 +106,7 @@ impl Joined {
         self.flush(context);
         self.review_unread(context);
         self.tidy(context);
-        self.review_disk();
+        self.review_disk(context);
         for (to, message) in self.keeper.take_messages() {
             context.send(Some(&self.store), to, Packet::Consensus(Box::new(message)));
         }
@@ -232,7 +232,9 @@ impl Joined {
             context.now() + context.config.election_timeout * self.failures.min(MOST_RETRY_TIMEOUTS);
     }
 
-    fn review_disk(&mut self) {
+    fn review_disk(&mut self, context: &Context) {
+        let is_declared = context.config.has_power_safe_disk;
+        self.keeper.set_power_safe(is_declared && self.store.version() >= Version::FOURTH);
         self.keeper.set_partly_unread(self.store.is_partly_unread());
         self.keeper.set_disk(match self.failure {
             Some(_) => KeeperDisk::Failed,

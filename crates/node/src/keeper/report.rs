@@ -34,6 +34,7 @@ impl KeeperNode {
             counters: *counters,
             restart_is_safe: Some(true),
             verified: true,
+            declared_power_safe: config.has_power_safe_disk,
             ..Status::default()
         };
         match &self.life {
@@ -53,7 +54,7 @@ impl KeeperNode {
             status.leader = Some(contacts.name(leader));
             status.leader_silent_ms = now.saturating_sub(heard_at).as_millis() as u64;
         }
-        status.counts = keeper.counts(now);
+        (status.counts, status.power_safe) = (keeper.counts(now), keeper.is_power_safe());
         (status.last_index, status.last_term) = (state.end.index.0, state.end.leader_id.term.0);
         (status.commit_index, status.commit_term) = (state.commit.index.0, state.commit.leader_id.term.0);
         status.first_index = store.held().next().map_or(state.end, |oldest| oldest.range.after).index.0 + 1;

@@ -108,6 +108,7 @@ impl Replica {
         let describe = |info: &KeeperInfo| KeeperStatus {
             answers: self.consensus().and_then(|consensus| consensus.hears_keeper(info.member())),
             counts: self.consensus().is_some_and(|consensus| consensus.counts_keeper(info.member())),
+            power_safe: self.consensus().is_some_and(|it| it.is_keeper_power_safe(info.member())),
             supported_versions: self.consensus().and_then(|consensus| consensus.versions_of(info.member())),
             ..info.into()
         };

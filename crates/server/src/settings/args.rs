@@ -33,6 +33,12 @@ pub struct ServeArgs {
     // founded by its voters. Give it on two more machines. See journal/keepers-for-operators.md.
     #[arg(long)]
     pub keeper: bool,
+    /// Declare that this keeper's disk keeps every sync through a power cut, so that it stands in at once. Test the disk
+    /// first: if that is false, a blackout can lose writes in silence
+    // It cuts the pause after a rack's loss from seconds to a blink, and spares a person after a blackout. Off because no
+    // program can tell what a disk does without power. Give it for a tested disk. See journal/the-moving-gate.md.
+    #[arg(long)]
+    pub power_safe_disk: bool,
     /// Open a data directory of release 0.1 or 0.2, once every voter has been started with this flag. After that, those
     /// releases cannot run on it. It does nothing to a newer directory
     // Off because there is no way back. Give it when all members are stopped for the upgrade. There is no gain to

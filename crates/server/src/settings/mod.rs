@@ -129,8 +129,13 @@ impl ServeArgs {
             !self.keeper || roster.members.len() > 1,
             "--keeper needs an --initial-cluster that lists the voters and itself"
         );
+        ensure!(
+            self.keeper || !self.power_safe_disk,
+            "--power-safe-disk is only for a --keeper: no voter's disk is trusted by itself. Start this member without it"
+        );
         Ok(Config {
             is_keeper: self.keeper,
+            has_power_safe_disk: self.power_safe_disk,
             lists_existing_cluster: !self.addresses.initial_cluster.is_empty() && self.joins_a_cluster(),
             rack: self.rack.clone(),
             fsync_window: storage.fsync_window,
@@ -292,6 +297,7 @@ pub(crate) mod tests {
             ("--name a --initial-cluster a=h:1,b=h:1,c=h:3", "two members the address"),
             ("--keeper --name k --initial-cluster k=h:1,a=h:2", "--keeper needs --rack"),
             ("--keeper --rack r", "lists the voters and itself"),
+            ("--power-safe-disk", "only for a --keeper"),
             ("--election-timeout 200", "five times"),
             ("--segment-bytes 12", "--segment-bytes must be"),
         ] {

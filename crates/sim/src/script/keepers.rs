@@ -5,7 +5,24 @@ use super::calls::refusal;
 use super::story::Story;
 use crate::nodes::{NodeId, NodeSet};
 use crate::oracle::named_by;
+use crate::setup::Setup;
 use caulk_consensus::Change;
+
+impl Setup {
+    /// From their next start on, these `keepers` are `power-safe`, `falsely-power-safe`, or else `ordinary`. A disk stays what it was
+    /// when its flag is dropped.
+    pub(super) fn declare_as_told(&mut self, keepers: NodeSet, args: &Args) {
+        if args.has("power-safe") {
+            (self.declared_safe, self.safe_disks) =
+                (self.declared_safe.union(keepers), self.safe_disks.union(keepers));
+        } else if args.has("falsely-power-safe") {
+            (self.declared_safe, self.safe_disks) =
+                (self.declared_safe.union(keepers), self.safe_disks.except(keepers));
+        } else if args.has("ordinary") {
+            self.declared_safe = self.declared_safe.except(keepers);
+        }
+    }
+}
 
 impl Story {
     /// `add-keeper`, in a `rack`, or `remove-keeper`. A new one is started first, unless it stays `down`. With `unawaited`, the story goes
@@ -14,6 +31,7 @@ impl Story {
         let keeper = args.node(NodeSet::default())?;
         let change = if args.0.name == "add-keeper" {
             self.relabel(keeper, args)?;
+            self.world.setup.declare_as_told(NodeSet::default().with(keeper), args);
             self.world.setup.keepers = self.world.setup.keepers.with(keeper);
             self.world.start_keepers(NodeSet::default().with(keeper).filter(|_| !args.has("down")))?;
             self.world.addition_of(keeper)
@@ -46,6 +64,13 @@ impl Story {
         let world = &mut self.world;
         world.await_settled_keepers()?;
         Ok(world.run_for(world.setup.config.fsync_window * 10 / 9)?)
+    }
+
+    /// Those that the leader takes for power-safe.
+    pub fn safe_keepers(&self) -> Result {
+        let leader = self.world.leader().and_then(|leader| self.world.status(leader)).ok_or("no leader")?;
+        let safe = leader.keepers.iter().filter(|it| it.power_safe).map(|it| it.name.clone());
+        Ok(format!("power-safe keepers: {:?}", NodeSet::named(&Vec::from_iter(safe))))
     }
 
     /// As the leader sees them.

@@ -167,6 +167,8 @@ impl Story {
             "announce-stop" => world.announce_stops(nodes)?,
             "settle-keepers" => self.settle_keepers()?,
             "keepers" => return self.keepers(),
+            "declare" => world.setup.declare_as_told(nodes, args),
+            "safe-keepers" => return self.safe_keepers(),
             "on-keepers" => return Ok(format!("{:?} are on keepers", world.those(|it| it.on_keepers))),
             "upgrade" => self.restart_with(NEW_PROGRAM, nodes)?,
             "roll-back" => self.restart_with(self.world.setup.program, nodes)?,

@@ -41,13 +41,14 @@ pub struct Story {
 
 impl Story {
     /// Founds a cluster that n1 leads, unless it is `left-alone`, and waits until no disk can forget that. `racks` and `keepers` have a
-    /// letter for the rack of each.
+    /// letter for the rack of each. The keepers may be `power-safe`, or `falsely-power-safe`.
     pub fn begin(args: &Args) -> Result<Story> {
         let mut setup = Setup::plain(args.words().next().ok_or("of how many?")?.parse()?);
         setup.racks = args.get("racks").unwrap_or_default().into();
         setup.keeper_racks =
             NodeSet::keepers().iter().zip(args.get("keepers").unwrap_or_default().chars()).collect();
         setup.keepers = setup.keeper_racks.keys().copied().collect();
+        setup.declare_as_told(setup.keepers, args);
         if args.has("old-program") {
             setup.program = OLD_PROGRAM;
         }
