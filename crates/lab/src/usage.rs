@@ -140,15 +140,40 @@ fn machine_seconds(columns: &[usize]) -> Result<f64> {
     Ok(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
 }
 
+/// For how long some thread of this machine has waited for a processor.
+pub fn stalled_seconds() -> Option<f64> {
+    let pressure = fs::read_to_string("/proc/pressure/cpu").ok()?;
+    let micros: f64 =
+        pressure.split_whitespace().find_map(|word| word.strip_prefix("total="))?.parse().ok()?;
+    Some(micros / 1e6)
+}
+
+/// What the busiest link to other machines has sent. A sum would count twice what passes through a tunnel.
+pub fn link_bytes() -> Option<f64> {
+    let devices = fs::read_to_string("/proc/net/dev").ok()?;
+    let links =
+        devices.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| name.trim() != "lo");
+    links.filter_map(|(_, figures)| figures.split_whitespace().nth(8)?.parse().ok()).reduce(f64::max)
+}
+
+/// For how long the device that holds `dir` has had a request in hand.
+pub fn device_busy_seconds(dir: &Path) -> Option<f64> {
+    Some(device_figures(dir)?(12) / 1e3)
+}
+
 /// The requests, bytes and seconds of the reads, writes and discards of the device that holds `dir`, if it is on one.
 pub fn device_totals(dir: &Path) -> Option<[[f64; 3]; 3]> {
+    let figure = device_figures(dir)?;
+    Some([3, 7, 14].map(|first| [figure(first), figure(first + 2) * 512.0, figure(first + 3) / 1e3]))
+}
+
+/// Each column of its line in `/proc/diskstats`.
+fn device_figures(dir: &Path) -> Option<impl Fn(usize) -> f64> {
     let device = rustix::fs::stat(dir).ok()?.st_dev;
     let number = [rustix::fs::major(device), rustix::fs::minor(device)].map(|part| part.to_string());
     let stats = fs::read_to_string("/proc/diskstats").ok()?;
-    let line = stats.lines().find(|line| line.split_whitespace().take(2).eq(&number))?;
-    let figure =
-        |column| line.split_whitespace().nth(column).and_then(|word| word.parse().ok()).unwrap_or(0.0);
-    Some([3, 7, 14].map(|first| [figure(first), figure(first + 2) * 512.0, figure(first + 3) / 1e3]))
+    let line = stats.lines().find(|line| line.split_whitespace().take(2).eq(&number))?.to_owned();
+    Some(move |column| line.split_whitespace().nth(column).and_then(|word| word.parse().ok()).unwrap_or(0.0))
 }
 
 fn cpu_seconds(stat: &str) -> Result<f64> {

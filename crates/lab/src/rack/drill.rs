@@ -10,8 +10,8 @@ use super::layout::{Layout, SKEW};
 use super::plan::{JOURNAL_LEAD, Plan};
 use super::progress::Progress;
 use super::record::{Outage, Share};
-use super::trace;
 use super::verdict::{Outcome, judge_all};
+use super::{gauges, trace};
 use crate::cluster::PROMISED_RECOVERY;
 use anyhow::{Result, ensure};
 use std::path::Path;
@@ -117,15 +117,18 @@ impl Drill<'_> {
 
         let (runtime, clients, (end, ended)) = (self.runtime, self.clients, watch::channel(false));
         let (nodes, dir) = (self.hosts.endpoints(), self.dir);
-        let (outage, loads, trace) = std::thread::scope(|scope| {
+        let (outage, loads, trace, readings) = std::thread::scope(|scope| {
             let tracing = self.plan.trace.then(|| scope.spawn(|| trace::follow(&nodes, dir, cut, &ended)));
+            let gauging = self.plan.trace.then(|| scope.spawn(|| gauges::follow(dir, cut, &ended)));
             let driving = scope.spawn(|| runtime.block_on(clients.drive(number, cut, &ended)));
             let outage = self.cut_and_restore(number, cut).and_then(|()| self.watch(number, cut));
             end.send_replace(true);
             let trace = tracing.map(|tracing| tracing.join().expect("the trace panicked"));
-            (outage, driving.join().expect("the clients panicked"), trace.unwrap_or_default())
+            let readings = gauging.map(|gauging| gauging.join().expect("the gauges panicked"));
+            let loads = driving.join().expect("the clients panicked");
+            (outage, loads, trace.unwrap_or_default(), readings.unwrap_or_default())
         });
-        let mut outage = Outage { trace, ..outage? };
+        let mut outage = Outage { trace, readings, ..outage? };
         self.keep_evidence(number, &outage)?;
 
         self.progress.begin("bringing all nodes back", 0);

@@ -5,7 +5,7 @@ use super::damage::{Damager, ruin_recent};
 use super::layout::Layout;
 use super::network::{Network, proxy_between};
 use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan, is_keeper, name};
-use super::record::{Metadata, NodeRecord, Stalled, Traffic};
+use super::record::{Metadata, NodeRecord, Stage, Stalled, Traffic};
 use crate::cluster::{Node, ProcessGroup, Program, empty, poll, status_at};
 use crate::disk::damage::Files;
 use crate::disk::{Faults, wall_clock};
@@ -460,6 +460,9 @@ impl NodeRecord {
         note(&mut self.votes, is_serving(&status) && !status.learner);
         note(&mut self.ready, status.counts && status.loaded);
         note(&mut self.whole, is_serving(&status) && status.verified && status.lacking_bytes == 0);
+        if self.stages.last().is_none_or(|&(_, stage)| stage != Stage::of(&status)) {
+            self.stages.push((now, Stage::of(&status)));
+        }
         (self.state, self.detail, self.counters) = (status.state, status.detail, status.counters);
     }
 }

@@ -4,6 +4,7 @@
 //! `rack-outage` runs it on one machine. For several, each runs `rack-share` with the same plan and start time,
 //! and `rack-merge` judges the files that they leave. The machines never talk, except as nodes and clients.
 
+mod breakdown;
 mod caps;
 mod clients;
 mod coordination;
@@ -11,6 +12,7 @@ mod damage;
 mod disk_speed;
 mod drill;
 mod full_rate;
+mod gauges;
 mod hosts;
 mod lasting;
 mod layout;

@@ -106,7 +106,8 @@ pub struct Plan {
     /// or 30s with a log of 500MB or more]
     #[arg(long = "warm-up", value_name = "TIME", value_parser = parse_warm_up)]
     calm: Option<Duration>,
-    /// Report the disk's calls by purpose, and who uses the processors. With --json, for each second too
+    /// Report where the time goes: when the machines got through each phase, how busy they were, the disk's calls by purpose, and who
+    /// uses the processors. With --json, for each second too
     // There is no gain to measure. Off because it reads every node's metrics each second. Turn it on to find out why a
     // rate falls. See journal/full-machine-trace.md.
     #[arg(long)]
@@ -320,6 +321,13 @@ impl Plan {
     pub fn usual_window(&self) -> [Duration; 2] {
         let until = self.switch_first + JOURNAL_LEAD;
         [until + SHORTEST_USUAL_WINDOW.max((self.calm() / 2).saturating_sub(JOURNAL_LEAD)), until]
+    }
+
+    /// The parts of an outage that a trace tells apart, in seconds since the cut.
+    pub fn stretches(&self) -> [(&'static str, [f64; 2]); 4] {
+        let (back, usual) = (self.dark.as_secs_f64(), self.usual_window().map(|lead| -lead.as_secs_f64()));
+        let later = back + self.lasting.as_secs_f64();
+        [("usual", usual), ("dark", [0.0, back]), ("back", [back, later]), ("later", [later, f64::MAX])]
     }
 
     pub fn is_busy(&self, cluster: usize) -> bool {

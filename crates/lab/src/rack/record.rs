@@ -1,10 +1,12 @@
 //! What one machine did and saw, with no judgement. Times are seconds since the power was cut.
 
+use super::gauges::Reading;
 use super::plan::Plan;
 use crate::load::{Checks, Latencies, Window};
 use caulk_node::{Counters, State, Status};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Instant;
 
 /// Negative for a moment before the cut.
@@ -27,6 +29,7 @@ pub struct Outage {
     pub clients: Vec<ClientRecord>,
     pub traffic: Vec<Traffic>,
     pub trace: Vec<Sample>,
+    pub readings: Vec<Reading>,
     /// Survivors included: those that ran, and knew of no leader or did not serve, when the watch ended.
     pub stalled: Vec<Stalled>,
     /// What went wrong that no figure shows, such as a process that ended by itself.
@@ -50,6 +53,40 @@ pub enum Metadata {
     Lost,
 }
 
+/// What a returning node is at, or waits for. Where several apply, the first counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// It has yet to answer.
+    Starting,
+    /// It asks its peers what it may have forgotten, and fetches that.
+    Proving,
+    Leaderless,
+    Loading,
+    Fetching,
+    Verifying,
+    Done,
+}
+
+impl Stage {
+    pub fn of(status: &Status) -> Stage {
+        let stages = [
+            (!status.proven, Stage::Proving),
+            (status.leader.is_none(), Stage::Leaderless),
+            (!status.loaded, Stage::Loading),
+            (status.lacking_bytes > 0, Stage::Fetching),
+            (!status.verified, Stage::Verifying),
+        ];
+        stages.into_iter().find(|&(applies, _)| applies).map_or(Stage::Done, |(_, stage)| stage)
+    }
+}
+
+impl fmt::Display for Stage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct NodeRecord {
     pub cluster: usize,
@@ -67,6 +104,8 @@ pub struct NodeRecord {
     pub ready: Option<f64>,
     /// Serving, with every byte verified and no damage left.
     pub whole: Option<f64>,
+    /// When it was first seen in each stage, every time that changed.
+    pub stages: Vec<(f64, Stage)>,
     /// The rest is as of its last status, which is taken until it has got everywhere.
     pub state: State,
     pub detail: String,

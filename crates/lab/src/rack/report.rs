@@ -1,5 +1,6 @@
 //! Every machine's record brought together: the figures that matter, and a page with the rest.
 
+use super::breakdown::Breakdown;
 use super::lasting::Lasting;
 use super::plan::Plan;
 use super::record::{ClientRecord, Outage, Share, Traffic};
@@ -188,6 +189,8 @@ pub struct Report {
     problems: Vec<String>,
     /// Of each outage, with `--trace`.
     traces: Vec<Trace>,
+    /// Of the last, with `--trace`.
+    breakdown: Option<Breakdown>,
     #[serde(skip)]
     plan: Plan,
     /// The worst first.
@@ -274,6 +277,9 @@ impl Report {
             bystander: bystander.max_by(|a, b| a.rise().total_cmp(&b.rise())),
             problems: outages.iter().flat_map(|outage| outage.problems.clone()).collect(),
             traces: outages.iter().filter(|_| plan.trace).map(|outage| Trace::of(&plan, outage)).collect(),
+            breakdown: plan.trace.then(|| {
+                Breakdown::of(&plan, &Vec::from_iter(shares.iter().map(|it| &it.outages[completed - 1])))
+            }),
             plan,
             verdicts,
             shares,
@@ -476,6 +482,7 @@ fn row(verdict: &Verdict) -> [String; 11] {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.traces.iter().try_for_each(|trace| writeln!(f, "{trace}"))?;
+        self.breakdown.iter().try_for_each(|breakdown| writeln!(f, "{breakdown}"))?;
         for verdict in self.verdicts.iter().take(STORIES).rev() {
             let [outage, cluster, _, outcome, first_write, full_rate, ..] = row(verdict);
             writeln!(

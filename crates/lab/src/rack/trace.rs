@@ -150,17 +150,13 @@ pub struct Trace {
 
 impl Trace {
     pub fn of(plan: &Plan, outage: &Outage) -> Trace {
-        let (back, usual) = (plan.dark.as_secs_f64(), plan.usual_window().map(|lead| -lead.as_secs_f64()));
-        let later = back + plan.lasting.as_secs_f64();
-        let phases =
-            [("usual", usual), ("dark", [0.0, back]), ("back", [back, later]), ("later", [later, f64::MAX])];
         let figures = |second: &Second| {
             let latencies = second.latencies();
             [second.until, latencies.count() as f64 / (second.until - second.from), latencies.ms(0.99)]
         };
         let busy = outage.clients.iter().filter(|client| !client.seconds.is_empty());
         Trace {
-            phases: phases.map(|(name, times)| Phase::of(name, &outage.trace, times)),
+            phases: plan.stretches().map(|(name, times)| Phase::of(name, &outage.trace, times)),
             samples: outage.trace.clone(),
             clusters: busy
                 .map(|client| (client.cluster, client.seconds.iter().map(figures).collect()))
