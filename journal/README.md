@@ -193,6 +193,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Harder drills: fewer members down, private shares and a disk that slows](harder-drills.md)
 - [One planner for catching up](catching-up.md), with [the shortcut that was taken out](catching-up-shortcut.patch)
 - [Moving fewer bytes on a full machine](fewer-bytes.md), with [fewer checkpoints](fewer-checkpoints.patch), which lost
+- [Where the time goes in a rack outage](where-the-time-goes.md)
 - [Why a full machine falls below its rate](full-machine-trace.md), with [the experiments](full-machine-trace.patch)
 - [Sharing the disk by what it really gives](sharing-the-disk.md), with [the design that lost](sharing-the-disk-two-loops.patch)
 - [Testing failures that are silent](silent-failures.md)

@@ -224,6 +224,8 @@ fn on_one_disk_that_slows_lost_segments_are_fetched_and_the_trace_shows_who_read
         assert!(samples().any(|sample| sample["disk"][purpose][0].as_f64() > Some(0.0)), "no {purpose}");
     }
     assert!(samples().any(|sample| sample["cpu"]["survivors"].as_f64() > Some(0.0)));
+    let first_write = rows(&report["breakdown"], "phases").find(|phase| phase["name"] == "first write");
+    assert!(first_write.is_some_and(|phase| phase["machines"][2].as_f64() > Some(0.0)), "{report}");
     Ok(())
 }
 
