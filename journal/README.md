@@ -85,7 +85,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Telling a torn write from a corrupt one](torn-or-corrupt.md)
 - [Recycling segments, so that the log is written once](recycling-segments.md)
 - [Should a leader send a batch before it has synced it?](sending-before-the-sync.md)
-- [Numbering the writes](numbered-writes.md), with [a patch for heartbeats](heartbeat-waits-for-attendance.patch) that is not applied
+- [Numbering the writes](numbered-writes.md)
 - [The log is the same bytes on every node](one-layout-for-every-node.md)
 - [Four copies of the metadata, one of them at rest](metadata-copies.md)
 - [Verify the newest log at a start, and the rest later](lazy-verification.md)

@@ -17,7 +17,7 @@ number, and later calls `handle_synced` with it. Any input may come in between.
 2. **What a write carries is noted when it begins,** and only that takes effect when it ends.
 3. **A message or a task waits for the write that carries the last change before it.** It gets its number when it is first polled,
    or when a write begins. So no sender has to say what it depends on, and none can get that wrong.
-4. **A heartbeat waits only for its term and its records.** If it passes entries that are held, it names the entry before them.
+4. **A heartbeat waits only for its term and its records.** If it passes entries that are held, it names the entry before them. It passes none whose statement of attendance is older ([H2040](bugs/h2040-a-heartbeat-made-entries-look-late.md)).
 5. **An ageing timer has three states:** unwritten, in flight with a number, and done at a time. A change resets it to the first.
 6. **A leader still syncs before it sends,** for [the reason that we measured](sending-before-the-sync.md).
 7. **The write borrows the whole `Storage`,** and the node goes on with a `View`. Other changes to the files go along as *errands*.

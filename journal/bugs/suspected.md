@@ -126,12 +126,3 @@ The test does not print what it said. It did not come back in 24 runs. It later 
 It ends in a needless report of a possible loss, with three voters and a window of 75 ms. Nothing is lost. n1 loses power four times in 0.4 s, and the last loss tears blocks that it had just written, among them copies of its metadata.
 A peer then tells it that its disk has gone back by more than the window, so it vouches for nothing, and the end of n3's log is damaged too. Probably only an older, resting copy of n1's metadata was left, which names less than had aged.
 That was not confirmed, nor whether 0.3 does the same. There is no script.
-
-## A large put that never arrived
-
-`a_large_put_over_slow_links_deposes_nobody` timed out in 4 of 48 runs on a busy machine, once writes had their own thread. No follower had the entry after twice the time that it takes to send.
-By reading, a heartbeat passed the entry while that was being synced, with a newer statement of attendance, so that the followers dropped the entry as late. With [a patch](../heartbeat-waits-for-attendance.patch) that has such a heartbeat wait,
-the test passed 48 of 48 runs. The cause was not seen in a trace.
-
-The patch is not applied. It redraws the simulator's seeds, and seed 1298 of `usual`, without keepers, then fails: "n5 sent Reliance ... before that was written". There n5 is being removed, and turns into a learner
-in the write that its acknowledgement of entry 345 waits for. Its status shows only later entries as missing, so the oracle may be wrong to go by the memo. That was not confirmed. By reading, the patch only brings it to light.

@@ -969,3 +969,11 @@ The oracle now lets a read of the log be contradicted if its receipt is not genu
   Each trial now claims its subnet, and takes another folder if that is in use.
 - **Chaos let any three of five disks forget during a removal,** and then asked for writes. With seed 286392282 the removal ends first, so that they are three of four voters, and the protocol prescribes a report.
   That report is now counted, if it is uncertain, has one of those two reasons and lies beyond the other nodes' logs. `caulk recover` must then keep every acknowledged write. A second reader accepted a draft that had only the first reason.
+
+## A voter that turns into a learner
+
+The oracle lets a message leave only if a proven node's memo backs it. In seed 1298 of `usual`, a voter that was being removed acknowledged entry 345, and became a learner in the same write.
+That write stores no such memo, so the oracle objected. But the disk held the entry's bytes, and the metadata named it. The trace shows both synced before the message left.
+
+In the one step in which a node ceases to be proven, the oracle now reads the disk's metadata, and asks of it what it asks of a memo. All other steps are judged as before.
+The script is `in_flight/a_voter_acknowledges_with_the_write_that_makes_it_a_learner`, whose three stories each fail under the old check.

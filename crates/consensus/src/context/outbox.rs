@@ -184,8 +184,10 @@ impl Outbox {
             let beat = append_in(message).filter(|it| matches!(it.payload, AppendPayload::Nothing))?;
             let mut to_same_peer = self.messages.waiting().filter(|(peer, _)| peer == to);
             let first = to_same_peer.find_map(|(_, message)| append_in(message))?;
-            let may_pass =
-                first.leader_id == beat.leader_id && !matches!(first.payload, AppendPayload::Jump(_));
+            // A follower would drop the entries as late if the heartbeat had a newer statement of attendance.
+            let may_pass = (first.leader_id, first.attendance_changes)
+                == (beat.leader_id, beat.attendance_changes)
+                && !matches!(first.payload, AppendPayload::Jump(_));
             (may_pass && self.synced_term == Some((message.era, message.term)))
                 .then_some((place, first.after))
         })?;

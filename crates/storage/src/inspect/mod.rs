@@ -34,6 +34,9 @@ pub struct Inspection {
     pub version: Version,
     /// The term in the metadata, if any copy can be read.
     pub term: Option<u32>,
+    /// The metadata records a vote in that term.
+    #[serde(skip)]
+    pub has_voted: bool,
     /// The first entry that is intact.
     pub first_index: u64,
     /// The end of the log: `synced_to`, or the last entry that follows it without a gap.
@@ -127,6 +130,7 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
         copies.into_iter().max_by_key(|copy| copy.stored.sequence).map(|copy| copy.stored.metadata);
     report.name = Some(owner.name).filter(|name| !name.is_empty());
     report.term = metadata.as_ref().map(|metadata| metadata.hard_state.term.0);
+    report.has_voted = metadata.as_ref().is_some_and(|metadata| metadata.hard_state.has_voted());
     report.trim = metadata.as_ref().map(|metadata| metadata.trim);
     report.synced_to = metadata.as_ref().map(|metadata| metadata.synced_to.end());
     report.commit = metadata.as_ref().map(|metadata| metadata.commit);
