@@ -38,8 +38,8 @@ impl Leader {
         let prompt = self.keeping_up(cx).filter(|voter| !self.followers[voter].is_stalled());
         // If two are absent, one is enough, for any four that lack a member of the trio include both. The other then counts as soon as it is back.
         let are_three_enough = trio.is_some() || silent.len() == 2 && self.keepers_help(prompt, cx);
-        let goes_on = cx.voters().has_trios() && silent.len() == if are_three_enough { 2 } else { 1 };
-        let absent = silent.filter(|_| goes_on);
+        let goes_on = cx.voters().has_trios() && silent.len() <= if are_three_enough { 2 } else { 1 };
+        let absent = silent.filter(|_| goes_on).except(trio.unwrap_or_default());
         let known = self.absentee.filter(|&(member, _)| absent.contains(member));
         let is_new = |&member: &Member| !cx.own_conditions().roster.away.contains(member);
         self.absentee = known.or_else(|| absent.iter().min_by_key(is_new).map(|member| (member, now)));
