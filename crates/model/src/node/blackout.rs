@@ -55,7 +55,8 @@ impl Node {
     /// How many epochs a survey of everyone passes.
     pub(super) fn epochs_to_pass(&self, target: EntryId, env: &Environment) -> u16 {
         let is_vouched = env.on(Switch::OneWitnessNoLeap) && self.answers.iter().flatten().any(|a| a.serving);
-        if self.is_blackout(target, env) && !env.on(Switch::NoLeaps) && !is_vouched { LEAP } else { 1 }
+        let may_be_lost = self.is_blackout(target, env) || self.may_rest_on_a_declaration(target, env);
+        if may_be_lost && !env.on(Switch::NoLeaps) && !is_vouched { LEAP } else { 1 }
     }
 
     /// What a leader tells its followers: the newest commit that has aged on each voter.
@@ -80,6 +81,15 @@ impl Node {
                 false => std::cmp::max_by_key(theirs, *own, |aged| aged.1),
             };
         }
+    }
+
+    /// Whether a keeper's disk ends before where a voter knows its gate to have been. No keeper's record is then believed.
+    pub(super) fn knows_of_a_keepers_image(&self, env: &Environment) -> bool {
+        let is_old = |k: usize| {
+            let end = self.tails[k].map(|(_, tail)| env.tree.term_index(tail.end));
+            self.answers.iter().flatten().any(|a| end.is_some_and(|end| end < a.gates[k]))
+        };
+        (0..KEEPERS).any(is_old) && !env.on(Switch::ImagesOfKeepersDeny)
     }
 
     /// A disk that lacks what any answer knows to have aged on it denies nothing.

@@ -56,11 +56,12 @@ impl Node {
     }
 
     fn is_kept_denied_by(&self, heeds_gates: bool, q: NodeSet, target: EntryId, env: &Environment) -> bool {
+        let heeds_gates = heeds_gates && !self.knows_of_a_keepers_image(env);
         let vouches = |k: usize, named: Run| {
             self.tails[k].is_some_and(|(run, tail)| {
                 (run == named
                     || tail.stopped & run_bit(named) != 0
-                    || heeds_gates && tail.shut & run_bit(named) != 0
+                    || heeds_gates && (tail.shut | tail.moving) & run_bit(named) != 0
                     || named != 0 && env.on(Switch::AnyRunVouches))
                     && env.tree.term_index(tail.end) <= env.tree.term_index(target)
             })
@@ -144,6 +145,13 @@ impl Node {
             subsets(voters & !witnesses).filter(move |q| q.count_ones() == majority(voters))
         };
         of(config.voters).chain(of(config.other))
+    }
+
+    /// Whether only a keeper's disk that is declared power-safe may have denied that a majority committed more.
+    pub(super) fn may_rest_on_a_declaration(&self, best: EntryId, env: &Environment) -> bool {
+        self.tails.iter().flatten().any(|(_, tail)| tail.moving != 0)
+            && !env.on(Switch::DeclarationsNeedNoLeap)
+            && self.majorities_without_a_witness(best, env).any(|q| !self.is_kept_denied(q, best, env))
     }
 
     /// All the voters have answered. A majority that may have used keepers must still be heard on all its disks.

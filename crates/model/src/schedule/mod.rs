@@ -76,6 +76,9 @@ pub fn run(seed: u64, switch: Switch, strict: bool, trace: bool, stats: &mut Sta
     }
     let mut w = World::new(rng, switch, setup, faults, stats);
     (w.strict, w.trace) = (strict, trace);
+    if switch.moves_gates() {
+        w.draw_safe_disks();
+    }
     w.note(format_args!("{setup:?} {faults:?}"));
     // Only the safety of those alternatives is modelled.
     let result = hostile(&mut w).and_then(|()| {

@@ -14,6 +14,9 @@ fn draw_gates(w: &mut World, chance: usize) {
 pub(super) fn shuffle_keepers(w: &mut World) -> Check {
     if w.env.keepers != 0 {
         draw_gates(w, 50);
+        if w.env.switch.moves_gates() {
+            w.shuffle_safe_disks();
+        }
         for k in keepers(w.env.keepers) {
             if w.rng.percent(6) {
                 let loses_power = w.rng.percent(70);
@@ -153,6 +156,9 @@ pub(super) fn kept_blackout(w: &mut World) -> Check {
     (w.keepers_up, w.keepers_near) = (all, all);
     draw_gates(w, 60);
     calm(w, voters, 2 * W + 2)?;
+    if w.env.switch.moves_gates() {
+        w.shuffle_safe_disks();
+    }
     match if reports { w.rng.below(5) } else { 4 } {
         0 => restart_after_a_stop_on_keepers(w, few, voters & !few)?,
         1 => leap(w, voters)?,
