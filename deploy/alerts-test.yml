@@ -362,6 +362,16 @@ tests:
         eval_time: 5m
         exp_samples:
           - { labels: '{alertname="CaulkDiskDropsSyncs", instance="caught"}', value: 1 }
+  - name: a keeper that has lost its standing warns
+    interval: 1m
+    input_series:
+      - { series: 'caulk_keeper_lost_standing{cluster="a", instance="caught"}', values: 0 1x4 }
+      - { series: 'caulk_keeper_lost_standing{cluster="a", instance="safe"}', values: 0x5 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="CaulkKeeperNotPowerSafe", instance="caught"}', value: 1 }
   - name: a gap in the revisions is news for an hour, and not again after a restart
     interval: 1m
     input_series:

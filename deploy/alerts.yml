@@ -154,6 +154,12 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has not counted its keeper {{ $labels.keeper }} for ten minutes."
           action: "The next failure may make writes slow. `caulk status` says what is the matter with the keeper."
+      - alert: CaulkKeeperNotPowerSafe
+        expr: caulk_keeper_lost_standing == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has a keeper at {{ $labels.instance }} whose disk was declared power-safe, and drops synced writes."
+          action: "It now counts as an ordinary keeper. Drop --power-safe-disk on every disk of that kind, until it has passed a power cut."
       - alert: CaulkBackupLate
         expr: time() - caulk_backup_timestamp_seconds > 2 * caulk_backup_interval_seconds
         for: 15m

@@ -45,6 +45,16 @@ pub struct Kept {
     pub knows_members_at: [TermIndex; 2],
 }
 
+/// What a keeper's reply to a leader says of its gate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Passage {
+    Shut,
+    /// For W by now.
+    Open,
+    /// Its disk is power-safe, and shows this end. The reply counts that far.
+    MovedTo(TermIndex),
+}
+
 /// A keeper's answer to a survey.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tail {
@@ -78,23 +88,40 @@ pub struct PastRuns {
     pub stopped: Vec<RunId>,
     /// Those whose gates are shut. If one had been open, it has the keeper's end of when it shut.
     pub shut: Vec<(RunId, TermIndex)>,
+    /// Since version 4: those whose gates move, each with the end to which it was last moved. It is saved and sent after the rest.
+    #[serde(skip)]
+    pub moving: MovingGates,
 }
+
+/// See [`PastRuns::moving`].
+pub type MovingGates = Vec<(RunId, TermIndex)>;
 
 impl PastRuns {
     pub(crate) fn shut_at(&self, run: RunId) -> Option<TermIndex> {
         self.shut.iter().find(|&&(id, _)| id == run).map(|&(_, at)| at)
     }
 
+    pub(crate) fn moved_to(&self, run: RunId) -> Option<TermIndex> {
+        self.moving.iter().find(|&&(id, _)| id == run).map(|&(_, at)| at)
+    }
+
+    pub(crate) fn note_move(&mut self, run: RunId, to: TermIndex) {
+        self.erase_gate(run);
+        remember(&mut self.moving, (run, to));
+    }
+
     pub(crate) fn note_stop(&mut self, run: RunId) {
-        self.erase_shut(run);
+        self.erase_gate(run);
         remember(&mut self.stopped, run);
     }
 
     pub(crate) fn note_shut(&mut self, run: RunId, at: TermIndex) {
+        self.erase_gate(run);
         remember(&mut self.shut, (run, at));
     }
 
-    pub(crate) fn erase_shut(&mut self, run: RunId) {
+    pub(crate) fn erase_gate(&mut self, run: RunId) {
+        self.moving.retain(|&(id, _)| id != run);
         self.shut.retain(|&(id, _)| id != run);
     }
 }

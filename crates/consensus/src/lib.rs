@@ -98,7 +98,7 @@ pub use hard_state::HardState;
 pub use health::Condition;
 pub use incarnations::{Incarnations, Lineage};
 pub use keeper::{Keeper, KeeperDisk, KeeperState, KeeperWork, KeptBatch};
-pub use keeping::{PastRuns, Tail};
+pub use keeping::{MovingGates, PastRuns, Tail};
 pub use loaded::Loaded;
 pub use log::{
     Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Recent, Skipped,

@@ -182,8 +182,10 @@ pub enum Reply {
     TailWithRuns(Box<Tail>, crate::PastRuns, bool),
     /// As `Kept`, but it counts for no commit, since the keeper's gate has not been open for W.
     KeptBehindGate(Box<Kept>),
-    /// Since version 4: from a keeper whose disk keeps every sync. As `Kept` if it says that it counts, or else as `KeptBehindGate`.
-    KeptOnSafeDisk(Box<Kept>, bool),
+    /// Since version 4: from a keeper whose disk keeps every sync. It counts for commits up to this end, to which its gate has moved.
+    KeptOnSafeDisk(Box<Kept>, TermIndex),
+    /// Since version 4: as `TailWithRuns`, and its [`crate::PastRuns::moving`].
+    TailOnSafeDisk(Box<Tail>, crate::PastRuns, bool, crate::MovingGates),
 }
 
 impl Body {
@@ -203,6 +205,10 @@ impl From<Tail> for Reply {
     fn from(mut tail: Tail) -> Reply {
         match (std::mem::take(&mut tail.past), tail.covers_all_runs) {
             (past, false) if past == Default::default() => Reply::Tail(Box::new(tail)),
+            (mut past, covers_all_runs) if !past.moving.is_empty() => {
+                let moving = std::mem::take(&mut past.moving);
+                Reply::TailOnSafeDisk(Box::new(tail), past, covers_all_runs, moving)
+            }
             (past, covers_all_runs) => Reply::TailWithRuns(Box::new(tail), past, covers_all_runs),
         }
     }
@@ -321,6 +327,8 @@ pub enum Note {
     Stopping,
     /// In reply: no write would be quicker if it waited.
     MayStop,
+    /// R16, since version 4: to a keeper's new run. That earlier run had said that its gate was saved at this end.
+    GateWasAt(crate::RunId, TermIndex),
 }
 
 /// Which entries a node wants read.
@@ -491,7 +499,8 @@ impl Message {
                     | Reply::AnswerWithAgedLogs(..)
                     | Reply::AnswerWithStamps(..)
                     | Reply::Tail(_)
-                    | Reply::TailWithRuns(..),
+                    | Reply::TailWithRuns(..)
+                    | Reply::TailOnSafeDisk(..),
                 ..
             } | Body::Stale(_)
                 | Body::Note(Note::Fetched(_) | Note::Refused { .. })

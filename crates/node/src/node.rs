@@ -217,8 +217,9 @@ impl Node {
 
     /// What the machine has on record of this node's disk. The file `drops-syncs` must already be there, or gone, to match.
     pub fn handle_disk_record(&mut self, record: crate::DiskRecord) {
-        if let Kind::Full(replica, _) = &mut self.0 {
-            replica.handle_disk_record(record);
+        match &mut self.0 {
+            Kind::Full(replica, _) => replica.handle_disk_record(record),
+            Kind::Keeper(keeper) => keeper.handle_disk_record(record),
         }
     }
 

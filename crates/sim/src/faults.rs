@@ -30,7 +30,10 @@ impl World {
             Kill::Crash => {}
             Kill::PowerLoss { forget, remains } if member.is_keeper() => {
                 self.tally.add("power losses of a keeper", 1);
-                let forget = if self.setup.safe_disks.contains(member) { Duration::ZERO } else { forget };
+                // To forget more than W is to be put back to an image.
+                let is_kept =
+                    self.setup.safe_disks.contains(member) && forget <= self.setup.config.fsync_window;
+                let forget = if is_kept { Duration::ZERO } else { forget };
                 self.cut_power(member, forget, remains, Offset::MAX);
                 self.reboot(member, was_running);
             }
@@ -220,7 +223,12 @@ impl World {
     /// Applies a fault to a disk and tells the oracle. Returns false if it was taken back.
     fn try_fault(&mut self, member: NodeId, fault: impl FnOnce(&mut World) -> Cause) -> bool {
         if member.is_keeper() {
-            if !matches!(fault(self), Cause::PowerLoss { lied: false, .. }) {
+            let cause = fault(self);
+            if matches!(cause, Cause::PowerLoss { lied: true, .. } | Cause::DiskDamage(DiskDamage::OlderCopy))
+            {
+                self.oracle.handle_keeper_going_back(member);
+            }
+            if !matches!(cause, Cause::PowerLoss { lied: false, .. }) {
                 self.oracle.handle_keeper_harm(member);
             }
             return true;

@@ -199,6 +199,19 @@ fn keepers_cost_no_write_in_a_blackout_and_hold_up_no_cluster_by_misbehaving() {
 }
 
 #[test]
+fn with_power_safe_keepers_no_honest_blackout_needs_a_person() {
+    let report = simulate_with(WithKeepers::PowerSafe, Climate::Blackout, 0, 30);
+    reach(&report, &["staggered blackouts in which commits rested on keepers"]);
+}
+
+#[test]
+fn a_false_declaration_costs_no_write_in_a_rack_outage() {
+    let report = simulate_with(WithKeepers::FalselySafe, Climate::Rack, 0, 30);
+    reach(&report, &["entries committed with keepers"]);
+    assert_eq!(report.excused_lost_writes, 0);
+}
+
+#[test]
 fn fixed_seeds_of_ragged_outages_lose_no_write_that_has_a_copy() {
     let report = simulate(Climate::Ragged, 0, 100);
     ceilings::check(&report);

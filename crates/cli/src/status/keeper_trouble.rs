@@ -20,6 +20,12 @@ pub enum KeeperTrouble {
     NotCounted,
     Leaving,
     Disk,
+    /// It runs with `--power-safe-disk`, on a disk that is on record.
+    LostStanding,
+    /// It runs with that flag, in a cluster whose version cannot say so.
+    NotYetPowerSafe,
+    /// It is the only one that is not power-safe, and a majority needs both.
+    HoldsUpSafeKeeper,
     /// It runs, and the cluster has no record of it.
     NotAdded {
         address: String,
@@ -58,6 +64,10 @@ impl KeeperTrouble {
             KeeperTrouble::NotCounted => "does not count yet. That takes a few seconds after its start.".into(),
             KeeperTrouble::Leaving => "is being removed, which ends once every voter answers. Let it run until then.".into(),
             KeeperTrouble::Disk => "has a disk that is full or fails. Make room, or start it on another disk.".into(),
+            KeeperTrouble::LostStanding => "was declared power-safe, but its disk has dropped synced writes, so it counts as an ordinary keeper. \
+                 Drop --power-safe-disk on every disk of that kind, until it has passed a power cut.".into(),
+            KeeperTrouble::NotYetPowerSafe => "runs with --power-safe-disk, which does nothing until `caulk finalize`.".into(),
+            KeeperTrouble::HoldsUpSafeKeeper => "is not power-safe, so the other keeper too stands in only after 5 s. Give both such disks.".into(),
             KeeperTrouble::NotAdded { address } => {
                 format!("is not on the cluster's record. Stop it, or run `caulk keeper add {name} --peer-urls {address}`.")
             }

@@ -20,7 +20,9 @@ pub fn warnings(guide: &Status, answers: &[Answer]) -> Vec<Warning> {
         let has_failed =
             |it: &Answer| it.status.is_err() && keeper.client_urls.contains(&it.endpoint.to_string());
         let trouble = match own {
-            Some(own) => own_trouble(own, guide).or_else(|| standing(keeper, KeeperTrouble::CutOff)),
+            Some(own) => own_trouble(own, guide)
+                .or_else(|| standing(keeper, KeeperTrouble::CutOff))
+                .or_else(|| declaration(own, guide)),
             None if keeper.leaving => Some(KeeperTrouble::Leaving),
             None if answers.iter().any(has_failed) => Some(KeeperTrouble::Silent),
             None if keeper.rack.is_some() => standing(keeper, KeeperTrouble::Silent),
@@ -55,6 +57,20 @@ pub fn own_trouble(own: &Status, guide: &Status) -> Option<KeeperTrouble> {
         () if own.role != Role::Keeper => Some(KeeperTrouble::NoFlag),
         () if ![0, guide.cluster_id].contains(&own.cluster_id) => Some(KeeperTrouble::OtherCluster),
         () => (own.disk_full || !own.damage.is_empty()).then_some(KeeperTrouble::Disk),
+    }
+}
+
+/// Why it does not stand in at once, if it or the other keeper was meant to.
+fn declaration(own: &Status, guide: &Status) -> Option<KeeperTrouble> {
+    match own.declared_power_safe {
+        _ if own.power_safe => None,
+        true if own.drops_syncs => Some(KeeperTrouble::LostStanding),
+        true => own.cluster_version.map(|_| KeeperTrouble::NotYetPowerSafe),
+        false => guide
+            .keepers
+            .iter()
+            .any(|it| it.power_safe && it.address != own.address)
+            .then_some(KeeperTrouble::HoldsUpSafeKeeper),
     }
 }
 

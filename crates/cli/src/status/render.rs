@@ -129,6 +129,7 @@ fn row(node: &NodeReport) -> [String; 9] {
         match () {
             () if status.removed => "removed".into(),
             () if status.learner => "learner".into(),
+            () if status.power_safe => "power-safe keeper".into(),
             () => word(status.role),
         },
         status.term.to_string(),

@@ -129,6 +129,15 @@ impl Context {
 
     /// Returns whether any of it is new.
     pub fn learn_aged_logs(&mut self, news: &AgedLogs) -> bool {
+        let has_moved = |keeper| {
+            news.gate_of(keeper).map(|it| it.1) > self.hard.aged_logs().gate_of(keeper).map(|it| it.1)
+        };
+        // R16: no later commit may come to take it along, and the next may rest on that keeper.
+        if self.hard.records().to_saved().is_on_keepers()
+            && self.log.configuration().keeper_set().iter().any(has_moved)
+        {
+            self.schedule.save_soon(self.now);
+        }
         let is_new = self.hard.learn_aged_logs(news);
         if is_new {
             self.out.update_memo();

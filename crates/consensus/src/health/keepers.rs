@@ -95,6 +95,16 @@ impl<'a> KeptMajorities<'a> {
         self.first_that_is(Standing::Reported)
     }
 
+    /// Whether a disk that is declared power-safe may be all that clears a majority. If the declaration is false, a commit may be gone
+    /// without a trace, as after a blackout.
+    pub fn may_rest_on_a_declaration(&self) -> bool {
+        let is_denied = |&majority: &Members| {
+            self.has_stopped(majority)
+                || self.on_record(majority, |runs| has_voucher(runs, self.end, self.answers))
+        };
+        all(self.answers).any(|it| !it.past_runs.moving.is_empty()) && !self.majorities.iter().all(is_denied)
+    }
+
     /// Row 4a: the keepers whose disks have not been heard, if one of them may have been sent entries. Even a commit that needed no keeper
     /// may have its last copy there.
     pub fn may_hold_more(&self) -> Members {
@@ -116,7 +126,10 @@ impl<'a> KeptMajorities<'a> {
     fn standing_of(&self, majority: Members) -> Standing {
         let has_voucher = |runs| has_voucher(runs, self.end, self.answers);
         let is_vouched_for = self.on_record(majority, has_voucher);
-        let is_shut_out = |runs| has_voucher(runs) || self.were_shut(runs, majority);
+        let is_shut_out = |runs| {
+            has_voucher(runs)
+                || !self.has_an_old_keeper() && (self.were_shut(runs, majority) || self.has_moved(runs))
+        };
         match () {
             () if self.is_strict && !self.silent().is_empty() => Standing::Awaited,
             () if is_vouched_for || self.has_stopped(majority) => Standing::Cleared,
@@ -146,6 +159,27 @@ impl<'a> KeptMajorities<'a> {
         let is_recent =
             |at: TermIndex| at.term == end.term && all(self.answers).all(|it| it.commit.term_index() <= at);
         !self.is_strict && (all_agree || runs.iter().filter_map(shut_at).any(is_recent))
+    }
+
+    /// Whether the gate of one of these `runs` moves, and its disk shows nothing beyond the end.
+    fn has_moved(&self, runs: Runs) -> bool {
+        let denies = |run: Run| {
+            let answer = self.answers[run.keeper].as_ref();
+            answer.is_some_and(|it| {
+                it.past_runs.moved_to(run.id).is_some() && it.written_at_least <= self.end.term_index()
+            })
+        };
+        !self.is_strict && runs.iter().any(denies)
+    }
+
+    /// Whether a keeper's disk ends before where a voter knows that it saved its gate. It is an old image, or has dropped syncs. The
+    /// other may be no better, so no gate is then believed.
+    fn has_an_old_keeper(&self) -> bool {
+        self.configuration.keeper_set().except(self.unheard()).iter().any(|keeper| {
+            let known =
+                all(self.answers).filter_map(|it| it.aged_logs.gate_of(keeper)).map(|(_, end)| end).max();
+            self.answers[keeper].as_ref().is_some_and(|it| Some(it.written_at_least) < known)
+        })
     }
 
     /// This needs no records. It needs every keeper, since the majority may have struck any off.

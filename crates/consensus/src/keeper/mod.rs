@@ -12,7 +12,7 @@ mod tests;
 pub use state::{KeeperState, KeptBatch};
 
 use crate::context::{AddressBook, Held};
-use crate::keeping::{Keep, Kept, LONGEST_QUIET, Tail};
+use crate::keeping::{Keep, Kept, LONGEST_QUIET, Passage, Tail};
 use crate::message::{Body, Note, Reply, Request};
 use crate::nonces::{Nonces, ReceiverNonce};
 use crate::{
@@ -69,6 +69,8 @@ pub enum KeeperWork {
     Put(Term, Batch),
     /// Read the first part of this that is held, and give it to [`Keeper::handle_read`].
     Read(FetchRequest),
+    /// Put the disk on record: it was declared power-safe, and has taken back a save.
+    Blame,
 }
 
 impl Keeper {
@@ -135,11 +137,6 @@ impl Keeper {
         self.is_partly_unread = is_partly_unread;
     }
 
-    /// Whether the disk is taken to keep every sync, and the cluster's version can say so. Call it whenever that changes.
-    pub fn set_power_safe(&mut self, is_power_safe: bool) {
-        self.is_power_safe = is_power_safe;
-    }
-
     /// A batch that a leader of `term` sent has turned out to be readable after all.
     pub fn handle_found(&mut self, term: Term, range: &EntryRange) {
         self.state.on_found(term, range);
@@ -180,7 +177,11 @@ impl Keeper {
                             self.open_gate(now, open_for);
                             self.succession.learn(keep.leader_id, keep.commit, end);
                         }
-                        self.reply_to_keep(now, from, message.term, *keep)
+                        let (kept, batch) = self.on_keep(now, from, *keep);
+                        if !open_for.is_zero() {
+                            self.move_gate();
+                        }
+                        (self.reply_at_the_gate(now, kept), batch.map(|it| KeeperWork::Put(message.term, it)))
                     }
                     _ => return None,
                 };
@@ -188,6 +189,9 @@ impl Keeper {
                 return work;
             }
             Body::Note(Note::Fetch { request, .. }) => return Some(KeeperWork::Read(request)),
+            Body::Note(Note::GateWasAt(run, end)) if self.has_gone_back(run, end) => {
+                return Some(KeeperWork::Blame);
+            }
             Body::Note(Note::Members(theirs)) => self.hear_of_members(theirs),
             Body::Note(Note::Resigned) => _ = self.leader.take_if(|following| following.leader == from),
             _ => {}
@@ -254,20 +258,12 @@ impl Keeper {
         receiver == self.nonces.own()
     }
 
-    fn reply_to_keep(
-        &mut self,
-        now: Time,
-        from: Member,
-        term: Term,
-        keep: Keep,
-    ) -> (Reply, Option<KeeperWork>) {
-        let (kept, batch) = self.on_keep(now, from, keep);
-        let reply = match (Box::new(kept), self.gate.lets_count(now)) {
-            (kept, counts) if self.is_power_safe => Reply::KeptOnSafeDisk(kept, counts),
-            (kept, true) => Reply::Kept(kept),
-            (kept, false) => Reply::KeptBehindGate(kept),
-        };
-        (reply, batch.map(|batch| KeeperWork::Put(term, batch)))
+    fn reply_at_the_gate(&self, now: Time, kept: Kept) -> Reply {
+        match self.passage(now) {
+            Passage::Shut => Reply::KeptBehindGate(Box::new(kept)),
+            Passage::Open => Reply::Kept(Box::new(kept)),
+            Passage::MovedTo(end) => Reply::KeptOnSafeDisk(Box::new(kept), end),
+        }
     }
 
     /// Returns the reply, and the entries that are new.
@@ -355,11 +351,6 @@ impl Keeper {
         &self.state
     }
 
-    /// See [`Keeper::set_power_safe`].
-    pub fn is_power_safe(&self) -> bool {
-        self.is_power_safe
-    }
-
     /// What it tells a survey, if its disk has these batches.
     pub fn tail<'a>(&self, held: impl Iterator<Item = &'a KeptBatch>) -> Tail {
         let (mut ranges, mut configurations) = (Vec::new(), Configurations::default());
@@ -373,7 +364,9 @@ impl Keeper {
             true => (std::cmp::max_by_key(end, commit, EntryId::term_index), EntryId::GENESIS),
             false => (end, commit),
         };
-        let (past, covers_all_runs) = (self.state.past.clone(), self.succession == Succession::Complete);
+        let (mut past, covers_all_runs) = (self.state.past.clone(), self.succession == Succession::Complete);
+        // Whoever has dropped the flag may have ceased to trust the disk.
+        past.moving.retain(|_| self.is_power_safe);
         Tail {
             run: self.run,
             past,

@@ -15,6 +15,7 @@ pub use leader::{Backlog, MOST_HELD_BYTES};
 
 use crate::context::Context;
 use crate::hard_state::Vote;
+use crate::keeping::Passage;
 use crate::message::{Note, Reply, VoteRequest};
 use crate::records::Promise;
 use crate::{Event, LeaderId, Member, Members, Run, Term, Time};
@@ -250,12 +251,12 @@ impl Role {
                 self.act_on(outcome, follower, cx);
             }
             (Role::Leader(leader), Reply::Ack(ack)) => leader.on_ack(from, *ack, cx),
-            (Role::Leader(leader), Reply::Kept(kept)) => leader.on_kept(from, *kept, true, false, cx),
+            (Role::Leader(leader), Reply::Kept(kept)) => leader.on_kept(from, *kept, Passage::Open, cx),
             (Role::Leader(leader), Reply::KeptBehindGate(kept)) => {
-                leader.on_kept(from, *kept, false, false, cx)
+                leader.on_kept(from, *kept, Passage::Shut, cx)
             }
-            (Role::Leader(leader), Reply::KeptOnSafeDisk(kept, counts)) => {
-                leader.on_kept(from, *kept, counts, true, cx)
+            (Role::Leader(leader), Reply::KeptOnSafeDisk(kept, end)) => {
+                leader.on_kept(from, *kept, Passage::MovedTo(end), cx)
             }
             (Role::Leader(leader), Reply::Mismatch { attempt, chain }) => {
                 leader.on_mismatch(from, attempt, &chain, cx);

@@ -18,6 +18,9 @@ const SPARE_TIMEOUTS: u32 = 60;
 /// The longest pause before a failed disk is tried again, in election timeouts. Each return makes the voters save a roster.
 const MOST_RETRY_TIMEOUTS: u32 = 8;
 
+const BLAME: &str = "this disk was declared power-safe, and has dropped a write that it had synced, or an old image of it was put back. \
+    It now counts as any other. The file `drops-syncs` records that; delete it once the disk's write cache is safe";
+
 pub struct Joined {
     pub keeper: Keeper,
     pub store: KeeperStore,
@@ -62,6 +65,7 @@ impl Joined {
             has_put,
             unread,
         };
+        joined.review_disk(context);
         joined.step(context);
         joined
     }
@@ -96,7 +100,11 @@ impl Joined {
                 context.counters.bytes_served += batch.as_ref().map_or(0, |batch| batch.range.bytes());
                 self.keeper.handle_read(from, request, batch);
             }
-            None => {}
+            Some(KeeperWork::Blame) if !self.store.drops_syncs => {
+                context.notice(Level::Error, BLAME.into());
+                self.store.mark_drops_syncs().unwrap_or_else(|failure| self.fail(context, failure));
+            }
+            Some(KeeperWork::Blame) | None => {}
         }
         self.review_disk(context);
     }
@@ -134,6 +142,9 @@ impl Joined {
             (self.failures, self.shown_commit) = (0, commit);
         }
         let (opens_gate, now) = (self.keeper.must_save_every_copy(), context.now());
+        if self.save_at <= now {
+            self.keeper.move_gate();
+        }
         let is_urgent = opens_gate || self.keeper.state().must_replace(&self.saved);
         if self.save_at <= now || self.failure.is_none() && is_urgent {
             // A quiet keeper may not save again, and damage to one copy must not make it forget a shut gate or a clean stop.
@@ -232,9 +243,14 @@ impl Joined {
             context.now() + context.config.election_timeout * self.failures.min(MOST_RETRY_TIMEOUTS);
     }
 
-    fn review_disk(&mut self, context: &Context) {
-        let is_declared = context.config.has_power_safe_disk;
-        self.keeper.set_power_safe(is_declared && self.store.version() >= Version::FOURTH);
+    pub fn review_disk(&mut self, context: &Context) {
+        if self.store.drops_syncs {
+            self.keeper.distrust_disk();
+        } else {
+            self.keeper.set_power_safe(
+                context.config.has_power_safe_disk && self.store.version() >= Version::FOURTH,
+            );
+        }
         self.keeper.set_partly_unread(self.store.is_partly_unread());
         self.keeper.set_disk(match self.failure {
             Some(_) => KeeperDisk::Failed,

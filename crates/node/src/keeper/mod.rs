@@ -12,7 +12,7 @@ use crate::log::{Blank, Caller, Contacts, SealedCard};
 use crate::packet::{Outgoing, Packet, Stamp};
 use crate::status::Counters;
 use bytes::Bytes;
-use caulk_consensus::{Configuration, Keeper, Link, Member, Rng, Tail, Time, Version};
+use caulk_consensus::{Configuration, DiskRecord, Keeper, Link, Member, Rng, Tail, Time, Version};
 use caulk_storage::{ClusterId, KeeperStore, OpenError, Refusal, Unsupported};
 use joined::Joined;
 use std::collections::VecDeque;
@@ -97,6 +97,14 @@ impl KeeperNode {
         {
             blank.callers.push(address);
             self.context.output.push_back(Output::PeersChanged);
+        }
+    }
+
+    /// It is repeated while it is not clear, so a keeper that has yet to join misses nothing.
+    pub fn handle_disk_record(&mut self, record: DiskRecord) {
+        if let Life::Joined(joined) = &mut self.life {
+            joined.store.drops_syncs = record != DiskRecord::Clear;
+            joined.review_disk(&self.context);
         }
     }
 

@@ -49,7 +49,7 @@ impl KeeperNode {
 
     fn describe(&self, joined @ Joined { keeper, store, failure, .. }: &Joined, status: &mut Status) {
         let (now, contacts, state) = (self.context.now(), &self.context.contacts, keeper.state());
-        status.cluster_version = Some(store.version());
+        (status.cluster_version, status.drops_syncs) = (Some(store.version()), store.drops_syncs);
         if let Some((leader, heard_at)) = keeper.leader(now) {
             status.leader = Some(contacts.name(leader));
             status.leader_silent_ms = now.saturating_sub(heard_at).as_millis() as u64;
@@ -72,6 +72,7 @@ impl KeeperNode {
             () if status.leader.is_none() && status.last_index == 0 => (State::Serving, EMPTY),
             () if status.leader.is_none() => (State::Serving, "healthy, but it hears no leader"),
             () if !status.counts => (State::Serving, "the voters do not count on it yet"),
+            () if status.power_safe => (State::Serving, "in service, on a power-safe disk"),
             () => (State::Serving, "in service"),
         };
         (status.state, status.detail) = (state, detail.into());

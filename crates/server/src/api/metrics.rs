@@ -80,6 +80,16 @@ fn any_node(page: &mut Page, status: &Status) {
 }
 
 fn keeper(page: &mut Page, status: &Status) {
+    page.flag(
+        "caulk_keeper_power_safe",
+        "Whether this keeper's --power-safe-disk is in force.",
+        status.power_safe,
+    );
+    page.flag(
+        "caulk_keeper_lost_standing",
+        "Whether this keeper was declared power-safe, and its disk is on record for dropping synced writes.",
+        status.declared_power_safe && status.drops_syncs,
+    );
     page.one(
         "caulk_kept_bytes",
         "The entries that this keeper holds until they have aged.",

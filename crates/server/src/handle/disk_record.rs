@@ -3,12 +3,11 @@
 use super::{Handle, Input};
 use crate::host::DiskRecorder;
 use caulk_node::DiskRecord;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::task::spawn_blocking;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// No rule goes by a keeper's record, and it has next to nothing else to wake for.
+/// A keeper has next to nothing else to wake for, and only a power-safe one goes by its record.
 const KEEPER_LOOKS_EVERY: Duration = Duration::from_secs(5);
 
 impl Handle {
@@ -33,7 +32,6 @@ impl Handle {
                     tracing::warn!("another node on this disk has found that it drops synced writes");
                 }
                 told = record;
-                self.0.is_disk_on_record.store(record != DiskRecord::Clear, Relaxed);
                 self.0.inbox.post(Input::DiskRecord(record));
             }
             // A node that is still on its way back from an outage has no sync to spare for its metadata.

@@ -80,8 +80,6 @@ pub(crate) struct Shared {
     client_urls: Mutex<BTreeMap<u32, Vec<String>>>,
     client_urls_changed: Notify,
     pub peers_changed: Notify,
-    /// A keeper's node does not know that.
-    is_disk_on_record: std::sync::atomic::AtomicBool,
     keepsake: std::sync::OnceLock<Arc<crate::host::Keepsake>>,
     published: Mutex<Published>,
     status_renewed: Notify,
@@ -216,7 +214,6 @@ impl Handle {
             client_urls_changed: Notify::new(),
             peers_changed: Notify::new(),
             keepsake: Default::default(),
-            is_disk_on_record: Default::default(),
             published: Mutex::new(Published {
                 status,
                 is_stale: false,
@@ -311,9 +308,6 @@ impl Handle {
         }
         for keeper in &mut status.keepers {
             keeper.client_urls = self.client_urls(Member::at(&keeper.address));
-        }
-        if status.role == caulk_node::Role::Keeper {
-            status.drops_syncs = self.0.is_disk_on_record.load(std::sync::atomic::Ordering::Relaxed);
         }
         status.overloads = self.0.refusals.overloads();
         if let Some(stall) = self.stall() {

@@ -96,6 +96,7 @@ impl World {
         if gives_warning {
             self.announce_stops(self.setup.everyone().except(few))?;
         }
+        let are_safe = self.has_only_safe_keepers();
         let keeps_leader = self.leader().is_some_and(|leader| few.contains(leader));
         note!(self, Story, "== only {few:?} and the keepers, who must be quick");
         self.tally.add("checks that a bare majority is quick with keepers", 1);
@@ -103,7 +104,7 @@ impl World {
             let kill = self.draw_kill();
             self.kill(member, kill)?;
         }
-        let awaits_gates = !gives_warning;
+        let awaits_gates = !gives_warning && !are_safe;
         if awaits_gates {
             // The slowest clock takes a ninth longer.
             self.run_quietly_for(opening * 10 / 9 + if keeps_leader { election / 3 } else { election })?;

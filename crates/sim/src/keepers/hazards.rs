@@ -98,6 +98,8 @@ impl World {
         }
         match self.rng.u32(..3) {
             _ if !self.rng.percent(hazards.wipe * 2) => {}
+            // To put back an image would break the declaration.
+            0 | 1 if self.setup.safe_disks.contains(keeper) => {}
             0 if self[keeper].backup.is_some() => {
                 self.tally.add("keepers put back to an older copy", 1);
                 self.damage_disk(keeper, DiskDamage::OlderCopy)

@@ -75,6 +75,13 @@ impl World {
         self.setup.keepers.filter(|keeper| self.status(keeper).is_some())
     }
 
+    /// Whether it has keepers, and all of them run with a declaration in force.
+    pub fn has_only_safe_keepers(&self) -> bool {
+        let (keepers, is_safe) =
+            (self.setup.keepers, |keeper| self.status(keeper).is_some_and(|it| it.power_safe));
+        !keepers.is_empty() && keepers.iter().all(is_safe)
+    }
+
     /// Which of them a voter would hear at once, if it asked.
     pub fn tell_oracle_of_keepers(&mut self) {
         if self.setup.keeper_racks.is_empty() {

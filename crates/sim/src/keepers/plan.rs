@@ -15,6 +15,10 @@ pub enum WithKeepers {
     Sometimes,
     /// In every seed
     Always,
+    /// In every seed, and all are declared power-safe, which is true
+    PowerSafe,
+    /// In every seed, and all are declared power-safe, though their disks are like any other
+    FalselySafe,
 }
 
 /// The racks of n1 to n8, and of k1 to k3. In the last few, some keepers share a rack with a majority.
@@ -62,5 +66,13 @@ impl Setup {
             relabel: rng.pick(&[0, 0, 0, 30]),
             outage: rng.pick(&[0, 5, 15, 40]),
         };
+        let (none, all) = (NodeSet::default(), NodeSet::keepers());
+        self.declared_safe = match share {
+            WithKeepers::PowerSafe | WithKeepers::FalselySafe => all,
+            _ if rng.percent(75) => none,
+            _ if rng.percent(75) => all,
+            _ => rng.subset(self.keepers, 1),
+        };
+        self.safe_disks = if share == WithKeepers::FalselySafe { none } else { self.declared_safe };
     }
 }

@@ -2,10 +2,14 @@
 
 use super::{Observation, Oracle, Written, raw_disk};
 use crate::nodes::{NodeId, NodeSet, PerNode};
+use crate::outcome::{Check, require};
 use crate::setup::address;
 use caulk_consensus::{EntryId, Member, RunId, TermIndex};
 use caulk_node::Status;
 use std::time::Duration;
+
+/// As the protocol says.
+const RUNS_REMEMBERED: usize = 16;
 
 /// What has happened to a keeper.
 #[derive(Clone, Default)]
@@ -20,6 +24,12 @@ pub struct KeeperHistory {
     /// When a fault last took something from its disk.
     pub harmed_at: Option<Duration>,
     run: Option<RunId>,
+    /// How many it has had, and whether one has counted while it was not power-safe.
+    runs: usize,
+    was_ordinary: bool,
+    /// It has been power-safe by its flag, and its disk has undone a sync or been put back.
+    was_declared: bool,
+    has_gone_back: bool,
     /// The leader has said that this run counts.
     counts: bool,
     /// For each voter: from when until when it was seen to have just one roster, which named this run.
@@ -33,12 +43,19 @@ impl Oracle {
         run: Option<RunId>,
         seen: &Observation,
         status: &Status,
-    ) {
+    ) -> Check {
         let known = self.keepers.entry(keeper).or_default();
         (known.end, known.counts) = (seen.end, status.counts);
         if std::mem::replace(&mut known.run, run) != run {
-            known.named = PerNode::default();
+            (known.named, known.runs) = (PerNode::default(), known.runs + 1);
         }
+        known.was_declared |= status.power_safe;
+        known.was_ordinary |= status.leader.is_some() && !status.power_safe;
+        require!(known.has_gone_back || !status.drops_syncs, "{keeper:?} blames an honest disk");
+        require!(
+            !(status.drops_syncs && status.power_safe),
+            "{keeper:?} keeps its standing on a disk that is on record"
+        );
         known.highest_term = known.highest_term.max(status.term);
         if seen.end.term_index() > known.reached.0 {
             known.reached = (seen.end.term_index(), Vec::new());
@@ -49,6 +66,29 @@ impl Oracle {
         if !status.damage.is_empty() || seen.sync_failed {
             self.handle_keeper_harm(keeper);
         }
+        Ok(())
+    }
+
+    /// Its disk has undone a sync, or been put back.
+    pub fn handle_keeper_going_back(&mut self, keeper: NodeId) {
+        self.keepers.entry(keeper).or_default().has_gone_back = true;
+    }
+
+    pub(super) fn is_a_declaration_broken(&self) -> bool {
+        !self.keepers_that(|known| known.was_declared && known.has_gone_back).is_empty()
+    }
+
+    /// Whether every run that a roster can name has left a moving gate on a sound disk, and every voter's records are sound too.
+    pub(super) fn do_safe_disks_vouch(&self, voters: NodeSet) -> bool {
+        let may_lack_a_gate = |known: &KeeperHistory| {
+            known.was_ordinary
+                || !known.was_declared
+                || known.harmed_at.is_some()
+                || known.runs > RUNS_REMEMBERED
+        };
+        !self.setup.config.strict_recovery
+            && self.keepers_that(may_lack_a_gate).is_empty()
+            && voters.iter().all(|voter| self.can_deny(voter) && !self.nodes[voter].has_ever_gone_back)
     }
 
     /// A fault may have taken anything from its disk.

@@ -134,6 +134,19 @@ impl Story {
                     files.clone().filter(|name| args.get("twice").is_some_and(|it| name.starts_with(it)));
                 world[member].host.state().flaky_files = files.chain(again).collect();
             }
+            "ruin-shelves" => {
+                for (file, _) in
+                    world[member].host.disk.list()?.into_iter().filter(|(name, _)| name.contains("shelf"))
+                {
+                    world.damage_disk(member, DiskDamage::At(Harm::Remove, Spot { file, offset: 0 }));
+                }
+            }
+            "put-keeper-on-record" => {
+                let disk = &world[member].host.disk;
+                disk.create(caulk_storage::DROPS_SYNCS).and_then(|_| disk.sync())?;
+                world.oracle.handle_keeper_going_back(member);
+                world.oracle.handle_keeper_harm(member);
+            }
             "no-spare-sectors" => world[member].host.state().has_no_spare_sectors = true,
             "blocks-fail" => world[member].host.state().reads_no_block = true,
             "readable" => {

@@ -169,6 +169,11 @@ impl Story {
             "keepers" => return self.keepers(),
             "declare" => world.setup.declare_as_told(nodes, args),
             "safe-keepers" => return self.safe_keepers(),
+            "caught-keepers" => {
+                let caught =
+                    world.setup.keepers.filter(|it| world.status(it).is_some_and(|it| it.drops_syncs));
+                return Ok(format!("keepers on record: {caught:?}"));
+            }
             "on-keepers" => return Ok(format!("{:?} are on keepers", world.those(|it| it.on_keepers))),
             "upgrade" => self.restart_with(NEW_PROGRAM, nodes)?,
             "roll-back" => self.restart_with(self.world.setup.program, nodes)?,

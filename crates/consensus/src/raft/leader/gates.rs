@@ -5,7 +5,8 @@
 use super::Leader;
 use crate::context::Context;
 use crate::keeping::LONGEST_QUIET;
-use crate::{Member, Members, PerMember, Time};
+use crate::message::Note;
+use crate::{Member, Members, PerMember, RunId, Time};
 use std::time::Duration;
 
 /// For how long a hold keeps the gates open while its member goes on running.
@@ -60,6 +61,31 @@ impl Leader {
     pub(super) fn are_gates_open(&self) -> bool {
         let asked = self.attendance.roster.keepers;
         !asked.is_empty() && asked.iter().all(|run| self.feed.is_open(run.keeper) == Some(true))
+    }
+
+    /// Whether those are all power-safe, so that no gate had to be opened.
+    pub(super) fn do_all_gates_move(&self) -> bool {
+        self.attendance.roster.keepers.iter().all(|run| self.feed.is_power_safe(run.keeper))
+    }
+
+    /// What `keeper` is asked for. A gate that moves takes any time for a request to move now. That costs two syncs, and so is asked
+    /// only while commits wait for it.
+    pub(super) fn gate_time(&self, keeper: Member, cx: &Context) -> Duration {
+        match self.feed.is_power_safe(keeper) {
+            // If it has just ceased to be power-safe, this opens its gate for no longer than the message takes.
+            true => Duration::from_nanos(self.feed.is_short(cx).into()),
+            false => self.gates.open_for,
+        }
+    }
+
+    /// `keeper` has answered in `run`. If that is new, it can tell from the last one's word whether its disk has dropped a sync.
+    pub(super) fn remind_new_run(&self, keeper: Member, run: RunId, cx: &mut Context) {
+        if self.feed.run(keeper) != Some(run)
+            && let Some((old, end)) = self.feed.moving_gate(keeper).or(cx.hard.aged_logs().gate_of(keeper))
+            && old != run
+        {
+            cx.note(keeper, Note::GateWasAt(old, end));
+        }
     }
 
     /// The `prompt` voters are doing their part. If they are no majority, the power may be failing, and the keepers' be next.

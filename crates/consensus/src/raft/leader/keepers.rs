@@ -116,8 +116,10 @@ impl Leader {
         } else {
             let will_help = are_coming && prompt.has_majority_of(cx.voters().all());
             let is_due = self.shortage.is_some_and(|it| it.since + GATES_OPEN_AFTER <= cx.now);
+            // Gates that move need no such mark to count. To save it at each stall would rewrite every copy of the metadata.
+            let were_opened = self.are_gates_open() && !self.do_all_gates_move();
             are_too_few(prompt)
-                && (is_due || !cx.shuts_gates() || self.are_gates_open())
+                && (is_due || !cx.shuts_gates() || were_opened)
                 && (will_help
                     || self.keepers_help(prompt, cx)
                     || is_due && cx.shuts_gates() && self.could_use(prompt, |_| true, cx))
