@@ -977,3 +977,11 @@ That write stores no such memo, so the oracle objected. But the disk held the en
 
 In the one step in which a node ceases to be proven, the oracle now reads the disk's metadata, and asks of it what it asks of a memo. All other steps are judged as before.
 The script is `in_flight/a_voter_acknowledges_with_the_write_that_makes_it_a_learner`, whose three stories each fail under the old check.
+## With power-safe keepers
+
+- **The model took a report on any node's disk for a trace of a commit,** even on one that had never been a member. No survey asks such a node, so seed 724 of `MovingGates` failed
+  with a lone voter and no keeper in use. A report is now a trace only on a voter of the best chain.
+- **The oracle forbids the silent loss of a write that rested on keepers,** unless a keeper that ran with `--power-safe-disk` has had a sync undone or an image put back. That is
+  [K1900](../bugs/k1900-a-keeper-breaks-its-declaration.md). Only scripts and `--keepers falsely-safe` do so.
+- **A quarter of the seeds with keepers now declare them power-safe,** and spare those disks drops and images. With such keepers alone, `blackout` staggers most of its outages, no keeper's
+  restart excuses a refusal while all disks are sound, and a bare majority must be quick without warning.

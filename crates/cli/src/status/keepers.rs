@@ -144,3 +144,26 @@ fn no_empty_directory_is_advised_for_a_keeper_while_writes_have_stopped() {
         assert!(warnings(&guide, &answers).contains(&warning("k1", trouble)));
     }
 }
+
+#[test]
+fn a_declaration_that_is_not_in_force_is_warned_of() {
+    let listed = |address: &str, power_safe| KeeperStatus {
+        address: address.into(),
+        power_safe,
+        ..Default::default()
+    };
+    let guide = Status { keepers: vec![listed("k1", false), listed("k2", true)], ..Status::default() };
+    let own = |declared_power_safe, power_safe, drops_syncs| Status {
+        address: "k1".into(),
+        cluster_version: Some(caulk_node::Version::THIRD),
+        declared_power_safe,
+        power_safe,
+        drops_syncs,
+        ..Status::default()
+    };
+    assert_eq!(declaration(&own(true, true, false), &guide), None);
+    assert_eq!(declaration(&own(true, false, true), &guide), Some(KeeperTrouble::LostStanding));
+    assert_eq!(declaration(&own(true, false, false), &guide), Some(KeeperTrouble::NotYetPowerSafe));
+    assert_eq!(declaration(&own(false, false, false), &guide), Some(KeeperTrouble::HoldsUpSafeKeeper));
+    assert_eq!(declaration(&own(false, false, false), &Status::default()), None);
+}

@@ -176,9 +176,15 @@ impl<'a> KeptMajorities<'a> {
     /// other may be no better, so no gate is then believed.
     fn has_an_old_keeper(&self) -> bool {
         self.configuration.keeper_set().except(self.unheard()).iter().any(|keeper| {
-            let known =
-                all(self.answers).filter_map(|it| it.aged_logs.gate_of(keeper)).map(|(_, end)| end).max();
-            self.answers[keeper].as_ref().is_some_and(|it| Some(it.written_at_least) < known)
+            // A deposed leader may have raised its end since, but not the record of an earlier run.
+            let shown = |run| {
+                self.answers[keeper]
+                    .as_ref()
+                    .map(|it| it.past_runs.moved_to(run).unwrap_or(it.written_at_least))
+            };
+            all(self.answers)
+                .filter_map(|it| it.aged_logs.gate_of(keeper))
+                .any(|(run, end)| shown(run) < Some(end))
         })
     }
 

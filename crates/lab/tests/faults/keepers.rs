@@ -40,3 +40,25 @@ fn three_go_on_when_both_keepers_are_lost_and_empty_ones_come_to_count() -> Resu
     story.wait_for_keepers(&keepers)?;
     story.finish()
 }
+
+/// With ordinary keepers this needs `caulk recover` (H831).
+#[test]
+fn a_blackout_long_after_one_rack_went_dark_needs_no_person_with_power_safe_keepers() -> Result<()> {
+    let mut story = Story::begin_with_keepers()?;
+    let keepers = story.keepers();
+    for &keeper in &keepers {
+        story.crash(&[keeper]);
+        story[keeper].args.push("--power-safe-disk".into());
+        story.start(&[keeper])?;
+        story.wait_for_keepers(&[keeper])?;
+    }
+    story.power_loss(&[0, 1])?;
+    story.wait_for(&[2, 3, 4], "on keepers", EVENTUALLY, |status| status.on_keepers)?;
+    story.expect_writes("one rack went dark")?;
+    story.wait_for(&keepers, "power-safe", EVENTUALLY, |status| status.power_safe)?;
+    story.power_loss(&[&[2, 3, 4], &keepers[..]].concat())?;
+    let everyone = story.everyone();
+    story.start(&everyone)?;
+    story.expect_writes("the power returned")?;
+    story.finish()
+}

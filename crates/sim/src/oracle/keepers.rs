@@ -50,7 +50,7 @@ impl Oracle {
             (known.named, known.runs) = (PerNode::default(), known.runs + 1);
         }
         known.was_declared |= status.power_safe;
-        known.was_ordinary |= status.leader.is_some() && !status.power_safe;
+        known.was_ordinary |= run.is_some() && !status.power_safe;
         require!(known.has_gone_back || !status.drops_syncs, "{keeper:?} blames an honest disk");
         require!(
             !(status.drops_syncs && status.power_safe),

@@ -145,7 +145,6 @@ impl Story {
                 let disk = &world[member].host.disk;
                 disk.create(caulk_storage::DROPS_SYNCS).and_then(|_| disk.sync())?;
                 world.oracle.handle_keeper_going_back(member);
-                world.oracle.handle_keeper_harm(member);
             }
             "no-spare-sectors" => world[member].host.state().has_no_spare_sectors = true,
             "blocks-fail" => world[member].host.state().reads_no_block = true,

@@ -1,0 +1,11 @@
+# K1900: a keeper breaks its declaration
+
+**Status: a limit of the design.** It needs `--power-safe-disk`.
+
+**How it shows.** A bare majority commits a write with power-safe keepers. All those machines lose power. The voters' disks drop the write, and each keeper's disk
+drops it too, or is put back to an image. The cluster goes on without the write and reports nothing. The revisions leave a gap.
+
+**Why it stays.** The disks are then those of an honest power cut a moment earlier, which [the moving gate](../the-moving-gate.md) exists to survive. They differ only if a voter's disk
+remembers that a gate had moved further, and then the loss is reported.
+
+**Test,** expected to fail: `open-bugs/k1900_a_false_declaration_loses_a_write`. `scripts/power_safe` has the images that are recognised.
