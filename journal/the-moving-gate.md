@@ -1,0 +1,1 @@
+# The moving gate: keepers on power-safe disks
