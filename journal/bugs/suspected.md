@@ -120,9 +120,3 @@ so a stream that waits far longer than the others may be too late. Or that word,
 
 `only_an_administrator_founds_and_then_any_client_is_served` failed once at 6977580d, on a machine with a load of 100. `caulk status` exited 0 just after `init`, but did not say `healthy`.
 The test does not print what it said. It did not come back in 24 runs. It later failed once more. No document promises that at once, so the test now waits for it, and prints what it saw.
-
-## Usual seed 9200000599 at 234b7e29
-
-It ends in a needless report of a possible loss, with three voters and a window of 75 ms. Nothing is lost. n1 loses power four times in 0.4 s, and the last loss tears blocks that it had just written, among them copies of its metadata.
-A peer then tells it that its disk has gone back by more than the window, so it vouches for nothing, and the end of n3's log is damaged too. Probably only an older, resting copy of n1's metadata was left, which names less than had aged.
-That was not confirmed, nor whether 0.3 does the same. There is no script.

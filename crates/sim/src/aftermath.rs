@@ -161,18 +161,12 @@ impl World {
     /// The cluster has gone on without a commit. A keeper whose disk names it must have it reported, once it is back.
     pub fn late_keepers_show_the_loss(&mut self) -> Check {
         let (keepers, until) = (self.oracle.keepers_with_proof(), self.now + RESUME_WITHIN);
-        let voters = self.running().except(self.setup.keepers);
-        let is_trimmed = self.oracle.have_trimmed_past_their_proof(voters);
         if keepers.is_empty() {
             return Ok(());
         }
         self.tally.add("lost writes that a keeper had to show afterwards", 1);
         self.start_keepers(keepers)?;
         while self.reporting().is_empty() {
-            if self.now >= until && is_trimmed {
-                self.tally.add("times that open bug L1612 was met: a keeper returned after a trim", 1);
-                return Ok(());
-            }
             require!(
                 self.now < until,
                 "a commit is lost in silence, though the disks of {keepers:?} named it"

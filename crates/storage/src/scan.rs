@@ -185,9 +185,21 @@ pub fn scan(
         scan.search(segments, gap, depth);
     }
     scan.unlisted.iter().for_each(|&range| scan.holdings.insert(range));
-    scan.tail = scan.read_tail(segments, metadata, term.unwrap_or(AckBound::OPEN_ENDED.term));
+    scan.tail = scan.read_tail(segments, metadata, term);
     scan.dropped_after = metadata.and_then(|metadata| scan.find_drop(segments, metadata));
     scan
+}
+
+/// Whether the node is not known to be a lone voter.
+pub fn has_peers(metadata: Option<&Metadata>) -> bool {
+    let known = metadata.and_then(|metadata| metadata.configurations.newest());
+    !known.is_some_and(|it| it.configuration.is_lone())
+}
+
+/// Where the last run of written blocks begins, if segments are missing between `start` and that. No entry in it may be intact.
+fn last_write_past_a_jump(segments: &Segments, start: Offset) -> Option<Offset> {
+    let from = gaps(segments.all(), start..segments.end()).into_iter().last()?.end;
+    Some(Cursor::not_blank(segments, from..segments.end(), u64::MAX).last()?.start)
 }
 
 /// Every intact entry that begins in `span`, where none is `held`.
@@ -230,7 +242,9 @@ impl Scan {
         (is_hole && tail::is_unfinished(&mut Cursor::new(segments), last.end)).then_some(last)
     }
 
-    fn read_tail(&self, segments: &Segments, metadata: Option<&Metadata>, term: Term) -> Tail {
+    fn read_tail(&self, segments: &Segments, metadata: Option<&Metadata>, term: Option<Term>) -> Tail {
+        // Metadata that may not have the term may not have a jump either, whose hole would pass for the end of the log.
+        let may_have_jumped = term.is_none() && has_peers(metadata);
         let mut lasts = Vec::from_iter(
             self.holdings.ranges().iter().chain(self.unchained.ranges()).map(|range| range.last),
         );
@@ -243,12 +257,20 @@ impl Scan {
             }
             // The search has already verified the entries that follow `synced_to` without a gap, so the tail begins
             // after them.
-            Some(metadata) if !metadata.is_stand_in() => self.run_from(metadata.synced_to.end()).collect(),
+            Some(metadata) if !metadata.is_stand_in() => {
+                let mut run = Vec::from_iter(self.run_from(metadata.synced_to.end()));
+                let end = run.last().map_or(0, |last| last.end);
+                run.extend(lasts.into_iter().filter(|last| may_have_jumped && last.end > end));
+                run
+            }
             // With none of the metadata that was written with the log, any entry may have been acknowledged.
             _ => lasts,
         };
         // A disk that drops syncs can keep a term's entries, and yet forget the term.
+        let term = term.unwrap_or(AckBound::OPEN_ENDED.term);
         let (start, term) = known.last().map_or((0, term), |last| (last.end, term.max(last.leader_id.term)));
+        let start =
+            may_have_jumped.then(|| last_write_past_a_jump(segments, start)).flatten().unwrap_or(start);
         let refilling = metadata.map_or(AckBound::default(), |metadata| metadata.refilling);
         let tail = tail::read(&mut Cursor::new(segments), start, term, refilling);
         Tail {

@@ -1,6 +1,6 @@
 //! A configuration as it is written and sent. These are version 1's types, and without what later versions added, its bytes.
 
-use super::{EraRecord, KeeperInfo, MemberInfo, Retired, Succession, Tenure};
+use super::{EraRecord, KeeperInfo, Leap, MemberInfo, Retired, Succession, Tenure};
 use crate::secrets::Secrets;
 use crate::{Member, Members, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -33,6 +33,15 @@ enum Step {
         Vec<(Member, Tenure)>,
         Vec<EraRecord>,
     ),
+    /// No configuration has both these and eras.
+    WithLeaps(
+        super::Step,
+        Vec<KeeperInfo>,
+        Option<Succession>,
+        Vec<Retired>,
+        Vec<(Member, Tenure)>,
+        Vec<Leap>,
+    ),
 }
 
 impl Serialize for super::Configuration {
@@ -50,9 +59,11 @@ impl Serialize for super::Configuration {
             retired,
             tenures,
             eras,
+            leaps,
         } = self.clone();
         let step = match step {
             _ if !eras.is_empty() => Step::WithEras(step, keepers, succession, retired, tenures, eras),
+            _ if !leaps.is_empty() => Step::WithLeaps(step, keepers, succession, retired, tenures, leaps),
             _ if !tenures.is_empty() => Step::WithTenures(step, keepers, succession, retired, tenures),
             _ if succession.is_some() || !retired.is_empty() => {
                 Step::WithSuccession(step, keepers, succession, retired)
@@ -72,6 +83,7 @@ impl<'de> Deserialize<'de> for super::Configuration {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Configuration { version, members, voters, other_voters, step, removed, secrets } =
             Configuration::deserialize(deserializer)?;
+        let mut leaps = Vec::new();
         let (step, mut keepers, (succession, retired, tenures, eras)) = match step {
             Step::Announce => (super::Step::Announce, Vec::new(), Default::default()),
             Step::Switch => (super::Step::Switch, Vec::new(), Default::default()),
@@ -85,6 +97,10 @@ impl<'de> Deserialize<'de> for super::Configuration {
             }
             Step::WithEras(step, keepers, succession, retired, tenures, eras) => {
                 (step, keepers, (succession, retired, tenures, eras))
+            }
+            Step::WithLeaps(step, keepers, succession, retired, tenures, recorded) => {
+                leaps = recorded;
+                (step, keepers, (succession, retired, tenures, Vec::new()))
             }
         };
         keepers.iter_mut().for_each(|info| info.member = Member::at(&info.address));
@@ -101,6 +117,7 @@ impl<'de> Deserialize<'de> for super::Configuration {
             retired,
             tenures,
             eras,
+            leaps,
         };
         decoded.checked().map_err(serde::de::Error::custom)
     }

@@ -60,7 +60,8 @@ impl Configuration {
         }
         Configuration {
             eras: if self.version >= Version::FOURTH { eras } else { Vec::new() },
-            ..self.clone()
+            // The new era may keep what one of them passed over.
+            ..self.without_leaps()
         }
     }
 }

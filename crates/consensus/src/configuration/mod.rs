@@ -7,10 +7,12 @@
 mod encoding;
 mod eras;
 mod keepers;
+mod leaps;
 mod succession;
 
 pub use eras::EraRecord;
 pub use keepers::{KeeperInfo, MAX_KEEPERS, MovedKeepers};
+pub(crate) use leaps::Leap;
 pub(crate) use succession::{Donor, Retired, Succession};
 
 use crate::secrets::Secrets;
@@ -217,6 +219,8 @@ pub struct Configuration {
     tenures: Vec<(Member, Tenure)>,
     /// Only in the one that a forced recovery begins with, and only from version 4.
     eras: Vec<EraRecord>,
+    /// The last few of this era, oldest first.
+    leaps: Vec<Leap>,
 }
 
 impl Configuration {
@@ -334,7 +338,12 @@ impl Configuration {
 
     /// For answers to clients. Those may pass through a member that has just been removed.
     pub fn without_secrets(&self) -> Configuration {
-        Configuration { secrets: Secrets::default(), succession: None, retired: Vec::new(), ..self.clone() }
+        Configuration {
+            secrets: Secrets::default(),
+            succession: None,
+            retired: Vec::new(),
+            ..self.without_leaps()
+        }
     }
 
     /// Whether `own` is a member's named directory, and gives another name or rack than the one on record.
@@ -452,6 +461,7 @@ impl Configuration {
             || self.retired.len() > MAX_VOTERS
             || self.tenures.len() > MAX_MEMBERS
             || self.eras.len() > eras::MAX_ERAS
+            || self.leaps.len() > leaps::MAX_LEAPS
             || !self.succession.iter().all(Succession::is_well_formed)
         {
             return Err(ChangeError::TooManyMembers);

@@ -70,10 +70,11 @@ impl Configurations {
         pending.chain(&self.committed).find(|logged| logged.at.end < entry.end)
     }
 
-    /// Where the lowest is, if all are the same.
+    /// Where the lowest is, if all are the same but for their leaps.
     pub(crate) fn unchanging_since(&self) -> Option<EntryId> {
         let lowest = self.iter().last()?;
-        self.iter().all(|logged| logged.configuration == lowest.configuration).then_some(lowest.at)
+        let same = lowest.configuration.without_leaps();
+        self.iter().all(|logged| logged.configuration.without_leaps() == same).then_some(lowest.at)
     }
 
     /// Only the committed one.

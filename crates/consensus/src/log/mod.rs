@@ -139,6 +139,11 @@ impl Log {
         &self.chain
     }
 
+    /// R16: whether `entry` could be in this history, as far as the chain and the leaps before it show.
+    pub(crate) fn may_have(&self, entry: EntryId) -> bool {
+        self.chain.allows(entry) && !self.configuration().has_leapt_over(entry)
+    }
+
     /// Whether the node knows which history it answers for. After a power loss it does not, until it has a target.
     pub fn is_anchored(&self) -> bool {
         self.anchored

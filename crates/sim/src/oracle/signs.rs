@@ -115,12 +115,6 @@ impl Oracle {
         self.signs.on_keepers.filter(|keeper| self.signs.named[keeper] >= self.signs.given_up.get())
     }
 
-    /// L1612: whether the disks of all these `voters` have a trim point beyond each commit that those name.
-    pub fn have_trimmed_past_their_proof(&self, voters: NodeSet) -> bool {
-        let named = self.keepers_with_proof().iter().map(|keeper| self.signs.named[keeper]).max();
-        voters.iter().all(|voter| raw_disk::metadata(self.host(voter)).trim.map(|it| it.index) > named)
-    }
-
     /// The voters, in the order of a stamp's bits. `None` during a change, or if disks are not suspected at all.
     fn sole_voters(&self) -> Option<Vec<NodeId>> {
         let [configuration] = &self.possible_configurations()[..] else { return None };

@@ -1,0 +1,28 @@
+# L2041: a lone copy of the metadata hid the writes after a jump
+
+**Status: fixed.** Found by tracing a needless report, in seed 9200000599 of `usual` at d1a0d990. Release 0.3 was not tried.
+
+**How it showed.** A member jumps (R9), and acknowledges a write. It then loses power and three copies of its metadata, and the copy that was resting is from before the jump.
+If that write's header is ruined on it and on the other holder, three voters went on without the write, and reported nothing. The manual promises a report.
+
+In the seed no write was lost. The member held entries 57 to 84, and said that it had acknowledged nothing beyond 40. A peer knew better, so it passed for an old image and
+vouched for nothing, and a second voter had lost its end. The false bound was the fault in both.
+
+**Cause.** A start reads the tail from `synced_to`. That was the old end of the log, and the jump's hole after it looked like unwritten space. Intact entries and good headers
+beyond it were still found, but a ruined header was not.
+
+**Fix.** With a lone copy, a start reads the tail from the last intact entry, as it does with no metadata. If written blocks lie beyond missing segments after that, it reads from the last run of those.
+A lone voter never jumps, and is left as it was.
+
+| Option | Verdict |
+|---|---|
+| Call no disk an image if it holds what had aged on it | Our first guess. It ends the needless report, and removes the only thing that stood between the false bound and a silent loss |
+| Let no copy rest through a jump | A second outage within W could then tear all four, on every member that has just returned |
+| Make a lone copy open-ended | Disks that drop syncs often leave one copy, so rack outages would need a person |
+| **Read the tail where the log really ends** | Chosen |
+
+**Cost.** With a lone copy, entries beyond a dropped write now count as perhaps acknowledged.
+
+**What is left.** By reading, the write is still hidden if the jump skips no whole segment, and no entry or header after it is intact.
+
+**Tests.** Script `regressions/old_metadata_hides_no_write_after_a_jump`. Planted bug `a-lone-copy-hides-a-jump`.
