@@ -985,3 +985,19 @@ The script is `in_flight/a_voter_acknowledges_with_the_write_that_makes_it_a_lea
   [K1900](../bugs/k1900-a-keeper-breaks-its-declaration.md). Only scripts and `--keepers falsely-safe` do so.
 - **A quarter of the seeds with keepers now declare them power-safe,** and spare those disks drops and images. With such keepers alone, `blackout` staggers most of its outages, no keeper's
   restart excuses a refusal while all disks are sound, and a bare majority must be quick without warning.
+
+## A second reading of the changes that came with numbered writes
+
+Somebody who wrote none of these read them.
+
+| Change | Verdict |
+|---|---|
+| Chaos's `three_of_four_forgot` | **It was looser than it had to be.** Its second reason is what R5 prescribes when three of four voters are caught. But it asked only that a change had been requested, so it also excused five voters whose removal had not begun, or whose promotion was over. Some node must now show four voters, or a change under way |
+| `point_in_time` waits for the changes too | As strict. It adds a condition within the same time limit |
+| H26's link is slower, at 2.5 s for 1.5 s | As strict. The script is expected to fail, and guards no promise. The bug is still there, and no longer shows in every seed at 1.5 s |
+| The oracle fetches previous values that were left in the log | As strict. It uses the call that the server uses, fails if that fails, and then compares every event as before |
+| The oracle lets a read of the log be contradicted | As strict where it matters: only for a receipt that is not genuine. A genuine one that is refused still fails |
+| The study "three drop, over 1 s" accepts a report | **Weaker, because the product promises less** since [L1401](../bugs/l1401-a-voter-that-went-dark-first-vouched-for-the-end.md). To restore the old check would bring that silent loss back. A report passes only if the oracle finds from the disks that one shows the end, and the report gives that reason. The old demand holds where the honest disks go dark last |
+
+**`writes_pause_for_three_seconds_and_are_quick_after_five` holds for 6 of 10 seeds,** and that shows no fault. In three, a put "took 10ms". The script measures in steps of 5 ms, and the one that was traced took 5.2 ms,
+behind another batch. In the fourth the gates opened 5.22 s after the partition, and the script asks at 5.16 s. They take 3 s and W, beside the time to suspect a voter and a wait for a heartbeat. The script was left as it is.

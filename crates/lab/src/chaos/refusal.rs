@@ -7,7 +7,7 @@
 use super::trial::{Failure, Trial};
 use crate::cluster::{PROMISED_RECOVERY, caulk, poll};
 use anyhow::{anyhow, ensure};
-use caulk_node::{ChangeStep, Loss, Status};
+use caulk_node::{ChangeStep, Loss, MemberKind, Status};
 use std::time::{Duration, Instant};
 
 impl Trial<'_> {
@@ -82,7 +82,12 @@ impl Trial<'_> {
             return false;
         };
         let reasons = ["may have acknowledged more", "so the one that is left may have too"];
+        // Five voters must survive this, so it is not enough that a change was asked for.
+        let knows_of_four = |at: Status| {
+            at.change.is_some() || at.members.iter().filter(|it| it.kind == MemberKind::Voter).count() == 4
+        };
         self.round.harmed.iter().filter(|&&node| node != change.node).count() == 3
+            && self.cluster.all().into_iter().any(|node| self.cluster[node].status().is_ok_and(knows_of_four))
             && !loss.certain
             && reasons.iter().any(|words| loss.reason.contains(words))
             && self.unharmed_lack(loss)
