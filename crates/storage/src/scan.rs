@@ -190,12 +190,6 @@ pub fn scan(
     scan
 }
 
-/// Whether the node is not known to be a lone voter.
-pub fn has_peers(metadata: Option<&Metadata>) -> bool {
-    let known = metadata.and_then(|metadata| metadata.configurations.newest());
-    !known.is_some_and(|it| it.configuration.is_lone())
-}
-
 /// Where the last run of written blocks begins, if segments are missing between `start` and that. No entry in it may be intact.
 fn last_write_past_a_jump(segments: &Segments, start: Offset) -> Option<Offset> {
     let from = gaps(segments.all(), start..segments.end()).into_iter().last()?.end;
@@ -242,9 +236,16 @@ impl Scan {
         (is_hole && tail::is_unfinished(&mut Cursor::new(segments), last.end)).then_some(last)
     }
 
+    /// The log counts too, since the next start will find its configurations in the metadata.
+    fn shows_a_lone_voter(&self, metadata: Option<&Metadata>) -> bool {
+        let stated =
+            metadata.and_then(|it| it.configurations.newest()).into_iter().chain(&self.configurations);
+        stated.max_by_key(|logged| logged.at.term_index()).is_some_and(|it| it.configuration.is_lone())
+    }
+
     fn read_tail(&self, segments: &Segments, metadata: Option<&Metadata>, term: Option<Term>) -> Tail {
         // Metadata that may not have the term may not have a jump either, whose hole would pass for the end of the log.
-        let may_have_jumped = term.is_none() && has_peers(metadata);
+        let may_have_jumped = term.is_none() && !self.shows_a_lone_voter(metadata);
         let mut lasts = Vec::from_iter(
             self.holdings.ranges().iter().chain(self.unchained.ranges()).map(|range| range.last),
         );

@@ -2,7 +2,6 @@
 //! keeper shows is a part of the history.
 
 use super::Configuration;
-use crate::{EntryId, Term, TermIndex, Version};
 use serde::{Deserialize, Serialize};
 
 /// How many are remembered. A keeper that stays away through more blackouts shows no loss in the earlier ones.
@@ -11,16 +10,10 @@ pub(super) const MAX_LEAPS: usize = 16;
 /// Two neighbouring entries of the log, between which the term leapt (R5).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Leap {
-    after: TermIndex,
-    to: Term,
-}
-
-impl Leap {
-    /// The one that a leader of `term` puts on record with its first entry, which follows `end`. From version 4.
-    pub fn between(end: EntryId, term: Term, version: Version) -> Option<Leap> {
-        (version >= Version::FOURTH && term.has_leapt_since(end.leader_id.term))
-            .then_some(Leap { after: end.term_index(), to: term })
-    }
+    /// The term and index of the first.
+    pub after: (u32, u64),
+    /// The term of the second.
+    pub to: u32,
 }
 
 impl Configuration {
@@ -35,8 +28,8 @@ impl Configuration {
         Configuration { leaps: Vec::new(), ..self.clone() }
     }
 
-    /// Whether `entry` ranks between two neighbours in the log that has this configuration, and so is not in it.
-    pub(crate) fn has_leapt_over(&self, entry: EntryId) -> bool {
-        self.leaps.iter().any(|leap| leap.after < entry.term_index() && entry.leader_id.term < leap.to)
+    /// Whether such an entry ranks between two neighbours in the log that has this configuration, and so is not in it.
+    pub(crate) fn has_leapt_over(&self, term: u32, index: u64) -> bool {
+        self.leaps.iter().any(|leap| leap.after < (term, index) && term < leap.to)
     }
 }

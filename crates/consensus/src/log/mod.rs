@@ -141,7 +141,8 @@ impl Log {
 
     /// R16: whether `entry` could be in this history, as far as the chain and the leaps before it show.
     pub(crate) fn may_have(&self, entry: EntryId) -> bool {
-        self.chain.allows(entry) && !self.configuration().has_leapt_over(entry)
+        self.chain.allows(entry)
+            && !self.configuration().has_leapt_over(entry.leader_id.term.0, entry.index.0)
     }
 
     /// Whether the node knows which history it answers for. After a power loss it does not, until it has a target.

@@ -3,9 +3,10 @@
 //! Safety does not depend on which are named. But a recovery may wait for one that is, and a write for one that is not.
 
 use super::Leader;
+use crate::configuration::Leap;
 use crate::context::Context;
 use crate::records::Conditions;
-use crate::{Member, Members, Run, Runs, Time};
+use crate::{EntryId, Member, Members, Run, Runs, Time, Version};
 use std::time::Duration;
 
 /// For how many election timeouts a keeper that has kept commits waiting must answer promptly, before they depend on it again.
@@ -25,6 +26,13 @@ pub struct Shortage {
 }
 
 impl Leader {
+    /// From version 4, the leap that a new leader's first entry puts on record, if that follows `end`.
+    pub(super) fn leap_after(end: EntryId, cx: &Context) -> Option<Leap> {
+        let (before, term) = (end.leader_id.term, cx.term());
+        (cx.version() >= Version::FOURTH && term.has_leapt_since(before))
+            .then_some(Leap { after: (before.0, end.index.0), to: term.0 })
+    }
+
     /// Whether any majority of the live voters could commit together with `keeper`, and have it vouch for them.
     pub fn counts_keeper(&self, keeper: Member, cx: &Context) -> bool {
         let Some(id) = self.feed.usable(keeper, cx) else { return false };
