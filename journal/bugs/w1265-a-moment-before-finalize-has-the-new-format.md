@@ -10,5 +10,6 @@
 restore would silently lack the fixes that need the new version.
 
 **Lead.** End a page at the entry that raises the version. A member would have to know the version at any retained entry.
+Or mark that entry with a new variant of `Redo`, and take a moment's version from its full backup and the marks since. That was not built: by reading, a `follow` of 0.3 could then not decode the page that tells it to upgrade.
 
 **Test,** expected to fail: [`w1265_a_moment_before_finalize_has_the_new_format`](../../bug-tests/open/w1265_a_moment_before_finalize_has_the_new_format.py).
