@@ -26,7 +26,7 @@ impl Handle {
             return Err(FoundingError::Remembered(objection));
         }
         let (reply_to, answer) = oneshot::channel();
-        self.0.inbox.post(Input::Founding(founding, reply_to));
+        self.0.inbox.post(Input::Founding(Box::new(founding), reply_to));
         answer.await.unwrap_or(Err(FoundingError::NotReserved))
     }
 

@@ -170,7 +170,7 @@ pub(crate) enum Input {
     Watch(StreamId, WatchRequest, OwnedSemaphorePermit),
     WatchSent(StreamId, u64),
     WatchClosed(StreamId),
-    Founding(Founding, oneshot::Sender<Result<Introduction, FoundingError>>),
+    Founding(Box<Founding>, oneshot::Sender<Result<Introduction, FoundingError>>),
     /// With whether the caller has shown that it is an administrator.
     Recover(RecoverStep, bool, oneshot::Sender<Result<RecoverReply, RecoverError>>),
     Done(Done),

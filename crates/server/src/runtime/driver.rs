@@ -299,7 +299,7 @@ impl Driver {
                     self.node.handle_watch_closed(stream);
                 }
             }
-            Input::Founding(founding, reply_to) => drop(reply_to.send(self.node.handle_founding(founding))),
+            Input::Founding(founding, reply_to) => drop(reply_to.send(self.node.handle_founding(*founding))),
             // Only here is it known: the request may have been sent before the node had opened its disk.
             Input::Recover(_, false, reply_to) if self.node.is_guarded() => {
                 drop(reply_to.send(Err(caulk_node::RecoverError::Guarded)))
