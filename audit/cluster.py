@@ -56,6 +56,12 @@ def members(nodes):
     return ",".join(f"{n.name}={n.peer_url}" for n in nodes)
 
 
+def places_of(value, data):
+    at = -len(value)
+    while (at := data.find(value, at + len(value))) >= 0:
+        yield at
+
+
 class Node:
     def __init__(self, number, root):
         self.number, self.name, self.host = number, f"n{number + 1}", HOSTS[number]
@@ -99,9 +105,13 @@ class Node:
         value, found = clients.value_of(id).encode(), []
         for path in self.files():
             with contextlib.suppress(FileNotFoundError):
-                data, at = path.read_bytes(), -len(value)
-                while (at := data.find(value, at + len(value))) >= 0:
-                    found.append((path, at))
+                data = path.read_bytes()
+                places = set(places_of(value, data))
+                if path.name.startswith("log-"):
+                    # A long entry has a milestone of 8 bytes at the start of each block.
+                    joined = b"".join(data[at + 8:at + BLOCK] for at in range(0, len(data), BLOCK))
+                    places.update(at + 8 * (1 + at // (BLOCK - 8)) for at in places_of(value, joined))
+                found += [(path, at) for at in sorted(places)]
         return found
 
     def ruin(self, id):

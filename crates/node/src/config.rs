@@ -1,7 +1,7 @@
 //! What a node is told at start: its settings, and the machine that it runs on.
 
 use caulk_consensus::{DirectoryId, Introduction, Member, Outage, Secret, Time, Versions};
-use caulk_storage::{Disk, Effort, Memory, Owner};
+use caulk_storage::{Compression, Disk, Effort, Memory, Owner};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub struct Config {
     /// The most segments that a busy log has ready, beyond the one that it needs next. Of those that are cheap to recycle,
     /// it has five times as many.
     pub segments_in_stock: u64,
+    /// How values are stored while this node leads.
+    pub compression: Compression,
     /// How much of the log is kept, for watches and reads of old revisions.
     pub retain_bytes: u64,
     /// `--retain-time`: more is kept until the history reaches this far back.
@@ -200,6 +202,7 @@ impl Config {
             large_state_bytes: 100_000_000,
             replay_bytes: 600_000_000,
             index_bytes: Some(16 << 20),
+            compression: Compression::default(),
             pin_bytes: 1 << 30,
             far_units: 8,
             io_unit_bytes: 1 << 20,

@@ -1,12 +1,13 @@
 //! Recognises the parts of a segment that have not been written yet, which are called *blank*.
 //!
 //! That is how a torn write is told from a corrupt one, so neither damage nor a client's value may ever pass for blank
-//! space. Two things cannot be imitated, because both depend on the cluster's secret id and on their place:
+//! space. Three things cannot be imitated, because they depend on the cluster's secret id and on their place:
 //!
 //! - the fill, with which a new segment is written before it is used;
-//! - in a recycled segment, the *old headers* of the entries that it held before.
+//! - in a recycled segment, the *old headers* of the entries that it held before;
+//! - and there, the milestones of those entries that were packed. Each counts as an old header at the start of its block.
 //!
-//! Every block of a segment shows one or the other until it is written. The rest of a recycled block proves nothing:
+//! Every block of a segment shows one of them until it is written. The rest of a recycled block proves nothing:
 //! clients chose those bytes, and they may be zeros.
 
 use crate::ClusterId;
@@ -43,6 +44,10 @@ impl Blank {
     /// A header that runs on into the next block does not count. Writing that block alone would destroy it.
     pub fn has_old_header(self, span: Range<Offset>, bytes: &[u8]) -> bool {
         let Some(distance) = self.recycled_after else { return false };
+        let begins_a_block = span.start.is_multiple_of(self.block_bytes) && !span.is_empty();
+        if begins_a_block && bytes.starts_with(&self.cluster.milestone(span.start - distance)) {
+            return true;
+        }
         let last_start = (span.start + 1).next_multiple_of(self.block_bytes) - HEADER_BYTES as u64;
         words(span.start..span.end.min(last_start + 1), bytes)
             .any(|(at, rest)| Header::is_plausible(rest) && self.is_header(at - distance, rest))

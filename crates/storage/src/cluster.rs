@@ -1,4 +1,4 @@
-//! The cluster's id, and the two things that are derived from it: checksums, and the fill.
+//! The cluster's id, and what is derived from it: checksums, the fill and milestones.
 //!
 //! The *fill* is the pattern that a new segment holds wherever nothing has been written yet. It is not zeros, because a
 //! disk can zero a block, or put one in the wrong place, and such a block must not pass for one that was never
@@ -41,6 +41,11 @@ impl ClusterId {
     /// What the log holds at `offset` until something is written there.
     fn fill_word(self, offset: Offset) -> [u8; WORD] {
         Rng::scramble((self.0 >> 64) as u64 ^ offset).to_le_bytes()
+    }
+
+    /// What a packed entry has at `offset`, if a block begins there. It differs from every word of the fill.
+    pub(crate) fn milestone(self, offset: Offset) -> [u8; WORD] {
+        self.fill_word(offset | 1)
     }
 
     /// Sets `bytes` to the fill that belongs at `offset`.

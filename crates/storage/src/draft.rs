@@ -5,6 +5,7 @@
 
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
+use crate::packing::{Compression, Packed};
 use crate::{ClusterId, envelope, writes};
 use caulk_consensus::{
     Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset, Version,
@@ -21,6 +22,9 @@ pub struct Draft {
     /// The one that is in force from the first entry that states it.
     configuration: Arc<Configuration>,
     version: Version,
+    compression: Compression,
+    /// By how much packing has shortened its entries.
+    saved_bytes: usize,
     headers: Vec<Header>,
     bytes: Vec<u8>,
 }
@@ -45,6 +49,8 @@ impl Draft {
             leader_id,
             configuration,
             version,
+            compression: Compression::None,
+            saved_bytes: 0,
             headers,
             bytes,
         };
@@ -58,6 +64,18 @@ impl Draft {
     /// directory is at it, which it is only once that has been committed.
     pub fn version(&self) -> Version {
         self.version
+    }
+
+    /// Has it pack the data that is pushed from now on, if its version allows.
+    pub fn pack(&mut self, compression: Compression) {
+        if self.version >= Version::FOURTH {
+            self.compression = compression;
+        }
+    }
+
+    /// How it stores values.
+    pub fn compression(&self) -> Compression {
+        self.compression
     }
 
     /// The offset at which the draft ends so far. The next entry begins there, unless it has to start a new segment.
@@ -76,6 +94,11 @@ impl Draft {
         self.bytes.len()
     }
 
+    /// The same, if nothing were compressed. That is the measure of the work that it makes.
+    pub fn expanded_bytes(&self) -> usize {
+        self.bytes.len() + self.saved_bytes
+    }
+
     /// Whether it has no entry yet.
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
@@ -83,7 +106,13 @@ impl Draft {
 
     /// Adds an entry, and returns its index. Its hash is known only once the draft is finished.
     pub fn push(&mut self, payload: &[u8]) -> Index {
-        self.push_within_a_segment(Kind::Data, payload)
+        let Some(packed) = Packed::new(payload, self.compression, self.block_bytes) else {
+            return self.push_within_a_segment(Kind::Data, payload);
+        };
+        self.make_room_for(packed.most_bytes());
+        self.saved_bytes += payload.len().saturating_sub(packed.most_bytes());
+        let cluster = self.cluster;
+        self.place_with(Kind::Packed, |start, out| packed.write(cluster, start, out))
     }
 
     /// Adds an entry which says that the log up to and including `to` may be deleted, and returns its index.
@@ -123,10 +152,15 @@ impl Draft {
         batch
     }
 
+    fn push_within_a_segment(&mut self, kind: Kind, payload: &[u8]) -> Index {
+        self.make_room_for(payload.len());
+        self.place(kind, payload)
+    }
+
     /// An entry that lay in two segments would be lost with either. So one that does not fit goes in the next
     /// segment, after a seal, unless it is too large for any.
-    fn push_within_a_segment(&mut self, kind: Kind, payload: &[u8]) -> Index {
-        let (size, boundary) = ((HEADER_BYTES + payload.len()) as u64, self.boundary());
+    fn make_room_for(&mut self, payload_bytes: usize) {
+        let (size, boundary) = ((HEADER_BYTES + payload_bytes) as u64, self.boundary());
         if self.end() + size > boundary
             && size <= self.segment_bytes
             && self.end() + HEADER_BYTES as u64 <= boundary
@@ -134,14 +168,21 @@ impl Draft {
             self.place(Kind::Seal, &[]);
             self.pad_to(boundary);
         }
-        self.place(kind, payload)
     }
 
     fn place(&mut self, kind: Kind, payload: &[u8]) -> Index {
-        assert!(payload.len() <= MAX_PAYLOAD_BYTES);
+        self.place_with(kind, |_, out| out.extend_from_slice(payload))
+    }
+
+    /// `append` is told where in the log the payload begins.
+    fn place_with(&mut self, kind: Kind, append: impl FnOnce(Offset, &mut Vec<u8>)) -> Index {
         let index = Index(self.after.index.0 + self.headers.len() as u64 + 1);
         let id = EntryId { leader_id: self.leader_id, index, ..EntryId::GENESIS };
-        let (start, payload_bytes) = (self.end(), payload.len());
+        let start = self.end();
+        self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
+        append(self.end(), &mut self.bytes);
+        let payload_bytes = (self.end() - start) as usize - HEADER_BYTES;
+        assert!(payload_bytes <= MAX_PAYLOAD_BYTES);
         self.headers.push(Header {
             start,
             kind,
@@ -150,8 +191,6 @@ impl Draft {
             parent_hash: Default::default(),
             time: 0,
         });
-        self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
-        self.bytes.extend_from_slice(payload);
         self.pad_to(self.end().next_multiple_of(WORD as u64));
         if self.boundary() - self.end() < HEADER_BYTES as u64 {
             self.pad_to(self.boundary());

@@ -5,6 +5,7 @@
 
 use crate::ClusterId;
 use crate::cluster::WORD;
+use crate::packing::unpack;
 use bytes::Bytes;
 use caulk_consensus::{
     Batch, Configuration, EntryId, Hash, Index, LeaderId, LoggedConfiguration, Offset, Term, Version,
@@ -45,7 +46,7 @@ pub enum Content {
     Trim(EntryId),
     /// Holds only a configuration.
     Configuration,
-    /// Opaque to storage.
+    /// Opaque to storage, and as it was before any packing.
     Data(Bytes),
 }
 
@@ -57,13 +58,16 @@ pub enum Kind {
     Opening,
     Trim,
     Configuration,
+    /// Data, in the form of `packing`. From version 4.
+    Packed,
 }
 
 impl Kind {
-    const ALL: [Kind; 5] = [Kind::Data, Kind::Seal, Kind::Opening, Kind::Trim, Kind::Configuration];
+    const ALL: [Kind; 6] =
+        [Kind::Data, Kind::Seal, Kind::Opening, Kind::Trim, Kind::Configuration, Kind::Packed];
 
     pub(crate) fn has_configuration(self) -> bool {
-        !matches!(self, Kind::Data | Kind::Seal)
+        !matches!(self, Kind::Data | Kind::Packed | Kind::Seal)
     }
 }
 
@@ -184,7 +188,7 @@ impl Header {
     /// The configuration in `entry`, if it has one.
     pub fn configuration(&self, entry: &[u8]) -> Option<LoggedConfiguration> {
         let rest = match self.kind {
-            Kind::Data | Kind::Seal => return None,
+            Kind::Data | Kind::Packed | Kind::Seal => return None,
             Kind::Opening => postcard::take_from_bytes::<LeaderId>(self.payload(entry)).ok()?.1,
             Kind::Trim => postcard::take_from_bytes::<EntryId>(self.payload(entry)).ok()?.1,
             Kind::Configuration => self.payload(entry),
@@ -225,8 +229,13 @@ pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
     let (mut parent, mut rest) = (batch.range.after, batch.bytes.clone());
     std::iter::from_fn(move || {
         let header = Header::parse(parent.end, &rest)?;
+        let payload = || rest.slice(HEADER_BYTES..header.padding_from());
         let content = match header.kind {
-            Kind::Data => Content::Data(rest.slice(HEADER_BYTES..header.padding_from())),
+            Kind::Data => Content::Data(payload()),
+            // No data is empty, so whoever decodes that reports the entry as malformed.
+            Kind::Packed => {
+                Content::Data(unpack(header.start + HEADER_BYTES as u64, &payload()).unwrap_or_default())
+            }
             Kind::Opening => Content::Opening(
                 header.configuration(&rest).map_or(Version::FIRST, |it| it.configuration.version()),
             ),
@@ -236,6 +245,11 @@ pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
         bytes::Buf::advance(&mut rest, header.stride());
         Some(Entry { parent: std::mem::replace(&mut parent, header.id), id: header.id, content })
     })
+}
+
+/// The ids of those entries, without the cost of unpacking any.
+pub fn ids(batch: &Batch) -> impl Iterator<Item = EntryId> {
+    headers(batch.range.after.end, &batch.bytes).map(|header| header.id)
 }
 
 /// The headers of verified `bytes` that lie at `start`.

@@ -1,4 +1,4 @@
-//! Remembers which blocks of each segment have got a header, so that it can be recycled without being read.
+//! Remembers which blocks of each segment have got a header or a milestone, so that it can be recycled without being read.
 //!
 //! Only appends are noted. Any other write to a segment, or any damage that is found in it, ends that knowledge, and the segment is
 //! then read before it is recycled. A header that rots unnoticed makes a blank block look written, which errs on the safe side
@@ -27,7 +27,7 @@ pub struct HeaderMap {
     span: Range<Offset>,
     /// The end of the last append that touched it. An entry's id fixes every byte of the log before it.
     last: EntryId,
-    /// For each block: whether a header lies wholly within it.
+    /// For each block: whether a header lies wholly within it, or a milestone begins it.
     bits: Vec<u8>,
     #[serde(skip)]
     is_unsaved: bool,
@@ -36,6 +36,10 @@ pub struct HeaderMap {
 impl HeaderMap {
     pub fn has_header(&self, block: u64) -> bool {
         self.bits.get(block as usize / 8).is_some_and(|bits| bits & 1 << (block % 8) != 0)
+    }
+
+    fn note(&mut self, block: u64) {
+        self.bits[block as usize / 8] |= 1 << (block % 8);
     }
 
     /// How many blocks have one.
@@ -69,7 +73,7 @@ impl HeaderMaps {
     pub fn note_append(&mut self, segments: &Segments, start: Offset, bytes: &[u8]) {
         let (block_bytes, span) = (segments.block_bytes(), start..start + bytes.len() as u64);
         let (mut headers, mut last) = (entry::headers(start, bytes).peekable(), EntryId::GENESIS);
-        for segment in segments.within(span) {
+        for segment in segments.within(span.clone()) {
             if start <= segment.start {
                 let bits = vec![0; (segment.end - segment.start).div_ceil(8 * block_bytes) as usize];
                 self.maps
@@ -80,11 +84,17 @@ impl HeaderMaps {
                 last = header.id;
                 let is_in_one_block = header.start % block_bytes + HEADER_BYTES as u64 <= block_bytes;
                 if let Some(map) = map.as_mut().filter(|_| is_in_one_block) {
-                    let block = (header.start - segment.start) / block_bytes;
-                    map.bits[block as usize / 8] |= 1 << (block % 8);
+                    map.note((header.start - segment.start) / block_bytes);
                 }
             }
-            map.into_iter().for_each(|map| map.last = last);
+            let Some(map) = map else { continue };
+            map.last = last;
+            let appended = start.max(segment.start).next_multiple_of(block_bytes)..span.end.min(segment.end);
+            for at in appended.step_by(block_bytes as usize) {
+                if bytes[(at - start) as usize..].starts_with(&segments.cluster.milestone(at)) {
+                    map.note((at - segment.start) / block_bytes);
+                }
+            }
         }
     }
 

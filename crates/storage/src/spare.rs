@@ -2,7 +2,7 @@
 //!
 //! A new file has to be written with the fill from end to end, which doubles what the log costs the disk. So once the
 //! log is long enough to be trimmed, a trimmed segment's file is *recycled* instead. Most of its blocks hold an old
-//! header, which serves as well as the fill. Only the others, which lay inside large values, are written. A
+//! header or a milestone, which serves as well as the fill. Only the others are written. A
 //! [`HeaderMap`] says which they are. Without one, the file is read to find out.
 
 use crate::File;

@@ -52,6 +52,7 @@ fn options(rng: &mut Rng, window: Duration, dir: &Path) -> Options {
         ("--pin-bytes", pick(rng, &["2MiB", "1GiB"]).into()),
         ("--io-unit-bytes", pick(rng, &["64KiB", "1MiB"]).into()),
         ("--verify-on-start", pick(rng, &["tail", "budget", "full"]).into()),
+        ("--compression", pick(rng, &["blocks", "blocks", "lz4", "none"]).into()),
     ];
     let args = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]).collect();
     let nodes = pick(rng, &[3, 5, 5, 5, 5, 5]);

@@ -6,6 +6,7 @@
 
 mod bad_input;
 mod changes;
+mod compression;
 mod damaged_outages;
 mod dropping_disks;
 mod forced_recovery;

@@ -32,6 +32,7 @@ use super::outbox::Outbox;
 use super::spill::Spill;
 use super::state::{LogTasks, State};
 use super::stretch::Stretch;
+use super::trimming::compresses_checkpoints;
 use crate::api::{Level, Output};
 use crate::config::Config;
 use crate::job::{Pace, Priority, decode_ahead, read_ahead};
@@ -40,7 +41,7 @@ use crate::status::LoadProgress;
 use bytes::Bytes;
 use caulk_consensus::{EntryId, Loaded, Time};
 use caulk_kv::{Decoded, Effects, Loader, Malformed, Recent, Revision, Store};
-use caulk_storage::{Content, Entry, ReadError, Reader, entries};
+use caulk_storage::{Content, Entry, ReadError, Reader, compress_chunk, entries, expand_chunk};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -570,7 +571,8 @@ impl Applier {
 }
 
 fn write_checkpoint(store: &Store, at: EntryId, config: &Config, replica: &mut Replica) {
-    replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes)), store.bytes());
+    let stored = if compresses_checkpoints(store) { compress_chunk } else { std::convert::identity };
+    replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes).map(stored)), store.bytes());
 }
 
 fn loading_priority(behind_bytes: u64, replica: &Replica) -> Priority {
@@ -616,7 +618,9 @@ impl Loading {
             .take(units as usize)
             .inspect(|(_, bytes)| self.bytes_left = self.bytes_left.saturating_sub(*bytes));
         let decode = |unit: Vec<Result<Bytes, ReadError>>| {
-            Vec::from_iter(unit.into_iter().map(|chunk| chunk.map(|chunk| Decoded::new(&chunk))))
+            Vec::from_iter(
+                unit.into_iter().map(|chunk| chunk.map(|chunk| Decoded::new(&expand_chunk(chunk)))),
+            )
         };
         let loaded = decode_ahead(pace, reads, decode, |unit| {
             unit.into_iter().try_for_each(|chunk| {

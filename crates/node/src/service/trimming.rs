@@ -13,6 +13,7 @@ use crate::log::{Capacity, Replica};
 use bytes::Bytes;
 use caulk_consensus::{EntryId, Time};
 use caulk_kv::{CheckpointInterval, LogOffset, Store, TrimUnit};
+use caulk_storage::Compression;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,6 +29,8 @@ struct Anchor {
     entry: EntryId,
     /// Entries of version 1 have none.
     circumstances: Option<Circumstances>,
+    /// Checkpoints are compressed from here to the next unit. From version 4, and only written if it is true.
+    compresses: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,13 +45,21 @@ impl Anchor {
     fn encode(&self) -> Bytes {
         let entry = postcard::to_stdvec(&self.entry);
         let whole = self.circumstances.iter().fold(entry, |bytes, more| postcard::to_extend(more, bytes?));
-        whole.expect("numbers can be encoded").into()
+        let mut whole = whole.expect("numbers can be encoded");
+        whole.extend(self.compresses.then_some(1));
+        whole.into()
     }
 
     fn of(unit: &TrimUnit) -> Option<Anchor> {
         let (entry, rest) = postcard::take_from_bytes(&unit.anchor).ok()?;
-        Some(Anchor { entry, circumstances: postcard::from_bytes(rest).ok() })
+        let (circumstances, rest) = postcard::take_from_bytes(rest).ok().unzip();
+        Some(Anchor { entry, circumstances, compresses: rest.is_some_and(|rest| rest.starts_with(&[1])) })
     }
+}
+
+/// Whether a checkpoint of `store` is compressed. The state says so, and no flag, since all members' must be the same.
+pub(super) fn compresses_checkpoints(store: &Store) -> bool {
+    store.current_trim_unit().and_then(Anchor::of).is_some_and(|anchor| anchor.compresses)
 }
 
 /// When this process first saw each unit in the committed log, by its monotonic clock.
@@ -128,11 +139,12 @@ impl<'a> Trimming<'a> {
     }
 
     /// The anchor of the unit that is to begin after `end`, if one is.
-    pub fn new_unit(&self, end: EntryId, wall_clock: u64) -> Option<Bytes> {
+    pub fn new_unit(&self, end: EntryId, wall_clock: u64, compression: Compression) -> Option<Bytes> {
         let unit_bytes = self.config.trim_unit_bytes().max(self.scaled_bytes);
         let circumstances =
             Circumstances { seconds: wall_clock.div_ceil(1_000_000), scaled_bytes: self.scaled_bytes };
-        let anchor = Anchor { entry: end, circumstances: Some(circumstances) };
+        let compresses = compression == Compression::Lz4;
+        let anchor = Anchor { entry: end, circumstances: Some(circumstances), compresses };
         (end.end - self.store.trim_unit_start() >= unit_bytes).then(|| anchor.encode())
     }
 

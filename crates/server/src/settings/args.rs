@@ -4,6 +4,7 @@ use super::auth::AuthArgs;
 use super::units::{parse_duration, parse_millis, parse_quota, parse_size};
 use super::url::Url;
 use caulk_node::VerifyOnStart;
+use caulk_node::storage::Compression;
 use clap::builder::{BoolishValueParser, PossibleValue, PossibleValuesParser, TypedValueParser};
 use clap::{Arg, ArgAction};
 use std::path::PathBuf;
@@ -190,6 +191,10 @@ pub struct StorageArgs {
     /// How often to compact [default, as in etcd: the retention but at most 1h, or 5m for a count]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub auto_compaction_interval: Option<Duration>,
+    /// How values are stored while this member leads. Every member reads all forms, so it can be changed at any time
+    // @@
+    #[arg(long, value_name = "HOW", value_parser = compression(), default_value = "blocks")]
+    pub compression: Compression,
     /// The size of each file of the log
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "16MiB")]
     pub segment_bytes: u64,
@@ -418,6 +423,19 @@ fn log_level() -> impl TypedValueParser<Value = tracing::Level> {
     let levels = ["debug", "info", "warn", "error", "dpanic", "panic", "fatal"]
         .map(|level| PossibleValue::new(level).aliases((level == "warn").then_some("warning")));
     PossibleValuesParser::new(levels).map(|level| level.parse().unwrap_or(tracing::Level::ERROR))
+}
+
+fn compression() -> impl TypedValueParser<Value = Compression> {
+    let values = [
+        PossibleValue::new("none").help("As they came. Values over 4 kB are then written twice"),
+        PossibleValue::new("blocks").help("Not compressed, but values over 4 kB are divided among blocks"),
+        PossibleValue::new("lz4").help("Compressed too, in the log and in checkpoints, where that pays"),
+    ];
+    PossibleValuesParser::new(values).map(|how| match how.as_str() {
+        "none" => Compression::None,
+        "blocks" => Compression::Blocks,
+        _ => Compression::Lz4,
+    })
 }
 
 fn verify_on_start() -> impl TypedValueParser<Value = VerifyOnStart> {

@@ -148,6 +148,7 @@ impl ServeArgs {
             request_timeout: tuning.request_timeout,
             batch_interval: tuning.batch_interval,
             segment_bytes: storage.segment_bytes,
+            compression: storage.compression,
             retain_bytes: storage.retain_bytes,
             retain_time: storage.retain_time,
             max_retain_bytes: storage.max_retain_bytes,

@@ -1,8 +1,10 @@
-//! Harm to a node's files, whether it runs or not. This knows the files' names and nothing of their format.
+//! Harm to a node's files, whether it runs or not. This knows the files' names, and of their format only that milestones may divide a value.
 
 use super::journal::Medium;
 use caulk_storage::Disk;
 use fastrand::Rng;
+use memchr::memmem::find_iter;
+use std::collections::BTreeSet;
 use std::{fmt, io};
 
 /// A byte of a file.
@@ -50,14 +52,51 @@ impl Files {
     }
 }
 
-/// Every place in `files` where `value` begins.
+/// Every place in `files` where `value` begins. It is not found where it is compressed.
 pub fn find(disk: &dyn Disk, files: Files, value: &[u8]) -> io::Result<Vec<Spot>> {
     let mut spots = Vec::new();
     for (file, bytes) in contents(disk, files)? {
-        let offsets = memchr::memmem::find_iter(&bytes, value);
-        spots.extend(offsets.map(|offset| Spot { file: file.clone(), offset: offset as u64 }));
+        let mut offsets = BTreeSet::from_iter(find_iter(&bytes, value));
+        offsets.extend(find_divided(&bytes, value, disk.block_bytes() as usize));
+        spots.extend(offsets.into_iter().map(|offset| Spot { file: file.clone(), offset: offset as u64 }));
     }
     Ok(spots)
+}
+
+/// Where `value` begins with a milestone in it at the start of each block. A keeper's blocks may begin anywhere in its files.
+fn find_divided(bytes: &[u8], value: &[u8], block: usize) -> Vec<usize> {
+    const WORD: usize = 8;
+    let begins_at = |&start: &usize| {
+        let same = bytes[start..].iter().zip(value).take_while(|(a, b)| a == b).count();
+        // A milestone may happen to begin as the value goes on.
+        (same.saturating_sub(WORD).max(1)..=same.min(value.len() - 1)).any(|first| {
+            let mut parts = value[first..].chunks(block - WORD).zip((start + first + WORD..).step_by(block));
+            (value.len() > block || (start + first).is_multiple_of(block))
+                && parts.all(|(part, at)| bytes.get(at..).is_some_and(|rest| rest.starts_with(part)))
+        })
+    };
+    // Only one of these can have a milestone in it.
+    let half = (value.len() / 2).min(16);
+    let by_second = find_iter(bytes, &value[half..2 * half]).filter_map(|at| at.checked_sub(half + WORD));
+    find_iter(bytes, &value[..half]).chain(by_second).filter(begins_at).collect()
+}
+
+#[test]
+fn a_value_is_found_wherever_milestones_divide_it() {
+    let mut rng = Rng::with_seed(1);
+    for (length, start) in
+        [40, 300].into_iter().flat_map(|length| (128 - 39..128).map(move |at| (length, at)))
+    {
+        let (value, mut file) = (Vec::from_iter((0..length).map(|_| rng.u8(1..))), vec![0; start]);
+        for &byte in &value {
+            file.extend(
+                file.len().is_multiple_of(128).then_some([byte; 8]).into_iter().flatten().chain([byte]),
+            );
+        }
+        assert!(find_divided(&file, &value, 128).contains(&start), "{length} bytes at {start}");
+        *file.last_mut().unwrap() ^= 1;
+        assert_eq!(find_divided(&file, &value, 128), [0; 0]);
+    }
 }
 
 /// What can happen at a spot.

@@ -1,5 +1,6 @@
 //! What the oracle reads of `docs/internals/format.md`: enough to name what was written, and to find it again.
 
+use crate::setup::BLOCK_BYTES;
 use bytes::Bytes;
 use caulk_consensus::{Batch, Configuration, EntryId, EntryRange, Hash, Index, LeaderId, Offset, Rng, Term};
 use caulk_storage::{ClusterId, Entry, HEADER_BYTES, Header};
@@ -69,11 +70,14 @@ pub fn recycled_from(name: &str) -> Option<Offset> {
     u64::from_str_radix(name.split('-').nth(5)?, 16).ok()
 }
 
-/// Whether `bytes`, which lie at `at` and run to the end of a block, begin with a word of fill, or with the header that
-/// lay at `was_at` before their segment was recycled.
+/// Whether `bytes`, which lie at `at` and run to the end of a block, begin with a word of fill, or with the header or
+/// milestone that lay at `was_at` before their segment was recycled.
 pub fn is_blank(cluster: ClusterId, at: Offset, was_at: Option<Offset>, bytes: &[u8]) -> bool {
     bytes.starts_with(&fill(cluster, at))
-        || was_at.is_some_and(|at| Header::read(cluster, at, bytes).is_some())
+        || was_at.is_some_and(|at| {
+            Header::read(cluster, at, bytes).is_some()
+                || at.is_multiple_of(BLOCK_BYTES) && bytes.starts_with(&fill(cluster, at + 1))
+        })
 }
 
 /// The parts of a whole checkpoint that can each come from another node: its chunks, and its manifest.

@@ -11,6 +11,7 @@ use crate::world::World;
 use bytes::Bytes;
 use caulk_node::VerifyOnStart;
 use caulk_node::kv::LeaseId;
+use caulk_storage::Compression;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -71,6 +72,12 @@ impl Story {
         config.segment_bytes = args.number("segment")?.unwrap_or(config.segment_bytes);
         config.segments_in_stock = args.number("stock")?.unwrap_or(config.segments_in_stock);
         config.index_bytes = args.number("index")?.or(config.index_bytes);
+        config.compression = match args.get("compression") {
+            None => config.compression,
+            Some("none") => Compression::None,
+            Some("lz4") => Compression::Lz4,
+            Some(other) => return Err(format!("no compression is called {other}").into()),
+        };
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
         config.retain_time = args.time("retain-time")?.unwrap_or(config.retain_time);

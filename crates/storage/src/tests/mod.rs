@@ -12,6 +12,7 @@ mod index;
 mod keeper;
 mod many_holes;
 mod members;
+mod packing;
 mod pinned;
 mod recycling;
 mod repair;
@@ -22,7 +23,10 @@ mod versions;
 mod worn;
 
 use crate::segments::{Segments, parse_name};
-use crate::{Boot, ClusterId, Disk, Effort, Failure, Fallback, OpenError, Owner, Settings, Storage, entries};
+use crate::{
+    Boot, ClusterId, Compression, Disk, Effort, Failure, Fallback, OpenError, Owner, Settings, Storage,
+    entries,
+};
 use caulk_consensus::{
     Batch, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Introduction, LeaderId, Metadata,
     Offset, Term, Write,
@@ -92,6 +96,7 @@ struct Node<D = TestDisk> {
     memory: TestMemory,
     /// What the next `save` writes.
     metadata: Metadata,
+    compression: Compression,
 }
 
 impl<D> Node<D> {
@@ -101,6 +106,7 @@ impl<D> Node<D> {
             storage,
             memory: TestMemory::default(),
             metadata: Metadata::founding(configuration()),
+            compression: Compression::default(),
         };
         node.metadata.hard_state.term = LEADER.term;
         node.write(Write::Cut(0)).unwrap();
@@ -115,10 +121,15 @@ impl<D> Node<D> {
 
     /// Writes a batch with payloads of these sizes. The first batch begins with the opening entry too.
     fn append(&mut self, sizes: &[usize]) -> Batch {
+        self.append_data(sizes.iter().map(|&size| Vec::from_iter((b'a'..=b'z').cycle().take(size))))
+    }
+
+    fn append_data(&mut self, payloads: impl IntoIterator<Item = Vec<u8>>) -> Batch {
         let configuration = self.metadata.configurations.newest().unwrap().configuration.clone();
         let mut draft = self.storage.view().draft(self.metadata.synced_to.end(), LEADER, configuration);
-        for &size in sizes {
-            draft.push(&Vec::from_iter((b'a'..=b'z').cycle().take(size)));
+        draft.pack(self.compression);
+        for payload in payloads {
+            draft.push(&payload);
         }
         self.put(draft.finish(0))
     }

@@ -13,18 +13,18 @@ use std::path::Path;
 use std::sync::Arc;
 
 impl<D> Node<D> {
-    fn end(&self) -> Offset {
+    pub(super) fn end(&self) -> Offset {
         self.metadata.synced_to.end().end
     }
 
     /// Appends batches like this one until the log reaches `end`.
-    fn grow_to(&mut self, end: Offset, sizes: &[usize]) {
+    pub(super) fn grow_to(&mut self, end: Offset, sizes: &[usize]) {
         while self.end() < end {
             self.append(sizes);
         }
     }
 
-    fn trim_all(&mut self) {
+    pub(super) fn trim_all(&mut self) {
         let to = self.metadata.synced_to.end();
         self.metadata.trim = to;
         self.metadata.synced_to = self.metadata.synced_to.starting_at(to);
@@ -49,13 +49,13 @@ impl Node {
         node
     }
 
-    fn file_at(&self, offset: Offset) -> Vec<u8> {
+    pub(super) fn file_at(&self, offset: Offset) -> Vec<u8> {
         let name = self.segment(offset);
         self.disk.state().files[&name].clone()
     }
 
     /// Appends a batch, of which the parts that `lost` names never reach the disk.
-    fn append_torn(&mut self, sizes: &[usize], lost: impl Fn(&Batch) -> Range<Offset>) -> Batch {
+    pub(super) fn append_torn(&mut self, sizes: &[usize], lost: impl Fn(&Batch) -> Range<Offset>) -> Batch {
         let (before, start) = (self.file_at(self.end()), self.end() / SEGMENT * SEGMENT);
         let batch = self.append(sizes);
         let lost = lost(&batch);
@@ -111,7 +111,7 @@ fn blocks_with_an_old_header_are_not_written_twice() {
 }
 
 /// Prepares the next segment, and returns how many bytes it asked to move.
-fn cost_of_a_spare(node: &mut Node) -> u64 {
+pub(super) fn cost_of_a_spare(node: &mut Node) -> u64 {
     let (spare, mut cost) = (node.storage.spare_wanted(u64::MAX).unwrap(), 0);
     assert!(spare.recycled_from.is_some());
     let spare = spare.prepare(&mut |bytes| cost += bytes).unwrap();
@@ -150,12 +150,12 @@ fn a_segment_that_was_damaged_or_cut_or_has_shrunk_is_read_first() {
 }
 
 impl Node {
-    fn save_maps(&mut self) {
+    pub(super) fn save_maps(&mut self) {
         self.storage.view().map_files().write(&self.storage.maps_for_saving()).unwrap();
     }
 
     /// A power loss, and the start after it.
-    fn restart_with_maps(&mut self) {
+    pub(super) fn restart_with_maps(&mut self) {
         self.save();
         self.storage = reopen(&self.disk).storage;
         self.write(Write::Cut(self.end())).unwrap();

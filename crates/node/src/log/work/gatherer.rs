@@ -8,7 +8,7 @@ use super::{Outcome, pay};
 use crate::job::Priority;
 use crate::log::{Context, Open};
 use caulk_consensus::{Batch, EntryRange, Offset};
-use caulk_storage::{Failure, FetchedSegment, entries};
+use caulk_storage::{Failure, FetchedSegment, ids};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -69,7 +69,7 @@ impl Gatherer {
 /// Cuts `batch` where segments end. A segment that shares an entry with another cannot be written by itself, and is left out.
 fn by_segment(batch: &Batch, segment_bytes: u64) -> Vec<(Range<Offset>, EntryRange)> {
     let (mut parts, mut after) = (Vec::<(Range<Offset>, EntryRange)>::new(), batch.range.after);
-    for last in entries(batch).map(|entry| entry.id) {
+    for last in ids(batch) {
         let start = after.end - after.end % segment_bytes;
         match parts.last_mut() {
             _ if last.end > start + segment_bytes => {}

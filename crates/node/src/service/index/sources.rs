@@ -13,7 +13,7 @@
 use crate::job::{Pace, Unpaced, decode_ahead};
 use caulk_consensus::{Batch, EntryId};
 use caulk_kv::{ChunkPlace, Malformed, Record, Revision, fill_from_chunk, fill_from_entry};
-use caulk_storage::{Content, ReadError, Reader, entries};
+use caulk_storage::{Content, ReadError, Reader, entries, expand_chunk};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
@@ -228,9 +228,11 @@ impl Sources<'_> {
         let (mut chunks, mut unpaid) = (self.reader.chunks(self.base, *next..end), 0);
         while *next < end {
             let chunk = chunks.next().ok_or(ReadError::Absent)??;
+            unpaid += chunk.len() as u64;
+            let chunk = expand_chunk(chunk);
             self.learn(*next, &chunk)?;
             fill_from_chunk(&chunk, sought).map_err(absent)?;
-            (*next, unpaid) = (*next + 1, unpaid + chunk.len() as u64);
+            *next += 1;
             if unpaid >= self.io_unit || *next == end {
                 self.pay(std::mem::take(&mut unpaid));
             }
@@ -286,9 +288,11 @@ impl Sources<'_> {
                 let (before, mut read, mut found) = (sought.len(), 0, 0);
                 for chunk in self.reader.chunks(self.base, number..number + count) {
                     let chunk = chunk?;
+                    read += chunk.len() as u64;
+                    let chunk = expand_chunk(chunk);
                     self.learn(number, &chunk)?;
                     found += fill_from_chunk(&chunk, sought).map_err(absent)?;
-                    (number, read) = (number + 1, read + chunk.len() as u64);
+                    number += 1;
                 }
                 self.pay(read);
                 let is_dense = before - sought.len() >= DENSE_VALUES_PER_CHUNK * count as usize
@@ -321,7 +325,7 @@ impl Sources<'_> {
         }
         let chunk = self.reader.chunks(self.base, number..number + 1).next().ok_or(ReadError::Absent)??;
         self.pay(chunk.len() as u64);
-        self.learn(number, &chunk)
+        self.learn(number, &expand_chunk(chunk))
     }
 
     fn learn(&self, number: u32, chunk: &[u8]) -> Result<ChunkPlace, ReadError> {

@@ -15,7 +15,7 @@ use crate::api::Error;
 use crate::job::Priority;
 use caulk_consensus::{Index, least_time_for};
 use caulk_kv::{Keys, NotRun, Revision};
-use caulk_storage::entries;
+use caulk_storage::ids;
 use std::mem::take;
 
 impl Proposer {
@@ -167,7 +167,7 @@ impl Proposer {
             clock.spares_from = self.promises.oldest();
         }
 
-        let mut hashes = batch.iter().flat_map(entries).map(|entry| entry.id);
+        let mut hashes = batch.iter().flat_map(ids);
         for (id, mut result, wrote) in results {
             if let Ok(WireReply::Appended(receipt)) = &mut result {
                 let entry = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed");

@@ -80,12 +80,13 @@ pub(in crate::service) struct BatchBuilder {
 
 impl BatchBuilder {
     pub(super) fn new(
-        draft: Draft,
+        mut draft: Draft,
         speculative: Store,
         clock: LeaseClock,
         ready: VecDeque<QueuedWrite>,
         cx: &Context,
     ) -> BatchBuilder {
+        draft.pack(cx.config.compression);
         let mut builder = BatchBuilder {
             after: cx.replica.end(),
             began: cx.now,
@@ -154,7 +155,7 @@ impl BatchBuilder {
             }
             self.execute(work, &mut find_view);
             let has_worked_enough = self.results.len() >= MAX_COMMANDS || self.ordinary_work >= MAX_WORK;
-            if self.draft.bytes() >= self.full_bytes || has_worked_enough {
+            if self.draft.expanded_bytes() >= self.full_bytes || has_worked_enough {
                 break;
             }
         }
@@ -268,7 +269,7 @@ impl BatchBuilder {
         }
         let trim = trim_point(&self.speculative, cx);
         let trimming = Trimming::new(&self.speculative, cx.config, cx.replica.capacity());
-        let unit = trimming.new_unit(cx.replica.end(), cx.replica.wall_clock());
+        let unit = trimming.new_unit(cx.replica.end(), cx.replica.wall_clock(), self.draft.compression());
         // A batch that trims begins no unit. With small units, each trim would otherwise call for another.
         if let Some(anchor) = unit.filter(|_| trim.is_none()) {
             let interval = trimming.checkpoint_interval();
