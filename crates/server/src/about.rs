@@ -78,6 +78,7 @@ impl ServeArgs {
         let mut settings = named([
             ("auto-compaction-mode", storage.auto_compaction_mode.clone()),
             ("auto-compaction-retention", storage.auto_compaction_retention.clone()),
+            ("compression", format!("{:?}", storage.compression).to_lowercase()),
             ("election-timeout", format!("{:?}", tuning.election_timeout)),
             ("heartbeat-interval", format!("{:?}", tuning.heartbeat_interval)),
             ("max-request-bytes", tuning.max_request_bytes.to_string()),

@@ -98,7 +98,7 @@ pub struct Plan {
     #[arg(long, value_name = "SIZE[,SIZE@TIME...]", conflicts_with = "no_cap")]
     pub disk: Option<DiskSpeed>,
     /// Fill the busy clusters' logs with values of the load's sizes, as a long run would. Otherwise they hold large values
-    // A segment that held large values has to be written twice when it is recycled. Off because filling then takes longer,
+    // With `--compression none`, a segment that held large values is written twice. Off because filling then takes longer,
     // and the drill is easier. Turn it on to see what a cluster in its steady state costs. See journal/full-machine-trace.md.
     #[arg(long)]
     pub fill_like_load: bool,
