@@ -171,7 +171,8 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Batches and wake-ups on a crowded machine](crowded-machine.md)
 - [One pacer, and a beat where others want the machine](the-beat.md)
 - [What seemed to cost more than in 0.1, and what did](costs-since-0-1.md)
-- [What compression at the leader would save](compression.md)
+- [Compression](compression.md)
+- [Milestones, so that large values are written once](milestones.md)
 - [One thread for a node, to save CPU](cpu-per-write.md)
 - [One task for a connection, and none for a call](one-task-for-a-connection.md)
 - [Each service beside etcd, and landmarks for the log service](each-service-beside-etcd.md)

@@ -48,7 +48,7 @@ another entry also has, and that the disk misplaces. Rewriting a large value wit
 | Unwritten extents, as the file system reports them | Each sync commits its journal. And a sparse copy turns a zeroed block into a hole |
 | **A stamp of 8 bytes in each block, or a key stream over the log** | **Safe, and needs no fill and no maps.** But values would not lie as they came |
 
-So the last row belongs with [compression](compression.md), behind the same switch. None of these was built.
+So the last row belongs with [compression](compression.md), behind the same switch. We later built it, as [milestones](milestones.md).
 
 ## The maps of headers
 

@@ -1001,3 +1001,9 @@ Somebody who wrote none of these read them.
 
 **`writes_pause_for_three_seconds_and_are_quick_after_five` holds for 6 of 10 seeds,** and that shows no fault. In three, a put "took 10ms". The script measures in steps of 5 ms, and the one that was traced took 5.2 ms,
 behind another batch. In the fourth the gates opened 5.22 s after the partition, and the script asks at 5.16 s. They take 3 s and W, beside the time to suspect a voter and a wait for a heartbeat. The script was left as it is.
+## After milestones
+
+- **Searches for a value in a node's files** missed the long ones that [milestones](../milestones.md) divide, which are one in 100 in the lab and one in 500 in the audit. A check that a value is absent would then have passed
+  for nothing. The lab's, the scripts' and the audit's searches now find a value either way.
+- **`old_log_is_written_once`** writes values of 4,920 bytes in place of 5,000, so that with their milestones its entries are as long as before. Its limits are the same.
+- **The simulator and chaos** now draw `--compression`. In the simulator a third of the clusters compress and a ninth have `none`, and every third member keeps the default.

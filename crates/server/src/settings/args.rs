@@ -192,7 +192,9 @@ pub struct StorageArgs {
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub auto_compaction_interval: Option<Duration>,
     /// How values are stored while this member leads. Every member reads all forms, so it can be changed at any time
-    // @@
+    // `lz4` takes JSON of 2 kB to 0.44 in the log, and to a third in checkpoints, for about 2% more CPU. It is not the default
+    // because small or random values gain little, and a start may have four times as much to replay. Choose it for text of a
+    // kilobyte or more. `none` gains only that a search of the files finds every value. See journal/compression.md.
     #[arg(long, value_name = "HOW", value_parser = compression(), default_value = "blocks")]
     pub compression: Compression,
     /// The size of each file of the log

@@ -64,7 +64,7 @@ pub fn find(disk: &dyn Disk, files: Files, value: &[u8]) -> io::Result<Vec<Spot>
 }
 
 /// Where `value` begins with a milestone in it at the start of each block. A keeper's blocks may begin anywhere in its files.
-fn find_divided(bytes: &[u8], value: &[u8], block: usize) -> Vec<usize> {
+pub(crate) fn find_divided(bytes: &[u8], value: &[u8], block: usize) -> Vec<usize> {
     const WORD: usize = 8;
     let begins_at = |&start: &usize| {
         let same = bytes[start..].iter().zip(value).take_while(|(a, b)| a == b).count();

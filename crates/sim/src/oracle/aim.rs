@@ -66,6 +66,13 @@ impl Oracle {
     #[cfg(test)]
     pub fn find(&self, value: &[u8]) -> Option<(&super::Written, u64)> {
         let mut entries = self.ledger.ending_in(0..u64::MAX);
-        entries.find_map(|entry| Some((&**entry, memchr::memmem::find(&entry.bytes, value)? as u64)))
+        let block = crate::setup::BLOCK_BYTES as usize;
+        let divided = |bytes| crate::disk::damage::find_divided(bytes, value, block).first().copied();
+        entries.find_map(|entry| {
+            Some((
+                &**entry,
+                memchr::memmem::find(&entry.bytes, value).or_else(|| divided(&entry.bytes))? as u64,
+            ))
+        })
     }
 }
