@@ -39,7 +39,7 @@ The log's share is computed, with each entry's header left as it is, and each ba
 | A dictionary in the program | It cannot be damaged. But it helps only the data that it was made for, and one made from our own generator would flatter us |
 | **Each entry and each chunk by itself** | Nothing depends on anything else, and a repair stays a copy |
 
-We took `lz4_flex` over zstd. By the table above it costs a ninth as much for a single entry, for 0.74 against 0.66, and it is safe Rust. zstd would be better for checkpoints, but not worth a second library.
+We took `lz4_flex` over zstd. By the table above it costs an eighth as much for a single entry, for 0.74 against 0.66, and it is safe Rust. zstd would be better for checkpoints, but not worth a second library.
 
 The leader compresses an entry once. Every member compresses its own checkpoints, which must be the same bytes, so the entry that begins a trim unit says whether they do, and a fixture pins the library's output.
 
