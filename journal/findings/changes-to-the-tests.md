@@ -1006,4 +1006,5 @@ behind another batch. In the fourth the gates opened 5.22 s after the partition,
 - **Searches for a value in a node's files** missed the long ones that [milestones](../milestones.md) divide, which are one in 100 in the lab and one in 500 in the audit. A check that a value is absent would then have passed
   for nothing. The lab's, the scripts' and the audit's searches now find a value either way.
 - **`old_log_is_written_once`** writes values of 4,920 bytes in place of 5,000, so that with their milestones its entries are as long as before. Its limits are the same.
+- **`lengthening_completes_an_entry`** needs blocks that are all zeros, and so now has `compression=none`.
 - **The simulator and chaos** now draw `--compression`. In the simulator a third of the clusters compress and a ninth have `none`, and every third member keeps the default.
