@@ -3,9 +3,8 @@
 //! Times run from the power's return. A machine is through a phase once all its returning nodes are, or all the clusters that they belong to.
 //! Clusters that took no write are left out.
 
-use super::gauges::Reading;
 use super::plan::{Plan, name};
-use super::record::{ClientRecord, NodeRecord, Outage, Second, Stage};
+use super::record::{ClientRecord, NodeRecord, Outage, Reading, Second, Stage};
 use crate::load::Latencies;
 use crate::page::{rounded, table};
 use serde::Serialize;

@@ -1,6 +1,5 @@
 //! What one machine did and saw, with no judgement. Times are seconds since the power was cut.
 
-use super::gauges::Reading;
 use super::plan::Plan;
 use crate::load::{Checks, Latencies, Window};
 use caulk_node::{Counters, State, Status};
@@ -187,6 +186,23 @@ pub struct Sample {
     pub until: f64,
     #[serde(flatten)]
     pub work: Work,
+}
+
+/// Totals since the machine started. One that its kernel does not keep stays zero.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Reading {
+    pub at: f64,
+    /// Seconds for each core.
+    pub computing: f64,
+    /// The part of that which is the drill's own process, with its clients.
+    pub clients: f64,
+    pub stolen: f64,
+    /// Seconds in which some thread waited for a core.
+    pub short_of_cores: f64,
+    /// Seconds in which the real disk had a call in hand.
+    pub device: f64,
+    /// To other machines.
+    pub sent_bytes: f64,
 }
 
 /// Bytes that this machine's part of the rack has moved since the cut.
