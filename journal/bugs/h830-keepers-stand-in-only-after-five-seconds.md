@@ -12,6 +12,8 @@ none of that.
 **Why it stays.** A disk must have ceased to show a shut gate W before its keeper counts. So a keeper that counts within 0.2 s of any failure can never
 show one, which is [H410](h410-a-blackout-with-keepers-needs-a-person.md). Opening at once would give 2.3 s, but a third of the blackouts that spread over 3 s would need a person.
 
+**What helps.** Keepers on [power-safe disks](../the-moving-gate.md) have no gate to open, and pass four of these tests as `scripts/power_safe`.
+
 **What was fixed.** The pause was 5.3 s if one of the two was the leader. That was [H1121](h1121-a-write-in-doubt-took-a-window-more.md).
 
 **Tests,** expected to fail: `open-bugs/h830_*`. Their twins in `scripts/keepers` pass at version 2. `caulk-lab failover --cures keepers` and the drill's `--keepers` keep their old limits.

@@ -9,4 +9,6 @@ recovery believes no gate.
 **Why it stays.** With the gates open, the disks are the same as after a commit that they all dropped. For void records, a keeper would have to prove that
 the runs which it lists are all that it has had, on any disk. That was not tried.
 
+**What helps.** With keepers on [power-safe disks](../the-moving-gate.md), only void records and strict recovery are left.
+
 **Test,** expected to fail: `open-bugs/h831_a_blackout_finds_the_gates_open`.

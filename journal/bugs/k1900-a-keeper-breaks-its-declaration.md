@@ -1,6 +1,6 @@
 # K1900: a keeper breaks its declaration
 
-**Status: a limit of the design.** It needs `--power-safe-disk`.
+**Status: open.** It is a limit of the design, and needs `--power-safe-disk`.
 
 **How it shows.** A bare majority commits a write with power-safe keepers. All those machines lose power. The voters' disks drop the write, and each keeper's disk
 drops it too, or is put back to an image. The cluster goes on without the write and reports nothing. The revisions leave a gap.
