@@ -47,6 +47,9 @@ An ordinary keeper ensures that by erasing the record and waiting W. A power-saf
 
 ## Figures
 
+`MovingGates` passed 20,000 schedules of the model. They had 68,649 elections, 21,340 commits with keepers, 7,222 images of keepers and 648 staggered blackouts.
+In them, 21 commits vanished behind a keeper that had gone back unseen, each with a leap.
+
 | Simulator | Seeds | Result |
 |---|---|---|
 | `--keepers power-safe --climate blackout`, three in four of them staggered | 100 | No refusal at all |
@@ -54,3 +57,22 @@ An ordinary keeper ensures that by erasing the record and waiting W. A power-saf
 | `--keepers falsely-safe --climate rack` | 60 | No write was lost to dropped syncs |
 
 In the scripts, a write takes under 30 ms in the moment when two followers fall silent, and under 10 ms from then on. On ordinary keepers the first takes 3 s.
+It takes under 300 ms if one of the two was the leader, and under 200 ms when one of a rack's three returns.
+
+Real processes were measured only on a machine that was about ten times overloaded, at 8,000 writes a second, twice each. No answer was wrong, and no write was lost.
+
+| Pause in writes | ms | Aim |
+|---|---|---|
+| Two followers' rack goes silent | 124, 133 | 200 |
+| The leader's rack goes silent | 292, 478 | 300 |
+| One of three returns | 427, 578 | 300 |
+
+**The two more syncs cost time, and no rate.** A keeper takes all the messages at hand, and then syncs once for them. This is the mean time of a write in the simulator, while the keepers stand in.
+
+| Added to each write and sync of the keepers | Ordinary, 8,000 a second | Power-safe, 500 a second | Power-safe, 8,000 a second |
+|---|---|---|---|
+| Nothing | 5.2 ms | 6.0 ms | 6.2 ms |
+| 1 ms | 6.1 ms | 11.7 ms | 11.4 ms |
+| 5 ms | 12.8 ms | 32.7 ms | 34.0 ms |
+
+So keepers still write on their own thread of control. By arithmetic, the leader's window of 2 MiB allows about 70 MB/s on the slowest of those disks.
