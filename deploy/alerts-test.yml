@@ -200,6 +200,26 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{alertname="CaulkVoterDoesNotCount", instance="cut"}', value: 1 }
+  - name: only healers that still run say who lacks a spare, or waits to be healed
+    interval: 1m
+    input_series:
+      - { series: 'caulk_heal_timestamp_seconds{instance="runs"}', values: 0+60x70 4200x20 }
+      - { series: 'caulk_heal_timestamp_seconds{instance="stopped"}', values: 0x90 }
+      - { series: 'caulk_heal_spares{instance="runs", cluster="used", role="voter"}', values: 0x90 }
+      - { series: 'caulk_heal_spares{instance="stopped", cluster="used", role="voter"}', values: 1x90 }
+      - { series: 'caulk_heal_spares{instance="runs", cluster="stuck", role="voter"}', values: 1x90 }
+      - { series: 'caulk_heal_overdue{instance="runs", cluster="stuck"}', values: 1x90 }
+      - { series: 'caulk_heal_overdue{instance="stopped", cluster="used"}', values: 1x90 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="CaulkNoSpareLeft", cluster="used"}', value: 1 }
+          - { labels: '{alertname="CaulkNotHealed", cluster="stuck"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="CaulkNoHealer"}', value: 1 }
   - name: a backup may be slow, but not be missed
     interval: 1m
     input_series:

@@ -182,6 +182,28 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has backups that have not left the site."
           action: "The log of `caulk fleet backup` has what the `ship` command said."
+      - alert: CaulkNoSpareLeft
+        # This and the next two need the file of `caulk fleet heal --metrics`. A healer that has stopped has no say.
+        expr: max by (cluster, role) (caulk_heal_spares and on (instance) time() - caulk_heal_timestamp_seconds < 600) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has no spare {{ $labels.role }} left, so its next death will not be healed."
+          action: "Retire the dead machines, run `caulk fleet plan --write`, and hand out the lock."
+      - alert: CaulkNotHealed
+        expr: max by (cluster) (caulk_heal_overdue and on (instance) time() - caulk_heal_timestamp_seconds < 600) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has had a member due for healing for an hour."
+          action: "`caulk fleet heal` says what it waits for."
+      - alert: CaulkNoHealer
+        expr: time() - max(caulk_heal_timestamp_seconds) > 600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "No healer has finished a round for ten minutes."
+          action: "See that caulk-heal.service runs, and read its log."
       - alert: CaulkDiskKeepsFailing
         # A restart changes the counter too.
         expr: changes(caulk_damage_found_total[1d]) - resets(caulk_damage_found_total[1d]) >= 3

@@ -116,6 +116,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [What an operator sees of keepers](keepers-for-operators.md)
 - [A hold is a lease without keys](holds.md)
 - [A command pins its cluster](pinning-the-cluster.md)
+- [Healing a fleet, with no lease and no state](healing.md)
 - [Restoring a fleet, and shipping its backups](restoring-a-fleet.md)
 - [Saying what the next rack outage would stop](the-next-rack-outage.md)
 - [Separate authorities, and a log of who did what](separate-authorities.md)

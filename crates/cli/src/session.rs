@@ -1,7 +1,7 @@
 //! A gRPC channel that puts on every call the cluster that it is meant for, and the token of `--user`. It gets a new token when
 //! the cluster refuses one.
 
-use caulk_server::dial::{CLUSTER_HEADER, Login};
+use caulk_server::dial::{CLUSTER_HEADER, Login, PROVIDED_HEADER};
 use caulk_server::proto::etcdserverpb::{AuthenticateRequest, auth_client::AuthClient};
 use http_body_util::BodyExt;
 use std::sync::Arc;
@@ -24,6 +24,7 @@ pub struct Session {
     channel: InterceptedService<Channel, MeantFor>,
     login: Option<Login>,
     token: Arc<Mutex<Token>>,
+    provided: Option<HeaderValue>,
     /// A piece of some answer has arrived.
     has_heard: Arc<AtomicBool>,
 }
@@ -52,7 +53,20 @@ impl Interceptor for MeantFor {
 impl Session {
     pub fn new(channel: Channel, cluster: Option<u64>, login: Option<Login>) -> Session {
         let channel = InterceptedService::new(channel, MeantFor(cluster));
-        Session { channel, login, token: Arc::new(Mutex::new(Token::Wanted)), has_heard: Arc::default() }
+        Session {
+            channel,
+            login,
+            provided: None,
+            token: Arc::new(Mutex::new(Token::Wanted)),
+            has_heard: Arc::default(),
+        }
+    }
+
+    /// The same, but a change of members is made only while the leader has this `standing`, if one is given.
+    pub fn provided(self, standing: Option<&str>) -> Session {
+        // A node refuses what is no number, whereas without the header it would make the change.
+        let value = |text: &str| text.parse().unwrap_or(HeaderValue::from_static("?"));
+        Session { provided: standing.map(value), ..self }
     }
 
     /// The outcome of `call`, however long it takes, unless nothing arrives for `patience`.
@@ -99,6 +113,7 @@ impl Session {
         if let Token::Held(token) = &used {
             request.headers_mut().insert("token", token.clone());
         }
+        request.headers_mut().extend(self.provided.map(|it| (PROVIDED_HEADER.clone(), it)));
         let note = move |frame| {
             self.has_heard.store(true, Relaxed);
             frame

@@ -2,7 +2,7 @@
 
 use crate::lock::{Backups, Retirement, Shipping, Tls};
 use crate::names::{MAX_NAMES, expand};
-use crate::{Profile, Refusal, Server, Settings, flags, is_quick};
+use crate::{Heal, Profile, Refusal, Server, Settings, flags, is_quick};
 use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_saphyr::{Spanned, UserMessageFormatter};
@@ -14,6 +14,8 @@ use std::ops::RangeInclusive;
 const DEFAULT_PORTS: RangeInclusive<u16> = 20000..=20999;
 pub(crate) const MAX_KEEPERS: usize = 2;
 const HOUR: u64 = 3600;
+/// In seconds. Every leader must have noticed that a rack is dark before any of its machines counts as dead.
+const LEAST_SILENCE: u64 = 5;
 /// It is part of the name of a directory and of a unit.
 const MAX_NAME_BYTES: usize = 100;
 
@@ -24,6 +26,7 @@ pub struct FleetFile {
     pub(crate) capacity: Capacity,
     pub tls: Option<Tls>,
     pub backups: Option<Backups>,
+    pub(crate) heal: Option<Heal>,
     pub(crate) clusters: BTreeMap<String, Wanted>,
 }
 
@@ -70,6 +73,7 @@ impl FleetFile {
             capacity: capacity(written.machine, server)?,
             tls: written.tls,
             backups: written.backups.map(|it| backups(it, server)).transpose()?,
+            heal: written.heal.map(|it| heal(it, server)).transpose()?,
             clusters: BTreeMap::new(),
         };
         written.racks.0.iter().try_for_each(|(rack, hosts)| file.add_rack(rack, hosts))?;
@@ -229,6 +233,18 @@ fn backups(
     Ok(Backups { to: to.value, every_s: time(full, HOUR)?, keep_s: time(keep, 24 * HOUR)?, changes_s, ship })
 }
 
+fn heal(WrittenHeal { after, machines }: WrittenHeal, server: &dyn Server) -> Result<Heal, Refusal> {
+    let seconds = |text: &str| {
+        let too_short = || format!("expected {LEAST_SILENCE} seconds or more");
+        Some(server.seconds(text)?).filter(|&it| it >= LEAST_SILENCE).ok_or_else(too_short)
+    };
+    let number = |text: &str| text.parse().ok().filter(|&it| it > 0).ok_or("expected 1 or more".to_owned());
+    Ok(Heal {
+        after_s: after.map_or(Ok(HOUR / 2), |word| read(&word, seconds))?,
+        machines: machines.map_or(Ok(1), |word| read(&word, number))?,
+    })
+}
+
 fn line<T>(spanned: &Spanned<T>) -> u64 {
     spanned.referenced.line()
 }
@@ -248,6 +264,7 @@ struct Written {
     retire: Entries<Retirement>,
     tls: Option<Tls>,
     backups: Option<WrittenBackups>,
+    heal: Option<WrittenHeal>,
     #[serde(default)]
     settings: Entries<Value>,
     clusters: Entries<Option<WrittenCluster>>,
@@ -263,6 +280,13 @@ struct WrittenBackups {
     ship: Option<Word>,
     #[serde(rename = "ship-every")]
     ship_every: Option<Word>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenHeal {
+    after: Option<Word>,
+    machines: Option<Word>,
 }
 
 #[derive(Default, Deserialize)]

@@ -49,7 +49,10 @@ impl Lock {
             (self.machine_of(member), with_token(cluster, &self.clusters[cluster].settings));
         let mut set = |name: &str, value: &str| flags.insert(name.into(), value.into());
         set(TOKEN, &self.token_of(cluster));
-        if let Some(restored) = self.clusters[cluster].pending_restore().filter(|_| member.keeper.is_none()) {
+        let is_newcomer = member.replaces.is_some()
+            || member.keeper.is_some()
+            || self.clusters[cluster].spares.contains(member);
+        if let Some(restored) = self.clusters[cluster].pending_restore().filter(|_| !is_newcomer) {
             set("await-backup", &restored.backup);
         }
         set("name", &member.name);
@@ -65,7 +68,7 @@ impl Lock {
         if member.keeper.is_some() {
             set("keeper", "true");
         }
-        let newcomer = Some(member).filter(|it| it.replaces.is_some() || it.keeper.is_some());
+        let newcomer = Some(member).filter(|_| is_newcomer);
         // When a newcomer's turn comes, none of the settled members may be left.
         let arriving = self.clusters[cluster].arriving().filter(|&it| newcomer.is_some_and(|own| own != it));
         let seeds =

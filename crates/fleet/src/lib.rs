@@ -12,6 +12,7 @@ pub mod names;
 mod plan;
 mod ports;
 mod select;
+mod spares;
 
 pub use file::FleetFile;
 pub use lock::{Backups, Cluster, Founding, Lock, Machine, Member, Needs, Retirement, Stage, Tls, Trial};
@@ -20,6 +21,7 @@ pub use plan::{Consent, Move, Plan, Reason, Running, RunningMember, plan};
 pub use plan::{TRIAL_VARIABLE, restore};
 pub use ports::FORGOTTEN;
 pub use select::{Selection, Selector};
+pub use spares::{Heal, Roll};
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -4,6 +4,7 @@
 
 use crate::Settings;
 use crate::ports::{FORGOTTEN, FormerPorts, Socket};
+use crate::spares::Heal;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ pub struct Lock {
     pub tls: Option<Tls>,
     pub trial: Option<Trial>,
     pub backups: Option<Backups>,
+    pub heal: Option<Heal>,
     pub machines: BTreeMap<String, Machine>,
     pub clusters: BTreeMap<String, Cluster>,
     #[serde(skip)]
@@ -129,6 +131,9 @@ pub struct Cluster {
     /// Each has a [`Stage`]. One that is leaving may share its machine with one of those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keepers: Vec<Member>,
+    /// At most one for a voter and one for a keeper, on machines of their own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<Member>,
 }
 
 /// How far a keeper has come. It has nothing to copy, so it moves by leaving while another is added.
@@ -191,6 +196,7 @@ impl Default for Lock {
             tls: None,
             trial: None,
             backups: None,
+            heal: None,
             machines,
             clusters,
             former_ports,
@@ -261,13 +267,20 @@ impl Lock {
             }
         }
         if let Some(Member { machine, .. }) =
-            cluster.everyone().find(|it| !self.machines.contains_key(&it.machine))
+            cluster.processes().find(|it| !self.machines.contains_key(&it.machine))
         {
             return Err(format!("{name} has a member on {machine}, which is not among the machines"));
         }
         let is_in_place = |it: &Member| it.keeper.is_some() && cluster.keeper_on(&it.machine) == Some(it);
         if cluster.members.iter().any(|it| it.keeper.is_some()) || !cluster.keepers.iter().all(is_in_place) {
             return Err(format!("{name} mixes up its members and keepers, or has two keepers on a machine"));
+        }
+        let is_apart = |spare: &Member| {
+            cluster.processes().filter(|it| it.machine == spare.machine).count() == 1
+                && [cluster.spare_voter(), cluster.spare_keeper()].contains(&Some(spare))
+        };
+        if !cluster.spares.iter().all(is_apart) {
+            return Err(format!("{name} has two spares of a kind, or one on the machine of another member"));
         }
         Ok(())
     }
@@ -278,16 +291,20 @@ impl Lock {
         }
         let machine = |(name, machine)| format!("  {}: {}", json(&name), json(&machine));
         let cluster = |(name, cluster): (&String, &Cluster)| {
-            let head = json(&Cluster { members: Vec::new(), keepers: Vec::new(), ..cluster.clone() });
+            let (members, keepers, spares) = Default::default();
+            let head = json(&Cluster { members, keepers, spares, ..cluster.clone() });
             let head = head.strip_suffix("]}").expect("the members come last");
             let list = |members: &[Member]| {
                 format!("\n    {}\n  ]", Vec::from_iter(members.iter().map(json)).join(",\n    "))
             };
-            let keepers =
-                (!cluster.keepers.is_empty()).then(|| format!(",\"keepers\":[{}", list(&cluster.keepers)));
-            format!("  {}: {head}{}{}}}", json(name), list(&cluster.members), keepers.unwrap_or_default())
+            let others = [("keepers", &cluster.keepers), ("spares", &cluster.spares)].into_iter();
+            let others =
+                others.filter(|(_, it)| !it.is_empty()).map(|(key, it)| format!(",\"{key}\":[{}", list(it)));
+            format!("  {}: {head}{}{}}}", json(name), list(&cluster.members), String::from_iter(others))
         };
-        let Lock { format, serial, tls, trial, backups, machines, clusters, former_ports } = self;
+        let Lock { format, serial, tls, trial, backups, heal, machines, clusters, former_ports } = self;
+        // Programs that know no healing refuse the field, even if it is null.
+        let heal = heal.map(|it| format!("\"heal\": {},\n", json(&it))).unwrap_or_default();
         let former = former_ports.entries().map(|(name, host)| {
             (
                 name,
@@ -302,7 +319,7 @@ impl Lock {
         let machines = machines.clone().into_iter().chain(former);
         format!(
             "{{\n\"format\": {format},\n\"serial\": {serial},\n\"tls\": {},\n\"trial\": {},\n\"backups\": {},\n\
-             \"machines\": {{\n{}\n}},\n\"clusters\": {{\n{}\n}}\n}}\n",
+             {heal}\"machines\": {{\n{}\n}},\n\"clusters\": {{\n{}\n}}\n}}\n",
             json(tls),
             json(trial),
             json(backups),
@@ -322,9 +339,9 @@ impl Lock {
         self.serial = self.serial.saturating_add((self != old).into());
     }
 
-    /// Keepers too, and with the name of each one's cluster.
+    /// Keepers and spares too, and with the name of each one's cluster.
     pub fn members(&self) -> impl Iterator<Item = (&String, &Member)> {
-        self.clusters.iter().flat_map(|(name, cluster)| cluster.everyone().map(move |it| (name, it)))
+        self.clusters.iter().flat_map(|(name, cluster)| cluster.processes().map(move |it| (name, it)))
     }
 
     /// The members and keepers that no plan has taken off their retired machines.
@@ -486,6 +503,7 @@ impl Cluster {
     pub(crate) fn unplace(&mut self, must_go: impl Fn(&Member) -> bool) {
         self.members.retain(|member| !must_go(member));
         self.keepers.retain(|keeper| !must_go(keeper));
+        self.spares.retain(|spare| !must_go(spare));
     }
 
     pub fn on(&self, machine: &str) -> Option<&Member> {

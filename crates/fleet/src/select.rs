@@ -70,7 +70,7 @@ impl Selection<'_> {
     /// Whether it takes some member of `cluster`. One that is not placed yet can be taken only by its name.
     pub fn takes(self, lock: &Lock, cluster: &str) -> bool {
         match lock.clusters.get(cluster) {
-            Some(placed) => placed.everyone().any(|it| self.takes_member(lock, cluster, &it.machine)),
+            Some(placed) => placed.processes().any(|it| self.takes_member(lock, cluster, &it.machine)),
             None => {
                 self.0.iter().all(|it| matches!(it, Selector::Clusters(names) if names.contains(cluster)))
             }

@@ -96,9 +96,19 @@ pub enum Request {
         /// The entry before the first. Without it the page is empty, and says only where the log ends.
         after: Option<Receipt>,
     },
+    /// Since version 4: the same as `ChangeMembers`, but begun only while the leader has this [`standing`](crate::Status::standing).
+    ChangeMembersIf(u64, Change),
 }
 
 impl Request {
+    /// The change of members that it asks for, if any.
+    pub fn change(&self) -> Option<&Change> {
+        match self {
+            Request::ChangeMembers(change) | Request::ChangeMembersIf(_, change) => Some(change),
+            _ => None,
+        }
+    }
+
     /// What it counts for against the bytes that may wait on a node.
     pub fn weight(&self) -> usize {
         match self {
@@ -126,7 +136,8 @@ impl Request {
             Request::Snapshot
             | Request::ReadRedo { .. }
             | Request::MoveLeader(_)
-            | Request::ChangeMembers(_) => grants().require_root(),
+            | Request::ChangeMembers(_)
+            | Request::ChangeMembersIf(..) => grants().require_root(),
             Request::ListMembers => Ok(()),
         };
         verdict.map_err(|why| Error::Kv(why.into()))

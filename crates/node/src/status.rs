@@ -78,6 +78,9 @@ pub struct Status {
     pub keepers: Vec<KeeperStatus>,
     /// The addresses of those of both that are held for maintenance.
     pub held: Vec<String>,
+    /// Only from a leader, at version 4 or later. It changes with the leadership, the configuration, the holds, and whenever a member
+    /// falls silent, returns or finds damage. A change of members may be made to depend on it.
+    pub standing: Option<String>,
     /// How far a change of voters has come at the end of its log, if one is under way.
     pub change: Option<ChangeStep>,
     /// It follows the log without counting: it is no voter, or its directory is not yet the one on record.
@@ -266,6 +269,8 @@ pub struct MemberStatus {
     pub directory: Option<String>,
     /// How far it is behind, if it follows as a learner and this node leads.
     pub lag_bytes: Option<u64>,
+    /// Only a leader can tell.
+    pub contact: Option<Contact>,
     /// What its program supports, if this node has lately heard from it. Only a leader hears from every member.
     pub supported_versions: Option<Versions>,
 }
@@ -275,6 +280,15 @@ impl MemberStatus {
     pub fn name_or_address(&self) -> &str {
         if self.name.is_empty() { &self.address } else { &self.name }
     }
+}
+
+/// Whether a member or a keeper answers its leader. One whose disk has failed does not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    /// It does now.
+    pub answers: bool,
+    /// For how long it has, or has not. That is at most the age of the leadership.
+    pub for_ms: u64,
 }
 
 /// What one node knows of a keeper.
@@ -293,6 +307,8 @@ pub struct KeeperStatus {
     pub leaving: bool,
     /// Whether it answers. Only a leader can tell.
     pub answers: Option<bool>,
+    /// The same, and for how long.
+    pub contact: Option<Contact>,
     /// This node leads, and a majority could commit together with that keeper now.
     pub counts: bool,
     /// This node leads, and that keeper has told it that its disk is power-safe.

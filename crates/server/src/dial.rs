@@ -51,6 +51,8 @@ pub struct DialArgs {
 
 /// Names the cluster that a call is meant for, in hexadecimal. A node of any other refuses it.
 pub static CLUSTER_HEADER: header::HeaderName = header::HeaderName::from_static("caulk-cluster");
+/// Makes a change of members or keepers depend on the `standing` that the leader's status has shown.
+pub static PROVIDED_HEADER: header::HeaderName = header::HeaderName::from_static("caulk-provided");
 
 /// A node is not of the cluster that is meant.
 #[derive(Debug)]

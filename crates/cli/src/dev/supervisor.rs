@@ -77,7 +77,7 @@ impl Supervisor {
         let staying = self.lock.clusters.iter().filter(|&(name, cluster)| {
             cluster.is_founded() || founders(&old, name) == founders(&self.lock, name)
         });
-        let wanted = BTreeSet::from_iter(staying.flat_map(|(_, cluster)| cluster.everyone()).map(place));
+        let wanted = BTreeSet::from_iter(staying.flat_map(|(_, cluster)| cluster.processes()).map(place));
         self.stop(Signal::TERM, |place| !wanted.contains(place)).await;
         self.take_ended().into_iter().for_each(|words| self.say(words));
         self.start_missing()

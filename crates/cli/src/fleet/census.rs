@@ -122,6 +122,18 @@ pub async fn see<'a>(asker: &Asker, lock: &'a Lock, name: &'a String) -> Seen<'a
     see_without(asker, lock, name, None).await
 }
 
+/// The status of one process of the cluster `name`.
+pub async fn ask(asker: &Asker, lock: &Lock, name: &str, member: &Member) -> Result<Status, String> {
+    // A process that was started from an older lock may still hold the port.
+    let is_it = |status: &Status| {
+        Founding::with_id(status.cluster_id) == lock.clusters[name].state
+            || status.address == lock.peer_url(member)
+                && status.token_digest == token_digest(&lock.token_of(name))
+    };
+    let status = asker.status(client_url(lock, member)).await.status?;
+    if is_it(&status) { Ok(status) } else { Err("a member of another cluster has its port".into()) }
+}
+
 /// Members that gave no answer in `silent_in` are taken to give none now.
 async fn see_without<'a>(
     asker: &Asker,
@@ -129,21 +141,13 @@ async fn see_without<'a>(
     name: &'a String,
     silent_in: Option<&Seen<'_>>,
 ) -> Seen<'a> {
-    let (cluster, token) = (&lock.clusters[name], token_digest(&lock.token_of(name)));
+    let cluster = &lock.clusters[name];
     let ask = async |member: &'a Member| {
         let mut earlier = silent_in.iter().flat_map(|seen| seen.answers.iter().chain(&seen.keepers));
         if let Some((_, Err(error))) = earlier.find(|(it, _)| *it == member) {
             return (member, Err(error.clone()));
         }
-        // A process that was started from an older lock may still hold the port.
-        let is_it = |status: &Status| {
-            Founding::with_id(status.cluster_id) == cluster.state
-                || status.address == lock.peer_url(member) && status.token_digest == token
-        };
-        match asker.status(client_url(lock, member)).await.status {
-            Ok(status) if !is_it(&status) => (member, Err("a member of another cluster has its port".into())),
-            status => (member, status),
-        }
+        (member, ask(asker, lock, name, member).await)
     };
     let mut answers = join_all(cluster.everyone().map(ask)).await;
     // A newcomer that nobody has added yet is blank by design, and says nothing about the cluster.
@@ -275,6 +279,11 @@ impl<'a> Seen<'a> {
         self.is_the_one_meant()
             && self.leader().is_some()
             && !(self.lock_knows_every_member() && self.lock_knows_every_keeper())
+    }
+
+    /// A healer has begun with a spare, or has ended since the lock was brought up to date.
+    pub fn is_being_healed(&self) -> bool {
+        self.cluster.spares.iter().any(|it| self.record_of(it).is_some() || self.keeper_record(it).is_some())
     }
 
     pub fn lock_knows_every_keeper(&self) -> bool {

@@ -59,7 +59,8 @@ impl Foundings {
         let cluster = &lock.clusters[name];
         let coming = cluster
             .everyone()
-            .filter(|it| !cluster.is_founded() || it.replaces.is_some() || it.keeper == Some(Stage::Planned));
+            .filter(|it| !cluster.is_founded() || it.replaces.is_some() || it.keeper == Some(Stage::Planned))
+            .chain(&cluster.spares);
         let owner = |(address, port)| self.owners.get(address)?.get(&port).filter(|&it| it != name);
         coming.flat_map(|it| lock.sockets_of(it)).filter_map(|it| Some((it, owner(it)?))).collect()
     }

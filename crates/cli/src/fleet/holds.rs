@@ -181,7 +181,7 @@ impl<'a> Remainder<'a> {
             return Err(Hindrance::other_directories());
         }
         if !seen.lock_knows_every_member() {
-            return Err(Hindrance::other_members());
+            return Err(Hindrance::strangers(seen));
         }
         let votes =
             |member: &&Member| seen.record_of(member).is_some_and(|it| it.kind != MemberKind::Learner);

@@ -5,6 +5,7 @@ use super::files::Misuse;
 use super::foundings::Foundings;
 use super::holds::{self, Hold, Remainder};
 use super::leading;
+use super::rolls::with_heals;
 use super::scope::{Exit, Scope, count};
 use super::vacant::Vacancies;
 use super::work::{Hindrance, Work, WorkArgs};
@@ -78,7 +79,9 @@ impl Machines {
 
     pub async fn release(self, scope: &Scope) -> Result<Exit> {
         let lock = scope.read_lock()?;
-        let (parts, work) = (self.parts(&lock, scope)?, self.work.begin(&lock)?);
+        let work = self.work.begin(&lock)?;
+        let lock = with_heals(&work.asker, lock).await;
+        let parts = self.parts(&lock, scope)?;
         let release = async |part: &Part<'_>| {
             work.note(part.name, work.patiently(async || part.release(&work).await).await)?;
             // The next machine can be held wherever the leader is.
@@ -97,14 +100,15 @@ impl HoldArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let foundings = Foundings::beside(&scope.lock)?;
         let lock = scope.read_lock()?;
-        let (mut parts, work) = (self.machines.parts(&lock, scope)?, self.machines.work.begin(&lock)?);
-        let machines = self.machines.names(&lock)?;
+        let work = self.machines.work.begin(&lock)?;
+        let lock = with_heals(&work.asker, lock).await;
+        let (mut parts, machines) = (self.machines.parts(&lock, scope)?, self.machines.names(&lock)?);
         let mut vacancies = Vacancies::new(&lock, &machines);
         // A later lock may move any cluster here, until the holds are in force. So this comes last.
         let check = async |name| {
             let seen = see(&work.asker, &lock, name).await;
             let is_outdated = machines.iter().any(|machine| seen.has_a_stranger_on(machine));
-            work.note(name, if is_outdated { Err(Hindrance::other_members()) } else { Ok(()) })
+            work.note(name, if is_outdated { Err(Hindrance::strangers(&seen)) } else { Ok(()) })
         };
         let attempt = async || {
             work.forget_hindrances();

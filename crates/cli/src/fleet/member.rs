@@ -54,10 +54,8 @@ pub fn with_flags_of_lock(words: Vec<String>) -> Result<Vec<String>> {
     let machine =
         machine.with_context(|| format!("the fleet has no machine {name}; name this one with --machine"))?;
     let is_keeper = words.iter().any(|word| matches!(&**word, "--keeper" | "--keeper=true"));
-    let member = lock
-        .clusters
-        .get(&cluster)
-        .and_then(|it| if is_keeper { it.keeper_on(machine) } else { it.on(machine) });
+    let mut processes = lock.clusters.get(&cluster).into_iter().flat_map(Cluster::processes);
+    let member = processes.find(|it| it.machine == *machine && it.keeper.is_some() == is_keeper);
     let member = member.ok_or_else(|| anyhow!(NoMember(format!("{cluster} on {machine}"))))?;
     let mut flags = lock.flags(&cluster, member);
     flags.retain(|name, _| words.iter().all(|word| flag_name(word) != Some(name)));

@@ -6,6 +6,7 @@ mod backup;
 pub mod census;
 pub mod files;
 mod foundings;
+mod heal;
 mod holds;
 mod leading;
 mod maintenance;
@@ -14,6 +15,7 @@ mod plan;
 mod recover;
 mod render;
 mod restore;
+mod rolls;
 mod scope;
 pub mod settings;
 mod status;
@@ -45,6 +47,8 @@ enum Action {
     Apply(apply::Apply),
     /// Say what is wrong with the fleet, by cause, and who must do what
     Status(status::StatusArgs),
+    /// Give the places of dead members and keepers to the spares, and even out the leaders. Several may run at once
+    Heal(heal::HealArgs),
     /// Ask whether machines may be stopped. If so, move their leaders away, and keep others from counting on them
     Hold(maintenance::HoldArgs),
     /// End a hold, once the machines' members count again, and give them back their leaders
@@ -64,6 +68,7 @@ impl Fleet {
             Action::Render(render) => render.run(&self.scope).map(|()| Exit::Done),
             Action::Apply(apply) => apply.run(&self.scope).await,
             Action::Backup(backup) => backup.run(&self.scope).await,
+            Action::Heal(heal) => heal.run(&self.scope).await,
             Action::Hold(hold) => hold.run(&self.scope).await,
             Action::Release(machines) => machines.release(&self.scope).await,
             Action::Recover(recover) => recover.run(&self.scope).await,

@@ -3,11 +3,14 @@
 use super::census::{Reach, see};
 use super::files::{Misuse, read_file, read_lock_if_any, unusable};
 use super::foundings::Foundings;
+use super::rolls::{Rolls, lists};
 use super::scope::{Exit, Scope, count, some_of};
 use super::settings::{ThisProgram, has_window};
 use super::writer::Writer;
 use anyhow::{Context, Result, bail, ensure};
-use caulk_fleet::{Consent, Founding, Lock, Move, Plan, Reason, Retirement, is_quick, names};
+use caulk_fleet::{
+    Cluster, Consent, Founding, Lock, Member, Move, Plan, Reason, Retirement, is_quick, names,
+};
 use caulk_server::units::format_size;
 use futures_util::future::join_all;
 use serde_json::json;
@@ -37,7 +40,7 @@ pub struct PlanArgs {
     forget: Option<Names>,
     #[command(
         flatten,
-        next_help_heading = "For --adopt, and to see that a cluster which the lock has as not founded is blank"
+        next_help_heading = "For --adopt, to find heals, and to see that a cluster which the lock has as not founded is blank"
     )]
     reach: Reach,
 }
@@ -54,7 +57,14 @@ impl PlanArgs {
         };
         let writer = self.write.then(|| Writer::wait_for(&scope.lock)).transpose()?;
         let foundings = Foundings::beside(&scope.lock)?;
-        let old = foundings.reserve_in(read_lock_if_any(&scope.lock)?.unwrap_or_default());
+        let written = foundings.reserve_in(read_lock_if_any(&scope.lock)?.unwrap_or_default());
+        let rolls = match self.reach.asker(written.tls.as_ref()) {
+            Ok(asker) => Rolls::of_healed(&asker, &written).await,
+            Err(_) => Rolls::default(),
+        };
+        let mut old = written.clone();
+        let healed = rolls.enter_in(&mut old, true);
+        old.succeed(&written);
         let [stopped, forget] =
             [&self.stopped, &self.forget].map(|names| names.as_deref().unwrap_or_default());
         let consent = Consent { stopped, forget, adopt: &running };
@@ -65,6 +75,7 @@ impl PlanArgs {
                 bail!(Misuse(format!("nothing was changed: {name} is {words}")));
             }
         }
+        check_spares(&old, &plan, &rolls)?;
         let presumed = Vec::from_iter(plan.presumed_blank(&old).filter(|name| !forget.contains(name)));
         plan.notes.extend(self.check_blank(&foundings, &old, &presumed).await?);
         let missed =
@@ -72,7 +83,7 @@ impl PlanArgs {
         let (names, words): (Vec<_>, Vec<_>) = missed.unzip();
         plan.notes.extend(words.first().map(|words| format!("{}: {words}.", some_of(names))));
 
-        let (path, serial, changed) = (scope.lock.display(), plan.lock.serial, plan.lock != old);
+        let (path, serial, changed) = (scope.lock.display(), plan.lock.serial, plan.lock != written);
         let ending = match writer {
             writer if !changed => {
                 if let Some(writer) = writer {
@@ -85,11 +96,12 @@ impl PlanArgs {
         };
         let outcome = Outcome::of(&plan);
         let notes = plan.notes.iter().map(|note| format!("Note: {note}"));
-        let lines = changes(&plan).into_iter().chain(outcome.lines()).chain(notes).chain([ending]);
+        let lines = changes(&plan, &healed).into_iter().chain(outcome.lines()).chain(notes).chain([ending]);
         let json = json!({
             "serial": serial, "changed": changed, "written": changed && self.write, "clusters": plan.lock.clusters.len(),
-            "adopted": plan.adopted, "placed": plan.placed, "moves": plan.moves, "reconfigured": plan.reconfigured,
-            "keepers_changed": plan.keepers_changed, "dropped": plan.dropped, "afterwards": outcome, "notes": plan.notes,
+            "healed": healed, "adopted": plan.adopted, "placed": plan.placed, "moves": plan.moves, "reconfigured": plan.reconfigured,
+            "keepers_changed": plan.keepers_changed, "spares_changed": plan.spares_changed,
+            "dropped": plan.dropped, "afterwards": outcome, "notes": plan.notes,
         });
         scope.print(&Vec::from_iter(lines).join("\n"), &json).map(|()| Exit::Done)
     }
@@ -129,7 +141,33 @@ impl PlanArgs {
     }
 }
 
-fn changes(plan: &Plan) -> Vec<String> {
+/// A machine stops a process that its lock lacks, and a spare may have become a member since the lock was written.
+fn check_spares(old: &Lock, plan: &Plan, rolls: &Rolls) -> Result<()> {
+    let is_at_risk = |&(name, before): &(&String, &Cluster)| {
+        let after =
+            plan.lock.clusters.get(name).filter(|_| before.is_founded() && !plan.adopted.contains(name));
+        let is_dropped = |spare: &&Member| {
+            after
+                .is_some_and(|it| it.processes().all(|it| it.dir != spare.dir || it.machine != spare.machine))
+        };
+        before
+            .spares
+            .iter()
+            .filter(is_dropped)
+            .any(|it| rolls.0.get(name).is_none_or(|word| lists(word, &old.peer_url(it))))
+    };
+    let names = some_of(old.clusters.iter().filter(is_at_risk).map(|(name, _)| name));
+    ensure!(
+        names.is_empty(),
+        Misuse(format!(
+            "nothing was changed: this would stop a spare of {names}, which may be in use. Plan where the members can be \
+             reached, and once any heal has ended"
+        ))
+    );
+    Ok(())
+}
+
+fn changes(plan: &Plan, healed: &Vec<String>) -> Vec<String> {
     let mut moves = BTreeMap::<String, usize>::new();
     for Move { from, reason, .. } in &plan.moves {
         let why = match reason {
@@ -140,9 +178,11 @@ fn changes(plan: &Plan) -> Vec<String> {
         *moves.entry(why).or_default() += 1;
     }
     let clusters = [
+        ("heal", healed, ", as a healer has left them"),
         ("adopt", &plan.adopted, ""),
         ("place", &plan.placed, ""),
         ("keep", &plan.keepers_changed, ", with other keepers"),
+        ("keep", &plan.spares_changed, ", with other spares"),
         ("set", &plan.reconfigured, ", once their members restart"),
         ("drop", &plan.dropped, ""),
     ];

@@ -4,6 +4,7 @@
 
 use super::census::{Identity, Reach, Seen, census, client_url};
 use super::files::{Misuse, unusable, write_whole};
+use super::rolls::{best_informed, with_heals};
 use super::scope::{Exit, Scope, count, some_of};
 use super::work::{Hindrance, Work};
 use crate::status::Condition;
@@ -90,6 +91,7 @@ impl RecoverArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let lock = scope.read_lock()?;
         let work = Work::new(&self.reach, &lock)?;
+        let lock = with_heals(&work.asker, lock).await;
         match self.plan.as_ref().filter(|_| self.accept_loss) {
             Some(path) => carry_out(&work, &lock, scope, &read_review(path)?).await,
             None => self.review(&work, &lock, scope).await,
@@ -167,11 +169,6 @@ fn stand_ins(seen: &Seen) -> BTreeMap<String, String> {
     blank.filter_map(stand_in).collect()
 }
 
-/// A member that has been removed may still list itself. If it has led, its log may also be the longest, but ends in an earlier term.
-fn best_informed<'a>(members: impl Iterator<Item = &'a Status>) -> Option<&'a Status> {
-    members.max_by_key(|status| (status.last_term, status.last_index))
-}
-
 fn read_review(path: &Path) -> Result<Review> {
     let read = || {
         let text = std::fs::read_to_string(path)?;
@@ -185,7 +182,7 @@ async fn propose(work: &Work<'_>, seen: &Seen<'_>, gone: &BTreeSet<String>) -> R
     let check_absent = |what: &str, names: Vec<&String>| {
         // A learner has no name on record at first, and goes by its address.
         let machine = |name: &String| {
-            let mut everyone = seen.cluster.everyone();
+            let mut everyone = seen.cluster.processes();
             everyone.find(|it| it.name == *name || seen.lock.peer_url(it) == *name).map(|it| &it.machine)
         };
         let awaited =
@@ -262,10 +259,18 @@ async fn recover(work: &Work<'_>, seen: &Seen<'_>, consent: Consent) -> Result<O
             || stand_ins.contains_key(&seen.lock.peer_url(member))
             || status.as_ref().is_ok_and(|it| it.last_index > 0)
     };
-    let endpoints =
+    let mut endpoints =
         Vec::from_iter(seen.answers.iter().filter(is_asked).map(|(member, _)| client_url(seen.lock, member)));
+    // A spare is asked only if a healer has made it a learner. It may then have a copy that the others lack.
+    let is_learner = |spare: &&Member| {
+        let furthest = best_informed(seen.heard().map(|(_, status)| status));
+        furthest.is_some_and(|it| {
+            it.members.iter().any(|it| it.address == seen.lock.peer_url(spare) && it.directory.is_some())
+        })
+    };
+    endpoints.extend(seen.cluster.spare_voter().filter(is_learner).map(|it| client_url(seen.lock, it)));
     // `propose` asks for the machine of each that the plan does without.
-    let gone = seen.cluster.everyone().map(|it| it.name.clone()).collect();
+    let gone = seen.cluster.processes().map(|it| it.name.clone()).collect();
     let (driver, options) = (
         Remote::new(work.asker.dialer.clone().pinned_to(Some(seen.id()))),
         Options {

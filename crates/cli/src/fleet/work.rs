@@ -80,6 +80,14 @@ impl Hindrance {
         Hindrance::for_a_person("the members are not those of this lock. Is it the newest?")
     }
 
+    /// For a cluster that has members which the lock does not count among them.
+    pub fn strangers(seen: &Seen) -> Hindrance {
+        match seen.is_being_healed() {
+            true => Hindrance::for_now("being healed. If no healer runs, `caulk fleet heal` ends that"),
+            false => Hindrance::other_members(),
+        }
+    }
+
     pub fn other_directories() -> Hindrance {
         Hindrance::for_a_person(format!(
             "members run on other directories than this lock's; {OTHER_DIRECTORIES}"
@@ -117,11 +125,23 @@ impl<'a> Work<'a> {
         self.hindrances.take();
     }
 
+    pub fn may_yet_succeed(&self) -> bool {
+        self.hindrances.borrow().keys().any(|it| it.exit == Exit::NotYet)
+    }
+
+    pub fn hindrance_lines(&self) -> Vec<String> {
+        self.hindrances
+            .borrow()
+            .iter()
+            .map(|(it, clusters)| format!("{}: {}", some_of(clusters), it.words))
+            .collect()
+    }
+
     /// Prints what was done, and then the hindrances.
     pub fn conclude(&self, scope: &Scope, mut text: String, mut json: Value) -> Result<Exit> {
         let (mut worst, mut left) = (Exit::Done, Vec::new());
+        text.extend(self.hindrance_lines().iter().map(|line| format!("\n  {line}")));
         for (Hindrance { exit, words }, clusters) in self.hindrances.take() {
-            text += &format!("\n  {}: {words}", some_of(&clusters));
             left.push(json!({"why": words, "clusters": clusters}));
             worst = worst.max(exit);
         }

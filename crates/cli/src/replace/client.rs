@@ -16,23 +16,26 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Client<F> {
     pub dialer: Dialer,
     pub login: Option<Login>,
-    /// If it fails, the step is not taken.
+    /// If it fails, the step is not taken. It may return the leader's standing, on which the step then depends.
     pub before_step: F,
 }
 
-impl<F: AsyncFn(Amendment<'_>) -> Result<(), String>> MemberCalls<Url> for Client<F> {
-    type Connection = ClusterClient<Session>;
+impl<F: AsyncFn(Amendment<'_>) -> Result<Option<String>, String>> MemberCalls<Url> for Client<F> {
+    type Connection = Session;
 
     async fn look_up(&self, host: String) -> Vec<std::net::IpAddr> {
         caulk_server::dial::look_up(host).await
     }
 
     async fn connect(&self, at: &Url) -> Result<Self::Connection> {
-        Ok(ClusterClient::new(connect_to_any(&self.dialer, &mut [at.clone()], self.login.clone()).await?))
+        connect_to_any(&self.dialer, &mut [at.clone()], self.login.clone()).await
     }
 
     async fn list(&self, over: &Self::Connection) -> Result<Vec<(Listed, Vec<Url>)>, CallError> {
-        let list = answer(over.clone().member_list(pb::MemberListRequest { linearizable: true })).await?;
+        let list = answer(
+            ClusterClient::new(over.clone()).member_list(pb::MemberListRequest { linearizable: true }),
+        )
+        .await?;
         let describe = |pb::Member { id, name, peer_ur_ls, client_ur_ls, is_learner }| {
             let endpoints = client_ur_ls.iter().flat_map(|url| url.parse()).collect();
             (Listed { id, name, address: peer_ur_ls.join(""), is_learner }, endpoints)
@@ -41,8 +44,8 @@ impl<F: AsyncFn(Amendment<'_>) -> Result<(), String>> MemberCalls<Url> for Clien
     }
 
     async fn amend(&self, over: &Self::Connection, change: Amendment<'_>) -> Result<(), CallError> {
-        (self.before_step)(change).await.map_err(|words| CallError::Refused(words, None))?;
-        let mut cluster = over.clone();
+        let standing = (self.before_step)(change).await.map_err(|words| CallError::Refused(words, None))?;
+        let mut cluster = ClusterClient::new(over.clone().provided(standing.as_deref()));
         match change {
             Amendment::Add { address, promote } => {
                 let add = pb::MemberAddRequest { peer_ur_ls: vec![address.into()], is_learner: !promote };

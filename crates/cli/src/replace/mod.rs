@@ -47,7 +47,7 @@ impl Replace {
             timeout,
         };
         // A terminal that has gone away is no reason to stop half way.
-        replace(dial, &options, async |_| Ok(()), |news| _ = writeln!(stdout(), "{}", words(news))).await?;
+        replace(dial, &options, async |_| Ok(None), |news| _ = writeln!(stdout(), "{}", words(news))).await?;
         Ok(writeln!(
             stdout(),
             "Replaced. The member at {peer_url} votes, and the old {old} is no member: stop it."
@@ -61,7 +61,7 @@ pub async fn as_planned(
     old: String,
     new: &str,
     timeout: Duration,
-    before_step: impl AsyncFn(Amendment<'_>) -> Result<(), String>,
+    before_step: impl AsyncFn(Amendment<'_>) -> Result<Option<String>, String>,
 ) -> Result<()> {
     // The plan has seen to the machines, and may use one that another member is about to leave.
     let options =
@@ -72,7 +72,7 @@ pub async fn as_planned(
 async fn replace(
     mut dial: DialArgs,
     options: &Options,
-    before_step: impl AsyncFn(Amendment<'_>) -> Result<(), String>,
+    before_step: impl AsyncFn(Amendment<'_>) -> Result<Option<String>, String>,
     tell: impl FnMut(&News),
 ) -> Result<()> {
     pin(&mut dial, options.timeout).await?;

@@ -194,6 +194,8 @@ pub enum ChangeError {
         "a voter that does not answer may rely on that keeper; start, replace or remove that voter first"
     )]
     VotersAway(Members),
+    #[error("the cluster is no longer as it was when that change was decided on; look again")]
+    Outdated,
 }
 
 /// The members of a cluster. The default has none, and stands for a configuration that is not known.

@@ -67,8 +67,9 @@ pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> R
         let (generation, Profile { disk, memory, .. }) =
             (known.map_or(0, |it| it.generation), &wanted.profile);
         let restored = restored.clone();
+        let (disk, memory, spares) = (*disk, *memory, Vec::new());
         let cluster =
-            Cluster { state, generation, settings, disk: *disk, memory: *memory, restored, members, keepers };
+            Cluster { state, generation, settings, disk, memory, restored, members, keepers, spares };
         lock.check_cluster(name, &cluster)
             .map_err(|cause| refuse(format!("{cause}. Move one with `caulk replace`")))?;
         // Moves that an earlier adoption planned are still to be made.

@@ -12,7 +12,7 @@ pub const TRIAL_VARIABLE: &str = "TRIAL_DIR";
 pub(super) fn updated(file: &FleetFile, old: &Lock) -> Result<Lock, Refusal> {
     let mut lock = old.clone();
     lock.tls = file.tls.as_ref().map(|tls| old.trial.as_ref().map_or(tls.clone(), |trial| trial.tls(tls)));
-    lock.backups = file.backups.clone();
+    (lock.backups, lock.heal) = (file.backups.clone(), file.heal);
     if let (Some(backups), Some(trial)) = (&mut lock.backups, &old.trial) {
         // A trial of the real file must not write among the real backups.
         backups.to = format!("{}/backups", trial.dir);
@@ -20,6 +20,7 @@ pub(super) fn updated(file: &FleetFile, old: &Lock) -> Result<Lock, Refusal> {
     }
     lock.machines.retain(|_, machine| file.hosts.contains_key(&machine.host));
     for (name, cluster) in &mut lock.clusters {
+        cluster.spares.retain(|spare| lock.machines.contains_key(&spare.machine));
         let unlisted = cluster.everyone().find(|member| !lock.machines.contains_key(&member.machine));
         let cause = match unlisted {
             Some(_) if cluster.state == Founding::Planned => {

@@ -43,6 +43,8 @@ pub struct Plan {
     pub moves: Vec<Move>,
     /// Founded clusters that get or lose a keeper.
     pub keepers_changed: Vec<String>,
+    /// Founded clusters that get or lose a spare.
+    pub spares_changed: Vec<String>,
     /// Clusters whose members take up other settings at their next start.
     pub reconfigured: Vec<String>,
     pub dropped: Vec<String>,
@@ -102,6 +104,7 @@ pub fn plan(
     plan.lock.remember_ports_of(old);
     plan.place(file, &wanted)?;
     plan.note_stranded();
+    plan.note_spares(old);
     let touched = plan.placed.iter().chain(plan.moves.iter().map(|it| &it.cluster));
     let selected = wanted.iter().map(|(name, _)| *name);
     leaders::spread(&mut plan.lock, &BTreeSet::from_iter(touched), &BTreeSet::from_iter(selected));
@@ -169,6 +172,24 @@ impl Plan {
         }
     }
 
+    fn note_spares(&mut self, old: &Lock) {
+        let (lock, mut limited) = (&self.lock, Vec::new());
+        for (name, cluster) in &lock.clusters {
+            if cluster.is_founded() && old.clusters.get(name).is_none_or(|it| it.spares != cluster.spares) {
+                self.spares_changed.push(name.clone());
+            }
+            let falls_short = |spare| cluster.planned().any(|old| !lock.may_replace(cluster, old, spare));
+            limited.extend(cluster.spare_voter().is_some_and(falls_short).then_some(name));
+        }
+        if !limited.is_empty() {
+            self.notes.push(format!(
+                "The spare can replace only the voters of its own rack, which would otherwise get a majority, for {}. Add \
+                 machines to a rack with fewer of their voters, or add a rack.",
+                abbreviate(limited)
+            ));
+        }
+    }
+
     fn place(&mut self, file: &FleetFile, wanted: &[(&String, &Wanted)]) -> Result<(), Refusal> {
         let Lock { machines, clusters, trial, serial, former_ports, .. } = &mut self.lock;
         let mut floor = Floor::new(&file.capacity, machines, trial.as_ref(), serial.saturating_add(1));
@@ -209,6 +230,27 @@ impl Plan {
                 "There is no room for two keepers, on machines of their own, for {}. Add machines, or set `keepers`.",
                 abbreviate(short)
             ));
+        }
+        wanted.iter().for_each(|(name, _)| {
+            floor.dismiss_spares(clusters.get_mut(*name).expect("it has been entered"), file.heal.is_some())
+        });
+        for (is_keeper, kind) in
+            [(false, "voter"), (true, "keeper")].into_iter().filter(|_| file.heal.is_some())
+        {
+            let lacking = wanted.iter().filter(|(name, wanted)| {
+                !floor.settle_spare(
+                    name,
+                    clusters.get_mut(*name).expect("it has been entered"),
+                    wanted,
+                    is_keeper,
+                )
+            });
+            let names = abbreviate(lacking.map(|(name, _)| *name));
+            self.notes.extend((!names.is_empty()).then(|| {
+                format!(
+                    "There is no room for a spare {kind}, on a machine of its own, for {names}. Add machines."
+                )
+            }));
         }
         self.placed.sort();
         self.placed.dedup();

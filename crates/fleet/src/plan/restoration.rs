@@ -24,7 +24,7 @@ pub fn restore(
     let is_under_way = |name: &str, backup: &String| {
         old.clusters.get(name).is_some_and(|cluster| {
             cluster.pending_restore().is_some_and(|it| it.backup == *backup)
-                && cluster.everyone().all(is_listed)
+                && cluster.processes().all(is_listed)
         })
     };
     let mut anew = backups.clone();

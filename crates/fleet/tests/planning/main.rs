@@ -2,6 +2,7 @@
 
 mod corrections;
 mod histories;
+mod spares;
 
 use caulk_fleet::{
     Consent, FleetFile, Founding, Lock, Plan, Profile, Reason, Refusal, Selection, Server, Settings, Stage,

@@ -30,6 +30,7 @@ mod restore;
 mod scrub;
 mod second_look;
 mod shown;
+mod standing;
 mod successor;
 mod unread;
 mod unwritable;

@@ -10,6 +10,9 @@ use super::Replica;
 use caulk_consensus::{Link, Member, Members, Message, PerMember, Time};
 use std::time::Duration;
 
+/// Even an idle keeper is asked more often.
+const LONGEST_GAP: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
 pub struct Peers {
     /// The last news of each connection. Consensus is told again whenever it is booted.
@@ -17,6 +20,8 @@ pub struct Peers {
     heard_at: PerMember<Time>,
     /// When each last sent a reply.
     replied_at: PerMember<Time>,
+    /// Since when each has done so on one link, and with no long gap.
+    replies_since: PerMember<Option<Time>>,
     /// When a link to any was last made or broken.
     link_changed_at: Time,
 }
@@ -24,12 +29,15 @@ pub struct Peers {
 impl Peers {
     pub fn on_link(&mut self, now: Time, peer: Member, link: Link) {
         (self.links[peer], self.link_changed_at) = (Some(link), now);
+        self.replies_since[peer] = None;
     }
 
     pub fn on_message(&mut self, now: Time, from: Member, message: &Message) {
         self.heard_at[from] = now;
         if message.is_reply() {
-            self.replied_at[from] = now;
+            let last = std::mem::replace(&mut self.replied_at[from], now);
+            let since = &mut self.replies_since[from];
+            *since = since.filter(|_| now < last + LONGEST_GAP).or(Some(now));
         }
     }
 
@@ -40,6 +48,14 @@ impl Peers {
     /// When `peer` last sent a message of the protocol.
     pub fn heard_at(&self, peer: Member) -> Time {
         self.heard_at[peer]
+    }
+
+    pub fn replied_at(&self, peer: Member) -> Time {
+        self.replied_at[peer]
+    }
+
+    pub fn replies_since(&self, peer: Member) -> Option<Time> {
+        self.replies_since[peer]
     }
 
     pub fn retain_links(&mut self, peers: Members) {

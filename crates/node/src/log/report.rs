@@ -45,6 +45,9 @@ impl Replica {
             counters: *counters,
             ..Status::default()
         };
+        for member in &mut status.members {
+            member.contact = self.contact_with(Member::at(&member.address));
+        }
         match &self.life {
             Life::Open(open) => {
                 open.describe(&self.context, &mut status);
@@ -107,6 +110,7 @@ impl Replica {
     fn keepers(&self) -> Vec<KeeperStatus> {
         let describe = |info: &KeeperInfo| KeeperStatus {
             answers: self.consensus().and_then(|consensus| consensus.hears_keeper(info.member())),
+            contact: self.contact_with(info.member()),
             counts: self.consensus().is_some_and(|consensus| consensus.counts_keeper(info.member())),
             power_safe: self.consensus().is_some_and(|it| it.is_keeper_power_safe(info.member())),
             supported_versions: self.consensus().and_then(|consensus| consensus.versions_of(info.member())),
@@ -136,6 +140,7 @@ pub fn describe_members(
         tenure: configuration.tenure(member),
         directory: info.directory.map(hexadecimal),
         supported_versions: consensus.and_then(|consensus| consensus.versions_of(member)),
+        contact: None,
         lag_bytes: consensus.and_then(|consensus| consensus.learner_lag(member)),
     };
     configuration.members().iter().map(|info| (info, info.member())).map(describe).collect()
@@ -221,7 +226,8 @@ impl Open {
         let has_skipped = log.may_serve() && !log.is_complete();
         // A pass over an empty disk is quickly made, and the node may not yet know what it lacks.
         let has_the_log = log.is_complete() && log.end().index.0 > 0;
-        status.verified = self.scrubber.has_seen_everything() && !unread && has_the_log;
+        let has_read_all = self.scrubber.has_seen_everything() && self.owes_a_reading(context).is_none();
+        status.verified = has_read_all && !unread && has_the_log;
         status.counters.bytes_set_aside = self.storage.bytes_set_aside();
         status.damage = self.damage();
         status.drops_syncs = self.consensus.drops_syncs();

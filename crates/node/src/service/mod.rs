@@ -404,6 +404,7 @@ impl Service {
                 .chain(status.keepers.iter().map(|it| &it.address));
             status.held =
                 listed.filter(|address| crate::holds::count(address, &state.store) > 0).cloned().collect();
+            status.standing = crate::holds::standing(replica, &state.store).map(|it| format!("{it:x}"));
             status.state_bytes = state.store.memory_bytes();
             status.history_s =
                 trimming::history_age(&state.store, &self.sightings, replica).map(|age| age.as_secs());
@@ -485,7 +486,7 @@ impl Handlers<'_> {
                 leader_id,
                 request: ForwardRequest::Read(credential, read, client),
             } => {
-                if matches!(*read, Request::ChangeMembers(_)) {
+                if read.change().is_some() {
                     self.calls.admit_change((id, leader_id), credential, read, false, cx);
                 } else if let Some(number) = self.calls.admit(Caller::Peer(id), credential, read, cx) {
                     self.calls.note_origin(number, Origin { seen: None, share: cx.share_of(client) });

@@ -16,6 +16,10 @@ use tokio::net::TcpStream;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// It can be this long because a peer that returns calls first, and is called back at once.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A blank node that a peer has this often in a row called no member is probably a fleet's spare, which may wait for months. It then
+/// pauses for longer, since a peer that comes to know it calls first.
+const DENIALS_OF_A_SPARE: u32 = 30;
+const PAUSE_OF_A_SPARE: Duration = Duration::from_secs(30);
 /// An address that has taken no connection in this time counts as vacant, though the dial goes on.
 const SILENCE: Duration = Duration::from_millis(100);
 
@@ -29,6 +33,7 @@ struct Dialled {
 /// Keeps a lane connected, for ever. The bulk lane is dialled only when it is needed.
 pub(super) async fn maintain(links: &Links, peer: &Peer, lane: Lane) {
     let (outbound, mut pause) = (peer.lane(lane), FIRST_PAUSE);
+    let mut denials = 0u32;
     loop {
         if lane == Lane::Bulk {
             peer.needs_bulk_lane().await;
@@ -55,6 +60,11 @@ pub(super) async fn maintain(links: &Links, peer: &Peer, lane: Lane) {
         }
         // An attempt that went unanswered has paused already. A blank node listens only so long before it may be founded.
         let rest = pause.saturating_sub(began.elapsed()).max(FIRST_PAUSE);
+        let is_denied = error.kind() == io::ErrorKind::PermissionDenied
+            && matches!(*peer.refusal.borrow(), Some(Refusal::NotAMember { .. }))
+            && links.handle.header_info().cluster_id == 0;
+        denials = if is_denied { denials.saturating_add(1) } else { 0 };
+        let rest = if denials < DENIALS_OF_A_SPARE { rest } else { PAUSE_OF_A_SPARE };
         let _ = tokio::time::timeout(rest, outbound.hurry.notified()).await;
         pause = (2 * pause).min(LONGEST_PAUSE);
     }

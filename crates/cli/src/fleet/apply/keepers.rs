@@ -34,7 +34,7 @@ pub async fn change_keepers<'a>(work: &Work<'_>, lock: &'a Lock, name: &'a Strin
 async fn look<'a>(work: &Work<'_>, lock: &'a Lock, name: &'a String) -> Result<Seen<'a>, Hindrance> {
     let seen = see(&work.asker, lock, name).await;
     seen.leader().filter(|_| seen.identity() == Identity::AsRecorded).ok_or_else(Hindrance::no_writes)?;
-    if seen.has_outgrown_the_lock() { Err(Hindrance::other_members()) } else { Ok(seen) }
+    if seen.has_outgrown_the_lock() { Err(Hindrance::strangers(&seen)) } else { Ok(seen) }
 }
 
 async fn add(work: &Work<'_>, lock: &Lock, name: &String, keeper: &Member) -> Result<(), Hindrance> {

@@ -10,10 +10,13 @@ mod keepers;
 mod moving;
 mod restoring;
 
+pub use destination::check_free;
+
 use super::backup::objection_to_founding;
 use super::census::{Identity, Seen, census};
 use super::foundings::Foundings;
 use super::leading;
+use super::rolls::Rolls;
 use super::scope::{Exit, Scope, count};
 use super::work::{Hindrance, WorkArgs};
 use super::writer::change_lock;
@@ -47,7 +50,12 @@ impl Apply {
         let foundings = Foundings::beside(&scope.lock)?;
         let first = scope.read_lock()?;
         let work = self.work.begin(&first)?;
-        let all = census(&work.asker, &first, scope).await;
+        let (rolls, mut healed) = (Rolls::of_healed(&work.asker, &first).await, 0);
+        let current = match first.is_healed() {
+            true => change_lock(&scope.lock, |lock| healed = rolls.enter_in(lock, true).len())?,
+            false => first.clone(),
+        };
+        let all = census(&work.asker, &current, scope).await;
         let clusters = Vec::from_iter(
             all.iter().filter(|seen| work.note(seen.name, check_lock(seen, &foundings)).is_some()),
         );
@@ -57,7 +65,7 @@ impl Apply {
             clusters.into_iter().partition(|seen| seen.has_outgrown_the_lock());
         let fits_all = clusters.len() == all.len();
         for seen in &outgrown {
-            work.note::<()>(seen.name, Err(Hindrance::other_members()));
+            work.note::<()>(seen.name, Err(Hindrance::strangers(seen)));
         }
         let names = Vec::from_iter(
             clusters.iter().map(|seen| seen.name).filter(|it| lock.clusters.contains_key(*it)),
@@ -100,6 +108,10 @@ impl Apply {
         if changed > 0 {
             text += &format!(" Added or removed {}.", count(changed, "keeper"));
         }
+        if healed > 0 {
+            text +=
+                &format!(" Found {} healed, for which a plan gives new spares.", count(healed, "cluster"));
+        }
         if self.finalize {
             text += &format!(" Finalized {}.", count(finalized, "cluster"));
         }
@@ -117,7 +129,7 @@ impl Apply {
             text,
             json!({
                 "founded": founded, "moved": moved, "keepers_changed": changed, "finalized": finalized, "leaders_moved": led,
-                "serial": lock.serial,
+                "healed": healed, "serial": lock.serial,
             }),
         )
     }

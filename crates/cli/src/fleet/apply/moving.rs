@@ -163,13 +163,19 @@ async fn replace(work: &Work<'_>, seen: &Seen<'_>, old: &Member, new: &Member) -
     // A hold that is taken after this look finds the learner.
     let is_still_free = async |step: Amendment<'_>| match step {
         Amendment::Add { .. } => Ok(()),
-        Amendment::Promote(it) if !it.is_learner => Ok(()),
         // Beside a promoted newcomer, it would only make the quorum larger.
         Amendment::Remove(_) if does_without(&see(&work.asker, lock, name).await, old) => Ok(()),
-        _ => check_free(work, lock, &new.machine).await.map_err(|it| it.words),
+        _ => check_free(work, lock, &new.machine).await,
+    };
+    let may_take = async |step: Amendment<'_>| {
+        if matches!(step, Amendment::Promote(it) if !it.is_learner) {
+            return Ok(None);
+        }
+        is_still_free(step).await.map_err(|it| it.words)?;
+        standing_for(work, seen, new, step).await.map_err(|it| it.words)
     };
     let (old_url, new_url) = (lock.peer_url(old), lock.peer_url(new));
-    let result = replace::as_planned(work.dial_args(seen), old_url, &new_url, PATIENCE, is_still_free).await;
+    let result = replace::as_planned(work.dial_args(seen), old_url, &new_url, PATIENCE, may_take).await;
     let ended = Instant::now();
     while !see(&work.asker, lock, name).await.has_moved(new) {
         if ended.elapsed() > SETTLING {
@@ -180,6 +186,35 @@ async fn replace(work: &Work<'_>, seen: &Seen<'_>, old: &Member, new: &Member) -
     }
     _ = writeln!(stderr(), "{name}: moved from {} to {}", old.machine, new.machine);
     Ok(())
+}
+
+/// A healer may change the cluster between any two steps. So each is checked against the lock again, and depends on the standing
+/// at which it was.
+async fn standing_for(
+    work: &Work<'_>,
+    seen: &Seen<'_>,
+    new: &Member,
+    step: Amendment<'_>,
+) -> Result<Option<String>, Hindrance> {
+    if !seen.lock.is_healed() {
+        return Ok(None);
+    }
+    let (lock, seen) = (seen.lock, see(&work.asker, seen.lock, seen.name).await);
+    check(&seen, new)?;
+    let is_near = |it: &&Member| lock.machine_of(it).rack == lock.machine_of(new).rack;
+    let is_gone = |it: &Member| it.replaces.is_none() && seen.record_of(it).is_none();
+    if seen.cluster.planned().any(is_gone) {
+        return Err(Hindrance::other_members());
+    }
+    if 2 * seen.cluster.planned().filter(is_near).count() > seen.cluster.planned().count() {
+        return Err(Hindrance::for_a_person(
+            "since a heal, this move would give a rack a majority. Plan again",
+        ));
+    }
+    if matches!(step, Amendment::Remove(_)) && seen.record_of(new).is_none() {
+        return Err(Hindrance::for_now("a healer with an older lock has taken the new member out again"));
+    }
+    Ok(seen.leader().and_then(|(_, it)| it.standing.clone()))
 }
 
 /// If the cluster is as the lock expects, the member to remove.
@@ -195,7 +230,7 @@ fn check<'a>(seen: &Seen<'a>, new: &'a Member) -> Result<&'a Member, Hindrance> 
     };
     let voters = seen.cluster.members.iter().filter(|member| votes(member) && !is_put_off(member)).count();
     if !seen.lock_knows_every_member() || voters > seen.cluster.planned().count() && !votes(new) {
-        return Err(Hindrance::other_members());
+        return Err(Hindrance::strangers(seen));
     }
     if let Some((_, error)) = seen.silent().find(|(member, _)| *member == new) {
         return Err(Hindrance::for_now(format!(

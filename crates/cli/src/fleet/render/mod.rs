@@ -53,7 +53,10 @@ impl Render {
 
 fn targets(lock: &Lock, selection: Selection) -> Value {
     let scheme = if lock.tls.is_some() { "https" } else { "http" };
-    Value::from_iter(selection.members(lock).map(|(cluster, member)| {
+    // A spare is blank, which the alerts would take for a fault.
+    let members =
+        selection.members(lock).filter(|(cluster, it)| !lock.clusters[*cluster].spares.contains(it));
+    Value::from_iter(members.map(|(cluster, member)| {
         let machine = lock.machine_of(member);
         let role = if member.keeper.is_some() { "keeper" } else { "voter" };
         json!({

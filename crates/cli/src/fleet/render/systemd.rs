@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const TARGET: &str = "caulk.target";
 /// Not `caulk@`, which is the package's unit for a node outside any fleet.
 const PREFIXES: [&str; 2] = ["caulk-member@", "caulk-keeper@"];
+const HEALER: &str = "caulk-heal.service";
+const SANDBOX: &str = include_str!("sandbox.service");
 const SUFFIX: &str = ".service";
 
 #[derive(clap::Args)]
@@ -49,6 +51,10 @@ impl Systemd {
             let unit = [PREFIXES[usize::from(member.keeper.is_some())], name, SUFFIX].concat();
             wanted.insert(unit, self.unit(&lock.clusters[name], member)?);
         }
+        wanted.remove(HEALER);
+        if runs_a_healer(lock, machine) {
+            wanted.insert(HEALER.into(), self.healer()?);
+        }
         let mut files = Vec::from_iter(wanted.clone());
         files.push((TARGET.into(), target(wanted.keys())));
         self.write(&files)?;
@@ -76,7 +82,7 @@ impl Systemd {
         let mut units = BTreeMap::new();
         for entry in fs::read_dir(&self.out)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if cluster_of(&name).is_some() {
+            if cluster_of(&name).is_some() || name == HEALER {
                 units.extend(own_text(&self.out.join(&name)).map(|text| (name, text)));
             }
         }
@@ -101,14 +107,25 @@ impl Systemd {
         changed.iter().try_for_each(|(path, text)| write_whole(path, &format!("{}\n{text}", signature(text))))
     }
 
-    fn unit(&self, cluster: &Cluster, member: &Member) -> Result<String> {
-        for path in [&self.program, &self.installed_lock, &member.dir] {
+    fn check_paths(&self, own: Option<&String>) -> Result<()> {
+        for path in [&self.program, &self.installed_lock].into_iter().chain(own) {
             let is_plain = path.chars().all(|c| c.is_ascii_alphanumeric() || "/-._+@".contains(c));
             ensure!(
                 is_plain && path.starts_with('/'),
                 Misuse(format!("a unit needs absolute paths of plain characters, and {path:?} is none"))
             );
         }
+        Ok(())
+    }
+
+    fn healer(&self) -> Result<String> {
+        self.check_paths(None)?;
+        Ok(format!(include_str!("heal.service"), program = self.program, lock = self.installed_lock)
+            + SANDBOX)
+    }
+
+    fn unit(&self, cluster: &Cluster, member: &Member) -> Result<String> {
+        self.check_paths(Some(&member.dir))?;
         let data = match member.dir.strip_prefix("/var/lib/") {
             Some(dir) => format!("StateDirectory={dir}\nStateDirectoryMode=0700"),
             None => format!("ReadWritePaths={}", member.dir),
@@ -123,8 +140,15 @@ impl Systemd {
             flag = member.keeper.map_or("", |_| " --keeper"),
             memory = cluster.needs_of(member).memory.saturating_mul(2),
             data = data,
-        ))
+        ) + SANDBOX)
     }
+}
+
+/// The first machine of each rack does, so that no outage takes them all.
+fn runs_a_healer(lock: &Lock, machine: &String) -> bool {
+    let mut in_rack =
+        lock.machines.iter().filter(|(_, it)| it.retired.is_none() && it.rack == lock.machines[machine].rack);
+    lock.heal.is_some() && in_rack.next().is_some_and(|(first, _)| first == machine)
 }
 
 fn cluster_of(unit: &str) -> Option<&str> {

@@ -7,11 +7,13 @@ mod exposure;
 mod held;
 mod outages;
 mod page;
+mod spares;
 mod tables;
 mod troubles;
 
 use super::census::{Reach, Seen, census};
 use super::files::{Misuse, write_whole};
+use super::rolls::Rolls;
 use super::scope::{Exit, Scope, count};
 use super::work::Work;
 use crate::status::{render::CLEAR, screen};
@@ -50,16 +52,18 @@ impl StatusArgs {
         let (work, began) = (Work::new(&self.reach, &scope.read_lock()?)?, Instant::now());
         loop {
             // An `apply` may be changing it meanwhile.
-            let lock = scope.read_lock()?;
+            let mut lock = scope.read_lock()?;
+            let healed = Rolls::of_healed(&work.asker, &lock).await.enter_in(&mut lock, false);
             let clusters = census(&work.asker, &lock, scope).await;
             ensure!(!clusters.is_empty(), Misuse("--only selects no member".into()));
-            let mut causes = causes(&clusters);
+            let mut causes = causes(&clusters, &healed);
             let exit = causes.iter().map(|cause| cause.section.exit()).max().unwrap_or(Exit::Done);
             let is_last = match self.wait {
                 Some(limit) => exit == Exit::Done || began.elapsed() >= limit,
                 None => self.watch.is_none(),
             };
             if is_last || self.watch.is_some() {
+                causes.extend(spares::lacking(&work, &clusters).await);
                 causes.extend(held::cause(&work, &clusters).await);
                 let (text, json) = self.render(&clusters, &causes, exit);
                 if self.watch.is_some() && !scope.json && stdout().is_terminal() {
@@ -113,9 +117,10 @@ impl StatusArgs {
 }
 
 /// The worst first.
-fn causes(clusters: &[Seen]) -> Vec<Cause> {
+fn causes(clusters: &[Seen], healed: &[String]) -> Vec<Cause> {
     let mut causes = outages::causes(clusters);
     causes.extend(troubles::causes(clusters));
+    causes.extend(spares::unrecorded(healed, clusters));
     causes.extend(drift::causes(clusters));
     causes.extend(exposure::causes(clusters));
     causes.extend(backups::cause(clusters));

@@ -25,6 +25,7 @@ enum Trouble {
     Diagnosed(Condition, String),
     Recovering,
     Repairing,
+    Healing,
     IdleKeeper,
     Unfounded,
     Unrecorded,
@@ -91,6 +92,9 @@ fn membership(seen: &Seen) -> Option<Trouble> {
     if let Identity::Unrecorded(_) = seen.identity() {
         return Some(Trouble::Unrecorded);
     }
+    if seen.is_being_healed() {
+        return Some(Trouble::Healing);
+    }
     if seen.cluster.arriving().next().is_some() {
         return Some(Trouble::Moving);
     }
@@ -143,6 +147,8 @@ fn cause(trouble: &Trouble, clusters: &[&Seen]) -> Cause {
         }
         Trouble::Recovering => new(Section::Mending, "recovering", "on their way back").advise(progress(clusters)),
         Trouble::Repairing => new(Section::Mending, "repairing", "repairing or catching up").advise(progress(clusters)),
+        Trouble::Healing => new(Section::Mending, "healing", "taking in a spare")
+            .advise("You, if this lasts: `caulk fleet heal` says what it waits for."),
         Trouble::IdleKeeper => new(Section::Mending, "idle_keeper", "with a keeper that runs and does not count")
             .advise("You, if this lasts: `caulk fleet status --only cluster=NAME` says why."),
         Trouble::ChangingKeepers => {

@@ -1,8 +1,9 @@
 //! Where a cluster's keepers go: in racks that its voters could do without, and there apart.
 
+use super::spares::take_spare;
 use super::{Floor, Load, slows_without};
 use crate::file::{MAX_KEEPERS, Wanted};
-use crate::lock::{Cluster, Founding, Member, Needs, Stage};
+use crate::lock::{Cluster, Founding, Needs, Stage};
 use crate::{Refusal, is_quick};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -35,10 +36,11 @@ impl<'a> Floor<'a> {
             self.dismiss_keepers(cluster, 0);
         }
         for machine in machines[staying..].iter().filter(|_| helps) {
-            let member = self.new_member(name, cluster, machine, 0);
-            let [name, dir] = [machine, &member.dir].map(|it| format!("{it}.keeper"));
-            let keeper = Member { name, dir, keeper: Some(Stage::Planned), ..member };
-            self.occupy(cluster, &keeper);
+            let keeper = take_spare(cluster, machine, true).unwrap_or_else(|| {
+                let keeper = self.new_keeper(name, cluster, machine);
+                self.occupy(cluster, &keeper);
+                keeper
+            });
             cluster.keepers.push(keeper);
         }
         Ok(machines.len() == count)
@@ -72,10 +74,11 @@ impl<'a> Floor<'a> {
     ) -> Option<&'a str> {
         let voters = Vec::from_iter(cluster.planned().map(|member| self.rack(&member.machine)));
         let keepers = Vec::from_iter(others.iter().map(|other| self.rack(other)));
+        let is_its_spare = |machine: &str| cluster.spare_keeper().is_some_and(|it| it.machine == machine);
         let is_allowed = |&(machine, load): &(&&str, &Load)| {
             load.machine.retired.is_none()
                 && cluster.everyone().map(|it| &it.machine).chain(others).all(|taken| taken != machine)
-                && self.shortage(load, name, Needs::OF_A_KEEPER).is_none()
+                && (is_its_spare(machine) || self.shortage(load, name, Needs::OF_A_KEEPER).is_none())
         };
         let seed = xxh3_64(name.as_bytes());
         let merit = |&(machine, load): &(&&str, &Load)| {
@@ -83,7 +86,9 @@ impl<'a> Floor<'a> {
             let is_needed = slows_without(wanted, voters.iter().filter(|&&it| it == rack).count());
             // If each rack's loss needs the keepers, they go in one, so that only its loss slows writes.
             let is_ill_paired = is_needed != keepers.contains(&rack);
-            (is_needed, is_ill_paired, load.keepers, xxh3_64_with_seed(machine.as_bytes(), seed))
+            // A healer would take the spare, so a plan does too.
+            let spares = (!is_its_spare(machine), cluster.spare_on(machine).is_some());
+            (spares, is_needed, is_ill_paired, load.keepers, xxh3_64_with_seed(machine.as_bytes(), seed))
         };
         self.machines.iter().filter(is_allowed).min_by_key(merit).map(|(machine, _)| *machine)
     }

@@ -1,6 +1,7 @@
 //! Which members must move, and which machine gets each new one.
 
 mod keepers;
+mod spares;
 
 use crate::Refusal;
 use crate::file::{Capacity, Wanted};
@@ -48,6 +49,7 @@ struct Load<'a> {
     /// Those that will stay. The other figures include members that have yet to leave.
     members: usize,
     keepers: usize,
+    spares: usize,
     disk: u64,
     memory: u64,
     /// Those of the file's range that some cluster has, or has had.
@@ -81,7 +83,7 @@ impl<'a> Floor<'a> {
             let (ports, former_ports) = Default::default();
             floor.machines.insert(
                 name,
-                Load { machine, members: 0, keepers: 0, disk: 0, memory: 0, ports, former_ports },
+                Load { machine, members: 0, keepers: 0, spares: 0, disk: 0, memory: 0, ports, former_ports },
             );
             floor.racks.entry(&machine.rack).or_default().machines += usize::from(machine.retired.is_none());
         }
@@ -100,7 +102,10 @@ impl<'a> Floor<'a> {
     }
 
     pub fn count(&mut self, cluster: &Cluster) {
-        cluster.everyone().for_each(|member| self.occupy(cluster, member));
+        cluster.processes().for_each(|member| self.occupy(cluster, member));
+        for spare in &cluster.spares {
+            self.machines.get_mut(&*spare.machine).expect("a lock has each spare's machine").spares += 1;
+        }
         cluster.planned().for_each(|member| self.add_members(&member.machine, 1));
     }
 
@@ -132,11 +137,18 @@ impl<'a> Floor<'a> {
         let before = self.shape(&staying);
         let mut leaving = self.evict(&mut staying, wanted);
         let mut arriving = Vec::new();
+        let has_a_death =
+            leaving.iter().any(|it| self.machines[&**it].machine.retired == Some(Retirement::Dead));
         while staying.len() < wanted.voters {
-            let machine = self.choose(name, cluster, &staying, wanted)?;
+            let machine = self.choose(name, cluster, &staying, wanted, has_a_death)?;
             staying.push(machine.into());
-            let member = self.new_member(name, cluster, machine, staying.len() as u8);
-            self.occupy(cluster, &member);
+            let rank = staying.len() as u8;
+            let spare = spares::take_spare(cluster, machine, false).map(|spare| Member { rank, ..spare });
+            let member = spare.unwrap_or_else(|| {
+                let member = self.new_member(name, cluster, machine, rank);
+                self.occupy(cluster, &member);
+                member
+            });
             self.add_members(machine, 1);
             arriving.push(member);
         }
@@ -173,13 +185,16 @@ impl<'a> Floor<'a> {
     }
 
     /// The machine with the fewest members, of those that the rules allow. It keeps clear of the cluster's keepers if it can.
+    /// After a death it is the spare's, which a healer may have taken already. Otherwise it leaves the spares alone.
     fn choose(
         &self,
         cluster: &str,
         present: &Cluster,
         others: &[String],
         wanted: &Wanted,
+        has_a_death: bool,
     ) -> Result<&'a str, Refusal> {
+        let is_its_spare = |machine: &str| present.spare_voter().is_some_and(|it| it.machine == machine);
         let keepers = &Vec::from_iter(present.planned_keepers().map(|keeper| keeper.machine.clone()));
         let racks = Vec::from_iter(others.iter().map(|other| self.rack(other)));
         let neighbours = |load: &Load| racks.iter().filter(|&&rack| rack == load.machine.rack).count();
@@ -198,10 +213,20 @@ impl<'a> Floor<'a> {
             let crowds_a_keeper = keepers.iter().any(|it| it == name)
                 || slows_without(wanted, neighbours(load) + 1)
                     && self.in_rack(keepers, &load.machine.rack) > 0;
-            (crowds_a_keeper, load.members, neighbours(load), (rack.members << 16) / rack.machines, chance)
+            let spares = (!(has_a_death && is_its_spare(name)), present.spare_on(name).is_some());
+            (
+                spares,
+                crowds_a_keeper,
+                load.members,
+                neighbours(load),
+                (rack.members << 16) / rack.machines,
+                chance,
+            )
         };
         let needs = Needs { disk: wanted.profile.disk, memory: wanted.profile.memory };
-        let roomy = allowed.clone().filter(|(_, load)| self.shortage(load, cluster, needs).is_none());
+        let roomy = allowed
+            .clone()
+            .filter(|(name, load)| is_its_spare(name) || self.shortage(load, cluster, needs).is_none());
         if let Some((name, _)) = roomy.min_by_key(merit) {
             return Ok(name);
         }

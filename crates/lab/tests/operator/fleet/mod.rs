@@ -4,6 +4,7 @@ mod authorities;
 mod backups;
 mod broken_moves;
 mod consent;
+mod healing;
 mod holds;
 mod keepers;
 mod kubernetes;

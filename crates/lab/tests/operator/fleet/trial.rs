@@ -191,6 +191,11 @@ impl Load<'_> {
         self.clusters.values().try_for_each(|(clients, _)| clients.wait_for_write().map(drop))
     }
 
+    /// Makes one write that is checked at the end, and returns its value.
+    pub fn write(&self, cluster: &str) -> Result<Vec<u8>> {
+        poll(PROMISED_RECOVERY, || self.clusters[cluster].0.write(0).ok()).context("a member takes no writes")
+    }
+
     /// Every put that is sent during `step` must be acknowledged, unless its member leaves or is on the `stopped` machine.
     pub fn undisturbed_by(&mut self, stopped: &str, step: impl FnOnce() -> Result<()>) -> Result<()> {
         for (name, members) in self.trial.members()? {

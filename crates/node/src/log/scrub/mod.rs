@@ -10,7 +10,7 @@ mod pacing;
 use super::{Context, Open};
 use crate::config::VerifyOnStart;
 use crate::job::Pace;
-use caulk_consensus::{EntryId, EntryRange, Holdings, Offset, Time};
+use caulk_consensus::{EntryId, EntryRange, Holdings, Offset, Tenure, Time};
 use caulk_storage::{Failure, Suspect};
 use pacing::Pacing;
 use std::ops::Range;
@@ -53,6 +53,8 @@ pub struct Scrubber {
     resumption: Option<newest::Resumption>,
     /// Tells the job that reads it to end early, as when a leader has turned up after all.
     makes_way: Arc<AtomicBool>,
+    /// The last one in which this node, as a learner, has had the whole log and begun to read it back.
+    read_back_in: Option<Tenure>,
 }
 
 /// What a pass has still to read. Each part stops where it ended when the pass came to it, or it would chase the
@@ -113,6 +115,7 @@ impl Scrubber {
             thorough_until: now,
             resumption: None,
             makes_way: Arc::default(),
+            read_back_in: None,
         }
     }
 
@@ -164,6 +167,14 @@ impl Open {
         Ok(())
     }
 
+    /// A member may be given up on a learner's word. So that begins a first pass anew once it has fetched the log, and again if it is
+    /// added again. Returns its tenure until it has.
+    pub(super) fn owes_a_reading(&self, context: &Context) -> Option<Tenure> {
+        let (configuration, me) = (self.consensus.configuration(), context.contacts.me());
+        let tenure = configuration.learners().contains(me).then(|| configuration.tenure(me));
+        tenure.filter(|_| tenure != self.scrubber.read_back_in)
+    }
+
     /// About how long the first pass will still take.
     pub(super) fn first_pass_left(&self, context: &Context) -> Option<Duration> {
         let log = self.consensus.log();
@@ -196,6 +207,13 @@ impl Open {
     pub(super) fn scrub_job_due(&mut self, context: &mut Context) -> Option<ScrubJob> {
         if self.consensus.log().unread().is_some() {
             return self.job_before_a_vote(context);
+        }
+        if let Some(tenure) = self.owes_a_reading(context)
+            && self.consensus.log().is_complete()
+            && self.scrubber.deadline() != Time::MAX
+        {
+            let anew = Scrubber::new(context.now(), context.config.scrub_interval, Offset::MAX);
+            self.scrubber = Scrubber { read_back_in: Some(tenure), ..anew };
         }
         let (pacing, now, config) = (&mut self.scrubber.pacing, context.now(), &context.config);
         if now < pacing.due_at() {

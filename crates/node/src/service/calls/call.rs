@@ -67,7 +67,7 @@ impl Call {
             | Request::Snapshot
             | Request::ReadRedo { .. }
             | Request::ListMembers => Kind::Read(Box::new(Read::new(cx.out.shown))),
-            Request::ChangeMembers(_) => Kind::Members(Box::default()),
+            Request::ChangeMembers(_) | Request::ChangeMembersIf(..) => Kind::Members(Box::default()),
             Request::MoveLeader(_) => Kind::MoveLeader,
         };
         let mut call = Call {

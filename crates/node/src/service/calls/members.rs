@@ -12,7 +12,7 @@ use super::super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply
 use super::kind::ChangeProgress;
 use super::{Call, Caller, Calls};
 use crate::api::{Error, Request};
-use caulk_consensus::{Change, ChangeError, Configuration, LeaderId, Member};
+use caulk_consensus::{Change, ChangeError, Configuration, LeaderId, Member, Version};
 use caulk_kv::Credential;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -98,6 +98,9 @@ impl Calls {
     pub(super) fn ask_for_change(&mut self, number: u64, cx: &mut Context) {
         let Some((_, leader_id)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
         let call = self.calls.get_mut(&number).expect("it is being routed");
+        if matches!(*call.request, Request::ChangeMembersIf(..)) && cx.replica.version() < Version::FOURTH {
+            return self.finish(number, Err(Error::Members(ChangeError::NotFinalized)), cx);
+        }
         let progress = call.kind.change_mut().expect("it was routed as a change");
         let is_inherited = progress.asked.iter().any(|&(_, asked)| asked != leader_id);
         progress.asked.push((call.attempt + 1, leader_id));
@@ -178,6 +181,16 @@ impl Calls {
         if is_under_way || is_inherited && may_be_undone(&newest, &change) {
             return;
         }
+        if let Request::ChangeMembersIf(expected, _) = *call.request
+            && cx.applier.state().and_then(|it| crate::holds::standing(cx.replica, &it.store))
+                != Some(expected)
+        {
+            // Its own first step has changed the standing. If the change is given up, the call times out.
+            if !is_begun(call) {
+                self.finish(number, Err(Error::Members(ChangeError::Outdated)), cx);
+            }
+            return;
+        }
         // A new leader has yet to hear from everyone. A voter that was promoted meanwhile must first prove itself.
         let patient_until = match call.kind.change().and_then(|progress| progress.held_up_at) {
             Some(at) => at + cx.config.election_timeout,
@@ -206,7 +219,7 @@ impl Calls {
 
     fn answer_if_made(&mut self, number: u64, cx: &mut Context) {
         if let Some(call) = self.calls.get(&number)
-            && let Request::ChangeMembers(change) = &*call.request
+            && let Some(change) = call.request.change()
             && is_answered_by_sight(call, change)
             && let Some(committed) = cx.replica.committed_configuration().filter(|it| shows(it, change))
         {

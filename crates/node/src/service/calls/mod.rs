@@ -323,8 +323,10 @@ impl Calls {
                     self.enter(number, Stage::MovingLeader(to), cx)
                 }
             }
-            (Caller::Client(_), Request::ChangeMembers(_)) => self.ask_for_change(number, cx),
-            (Caller::Peer(_), Request::ChangeMembers(change)) => {
+            (Caller::Client(_), Request::ChangeMembers(_) | Request::ChangeMembersIf(..)) => {
+                self.ask_for_change(number, cx)
+            }
+            (Caller::Peer(_), Request::ChangeMembers(change) | Request::ChangeMembersIf(_, change)) => {
                 self.change_members(number, change.clone(), cx)
             }
             _ if !leading && !call.is_serializable() && cx.replica.is_departing() => {

@@ -437,7 +437,10 @@ impl Calls {
                 }
                 _ => self.fail_here(number, cx),
             },
-            Request::Append { .. } | Request::MoveLeader(_) | Request::ChangeMembers(_) => {
+            Request::Append { .. }
+            | Request::MoveLeader(_)
+            | Request::ChangeMembers(_)
+            | Request::ChangeMembersIf(..) => {
                 unreachable!("not routed as reads")
             }
         }

@@ -39,6 +39,8 @@ pub struct Caller {
     /// Its connection's address and certificate, for the log.
     pub client: Arc<str>,
     pub source: Source,
+    /// A change of members is to be made only while the leader has this [`standing`](caulk_node::Status::standing).
+    pub provided: Option<u64>,
     /// Keeps the token from ending while the call lasts.
     _token: Option<TokenUse>,
     /// The token itself, if this call renews it.
@@ -55,6 +57,7 @@ impl Caller {
             has_administrators_certificate: false,
             client: Arc::default(),
             source: std::net::SocketAddr::from(([0; 4], 0)).into(),
+            provided: None,
             _token: None,
             token_text: None,
             tokens: Arc::new(TokensInUse::new(args.token_ttl())),

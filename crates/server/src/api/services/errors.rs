@@ -73,7 +73,9 @@ pub fn members(error: ChangeError) -> Status {
         | ChangeError::NotFinalized
         | ChangeError::NameTaken
         | ChangeError::VotersAway(_) => Status::failed_precondition(format!("caulk: {error}")),
-        ChangeError::NotLeader | ChangeError::Busy => Status::unavailable(format!("caulk: {error}")),
+        ChangeError::NotLeader | ChangeError::Busy | ChangeError::Outdated => {
+            Status::unavailable(format!("caulk: {error}"))
+        }
     }
 }
 

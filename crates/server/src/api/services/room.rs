@@ -55,6 +55,10 @@ impl Backend {
     }
 
     pub(super) fn ask(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> {
+        let request = match (request, self.caller.provided) {
+            (Request::ChangeMembers(change), Some(standing)) => Request::ChangeMembersIf(standing, change),
+            (request, _) => request,
+        };
         self.ask_in(self.room, request)
     }
 

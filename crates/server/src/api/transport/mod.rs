@@ -26,7 +26,7 @@ pub(super) use to_json::LARGEST_DECODED;
 
 use super::services::{Answer, Backend, Piece, errors};
 use crate::admission::{Claim, Resource};
-use crate::dial::{CLUSTER_HEADER, WrongCluster};
+use crate::dial::{CLUSTER_HEADER, PROVIDED_HEADER, WrongCluster};
 use crate::tls::Tls;
 use bytes::Bytes;
 use call::{Dialect, Messages, Pieces, StreamFn, UnaryFn};
@@ -103,6 +103,11 @@ struct Head {
     deadline: Option<Deadline>,
 }
 
+fn hexadecimal(name: &HeaderName, value: &http::HeaderValue, what: &str) -> Answer<u64> {
+    let number = value.to_str().ok().and_then(|digits| u64::from_str_radix(digits, 16).ok());
+    number.ok_or_else(|| Status::invalid_argument(format!("caulk: {name} must be {what}, in hexadecimal")))
+}
+
 impl Transports {
     /// Whether it asks for a call that is [urgent](Call::urgent).
     pub fn is_urgent<B>(&self, request: &http::Request<B>) -> bool {
@@ -124,16 +129,17 @@ impl Transports {
         }
         let needs_leader = headers.get(has_leader).is_some_and(|value| value == "true");
         let backend = if call.waits_for_others { &self.backend } else { &self.backend_with_room };
-        Ok(Head { backend: backend.for_request(headers), needs_leader, deadline: Deadline::of(headers)? })
+        let mut backend = backend.for_request(headers);
+        if let Some(standing) = headers.get(&PROVIDED_HEADER) {
+            let standing = hexadecimal(&PROVIDED_HEADER, standing, "a leader's standing")?;
+            Arc::make_mut(&mut backend).caller.provided = Some(standing);
+        }
+        Ok(Head { backend, needs_leader, deadline: Deadline::of(headers)? })
     }
 
     /// The code makes a client go on to its next endpoint.
     fn check_cluster(&self, meant: &http::HeaderValue) -> Answer<()> {
-        let meant = meant.to_str().ok().and_then(|id| u64::from_str_radix(id, 16).ok()).ok_or_else(|| {
-            Status::invalid_argument(format!(
-                "caulk: {CLUSTER_HEADER} must be a cluster's id, in hexadecimal"
-            ))
-        })?;
+        let meant = hexadecimal(&CLUSTER_HEADER, meant, "a cluster's id")?;
         WrongCluster::check(meant, self.backend.handle.header_info().cluster_id)
             .map_err(|wrong| Status::unavailable(format!("caulk: {wrong}; the call had no effect")))
     }

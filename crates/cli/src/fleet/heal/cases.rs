@@ -1,0 +1,264 @@
+//! Who is to be replaced, and which step comes next, by the leaders' word alone. What a healer cannot reach is never dead for that.
+
+use crate::fleet::holds::founded;
+use crate::fleet::rolls::{Rolls, lists};
+use crate::fleet::work::Hindrance;
+use caulk_fleet::{Heal, Lock, Member};
+use caulk_node::{Contact, MAX_VOTERS, MemberKind, Status};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Adds the spare as a learner, or removes the dead keeper, for a third has no room.
+    Begin,
+    /// Removes the old voter.
+    Remove,
+    /// Makes the spare a voter beside the old one, where there is room for that.
+    Promote,
+    /// Makes the spare a voter or a keeper, now that the old one has gone.
+    Finish,
+    /// Removes the spare, which stays one.
+    Withdraw,
+}
+
+/// One member's replacement.
+#[derive(Clone, Copy, Debug)]
+pub struct Case<'a> {
+    pub name: &'a String,
+    /// If the spare has nobody to replace, that itself.
+    pub old: &'a Member,
+    pub spare: &'a Member,
+    pub step: Step,
+    /// It has been silent for `after`. One that has been so for half as long only keeps a place in the queue.
+    pub is_due: bool,
+    pub leader: &'a Status,
+}
+
+/// What the leaders say of one machine's members.
+#[derive(Default)]
+struct Tally {
+    heard: usize,
+    silent: usize,
+    longest_heard_ms: u64,
+    is_held: bool,
+}
+
+/// The whole fleet in one round.
+pub struct Survey<'a> {
+    pub lock: &'a Lock,
+    pub heal: Heal,
+    rolls: &'a Rolls,
+    /// Of those that have a member or a keeper.
+    machines: BTreeMap<&'a String, Tally>,
+    dark_racks: BTreeSet<&'a String>,
+}
+
+impl<'a> Survey<'a> {
+    /// `lock` asks for healing, and has the heals that have ended.
+    pub fn new(lock: &'a Lock, rolls: &'a Rolls) -> Survey<'a> {
+        let (heal, (machines, dark_racks)) = (lock.heal.expect("it asks for healing"), Default::default());
+        let mut survey = Survey { lock, heal, rolls, machines, dark_racks };
+        for (name, member) in
+            founded(lock).flat_map(|(name, it)| it.everyone().map(move |member| (name, member)))
+        {
+            let (contact, leader) = (survey.contact(name, member), survey.leader(name));
+            let tally = survey.machines.entry(&member.machine).or_default();
+            tally.is_held |= leader.is_some_and(|it| it.held.contains(&lock.peer_url(member)));
+            tally.silent += usize::from(contact.is_some_and(|it| !it.answers));
+            if let Some(Contact { answers: true, for_ms }) = contact {
+                (tally.heard, tally.longest_heard_ms) = (tally.heard + 1, tally.longest_heard_ms.max(for_ms));
+            }
+        }
+        // Half of a rack's machines must be known to have run for `after`, since the others may be about to boot.
+        let mut balance = BTreeMap::<_, isize>::new();
+        for (&machine, tally) in &survey.machines {
+            let is_steady = tally.heard >= tally.silent && tally.longest_heard_ms >= survey.after_ms();
+            *balance.entry(&lock.machines[machine].rack).or_default() += if is_steady { 1 } else { -1 };
+        }
+        survey.dark_racks = balance.into_iter().filter(|&(_, it)| it < 0).map(|(rack, _)| rack).collect();
+        survey
+    }
+
+    fn after_ms(&self) -> u64 {
+        self.heal.after_s.saturating_mul(1000)
+    }
+
+    pub fn leader(&self, name: &str) -> Option<&'a Status> {
+        self.rolls.0.get(name).filter(|it| it.takes_writes)
+    }
+
+    pub fn contact(&self, name: &str, member: &Member) -> Option<Contact> {
+        let (leader, address) = (self.leader(name)?, self.lock.peer_url(member));
+        let members = leader.members.iter().map(|it| (&it.address, it.contact));
+        members
+            .chain(leader.keepers.iter().map(|it| (&it.address, it.contact)))
+            .find(|it| *it.0 == address)?
+            .1
+    }
+
+    fn silent_ms(&self, name: &str, member: &Member) -> Option<u64> {
+        self.contact(name, member).filter(|it| !it.answers).map(|it| it.for_ms)
+    }
+
+    fn is_overdue(&self, name: &str, member: &Member) -> bool {
+        self.silent_ms(name, member) >= Some(self.after_ms())
+    }
+
+    pub fn has_one_overdue(&self, name: &str) -> bool {
+        self.lock.clusters[name].everyone().any(|it| self.is_overdue(name, it))
+    }
+
+    /// Of `members`, the one that has been silent longest, among those that `spare` may replace if there is any. Every healer
+    /// that reads the same standing picks the same.
+    fn victim(&self, name: &str, members: &'a [Member], spare: Option<&Member>) -> Option<&'a Member> {
+        let silent = members.iter().filter(|it| self.silent_ms(name, it).is_some());
+        silent.min_by_key(|old| {
+            (spare.is_some_and(|spare| !self.suits(name, old, spare)), Reverse(self.silent_ms(name, old)))
+        })
+    }
+
+    fn suits(&self, name: &str, old: &Member, spare: &Member) -> bool {
+        old.keeper.is_some() || self.lock.may_replace(&self.lock.clusters[name], old, spare)
+    }
+
+    fn missing(&self, word: &Status, members: &'a [Member]) -> Option<&'a Member> {
+        members.iter().find(|it| !lists(word, &self.lock.peer_url(it)))
+    }
+
+    /// The machine that this cluster is being healed of, by anyone. One whose spare has died must not hold up the others.
+    pub fn claim(&self, name: &str) -> Option<&'a String> {
+        let (leader, cluster) = (self.leader(name)?, &self.lock.clusters[name]);
+        let (spare, is_leaving) = (cluster.spare_voter(), |it: &&Member| {
+            leader.keepers.iter().any(|on| on.leaving && on.address == self.lock.peer_url(it))
+        });
+        let old = match self.missing(leader, &cluster.members) {
+            _ if !self.has_a_newcomer(name, leader) => cluster.keepers.iter().find(is_leaving),
+            Some(_) if spare.is_some_and(|it| self.is_overdue(name, it)) => None,
+            gone => gone.or_else(|| self.victim(name, &cluster.members, spare)),
+        };
+        Some(&old?.machine)
+    }
+
+    fn has_a_newcomer(&self, name: &str, word: &Status) -> bool {
+        word.members.len() > self.lock.clusters[name].planned().count()
+            || word.members.iter().any(|it| it.kind != MemberKind::Voter)
+    }
+
+    /// Those that a cluster may be being healed of, for all that this healer can see.
+    pub fn possible_claims(&self, name: &str) -> impl Iterator<Item = &'a String> {
+        let is_unknown =
+            self.rolls.0.get(name).is_none_or(|it| !it.takes_writes && self.has_a_newcomer(name, it));
+        let members =
+            self.lock.clusters[name].members.iter().filter(move |_| is_unknown).map(|it| &it.machine);
+        members.filter(|it| self.machines[it].heard == 0)
+    }
+
+    /// `None` if the cluster needs no healing, or has no leader.
+    pub fn case(&self, name: &'a String) -> Result<Option<Case<'a>>, Hindrance> {
+        let (Some(leader), cluster) = (self.leader(name), &self.lock.clusters[name]) else { return Ok(None) };
+        let is_listed = |it: &&Member| lists(leader, &self.lock.peer_url(it));
+        let is_worrying = |it: &Member| self.silent_ms(name, it) >= Some(self.after_ms() / 2);
+        let has_gap = cluster.everyone().any(|it| !is_listed(&it));
+        if leader.standing.is_none() {
+            let words = "too old to be healed. Upgrade every member, and run `caulk fleet apply --finalize`";
+            return Err(Hindrance::for_a_person(words));
+        }
+        if !has_gap && !cluster.everyone().any(is_worrying) && !cluster.spares.iter().any(|it| is_listed(&it))
+        {
+            return Ok(None);
+        }
+        if cluster.arriving().next().is_some() || cluster.changing_keepers().next().is_some() {
+            return Err(Hindrance::for_now("left to `caulk fleet apply`, since the lock has moves for it"));
+        }
+        if cluster.processes().filter(is_listed).count() != leader.members.len() + leader.keepers.len() {
+            return Err(Hindrance::other_members());
+        }
+        if leader.change.is_some() || leader.keepers.iter().any(|it| it.leaving) {
+            return Err(Hindrance::for_now("a change of members is under way"));
+        }
+        let voter = match cluster.spare_voter().filter(is_listed) {
+            Some(spare) => Some(self.under_way(name, leader, spare)?),
+            None if self.missing(leader, &cluster.members).is_some() => {
+                return Err(Hindrance::other_members());
+            }
+            None => None,
+        };
+        // A keeper is removed only while every voter answers, so the voters come first.
+        let silent_voter = self.victim(name, &cluster.members, cluster.spare_voter());
+        let begin = |old: Option<&'a Member>| old.filter(|it| is_worrying(it)).map(|it| (it, Step::Begin));
+        let next = voter
+            .or(begin(silent_voter))
+            .or(self.missing(leader, &cluster.keepers).map(|old| (old, Step::Finish)))
+            .or(begin(self.victim(name, &cluster.keepers, None).filter(|_| silent_voter.is_none())));
+        let Some((old, step)) = next else { return Ok(None) };
+        let is_due = matches!(step, Step::Finish | Step::Withdraw) || self.is_overdue(name, old);
+        match self.spare_for(name, old, step) {
+            Err(_) if !is_due => Ok(None),
+            spare => Ok(Some(Case { name, old, spare: spare?, step, is_due, leader })),
+        }
+    }
+
+    /// The next step for a `spare` that the cluster lists.
+    fn under_way(
+        &self,
+        name: &str,
+        leader: &Status,
+        spare: &'a Member,
+    ) -> Result<(&'a Member, Step), Hindrance> {
+        let members = &self.lock.clusters[name].members;
+        let voters = leader.members.iter().filter(|it| it.kind == MemberKind::Voter).count();
+        Ok(match (self.missing(leader, members), self.victim(name, members, Some(spare))) {
+            (Some(_), _) if leader.members.len() < members.len() => return Err(Hindrance::other_members()),
+            (Some(old), _) => (old, Step::Finish),
+            (None, None) => (spare, Step::Withdraw),
+            (None, Some(old)) if self.is_overdue(name, spare) => (old, Step::Withdraw),
+            (None, Some(old)) if voters == members.len() && voters < MAX_VOTERS => (old, Step::Promote),
+            (None, Some(old)) => (old, Step::Remove),
+        })
+    }
+
+    fn spare_for(&self, name: &str, old: &Member, step: Step) -> Result<&'a Member, Hindrance> {
+        let (cluster, rack) = (&self.lock.clusters[name], &self.lock.machine_of(old).rack);
+        let spare = if old.keeper.is_some() { cluster.spare_keeper() } else { cluster.spare_voter() };
+        let is_held = |it: &Member| self.machines.get(&it.machine).is_some_and(|it| it.is_held);
+        let advice = "Bring it back, or follow the steps for a dead machine in the fleet's runbook";
+        match (spare, step) {
+            (Some(spare), Step::Withdraw) => Ok(spare),
+            (Some(spare), _) if is_held(spare) => Err(Hindrance::held(&spare.machine)),
+            (Some(spare), Step::Finish) if self.suits(name, old, spare) => Ok(spare),
+            _ if is_held(old) => Err(Hindrance::held(&old.machine)),
+            _ if self.dark_racks.contains(rack) => Err(Hindrance::for_now(format!(
+                "rack {rack} is dark, or has only just returned, so nothing in it is replaced"
+            ))),
+            (None, _) => {
+                Err(Hindrance::for_a_person(format!("no spare is left for {}. {advice}", old.machine)))
+            }
+            (Some(spare), _) if !self.suits(name, old, spare) => Err(Hindrance::for_a_person(format!(
+                "the spare cannot replace {}, since its rack would get a majority. {advice}",
+                old.machine
+            ))),
+            (Some(spare), _) => Ok(spare),
+        }
+    }
+
+    /// For each role that the cluster has, whether it has a spare.
+    pub fn spares_left(&self, name: &str) -> impl Iterator<Item = (&'static str, bool)> {
+        let cluster = &self.lock.clusters[name];
+        let may_run = |it: &Member| self.machines.get(&it.machine).is_none_or(|it| it.heard >= it.silent);
+        let keeper =
+            cluster.planned_keepers().next().map(|_| ("keeper", cluster.spare_keeper().is_some_and(may_run)));
+        [("voter", cluster.spare_voter().is_some_and(may_run))].into_iter().chain(keeper)
+    }
+
+    /// Another than the planned member has led for `after`, and has heard everyone for as long. It may have had a reason to.
+    pub fn may_change_leader(&self, name: &str) -> bool {
+        let members = &self.lock.clusters[name].members;
+        let is_steady =
+            |it| self.contact(name, it).is_some_and(|it| it.answers && it.for_ms >= self.after_ms());
+        self.leader(name).is_some_and(|leader| {
+            members.iter().all(is_steady)
+                && members.iter().any(|it| it.rank != 1 && self.lock.peer_url(it) == leader.address)
+        })
+    }
+}

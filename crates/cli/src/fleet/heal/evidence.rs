@@ -1,0 +1,95 @@
+//! What the members say of themselves. That can only hold a step back, and is read after the leader's word on which the step depends.
+
+use super::cases::{Case, Step, Survey};
+use crate::fleet::apply::check_free;
+use crate::fleet::census::{Seen, ask, see};
+use crate::fleet::work::{Hindrance, Work};
+use caulk_fleet::Member;
+use caulk_node::{Damage, MemberKind, State, Status};
+
+/// Fails unless nothing but the turns stands in the way of the case's step.
+pub async fn examine<'a>(
+    work: &Work<'_>,
+    survey: &Survey<'a>,
+    case: Case<'a>,
+) -> Result<(Case<'a>, Seen<'a>), Hindrance> {
+    let (lock, asker) = (survey.lock, &work.asker);
+    let (seen, spare) = tokio::join!(see(asker, lock, case.name), ask(asker, lock, case.name, case.spare));
+    let answers = seen.answers.iter().chain(&seen.keepers).map(|(member, status)| (*member, status));
+    let heard =
+        answers.chain([(case.spare, &spare)]).filter_map(|(member, it)| Some((member, it.as_ref().ok()?)));
+    check(survey, &case, &Vec::from_iter(heard))?;
+    if case.step != Step::Withdraw {
+        check_free(work, lock, &case.spare.machine).await?;
+    }
+    Ok((case, seen))
+}
+
+/// `heard` has those that have answered this healer.
+pub fn check(survey: &Survey, case: &Case, heard: &[(&Member, &Status)]) -> Result<(), Hindrance> {
+    let Case { name, old, spare, step, leader, .. } = *case;
+    let own = |member: &Member| heard.iter().find(|(it, _)| *it == member).map(|(_, status)| *status);
+    let has_failed = |it: &Status| it.damage.iter().any(|it| matches!(it, Damage::Disk { .. }));
+    let is_usable =
+        |it: &&Status| !has_failed(it) && !it.disk_full && [0, leader.cluster_id].contains(&it.cluster_id);
+    let wait = |words: String| Err(Hindrance::for_now(words));
+    let record =
+        |of: &Status| of.members.iter().find(|it| it.address == survey.lock.peer_url(spare)).cloned();
+    let is_learner = record(leader).is_some_and(|it| it.kind == MemberKind::Learner);
+
+    // A leader dates the silence of a spare that it has only just added from the beginning of its leadership.
+    if step == Step::Withdraw && old != spare && own(spare).filter(is_usable).is_some() {
+        return wait(format!("the spare on {} runs, but its leader does not hear it", spare.machine));
+    }
+    if step != Step::Withdraw {
+        // Once a voter has gone, there is nothing left to spare it.
+        if !(step == Step::Finish && is_learner) && own(old).is_some_and(|it| !has_failed(it)) {
+            return wait(format!(
+                "{} runs, and has a disk that works. Check its network, and read its log",
+                old.machine
+            ));
+        }
+        if own(spare).filter(is_usable).is_none() {
+            return wait(format!(
+                "the spare on {} does not answer, or has trouble with its disk",
+                spare.machine
+            ));
+        }
+    }
+    if matches!(step, Step::Begin | Step::Finish) || step == Step::Withdraw && is_learner {
+        return Ok(());
+    }
+    // The disk that is about to be given up may have the last copy of an entry.
+    for voter in survey.lock.clusters[name].members.iter().filter(|it| *it != old) {
+        match own(voter) {
+            Some(it) if it.state == State::Serving && it.damage.is_empty() && it.lacking_bytes == 0 => {}
+            None if survey.contact(name, voter).is_some_and(|it| !it.answers) => {}
+            None => {
+                return wait(format!(
+                    "{} does not say whether it has damage, so {} stays",
+                    voter.machine, old.machine
+                ));
+            }
+            Some(_) => {
+                return wait(format!(
+                    "{} has damage, or is catching up, so {} stays",
+                    voter.machine, old.machine
+                ));
+            }
+        }
+    }
+    // Damage that nobody has read yet shows only when the spare fetches all and reads it back. What it did before it was last added
+    // does not count.
+    let has_verified = |it: &Status| {
+        let identity = |of| record(of).map(|it| (it.tenure, it.directory));
+        it.verified
+            && !it.scrub_overdue
+            && it.lacking_bytes == 0
+            && it.damage.is_empty()
+            && identity(it) == identity(leader)
+    };
+    if step != Step::Withdraw && !own(spare).is_some_and(has_verified) {
+        return wait(format!("{} stays until the spare has verified the whole log", old.machine));
+    }
+    Ok(())
+}

@@ -1,0 +1,292 @@
+//! Each guard, on made-up answers. Each test first shows that the step is taken without the one thing that it then changes.
+
+use super::cases::{Step, Survey};
+use super::evidence::check;
+use super::turns::Turns;
+use crate::fleet::rolls::Rolls;
+use crate::fleet::settings::ThisProgram;
+use caulk_fleet::{Consent, FleetFile, Founding, Lock, Member, Selection};
+use caulk_node::{Contact, Damage, KeeperStatus, MemberKind, MemberStatus, State, Status, Tenure};
+use std::collections::BTreeMap;
+
+const FILE: &str = "racks: {a: 'a[01-99]', b: 'b[01-99]', c: 'c[01-99]'}
+tls: {ca: a, cert: c, key: k}
+heal: {after: 1m, machines: 1}
+clusters:
+  x: {}
+  y: {}
+  z[1-6]: {}
+  small: {voters: 3, keepers: 0}
+";
+const LONG: u64 = 60_000;
+
+struct World {
+    lock: Lock,
+    rolls: Rolls,
+    /// What each process says to the healer, by address.
+    own: BTreeMap<String, Status>,
+    standing_before: &'static str,
+}
+
+fn world() -> World {
+    let (program, mut rolls, mut own) = (ThisProgram::default(), Rolls::default(), BTreeMap::new());
+    let file = FleetFile::parse(FILE.as_bytes(), &program).unwrap();
+    let plan = caulk_fleet::plan(&file, &Lock::default(), Selection::default(), Consent::default(), &program);
+    let mut lock = plan.unwrap().lock;
+    for (cluster, id) in lock.clusters.values_mut().zip(1..) {
+        cluster.state = Founding::with_id(id);
+        cluster.keepers.clone().iter().for_each(|it| cluster.finish_change(it));
+    }
+    for ((name, cluster), cluster_id) in lock.clusters.iter().zip(1..) {
+        let contact = Some(Contact { answers: true, for_ms: LONG });
+        let voter = |it| MemberStatus { address: lock.peer_url(it), contact, ..Default::default() };
+        let keeper = |it| KeeperStatus { address: lock.peer_url(it), contact, ..Default::default() };
+        let status = Status { cluster_id, state: State::Serving, ..Status::default() };
+        own.extend(cluster.processes().map(|it| (lock.peer_url(it), status.clone())));
+        let leader = Status {
+            address: lock.peer_url(cluster.members.iter().find(|it| it.rank == 1).unwrap()),
+            members: cluster.members.iter().map(voter).collect(),
+            keepers: cluster.keepers.iter().map(keeper).collect(),
+            standing: Some("1".into()),
+            takes_writes: true,
+            ..status
+        };
+        rolls.0.insert(name.clone(), leader);
+    }
+    World { lock, rolls, own, standing_before: "1" }
+}
+
+impl World {
+    fn leader(&mut self, name: &str) -> &mut Status {
+        self.rolls.0.get_mut(name).unwrap()
+    }
+
+    fn own(&mut self, member: &Member) -> &mut Status {
+        self.own.get_mut(&self.lock.peer_url(member)).unwrap()
+    }
+
+    /// A voter whose machine has nothing else.
+    fn voter(&self, name: &str, number: usize) -> Member {
+        let is_alone =
+            |it: &&Member| self.lock.members().filter(|(_, other)| other.machine == it.machine).count() == 1;
+        self.lock.clusters[name].members.iter().filter(is_alone).nth(number).unwrap().clone()
+    }
+
+    /// What the leaders say of all on the machines whose names begin so.
+    fn hear(&mut self, machines: &str, answers: bool, for_ms: u64) {
+        for (name, member) in self.lock.members().filter(|(_, it)| it.machine.starts_with(machines)) {
+            let (leader, address) = (self.rolls.0.get_mut(name).unwrap(), self.lock.peer_url(member));
+            let members = leader.members.iter_mut().map(|it| (&it.address, &mut it.contact));
+            let all = members.chain(leader.keepers.iter_mut().map(|it| (&it.address, &mut it.contact)));
+            all.filter(|it| *it.0 == address).for_each(|it| *it.1 = Some(Contact { answers, for_ms }));
+        }
+    }
+
+    fn kill(&mut self, member: &Member) {
+        self.hear(&member.machine, false, LONG);
+        self.own.remove(&self.lock.peer_url(member));
+    }
+
+    /// Makes the spare a learner that has verified the log.
+    fn add_spare(&mut self, name: &str) -> Member {
+        let spare = self.lock.clusters[name].spare_voter().unwrap().clone();
+        let (address, contact) = (self.lock.peer_url(&spare), Some(Contact { answers: true, for_ms: 1 }));
+        let record = MemberStatus {
+            address,
+            contact,
+            kind: MemberKind::Learner,
+            tenure: Tenure(7),
+            ..Default::default()
+        };
+        self.leader(name).members.push(record.clone());
+        (self.own(&spare).members, self.own(&spare).verified) = (vec![record], true);
+        spare
+    }
+
+    fn next(&self, name: &str) -> Result<Option<Step>, String> {
+        let survey = Survey::new(&self.lock, &self.rolls);
+        let ready = |name| {
+            let Some(case) = survey.case(name)? else { return Ok(None) };
+            let own = |it| Some((it, self.own.get(&self.lock.peer_url(it))?));
+            check(&survey, &case, &Vec::from_iter(self.lock.clusters[name].processes().filter_map(own)))
+                .map(|()| Some(case))
+        };
+        let mut cases = BTreeMap::from_iter(self.lock.clusters.keys().map(|it| (it.as_str(), ready(it))));
+        let turns = Turns::new(&survey, cases.values().flatten().flatten());
+        let step =
+            |case: Option<_>| case.map_or(Ok(None), |it| turns.step_for(&it, Some(self.standing_before)));
+        cases.remove(name).unwrap().and_then(step).map_err(|it| it.words)
+    }
+
+    #[track_caller]
+    fn waits(&self, name: &str, words: &str) {
+        let next = self.next(name);
+        assert!(next.as_ref().is_err_and(|it| it.contains(words)), "{next:?}");
+    }
+}
+
+/// A voter of x has been silent for long, and the next `step` is due.
+fn before(step: Step) -> (World, Member) {
+    let mut world = world();
+    let old = world.voter("x", 0);
+    world.kill(&old);
+    if step == Step::Remove {
+        world.add_spare("x");
+    }
+    assert_eq!(world.next("x"), Ok(Some(step)));
+    (world, old)
+}
+
+#[test]
+fn only_a_leaders_long_silence_counts() {
+    let (mut world, old) = before(Step::Begin);
+    world.hear(&old.machine, true, LONG);
+    assert_eq!(world.next("x"), Ok(None));
+    world.hear(&old.machine, false, LONG - 1);
+    world.waits("x", "not been silent for long");
+    world.hear(&old.machine, false, LONG);
+    world.leader("x").takes_writes = false;
+    assert_eq!(world.next("x"), Ok(None));
+}
+
+#[test]
+fn a_member_that_answers_the_healer_stays_unless_its_disk_has_failed() {
+    let (mut world, old) = before(Step::Begin);
+    world.own.insert(world.lock.peer_url(&old), Status::default());
+    world.waits("x", "has a disk that works");
+    world.own(&old).damage.push(Damage::Disk { error: "EIO".into() });
+    assert_eq!(world.next("x"), Ok(Some(Step::Begin)));
+}
+
+#[test]
+fn a_held_machine_and_a_dark_or_returning_rack_are_left_alone() {
+    for step in [Step::Begin, Step::Remove] {
+        let (mut world, old) = before(step);
+        world.leader("x").held = vec![world.lock.peer_url(&old)];
+        world.waits("x", "is held");
+        for (answers, for_ms) in [(false, LONG), (true, LONG - 1)] {
+            let (mut world, old) = before(step);
+            world.hear(&old.machine[..1], answers, for_ms);
+            world.hear(&old.machine, false, 2 * LONG);
+            world.waits("x", "is dark, or has only just returned");
+        }
+    }
+}
+
+#[test]
+fn the_old_member_stays_until_the_spare_has_verified_all_since_it_was_added() {
+    let changes: [fn(&mut Status); 5] = [
+        |it| it.verified = false,
+        |it| it.lacking_bytes = 1,
+        |it| it.scrub_overdue = true,
+        |it| it.damage.push(Damage::Tail { after: 1 }),
+        |it| it.members[0].tenure = Tenure(6),
+    ];
+    for change in changes {
+        let (mut world, _) = before(Step::Remove);
+        change(world.own(&world.lock.clusters["x"].spare_voter().unwrap().clone()));
+        world.waits("x", "until the spare has verified");
+    }
+}
+
+#[test]
+fn the_old_member_stays_while_another_has_damage_or_does_not_say() {
+    let (mut world, _) = before(Step::Remove);
+    let other = world.voter("x", 1);
+    world.own(&other).damage.push(Damage::Entries { first: 1, last: 1, bytes: 1 });
+    world.waits("x", "has damage");
+    world.own.remove(&world.lock.peer_url(&other));
+    world.waits("x", "does not say");
+}
+
+#[test]
+fn a_heal_goes_on_from_wherever_the_cluster_is() {
+    let (mut world, old) = before(Step::Remove);
+    world.hear(&old.machine, true, 1);
+    assert_eq!(world.next("x"), Ok(Some(Step::Withdraw)));
+
+    let (mut world, old) = before(Step::Remove);
+    let spare = world.lock.clusters["x"].spare_voter().unwrap().clone();
+    world.kill(&spare);
+    assert_eq!(world.next("x"), Ok(Some(Step::Withdraw)));
+
+    // A second death does not make it remove a second voter.
+    let ((mut world, _), address) = (before(Step::Remove), world.lock.peer_url(&old));
+    world.leader("x").members.retain(|it| it.address != address);
+    world.kill(&world.voter("x", 1));
+    assert_eq!(world.next("x"), Ok(Some(Step::Finish)));
+}
+
+#[test]
+fn a_cluster_that_the_lock_does_not_describe_is_left_to_a_person() {
+    let (mut world, _) = before(Step::Begin);
+    world.leader("x").members.push(MemberStatus { kind: MemberKind::Learner, ..Default::default() });
+    world.waits("x", "not those of this lock");
+    let (mut world, _) = before(Step::Begin);
+    world.leader("x").standing = None;
+    world.waits("x", "too old");
+    let (mut world, _) = before(Step::Begin);
+    world.lock.clusters.get_mut("x").unwrap().spares.clear();
+    world.waits("x", "no spare is left");
+}
+
+#[test]
+fn no_rack_gets_a_majority() {
+    for old in world().lock.clusters["small"].members.clone() {
+        let mut world = world();
+        world.kill(&old);
+        let survey = Survey::new(&world.lock, &world.rolls);
+        let (name, cluster) = world.lock.clusters.get_key_value("small").unwrap();
+        match survey.case(name) {
+            Ok(case) => assert_eq!(case.unwrap().spare.machine[..1], old.machine[..1]),
+            Err(it) => {
+                assert!(it.words.contains("would get a majority"), "{}", it.words);
+                assert_ne!(cluster.spare_voter().unwrap().machine[..1], old.machine[..1]);
+            }
+        }
+    }
+}
+
+#[test]
+fn machines_take_turns_also_between_healers_that_see_different_things() {
+    let two_deaths = || {
+        let mut world = world();
+        let mut dead = ["x", "y"].map(|name| (world.voter(name, 0), name));
+        dead.iter().for_each(|(it, _)| world.kill(it));
+        dead.sort_by_key(|(it, _)| it.machine.clone());
+        (world, dead[0].1, dead[1].1)
+    };
+    let (mut world, first, second) = two_deaths();
+    assert_eq!(world.next(first), Ok(Some(Step::Begin)));
+    world.waits(second, "its turn");
+    // A heal that has begun comes before one that has not.
+    world.add_spare(second);
+    world.waits(first, "its turn");
+    assert_eq!(world.next(second), Ok(Some(Step::Remove)));
+    world.standing_before = "0";
+    assert_eq!(world.next(second), Ok(None));
+    world.standing_before = "1";
+    // A healer that was paused has begun one too many.
+    world.add_spare(first);
+    world.waits(first, "its turn");
+    assert_eq!(world.next(second), Ok(Some(Step::Withdraw)));
+
+    let (mut world, first, second) = two_deaths();
+    world.add_spare(first);
+    world.leader(second).takes_writes = false;
+    assert_eq!(world.next(first), Ok(Some(Step::Remove)));
+    world.add_spare(second);
+    world.waits(first, "its turn");
+}
+
+#[test]
+fn a_leader_is_moved_only_after_it_has_led_a_whole_cluster_for_long() {
+    let mut world = world();
+    let may_move = |world: &World| Survey::new(&world.lock, &world.rolls).may_change_leader("x");
+    assert!(!may_move(&world));
+    let other = world.lock.clusters["x"].members.iter().find(|it| it.rank != 1).unwrap().clone();
+    world.leader("x").address = world.lock.peer_url(&other);
+    assert!(may_move(&world));
+    world.hear(&other.machine, true, LONG - 1);
+    assert!(!may_move(&world));
+}
