@@ -108,14 +108,6 @@ Neither loses a write, and both end with a person rightly being needed.
 - **9100003159 was the oracle's fault.** Two of three voters ran on keepers, and lost power together with those. One keeper was wiped, so the voters [wait for its disk](k1001-a-doubt-about-keepers-ends-beside-a-loss.md). The oracle allowed that wait only
   if it had no other reason for a refusal, and here an entry that was never acknowledged was gone too. It now allows the wait in both cases.
 
-## Renewed leases end under a fivefold overload
-
-[The trial of 150,000 leases on one core](../renewals-under-overload.md#method) was repeated on a machine with a load of 90 on 32 cores. The members answered 15,000 to 25,000 of 75,000 renewals a second, and ended no stream.
-But in six of seven runs, between 700 and 34,000 answers said that a lease had ended. Renewals waited for up to 29 s.
-
-In the run with 700 answers, those were about 39 leases, and the client had sent every renewal within 2.1 s of the last. The cause was not traced. The leader hears of a wait only once that renewal has been answered,
-so a stream that waits far longer than the others may be too late. Or that word, which holds for 2 s, may have lapsed.
-
 ## A status that was not healthy just after `init`
 
 `only_an_administrator_founds_and_then_any_client_is_served` failed once at 6977580d, on a machine with a load of 100. `caulk status` exited 0 just after `init`, but did not say `healthy`.

@@ -11,6 +11,7 @@
 use crate::config::Config;
 use caulk_consensus::Time;
 use caulk_kv::{LeaseId, Store};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 const LONGEST_TICK: Duration = Duration::from_secs(30);
@@ -20,6 +21,8 @@ const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
 const LONGEST_WAIT_OF_RENEWALS: Duration = Duration::from_secs(30);
 /// For so many slacks a member's word of that holds. It repeats it several times in each.
 const WAIT_HOLDS_FOR: u32 = 4;
+/// And for this part of the wait besides, since a member that is far behind may be slow to repeat it.
+const WAIT_HOLDS_DIVISOR: u32 = 4;
 /// So many syncs may pass until a tick is committed: it waits behind other batches, on the leader's disk and on a follower's.
 const SYNCS_PER_ROUND: u32 = 8;
 /// An outage may take that time from a lease. So it is at most this part of what any lease can spare.
@@ -53,8 +56,9 @@ pub(super) struct LeaseClock {
     pub spares_from: Option<Duration>,
     /// No lease ends before this, whatever the log says, since some have been renewed without an entry.
     pub renewed_until: Option<Duration>,
-    /// How long renewals wait before a member gets to them, and until which reading that holds. Leases end that much later.
-    renewals_wait: (Duration, Duration),
+    /// How long renewals wait before a member gets to them, and until which reading each such word holds. The longest is first, and
+    /// leases end that much later. A shorter one never takes its place, since it may be of another member or stream.
+    renewals_waits: VecDeque<(Duration, Duration)>,
     /// The reading when a member was last missed. Before this leadership, any may have been.
     missed_at: Duration,
 }
@@ -80,7 +84,7 @@ impl LeaseClock {
             spares_from: None,
             renewed_until: None,
             missed_at: reading,
-            renewals_wait: Default::default(),
+            renewals_waits: VecDeque::new(),
         }
     }
 
@@ -96,8 +100,10 @@ impl LeaseClock {
 
     pub fn handle_renewals_wait(&mut self, wait: Duration) {
         let wait = wait.min(LONGEST_WAIT_OF_RENEWALS);
-        if wait >= self.renewals_wait.0 || self.reading + self.slack >= self.renewals_wait.1 {
-            self.renewals_wait = (wait, self.reading + WAIT_HOLDS_FOR * self.slack);
+        let until = self.reading + WAIT_HOLDS_FOR * self.slack + wait / WAIT_HOLDS_DIVISOR;
+        while self.renewals_waits.pop_back_if(|(earlier, _)| *earlier <= wait).is_some() {}
+        if self.renewals_waits.back().is_none_or(|&(_, longer_until)| longer_until < until) {
+            self.renewals_waits.push_back((wait, until));
         }
     }
 
@@ -110,6 +116,7 @@ impl LeaseClock {
         // The time that has passed goes by the limit that held then. A commit that ends a stall says nothing of the stall.
         let passed = now.saturating_sub(self.read_at);
         self.reading = self.limit.min(self.reading + passed.saturating_sub(self.owed));
+        while self.renewals_waits.pop_front_if(|(_, until)| *until <= self.reading).is_some() {}
         let spare = self.time_left(committed).saturating_sub(RESERVED_SLACKS * self.slack);
         self.slow_round = (spare / SLOW_ROUND_DIVISOR).min(SYNCS_PER_ROUND * self.congestion);
         self.limit = self.reading.max(tick + self.slack + self.slow_round);
@@ -181,7 +188,7 @@ impl LeaseClock {
     fn next_expiry(&self, store: &Store) -> Option<(Duration, LeaseId)> {
         let is_spared = |lease| self.spares_from.is_some_and(|from| store.lease_began(lease) >= Some(from));
         let (deadline, lease) = store.next_expiry().filter(|&(_, lease)| !is_spared(lease))?;
-        let (wait, until) = self.renewals_wait;
+        let (wait, until) = self.renewals_waits.front().copied().unwrap_or_default();
         Some(((deadline + wait).min(until).max(deadline), lease))
     }
 

@@ -4,10 +4,12 @@
 //! there turns cheap renewals into writes, just when the leader is behind. Before it begins, a renewal can wait for any time
 //! at no cost. So the room shrinks while answers are much older than they are without a crowd.
 //!
-//! The leases run down meanwhile. So the leader is told how long renewals wait here, and ends leases that much later.
+//! The leases run down meanwhile. So the leader is told how long renewals wait here, and ends leases that much later. It is told of
+//! those that still wait too, since one stream's turns may be seconds apart.
 
 use caulk_node::Freshness;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -35,7 +37,12 @@ struct State {
     /// It has been given all the room at once since then.
     was_widened: bool,
     lately: Lately,
+    /// How many of those that wait for a turn were sent at each time.
+    in_line: BTreeMap<Instant, usize>,
 }
+
+/// One of those.
+struct InLine<'a>(&'a Renewals, Instant);
 
 /// Of the renewals that the leader has not been told about.
 struct Lately {
@@ -59,7 +66,8 @@ pub(crate) struct RenewalTurn<'a> {
 impl Default for Renewals {
     fn default() -> Renewals {
         let lately = Lately::since(Instant::now());
-        let state = State { room: USUAL, usual_age: Duration::ZERO, was_widened: false, lately };
+        let in_line = BTreeMap::new();
+        let state = State { room: USUAL, usual_age: Duration::ZERO, was_widened: false, lately, in_line };
         Renewals { free: Semaphore::new(USUAL), state: Mutex::new(state) }
     }
 }
@@ -91,6 +99,7 @@ impl Renewals {
                 is_among_few,
             };
         }
+        let _in_line = InLine::join(self, sent_at);
         let _place = places.acquire().await;
         let permit = self.free.acquire().await.expect("it is never closed");
         RenewalTurn { renewals: self, permit, waited: sent_at.elapsed(), was_full: true, is_among_few: false }
@@ -121,9 +130,26 @@ impl RenewalTurn<'_> {
         state.lately.was_full |= self.was_full;
         let time = now.saturating_duration_since(state.lately.since);
         let lately = (time >= prompt).then(|| std::mem::replace(&mut state.lately, Lately::since(now)))?;
+        let oldest = state.in_line.keys().next().map(|&sent_at| now.saturating_duration_since(sent_at));
         // Otherwise the wait is the client's own doing, as when it reads no answers.
         let is_busy = lately.was_full || f64::from(lately.count) >= BUSY_RATE * time.as_secs_f64();
-        Some(lately.longest_wait).filter(|&wait| is_busy && wait > freshness.grace)
+        Some(lately.longest_wait).max(oldest).filter(|&wait| is_busy && wait > freshness.grace)
+    }
+}
+
+impl InLine<'_> {
+    fn join(renewals: &Renewals, sent_at: Instant) -> InLine<'_> {
+        *renewals.state.lock().in_line.entry(sent_at).or_default() += 1;
+        InLine(renewals, sent_at)
+    }
+}
+
+impl Drop for InLine<'_> {
+    fn drop(&mut self) {
+        let in_line = &mut self.0.state.lock().in_line;
+        if let Some(others @ 1..) = in_line.remove(&self.1).map(|count| count - 1) {
+            in_line.insert(self.1, others);
+        }
     }
 }
 
@@ -216,5 +242,24 @@ mod tests {
             assert!((7..=9).contains(&told.len()) && told.iter().all(|&wait| wait == 5), "{told:?}");
         }
         assert_eq!(told_of(100, false), [0; 0]);
+    }
+
+    /// W2020. Its source has no place free, while the renewals of another pass at once.
+    #[test]
+    fn the_leader_is_told_of_a_renewal_for_as_long_as_it_waits_for_its_turn() {
+        let (renewals, no_places, began) = (Renewals::default(), Semaphore::new(0), Instant::now());
+        let all = renewals.free.try_acquire_many(USUAL as u32).unwrap();
+        let mut waiting = Vec::from_iter((0..2).map(|_| Box::pin(renewals.enter(&no_places, began))));
+        assert!(waiting.iter_mut().all(|turn| turn.now_or_never().is_none()));
+        drop(all);
+        let told = [3, 6, 9].map(|seconds| {
+            let (permit, waited) = (renewals.free.try_acquire().unwrap(), Duration::ZERO);
+            let turn =
+                RenewalTurn { renewals: &renewals, permit, waited, was_full: true, is_among_few: false };
+            let told = turn.finish(&FRESHNESS, Duration::ZERO, began + Duration::from_secs(seconds));
+            waiting.pop();
+            told.map(|wait| wait.as_secs())
+        });
+        assert_eq!(told, [Some(3), Some(6), None]);
     }
 }
