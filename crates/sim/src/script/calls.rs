@@ -162,6 +162,18 @@ impl Story {
         Err("it was never removed".into())
     }
 
+    /// A `count` of puts of a kilobyte at once. Says how many have been acknowledged after some `time`.
+    pub fn put_burst(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let (member, count) = (self.server(nodes)?, args.number("count")?.ok_or("how many?")?);
+        let ids = Vec::from_iter((0..count).map(|_| {
+            let value = signed(self.world.clients.next_id(), &[b'.'; 1000]);
+            self.send(member, linearizable(Op::Put(Put { key: "burst".into(), value, ..Put::default() })))
+        }));
+        self.world.run_for(args.time("time")?.ok_or("in what time?")?)?;
+        let acknowledged = ids.into_iter().filter(|&id| matches!(self.world.clients.answer(id), Some(Ok(_))));
+        Ok(format!("{} were acknowledged", acknowledged.count()))
+    }
+
     /// Large puts that share a batch. Nobody waits for their answers.
     pub fn put_together(&mut self, args: &Args, nodes: NodeSet) -> Result<()> {
         let member = self.server(nodes)?;

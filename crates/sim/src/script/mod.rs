@@ -75,6 +75,7 @@ impl Story {
             "last-claim" => return self.last_claim(),
             "last-put" => return self.last_put(),
             "put-together" => self.put_together(args, nodes)?,
+            "put-burst" => return self.put_burst(args, nodes),
             "put-leased" => return self.put_leased(args, nodes),
             "get" => return self.get(args, nodes),
             "hash" => return self.hash(nodes),

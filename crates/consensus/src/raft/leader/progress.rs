@@ -1,6 +1,7 @@
 //! What a leader knows of one follower.
 
 use super::chase::Chase;
+use super::window::Window;
 use crate::fetch_window::FetchWindow;
 use crate::message::{Ack, Fitness};
 use crate::{Config, EntryId, Index, Introduction, Offset, Time};
@@ -45,6 +46,8 @@ pub struct Progress {
     /// When the last of those reads ended.
     read_at: Time,
     window: FetchWindow,
+    /// For entries that are sent from memory.
+    live_window: Window,
     pub chase: Chase,
     /// It is owed an append even if there are no entries for it.
     is_due: bool,
@@ -175,6 +178,10 @@ impl Progress {
         self.sent.end.saturating_sub(self.landed).saturating_sub(beyond_a_unit)
     }
 
+    pub fn window_bytes(&self, config: &Config) -> u64 {
+        self.live_window.bytes(config)
+    }
+
     pub fn was_heard_within(&self, span: Duration, now: Time) -> bool {
         self.heard_at.is_some_and(|at| now < at + span)
     }
@@ -194,12 +201,16 @@ impl Progress {
     /// The follower has, or is about to take, the log up to `entry`.
     pub fn skip_to(&mut self, entry: EntryId) {
         (self.sent, self.landed) = (entry, entry.end);
+        self.live_window.restart();
     }
 
     /// An append that ends at `last`, and tells of `commit`, has gone out.
-    pub fn on_sent(&mut self, last: EntryId, commit: EntryId, now: Time) {
+    pub fn on_sent(&mut self, last: EntryId, commit: EntryId, now: Time, config: &Config) {
         assert!(last.end >= self.sent.end);
         self.awaited_since.get_or_insert(now);
+        if last.end > self.sent.end {
+            self.live_window.on_sent(last.end, self.landed, now, config);
+        }
         (self.sent, self.is_due, self.sent_at, self.commit_sent) = (last, false, now, commit.end);
     }
 
@@ -241,6 +252,7 @@ impl Progress {
         (self.fitness, self.learner, self.offered) = (ack.fitness, None, (ack.upto.index, ack.aged.index));
         if ack.upto.end > self.landed {
             (self.landed, self.is_stuck) = (ack.upto.end, false);
+            self.live_window.on_landed(self.landed, now);
         }
         self.pursue(ack.upto.end, leaders_end, now);
         if ack.upto.end >= leaders_end {

@@ -258,7 +258,8 @@ impl Calls {
                 self.reads.applying.push(number);
             }
         }
-        if read_seq == self.reads.last_seq {
+        // Over a long link a request is repeated before its answer comes. The next read must not wait for that repeat.
+        if read_seq == self.reads.last_seq || self.reads.asking.is_empty() {
             self.reads.asked_at = None;
             self.reads.due = !self.reads.asking.is_empty();
         }
