@@ -81,6 +81,8 @@ The beat lasts until 64 requests have gathered, but between 8 and 16 ms, times t
 from 0 to 1 between 25% and 45% of a large machine, and between 70% and 90% of one of eight cores or fewer. Queueing can
 stretch the beat to two commits, or 20 ms. A batch of 64 kB never waits. All these times are multiples of `--batch-interval`.
 
+Only [what the nodes themselves use](other-programs-bring-no-beat.md) now counts towards that.
+
 A cluster that is still at version 1 keeps no beat, and leaves gaps as 0.1 did.
 
 ## What it came to

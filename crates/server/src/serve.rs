@@ -11,7 +11,7 @@ use crate::handle::{Handle, Input};
 use crate::hints::Hints;
 use crate::host::process::{self, StopSignals};
 use crate::host::{
-    Budget, DiskRecorder, Hardware, Jobs, Keepsake, MeteredDisk, Monotonic, Naps, NoMemo, RunDir,
+    Budget, Crowding, DiskRecorder, Hardware, Jobs, Keepsake, MeteredDisk, Monotonic, Naps, NoMemo, RunDir,
     WatchedMemo, data_dir,
 };
 use crate::migrating::Migration;
@@ -138,9 +138,11 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
         Handshaker::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
     let naps = Arc::new(Naps::new()?);
     let mut listener = Listener::new(&args, settings, limits, client_tls, handle.clone());
+    let crowding = Crowding::new(run_dir.clone());
     listener.run_dir = Some(run_dir);
     listener.arrival = awaited.map(|backup| Arc::new(Arrival::new(backup, data_dir.clone())));
     let node_thread = NodeThread {
+        crowding,
         config,
         machine,
         budget,

@@ -17,6 +17,7 @@ mod no_memo;
 mod private_dir;
 pub mod process;
 mod run_dir;
+mod tally;
 mod time;
 mod watched_memo;
 

@@ -47,6 +47,7 @@ pub(crate) struct NodeThread {
     pub config: Config,
     pub machine: Machine,
     pub budget: Budget,
+    pub crowding: Crowding,
     pub handshaker: Handshaker,
     pub restoring: Arc<Restoring>,
     /// With one, no node is opened.
@@ -66,6 +67,7 @@ impl NodeThread {
             config,
             machine,
             budget,
+            crowding,
             handshaker,
             restoring,
             migration,
@@ -99,7 +101,7 @@ impl NodeThread {
             quick_write: None,
             timer,
             naps,
-            crowding: Crowding::new(),
+            crowding,
             handle,
             reply_senders: FnvHashMap::default(),
             watchers: BTreeMap::new(),
@@ -198,6 +200,7 @@ impl Driver {
         self.inputs = inputs;
         // Jobs are started before the step, so that a large batch is built on another thread meanwhile.
         let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
+        self.crowding.add_own_time(began);
         self.node.set_crowding(|| self.crowding.level(began));
         has_sent |= self.step_node();
         // A new batch is synced at once, unless the sockets need a turn first.
