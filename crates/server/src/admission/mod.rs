@@ -10,6 +10,7 @@
 //! - `time_slicer` does the same for the node's thread.
 //! - `relief` moves costly tasks to other threads while they would fill that one.
 //! - `node_room` limits what one source has inside the node, to what the cluster can answer in time.
+//! - `forecast` limits what they have there together, to what it can answer within their clients' deadlines.
 //! - `renewals` does the same for the renewals of leases, from all sources together.
 //! - `refusals` tells the operator who was turned away, and why.
 //!
@@ -18,6 +19,7 @@
 mod connections;
 mod events;
 mod files;
+mod forecast;
 mod line;
 mod node_room;
 mod pools;
@@ -29,6 +31,7 @@ mod time_slicer;
 
 pub(crate) use connections::{Allowance, Slot};
 pub(crate) use files::ConnectionLimits;
+pub(crate) use forecast::Hurried;
 pub(crate) use node_room::{Admitted, Ageing};
 #[cfg(test)]
 pub(crate) use pools::two_sources;

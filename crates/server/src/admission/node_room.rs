@@ -11,6 +11,7 @@
 //! Commits that must age (R13) are slow for another reason, and a shorter line would not help. All the writes of the last
 //! W are then under way. So that time is not held against a request, and the room takes more small ones.
 
+use super::forecast::{Forecast, Hurried, SHORT_LINE};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -58,6 +59,9 @@ pub(super) struct Crowd {
     /// Those that have room withheld.
     late_sources: AtomicUsize,
     requests: AtomicUsize,
+    /// The sources that have any of those.
+    sources: AtomicUsize,
+    forecast: Forecast,
 }
 
 pub(super) struct NodeRoom {
@@ -65,6 +69,7 @@ pub(super) struct NodeRoom {
     crowd: Arc<Crowd>,
     free: Arc<Semaphore>,
     withheld: Mutex<Withheld>,
+    requests: AtomicUsize,
 }
 
 struct Withheld {
@@ -80,12 +85,23 @@ pub(crate) struct Admitted {
     /// Before it waited for its room, for its client has waited since then.
     arrived: Instant,
     timeout: Duration,
+    /// How many the node had when it entered.
+    others: usize,
 }
 
 impl NodeRoom {
     pub fn new(ageing: Arc<Ageing>, crowd: Arc<Crowd>) -> Arc<NodeRoom> {
         let withheld = Mutex::new(Withheld { bytes: 0, until: Instant::now() });
-        Arc::new(NodeRoom { ageing, crowd, free: Arc::new(Semaphore::new(ROOM_BYTES)), withheld })
+        let (free, requests) = (Arc::new(Semaphore::new(ROOM_BYTES)), AtomicUsize::new(0));
+        Arc::new(NodeRoom { ageing, crowd, free, withheld, requests })
+    }
+
+    /// Whether the line is too long for one more such call, and this source has its share of that line.
+    pub fn would_be_late(&self, call: Hurried) -> bool {
+        let Crowd { requests, sources, forecast, .. } = &*self.crowd;
+        let (all, own) = (requests.load(Relaxed), self.requests.load(Relaxed));
+        let is_too_long = |longest| all >= longest && own * sources.load(Relaxed) >= longest;
+        all >= SHORT_LINE && forecast.longest_line(call, Instant::now()).is_some_and(is_too_long)
     }
 
     /// Waits for room for a request of this size, whose `timeout` it is. `None` if there is none in time.
@@ -103,8 +119,11 @@ impl NodeRoom {
                 Box::pin(self.wait(cost, patience)).await?
             }
         };
-        self.crowd.requests.fetch_add(1, Relaxed);
-        Some(Admitted { room: self.clone(), permit, arrived, timeout })
+        if self.requests.fetch_add(1, Relaxed) == 0 {
+            self.crowd.sources.fetch_add(1, Relaxed);
+        }
+        let others = self.crowd.requests.fetch_add(1, Relaxed);
+        Some(Admitted { room: self.clone(), permit, arrived, timeout, others })
     }
 
     async fn wait(&self, cost: u32, patience: Duration) -> Option<OwnedSemaphorePermit> {
@@ -127,10 +146,21 @@ impl Drop for Admitted {
     fn drop(&mut self) {
         self.leave(Instant::now());
         self.room.crowd.requests.fetch_sub(1, Relaxed);
+        if self.room.requests.fetch_sub(1, Relaxed) == 1 {
+            self.room.crowd.sources.fetch_sub(1, Relaxed);
+        }
     }
 }
 
 impl Admitted {
+    /// The node has answered it, whether or not its client still waits.
+    pub fn note_answered(&self, call: Hurried) {
+        if self.others >= SHORT_LINE && self.room.ageing.get().is_zero() {
+            let now = Instant::now();
+            self.room.crowd.forecast.note(call, self.others, now - self.arrived, now);
+        }
+    }
+
     /// A request is late after two thirds of its timeout, which is longer than a change of leader takes. One that took under
     /// a quarter gives back as much room as it had, so the room doubles with each round of prompt answers.
     fn leave(&mut self, now: Instant) {
@@ -263,6 +293,22 @@ mod tests {
         assert_eq!((requests(&rooms[0]), rooms[1..].iter().map(requests).sum()), (6144, 4000));
         drop(rooms);
         assert_eq!(crowd.late_sources.load(Relaxed), 0);
+    }
+
+    #[tokio::test]
+    async fn a_long_line_turns_away_only_sources_that_fill_it() {
+        let (crowd, second) = (Arc::<Crowd>::default(), Duration::from_secs(1));
+        let [flood, other] = [(); 2].map(|()| NodeRoom::new(Arc::default(), crowd.clone()));
+        let enter = |room: &Arc<NodeRoom>| room.enter(1, TIMEOUT).now_or_never().flatten().unwrap();
+        let line = Vec::from_iter(
+            [(&flood, 2000), (&other, 100)].iter().flat_map(|&(room, n)| vec![room; n]).map(enter),
+        );
+        // A thousand places took a second. The verdict outlasts any pause of this test.
+        let (call, later) = (Hurried { method: "Put", allowed: second }, Instant::now() + 3600 * second);
+        (0..1000).for_each(|ms| crowd.forecast.note(call, 1000, second, later + second * ms / 1000));
+        assert_eq!([&flood, &other].map(|room| room.would_be_late(call)), [true, false]);
+        drop(line);
+        assert!(!flood.would_be_late(call) && crowd.sources.load(Relaxed) == 0);
     }
 
     #[tokio::test]

@@ -15,7 +15,7 @@ use super::node_room::{Admitted, Ageing, Crowd, NodeRoom};
 use super::relief::Relief;
 use super::renewals::{RenewalTurn, Renewals};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
-use super::{Refusals, Source};
+use super::{Hurried, Refusals, Source};
 use caulk_node::{ClientAddress, MemoryShare, OverloadCause};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -429,6 +429,11 @@ impl Account {
             self.pools.refusals.shed(OverloadCause::Requests, Some(self.source));
         }
         place
+    }
+
+    /// Whether such a call had better be refused at once.
+    pub fn would_be_late(&self, call: Hurried) -> bool {
+        self.in_node.would_be_late(call)
     }
 
     /// While commits age, it first makes what room it can.

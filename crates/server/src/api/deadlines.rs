@@ -199,10 +199,14 @@ impl Counted {
     }
 
     fn poll_filtered(&mut self, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        match &mut self.frames {
+        let poll = match &mut self.frames {
             Some(frames) => frames.poll_read(&mut self.stream, &self.client.account, context, into),
             None => Pin::new(&mut self.stream).poll_read(context, into),
+        };
+        if poll.is_pending() && tokio::task::coop::has_budget_remaining() {
+            self.client.lag.note_drained();
         }
+        poll
     }
 
     fn count(&self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
@@ -237,7 +241,10 @@ impl AsyncRead for Counted {
         }
         let crowd = self.client.account.slicer.crowd();
         // Its task may ask again within the same run, so one yield would hold nothing back.
-        if self.client.account.slicer.has_backlog() || crowd.is_some() && self.read_in_crowd == crowd {
+        let is_put_off =
+            self.client.account.slicer.has_backlog() || crowd.is_some() && self.read_in_crowd == crowd;
+        self.client.lag.note_turn(is_put_off);
+        if is_put_off {
             _ = pin!(yield_now()).poll(context);
             return Poll::Pending;
         }
@@ -245,6 +252,10 @@ impl AsyncRead for Counted {
             let mut bytes = [0; READ_WHILE_CROWDED];
             let mut few = ReadBuf::new(&mut bytes[..into.remaining().min(READ_WHILE_CROWDED)]);
             ready!(self.poll_filtered(context, &mut few))?;
+            // Or a quiet connection would never be seen to have caught up.
+            if few.remaining() > 0 && !few.filled().is_empty() {
+                _ = self.poll_filtered(context, &mut few)?;
+            }
             into.put_slice(few.filled());
             self.read_in_crowd = crowd;
             return Poll::Ready(Ok(()));

@@ -3,10 +3,14 @@
 use super::tests::{framed, grpc, port, put, refusal};
 use super::{Service, Settings};
 use crate::admission::Resource;
+use crate::handle::Input;
 use crate::proto::etcdserverpb as pb;
+use caulk_node::kv::{Outcome, Response};
 use flate2::{Compression, write::GzEncoder};
 use http_body_util::Full;
 use std::io::Write;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tonic::Code;
 
 fn gzip(bytes: &[u8]) -> Vec<u8> {
@@ -100,9 +104,38 @@ async fn a_call_ends_at_its_clients_deadline() {
 /// H1261.
 #[tokio::test]
 async fn a_stream_that_requires_a_leader_may_begin_just_after_a_start() {
-    let service =
-        port(Settings { election_timeout: std::time::Duration::from_secs(3600), ..Settings::default() });
+    let service = port(Settings { election_timeout: Duration::from_secs(3600), ..Settings::default() });
     let mut request = grpc("Lease/LeaseKeepAlive", vec![]);
     request.headers_mut().insert("hasleader", "true".parse().unwrap());
     assert_eq!(refusal(&service, request).await.0, Code::Ok);
+}
+
+/// The node has 400 puts, and answers 40 after 5 s, and 40 more after 7.
+#[tokio::test]
+async fn a_call_that_would_miss_its_deadline_in_a_slow_line_is_refused_at_once() {
+    let (service, second) = (Arc::new(port(Settings::default())), Duration::from_secs(1));
+    service.0.backend.handle.publish_step(Default::default(), Instant::now() + 3600 * second);
+    let begin = || {
+        let service = service.clone();
+        tokio::spawn(async move { send(&service, "KV/Put", ("grpc-timeout", "16S"), put(1)).await.0 })
+    };
+    let (mut calls, mut line) = (Vec::from_iter((0..400).map(|_| begin())), Vec::new());
+    while line.len() < calls.len() {
+        let mut more = Vec::new();
+        tokio::task::yield_now().await;
+        service.0.backend.handle.0.inbox.collect(&mut more);
+        line.append(&mut more);
+    }
+    for (pause, left) in [(5, 360), (2, 320)] {
+        tokio::time::sleep(pause * second).await;
+        for input in line.split_off(left) {
+            let Input::Request(.., reply_to, _) = input else { panic!() };
+            let put = Response { revision: Default::default(), outcome: Outcome::Put { previous: None } };
+            let _ = reply_to.send(Ok(caulk_node::Reply::Kv(put)));
+        }
+        futures_util::future::join_all(calls.split_off(left)).await;
+    }
+    // By now a place takes about 13 ms, so there is room for about 600.
+    calls.extend((0..400).map(|_| begin()));
+    assert_eq!(calls.pop().unwrap().await.unwrap(), Code::ResourceExhausted);
 }

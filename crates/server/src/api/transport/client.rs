@@ -10,6 +10,7 @@
 //! room of that size, and reads again.
 
 use super::Body;
+use super::lag::Lag;
 use super::uploads::Uploads;
 use crate::admission::{Account, Claim, Resource};
 use crate::api::services::{Answer, errors};
@@ -49,6 +50,7 @@ pub struct Client {
     common_name: Option<String>,
     pub(crate) account: Arc<Account>,
     pub(super) uploads: Arc<Uploads>,
+    pub(crate) lag: Lag,
     open_calls: AtomicUsize,
     unread_bytes: AtomicUsize,
     /// What those take in HTTP/2's tables besides.
@@ -98,6 +100,7 @@ impl Client {
             address,
             common_name,
             account,
+            lag: Lag::default(),
             uploads: Arc::default(),
             open_calls,
             unread_bytes,

@@ -9,6 +9,7 @@ mod client;
 mod compression;
 pub mod gateway;
 pub mod grpc;
+mod lag;
 mod outgoing;
 mod reader;
 mod record;
@@ -25,7 +26,7 @@ pub use reader::{STREAM_WINDOW_BYTES, cancelled};
 pub(super) use to_json::LARGEST_DECODED;
 
 use super::services::{Answer, Backend, Piece, errors};
-use crate::admission::{Claim, Resource};
+use crate::admission::{Claim, Hurried, Resource};
 use crate::dial::{CLUSTER_HEADER, PROVIDED_HEADER, WrongCluster};
 use crate::tls::Tls;
 use bytes::Bytes;
@@ -39,7 +40,7 @@ use record::CallRecord;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use ticket::Ticket;
 use timeout::Deadline;
 use tonic::{Code, Status};
@@ -101,6 +102,8 @@ struct Head {
     backend: Arc<Backend>,
     needs_leader: bool,
     deadline: Option<Deadline>,
+    /// With a deadline, the earliest time at which it may have reached this machine.
+    came_at: Option<Instant>,
 }
 
 fn hexadecimal(name: &HeaderName, value: &http::HeaderValue, what: &str) -> Answer<u64> {
@@ -134,7 +137,19 @@ impl Transports {
             let standing = hexadecimal(&PROVIDED_HEADER, standing, "a leader's standing")?;
             Arc::make_mut(&mut backend).caller.provided = Some(standing);
         }
-        Ok(Head { backend, needs_leader, deadline: Deadline::of(headers)? })
+        let deadline = Deadline::of(headers)?;
+        let came_at = deadline.map(|_| self.client.lag.came_at(Instant::now()));
+        Ok(Head { backend, needs_leader, deadline, came_at })
+    }
+
+    /// Whether it has waited too long to be read, or would in the node. Either is reported as overload.
+    fn would_be_late(&self, call: Hurried, came_at: Instant) -> bool {
+        let Client { lag, account, .. } = &*self.client;
+        let is_late = lag.refuses(came_at, call.allowed, Instant::now()) || account.would_be_late(call);
+        if is_late {
+            account.report_shortage(Resource::Calls);
+        }
+        is_late
     }
 
     /// The code makes a client go on to its next endpoint.
@@ -164,11 +179,18 @@ impl Transports {
         call: &Call,
         function: &UnaryFn,
         dialect: Dialect,
-        Head { backend, needs_leader, deadline }: Head,
+        Head { backend, needs_leader, deadline, came_at }: Head,
         read: impl FnOnce() -> R,
     ) -> Answer<Bytes> {
         let record = self.record(call);
+        let hurried = deadline
+            .map(|it| Hurried { method: call.name, allowed: it.allowed })
+            .filter(|_| !call.waits_for_others);
         let answer = async {
+            // Before its body is read. Under overload most calls end here, so this must cost little.
+            if hurried.zip(came_at).is_some_and(|(call, came_at)| self.would_be_late(call, came_at)) {
+                return Err(too_many_requests());
+            }
             let resource = if call.waits_for_others { Resource::Streams } else { Resource::Calls };
             let mut ticket = Ticket::issue(self.client.open(resource)?);
             let (request, claim) = read().await?;
@@ -186,7 +208,7 @@ impl Transports {
                 let mut start = || function(backend.clone(), request.clone(), &mut only_reads);
                 let response = match call.waits_for_others {
                     true => start().await?,
-                    false => ticket.run_in_node(weight, timeout, start).await?,
+                    false => ticket.run_in_node(weight, timeout, hurried, start).await?,
                 };
                 let length = response.length();
                 let bytes = dialect.room_for(length);
@@ -213,7 +235,7 @@ impl Transports {
         &self,
         call: &Call,
         function: &StreamFn,
-        Head { backend, needs_leader, deadline }: Head,
+        Head { backend, needs_leader, deadline, .. }: Head,
         requests: Messages,
         framing: Framing,
         translate: impl Fn(Bytes, Piece) -> F + Send + 'static,

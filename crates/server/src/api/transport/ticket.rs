@@ -5,9 +5,10 @@
 
 use super::call::{Encodable, Running};
 use super::client::{Charge, OpenCall, too_many_requests};
-use crate::admission::{Admitted, Claim};
+use super::lag::Lag;
+use crate::admission::{Admitted, Claim, Hurried};
 use crate::api::services::Answer;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub(super) struct Ticket {
     open: OpenCall,
@@ -31,13 +32,14 @@ impl Ticket {
         &self,
         weight: usize,
         timeout: Duration,
+        hurried: Option<Hurried>,
         start: impl FnOnce() -> Running,
     ) -> Answer<Encodable> {
         let room = self.open.client().account.enter_node(weight, timeout).await;
         let room = room.ok_or_else(too_many_requests)?;
-        let mut inside = InNode(None);
-        let answer = inside.0.insert((start(), room)).0.as_mut().await;
-        inside.0 = None;
+        let mut inside = InNode(None, &self.open.client().lag);
+        let answer = inside.0.insert((start(), Place { room, hurried })).0.as_mut().await;
+        inside.0.take().into_iter().for_each(|(_, place)| place.leave(&answer));
         answer
     }
 
@@ -61,12 +63,26 @@ impl Ticket {
 /// The node may already have sent a request to its leader, and then cannot drop it. If cancelling gave the room back,
 /// a client that cancels each call at once could fill the node. So a call that is dropped runs to its end in a task of
 /// its own.
-struct InNode(Option<(Running, Admitted)>);
+struct InNode<'a>(Option<(Running, Place)>, &'a Lag);
 
-impl Drop for InNode {
+struct Place {
+    room: Admitted,
+    hurried: Option<Hurried>,
+}
+
+impl Place {
+    fn leave(self, answer: &Answer<Encodable>) {
+        if let Some(call) = self.hurried.filter(|_| answer.is_ok()) {
+            self.room.note_answered(call);
+        }
+    }
+}
+
+impl Drop for InNode<'_> {
     fn drop(&mut self) {
-        if let Some((call, room)) = self.0.take() {
-            tokio::spawn(async move { drop((crate::handle::abandoned(call).await, room)) });
+        if let Some((call, place)) = self.0.take() {
+            self.1.note_given_up(Instant::now());
+            tokio::spawn(async move { place.leave(&crate::handle::abandoned(call).await) });
         }
     }
 }

@@ -18,7 +18,11 @@ const MOST_DIGITS: usize = 8;
 pub(super) const EXCEEDED: &str = "context deadline exceeded";
 
 #[derive(Clone, Copy)]
-pub(super) struct Deadline(Instant);
+pub(super) struct Deadline {
+    at: Instant,
+    /// The whole time that the call was given.
+    pub allowed: Duration,
+}
 
 impl Deadline {
     pub fn of(headers: &HeaderMap) -> Answer<Option<Deadline>> {
@@ -28,11 +32,11 @@ impl Deadline {
                 "malformed grpc-timeout: it must be up to 8 digits, and one of H, M, S, m, u and n",
             )
         })?;
-        Ok(Instant::now().checked_add(timeout).map(Deadline))
+        Ok(Instant::now().checked_add(timeout).map(|at| Deadline { at, allowed: timeout }))
     }
 
     pub async fn passed(self) -> Status {
-        sleep_until(self.0).await;
+        sleep_until(self.at).await;
         Status::deadline_exceeded(EXCEEDED)
     }
 }
