@@ -140,6 +140,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Lease renewals are logged, on a clock that stops](leases.md)
 - [Most renewals of leases need no entry](renewals-without-entries.md)
 - [Renewals under overload](renewals-under-overload.md)
+- [Calls that would miss their deadlines are refused](deadlines-under-overload.md)
 - [A write outlives its leader](writes-in-flight.md)
 - [A token is a random number, and the log says whose it is](tokens.md)
 - [A request is checked against the state that it runs on](where-permissions-are-checked.md)
@@ -176,6 +177,9 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Milestones, so that large values are written once](milestones.md)
 - [One thread for a node, to save CPU](cpu-per-write.md)
 - [One task for a connection, and none for a call](one-task-for-a-connection.md)
+- [A lane past the `h2` crate](a-lane-past-h2.md), which we did not keep
+- [Other programs bring no beat](other-programs-bring-no-beat.md)
+- [A wider window for far members](a-window-for-far-members.md)
 - [Each service beside etcd, and landmarks for the log service](each-service-beside-etcd.md)
 - [Profile-guided optimisation](profile-guided-optimisation.md)
 - [Relieving the leader's thread at saturation](saturation.md)

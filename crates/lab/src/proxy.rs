@@ -18,10 +18,14 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::Instant;
 
 const BUFFER_BYTES: usize = 16 << 10;
+/// A far link holds so many reads, of at most this size.
+const FAR_READS: usize = 4096;
+const FAR_READ_BYTES: usize = 256 << 10;
 /// The BPF instruction `ret #0`. As a socket's filter, it makes the kernel discard each packet before TCP sees it.
 const DROP_EVERY_PACKET: SockFilter = SockFilter::new(0x06, 0, 0, 0);
 /// How soon after a silence the proxy finds out that an end gave up meanwhile.
@@ -47,6 +51,10 @@ pub enum Link {
     /// Each connection carries at most this much each way.
     Slow {
         bytes_per_second: u32,
+    },
+    /// Everything arrives so much later, however much is on its way. Its connections stay so until they are cut.
+    Far {
+        micros: u32,
     },
 }
 
@@ -198,7 +206,11 @@ impl Route {
                 _ = from.read_buf(&mut buffer) => {}
                 changed = changes.changed() => {
                     changed.map_err(io::Error::other)?;
-                    set_filter(from.as_ref(), *changes.borrow())?;
+                    let link = *changes.borrow();
+                    set_filter(from.as_ref(), link)?;
+                    if let Link::Far { micros } = link {
+                        return carry_late(from, to, Duration::from_micros(micros.into())).await;
+                    }
                     continue;
                 }
             }
@@ -207,12 +219,18 @@ impl Route {
                 delivered = self.deliver(&buffer, &mut to, direction) => delivered?,
                 failed = keep_filter_current(from.as_ref(), &mut changes) => return failed,
             }
+            // That may have used up the news.
+            if matches!(*changes.borrow(), Link::Far { .. }) {
+                changes.mark_changed();
+            }
         }
     }
 
     /// Fails, once the link lets that be known, if `bytes` is empty because the source has ended.
     async fn deliver(&self, mut bytes: &[u8], to: &mut WriteHalf<'_>, direction: usize) -> io::Result<()> {
-        let link = self.wait_for(|link| matches!(link, Link::Open | Link::Split | Link::Slow { .. })).await?;
+        let link = self
+            .wait_for(|link| matches!(link, Link::Open | Link::Split | Link::Slow { .. } | Link::Far { .. }))
+            .await?;
         if bytes.is_empty() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
@@ -238,6 +256,28 @@ impl Route {
     async fn wait_for(&self, test: impl Fn(Link) -> bool) -> io::Result<Link> {
         self.link.clone().wait_for(|&link| test(link)).await.map(|link| *link).map_err(io::Error::other)
     }
+}
+
+/// Copies until `from` ends. It goes on reading while earlier bytes wait out their `delay`.
+async fn carry_late(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, delay: Duration) -> io::Result<()> {
+    let (sender, mut on_its_way) = mpsc::channel(FAR_READS);
+    let read = async move {
+        let mut buffer = vec![0; FAR_READ_BYTES];
+        while let Ok(length @ 1..) = from.read(&mut buffer).await {
+            _ = sender.send((Instant::now() + delay, buffer[..length].to_vec())).await;
+        }
+        Ok(())
+    };
+    let write = async {
+        while let Some((due, bytes)) = on_its_way.recv().await {
+            if Instant::now() < due {
+                tokio::time::sleep_until(due).await;
+            }
+            to.write_all(&bytes).await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(read, write).map(drop)
 }
 
 /// Anywhere within that many bytes, but mostly near an end, where headers and checksums are.

@@ -348,3 +348,9 @@ fn watches_and_tails_that_need_the_log_share_their_reads_of_it() -> Result<()> {
     assert!(figure("tails --size 300", "file_reads")? < 10_000.0);
     Ok(())
 }
+
+/// Their cures are guarded by counts beside the code. Here every answer must be right.
+#[test]
+fn puts_are_right_over_far_links_and_under_a_light_load() -> Result<()> {
+    lab("cliffs far-members light-load --size 20").map(drop)
+}

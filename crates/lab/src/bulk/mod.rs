@@ -131,12 +131,16 @@ impl UnderTest {
     }
 
     pub async fn found(&self, nodes: usize) -> Result<(Cluster, Vec<Endpoint>)> {
+        self.found_with(Options { nodes, ..Options::default() }).await
+    }
+
+    pub async fn found_with(&self, options: Options) -> Result<(Cluster, Vec<Endpoint>)> {
         let (program, flags) = match (&self.caulk, &self.etcd) {
             (Some(caulk), _) => (Program::CaulkAt(caulk.clone()), Vec::new()),
             (_, Some(etcd)) => (Program::Etcd(etcd.clone()), ETCD_FLAGS.map(String::from).into()),
             (None, None) => (Program::Caulk, Vec::new()),
         };
-        let mut cluster = Cluster::new(&Options { nodes, program, args: flags, ..Options::default() })?;
+        let mut cluster = Cluster::new(&Options { program, args: flags, ..options })?;
         cluster.start(&cluster.all())?;
         let dial = grpc::plain(&cluster.endpoints())?;
         let endpoints = Endpoint::all(&dial)?;

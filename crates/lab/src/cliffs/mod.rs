@@ -5,11 +5,13 @@
 
 mod crowds;
 mod history;
+mod overload;
 mod readers;
+mod writers;
 
 use crate::Findings;
 use crate::bulk::UnderTest;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Options};
 use crate::grpc::{Endpoint, Pool, WatchStream};
 use crate::usage::Usage;
 use anyhow::{Context, Result, ensure};
@@ -34,9 +36,9 @@ pub struct Args {
     cases: Vec<Case>,
     #[command(flatten)]
     under_test: UnderTest,
-    /// The size of the cluster. All calls go to its first member
-    #[arg(long, default_value_t = 1)]
-    nodes: usize,
+    /// The size of the cluster. [default: 1 for watches and reads, and 3 or 5 for the others]
+    #[arg(long)]
+    nodes: Option<usize>,
     /// In place of the number that each case's description begins with
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     size: Option<u32>,
@@ -59,6 +61,16 @@ enum Case {
     BusyWatchers,
     /// 16 callers list 28 MB again and again, beside another client's puts
     LargeLists,
+    /// 3 times as many puts as five members on one core can answer, each with a deadline of a second
+    Deadlines,
+    /// 150,000 leases of 6 s are renewed through three members on one core, and none may end
+    Renewals,
+    /// 50 percent of the processors are kept busy by another program, beside 300 puts a second
+    BusyMachine,
+    /// 80 ms lie between three members, there and back, and 400 clients put 100 kB each
+    FarMembers,
+    /// 500 puts a second beside a follower's serializable reads, after a lone client's puts. Set TMPDIR to try another disk
+    LightLoad,
 }
 
 /// Each name ends with its unit.
@@ -90,7 +102,9 @@ pub async fn run(args: Args) -> Result<Report> {
         Case::value_variants().iter().filter(|&&case| case != Case::Tails || !args.under_test.is_etcd());
     let mut rows = Vec::new();
     for case in if args.cases.is_empty() { all.copied().collect() } else { args.cases } {
-        let (cluster, endpoints) = args.under_test.found(args.nodes).await?;
+        let (nodes, links) = (args.nodes.unwrap_or(case.usual_nodes()), case == Case::FarMembers);
+        let (cluster, endpoints) =
+            args.under_test.found_with(Options { nodes, links, ..Options::default() }).await?;
         let result = case.run(&Stage { cluster, endpoints, size: args.size }).await;
         let failure = result.as_ref().err().map(|error| format!("{error:#}"));
         rows.push(Row { case, figures: result.unwrap_or_default(), failure });
@@ -99,6 +113,14 @@ pub async fn run(args: Args) -> Result<Report> {
 }
 
 impl Case {
+    fn usual_nodes(self) -> usize {
+        match self {
+            Case::Deadlines | Case::BusyMachine | Case::LightLoad => 5,
+            Case::Renewals | Case::FarMembers => 3,
+            _ => 1,
+        }
+    }
+
     async fn run(self, stage: &Stage) -> Result<Figures> {
         let size = |usual| stage.size.unwrap_or(usual);
         match self {
@@ -109,6 +131,11 @@ impl Case {
             Case::Tails => history::tails(stage, size(1000)).await,
             Case::BusyWatchers => crowds::busy_watchers(stage, size(1000)).await,
             Case::LargeLists => readers::large_lists(stage, size(16)).await,
+            Case::Deadlines => overload::deadlines(stage, size(3)).await,
+            Case::Renewals => overload::renewals(stage, size(150_000)).await,
+            Case::BusyMachine => writers::busy_machine(stage, size(50)).await,
+            Case::FarMembers => writers::far_members(stage, size(80)).await,
+            Case::LightLoad => writers::light_load(stage, size(500)).await,
         }
     }
 }

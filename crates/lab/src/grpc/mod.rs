@@ -44,6 +44,8 @@ pub struct Endpoint {
     in_use: Arc<AtomicBool>,
     /// For most calls, and for compactions.
     tokens: Option<[HeaderValue; 2]>,
+    /// What each call tells the server of its deadline.
+    grpc_timeout: Option<HeaderValue>,
 }
 
 /// How to reach `urls` with no certificates.
@@ -62,6 +64,7 @@ impl Endpoint {
                 dialer: dialer.clone(),
                 in_use: Arc::new(true.into()),
                 tokens: None,
+                grpc_timeout: None,
             })
         };
         args.endpoints.iter().map(endpoint).collect()
@@ -74,6 +77,11 @@ impl Endpoint {
 
     fn is_in_use(&self) -> bool {
         self.in_use.load(Relaxed)
+    }
+
+    pub fn with_deadline(&self, deadline: Option<Duration>) -> Endpoint {
+        let header = |time: Duration| format!("{}m", time.as_millis()).try_into().expect("it is plain text");
+        Endpoint { grpc_timeout: deadline.map(header), ..self.clone() }
     }
 
     pub fn with_tokens(&self, tokens: [HeaderValue; 2]) -> Endpoint {
@@ -308,6 +316,9 @@ fn head(endpoint: &Endpoint, method: &'static str) -> http::Request<()> {
     let mut request = http::Request::post(uri.build().expect("every part is given"));
     if let Some(tokens) = &endpoint.tokens {
         request = request.header("token", tokens[usize::from(method.ends_with("/Compact"))].clone());
+    }
+    if let Some(timeout) = &endpoint.grpc_timeout {
+        request = request.header("grpc-timeout", timeout.clone());
     }
     request
         .header(header::CONTENT_TYPE, HeaderValue::from_static("application/grpc"))
