@@ -17,6 +17,7 @@ can forget it, which adds `--fsync-window` to every write. `--survive-power-loss
 default. A client's receipt from `caulk log append` does reveal the loss. The write's revision [is not used again](w81-revisions-are-used-again.md), but for [K13](k13-a-deposed-leader-has-the-same-revisions.md).
 
 **With keepers,** a commit that rested on them is always reported. So is any other that is over 100 ms old, if [one keeper's disk is honest](l1000-an-honest-keeper-showed-no-loss.md).
+So is one of any age, if a keeper keeps its power and [the leader's note](../commit-notes.md) has reached it.
 
 **Test,** expected to fail:
 [`k01_four_disks_drop_a_write`](../../crates/sim/open-bugs/k01_four_disks_drop_a_write).

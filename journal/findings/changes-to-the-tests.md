@@ -1008,3 +1008,16 @@ behind another batch. In the fourth the gates opened 5.22 s after the partition,
 - **`old_log_is_written_once`** writes values of 4,920 bytes in place of 5,000, so that with their milestones its entries are as long as before. Its limits are the same.
 - **`lengthening_completes_an_entry`** needs blocks that are all zeros, and so now has `compression=none`.
 - **The simulator and chaos** now draw `--compression`. In the simulator a third of the clusters compress and a ninth have `none`, and every third member keeps the default.
+## A voter that turns into a learner
+
+The oracle lets a message leave only if a proven node's memo backs it. In seed 1298 of `usual`, a voter that was being removed acknowledged entry 345, and became a learner in the same write.
+That write stores no such memo, so the oracle objected. But the disk held the entry's bytes, and the metadata named it. The trace shows both synced before the message left.
+
+In the one step in which a node ceases to be proven, the oracle now reads the disk's metadata, and asks of it what it asks of a memo. All other steps are judged as before.
+The script is `in_flight/a_voter_acknowledges_with_the_write_that_makes_it_a_learner`, whose three stories each fail under the old check.
+## After keepers were sent notes of commits
+
+- **`keepers/the_first_commit_after_a_leap_does_without_keepers`** expects a report, which needs open gates. Those were open only if the election after the blackout happened to choose n4 or n5, which are then
+  cut off: in three of eight seeds. The notes drew another leader. The script now waits for 3 s after the cut, and has the old ending in all eight.
+- **The oracle fails a silent loss of which a keeper knew,** if that keeper has been at hand ever since. A keeper's end was always on its disk, and may now be only in its memory. Seed 31 of `aftermath` with keepers
+  restarts one within the same instant. The check now asks what it did before of a keeper that has restarted, which is its commit and its entries. Of one that has kept running it also asks the notes.

@@ -192,6 +192,10 @@ impl Keeper {
             Body::Note(Note::GateWasAt(run, end)) if self.has_gone_back(run, end) => {
                 return Some(KeeperWork::Blame);
             }
+            // It only moves the end, which can show a loss. The commit says that the disk has been heard, and so is never ahead of that.
+            Body::Note(Note::Commit(commit)) if self.stream.is_some_and(|(id, _)| id == commit.leader_id) => {
+                self.state.raise_end(commit.leader_id.term, commit);
+            }
             Body::Note(Note::Members(theirs)) => self.hear_of_members(theirs),
             Body::Note(Note::Resigned) => _ = self.leader.take_if(|following| following.leader == from),
             _ => {}

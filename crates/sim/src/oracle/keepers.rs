@@ -4,7 +4,7 @@ use super::{Observation, Oracle, Written, raw_disk};
 use crate::nodes::{NodeId, NodeSet, PerNode};
 use crate::outcome::{Check, require};
 use crate::setup::address;
-use caulk_consensus::{EntryId, Member, RunId, TermIndex};
+use caulk_consensus::{EntryId, Member, RunId, Tail, TermIndex};
 use caulk_node::Status;
 use std::time::Duration;
 
@@ -16,14 +16,16 @@ const RUNS_REMEMBERED: usize = 16;
 pub struct KeeperHistory {
     /// The highest entry that it knew of when it was last seen.
     pub end: EntryId,
-    /// The highest that this has ever been, and the racks that it has been in since.
+    /// The same without what it has had only a note of, and so may forget with its run.
+    pub synced_end: EntryId,
+    /// The highest that the end has ever been, and the racks that it has been in since.
     reached: (TermIndex, Vec<Option<String>>),
     highest_term: u32,
     /// Since when it has run, on a working disk, and with a fair link to every voter.
     pub at_hand_since: Option<Duration>,
     /// When a fault last took something from its disk.
     pub harmed_at: Option<Duration>,
-    run: Option<RunId>,
+    pub run: Option<RunId>,
     /// How many it has had, and whether one has counted while it was not power-safe.
     runs: usize,
     was_ordinary: bool,
@@ -40,12 +42,16 @@ impl Oracle {
     pub fn handle_keeper_step(
         &mut self,
         keeper: NodeId,
-        run: Option<RunId>,
+        tail: Option<Tail>,
         seen: &Observation,
         status: &Status,
     ) -> Check {
         let known = self.keepers.entry(keeper).or_default();
         (known.end, known.counts) = (seen.end, status.counts);
+        let held = tail.iter().flat_map(|it| it.entries.ranges()).map(|range| range.last);
+        let synced = held.chain([seen.commit]).max_by_key(EntryId::term_index).unwrap_or_default();
+        known.synced_end = std::cmp::min_by_key(synced, seen.end, EntryId::term_index);
+        let run = tail.map(|tail| tail.run);
         if std::mem::replace(&mut known.run, run) != run {
             (known.named, known.runs) = (PerNode::default(), known.runs + 1);
         }
