@@ -179,6 +179,16 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{alertname="CaulkKeeperDoesNotCount", keeper="dead"}', value: 1 }
+  - name: writes that go on without a backstop are reported, and a keeper's restart is not
+    interval: 30s
+    input_series:
+      - { series: 'caulk_has_backstop{cluster="lapsed", instance="n1"}', values: 1x2 0x4 }
+      - { series: 'caulk_has_backstop{cluster="restarted", instance="n1"}', values: 1x5 0 1 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="CaulkNoBackstop", cluster="lapsed"}', value: 1 }
   - name: a voter that runs but is cut off is reported
     interval: 1m
     input_series:

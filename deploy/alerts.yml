@@ -160,6 +160,13 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has a keeper at {{ $labels.instance }} whose disk was declared power-safe, and drops synced writes."
           action: "It now counts as an ordinary keeper. Drop --power-safe-disk on every disk of that kind, until it has passed a power cut."
+      - alert: CaulkNoBackstop
+        expr: max by (cluster) (caulk_has_backstop) == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} takes writes without its power-safe keepers."
+          action: "A blackout could lose the last writes without a report. `caulk status` says what is the matter with the keepers."
       - alert: CaulkBackupLate
         expr: time() - caulk_backup_timestamp_seconds > 2 * caulk_backup_interval_seconds
         for: 15m

@@ -19,5 +19,7 @@ default. A client's receipt from `caulk log append` does reveal the loss. The wr
 **With keepers,** a commit that rested on them is always reported. So is any other that is over 100 ms old, if [one keeper's disk is honest](l1000-an-honest-keeper-showed-no-loss.md).
 So is one of any age, if a keeper keeps its power and [the leader's note](../commit-notes.md) has reached it.
 
+**With a power-safe keeper** it is closed, for as long as that is [a backstop](../backstops.md). It stays open for every other cluster.
+
 **Test,** expected to fail:
 [`k01_four_disks_drop_a_write`](../../crates/sim/open-bugs/k01_four_disks_drop_a_write).

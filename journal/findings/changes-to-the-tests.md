@@ -1021,3 +1021,5 @@ The script is `in_flight/a_voter_acknowledges_with_the_write_that_makes_it_a_lea
   cut off: in three of eight seeds. The notes drew another leader. The script now waits for 3 s after the cut, and has the old ending in all eight.
 - **The oracle fails a silent loss of which a keeper knew,** if that keeper has been at hand ever since. A keeper's end was always on its disk, and may now be only in its memory. Seed 31 of `aftermath` with keepers
   restarts one within the same instant. The check now asks what it did before of a keeper that has restarted, which is its commit and its entries. Of one that has kept running it also asks the notes.
+- **`power_safe/no_write_waits_when_two_followers_fall_silent`** asked that three single puts take under 10 ms beside a load, and times them in steps of 5 ms. One that waits for the load's batch takes 10.
+  That failed in two of eight seeds without backstops, and in two of six with them. It now asks for under 15 ms. A put that had to age would take 2 s.

@@ -84,7 +84,7 @@ pub use aged_logs::AgedLogs;
 pub use answer::{Grounds, Loss, LossCause};
 pub use config::Config;
 pub use configuration::{
-    Change, ChangeError, Configuration, DirectoryId, EraRecord, Introduction, KeeperInfo, MAX_KEEPERS,
+    Change, ChangeError, Configuration, DirectoryId, Duty, EraRecord, Introduction, KeeperInfo, MAX_KEEPERS,
     MAX_MEMBERS, MAX_VOTERS, MemberInfo, MovedKeepers, Step, Tenure,
 };
 pub use durable::{Found, FoundMemo, Memo, MemoFile, Metadata, Write};

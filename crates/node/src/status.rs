@@ -314,8 +314,17 @@ pub struct KeeperStatus {
     /// This node leads, and that keeper has told it that its disk is power-safe.
     #[serde(default)]
     pub power_safe: bool,
+    /// Whether commits wait for it, or for another such. `None` unless it is meant to be a backstop.
+    pub backstop: Option<bool>,
     /// What its program supports, if this node has lately heard from it.
     pub supported_versions: Option<Versions>,
+}
+
+impl Status {
+    /// Whether a power-safe keeper has every write before it is acknowledged. `None` if none is meant to.
+    pub fn has_backstop(&self) -> Option<bool> {
+        self.keepers.iter().filter_map(|keeper| keeper.backstop).max()
+    }
 }
 
 impl KeeperStatus {

@@ -20,6 +20,10 @@ use std::time::Duration;
 struct Class {
     voters: usize,
     has_keepers: bool,
+    /// So many keepers are declared power-safe. A class that has none gets two, which lose power only if every voter does.
+    declared: usize,
+    /// Their disks drop syncs all the same.
+    is_declaration_false: bool,
     /// How many machines lose power, and how many of those drop syncs, each between these two times.
     dark: usize,
     dropping: usize,
@@ -64,6 +68,8 @@ enum Before {
     LeaderSpared(u64, u64),
     /// So is one follower.
     FollowerSpared(u64, u64),
+    /// The keepers are cut off, between these two times earlier.
+    KeepersCutOff(u64, u64),
 }
 
 impl Class {
@@ -88,6 +94,8 @@ fn classes() -> Vec<(&'static str, Class)> {
     let all = Class {
         voters: 5,
         has_keepers: false,
+        declared: 0,
+        is_declaration_false: false,
         dark: 9,
         dropping: 9,
         drops: (1, 1900),
@@ -104,6 +112,7 @@ fn classes() -> Vec<(&'static str, Class)> {
     let known = Class { caught: 4, ..all };
     let kept = Class { has_keepers: true, pace: 4, ..all };
     let kept_honest = Class { dropping: 0, ..kept };
+    let backed = Class { declared: 1, ..kept };
     let [alone, warned] =
         [Past::Outages, Past::OutagesWithNeighbours].map(|past| Class { past, pace: 4, ..all });
     vec![
@@ -172,6 +181,10 @@ fn classes() -> Vec<(&'static str, Class)> {
         ("E: warned, rack drops and is damaged", Class { dark: 3, damaged: 3, dropping: 3, ..warned }),
         ("E: warned, rack drops over 1 s", Class { dark: 3, dropping: 3, stagger: 1000, ..warned }),
         ("E: honest throughout", Class { past: Past::HonestOutages, dropping: 0, ..alone }),
+        ("F: backstop, all drop just 1 s", Class { drops: (1000, 1000), ..backed }),
+        ("F: backstop, all drop, 1 write/s", Class { pace: 1000, ..backed }),
+        ("F: backstop cut 0-2.4 s before", Class { before: Before::KeepersCutOff(0, 2400), ..backed }),
+        ("F: backstop cut 2.4-6 s before", Class { before: Before::KeepersCutOff(2400, 6000), ..backed }),
     ]
 }
 
@@ -234,8 +247,18 @@ fn earlier_outages_stop_no_rack_outage_and_no_blackout_of_honest_disks() {
     always_ends("E: honest throughout", "resumed whole");
 }
 
+/// K1.
+#[test]
+fn beside_a_backstop_no_write_is_lost_though_every_voter_drops_it() {
+    for (name, class) in classes().into_iter().filter(|(name, _)| name.starts_with("F: backstop,")) {
+        let endings = endings(class, 0..2, 2);
+        let is_whole = |it: &String| it == "resumed whole" || it.starts_with("NEEDLESS report");
+        assert!(endings.keys().all(is_whole), "{name}: {endings:?}");
+    }
+}
+
 /// To measure more, set `CAULK_STUDY='FIRST_SEED SEEDS START OF A NAME'`, and read what this prints.
-/// `CAULK_STUDY_THREE=1` does the same for three voters.
+/// `CAULK_STUDY_THREE=1` does the same for three voters, and `CAULK_STUDY_SAFE` with `1`, `2` or `falsely` for power-safe keepers.
 #[test]
 fn no_blackout_breaks_a_rule() {
     let asked = std::env::var("CAULK_STUDY").unwrap_or("0 1 B:".into());
@@ -244,6 +267,11 @@ fn no_blackout_breaks_a_rule() {
     let start = words.next().unwrap_or_default();
     for (name, class) in classes().into_iter().filter(|(name, _)| name.starts_with(start)) {
         let class = if std::env::var_os("CAULK_STUDY_THREE").is_some() { class.of_three() } else { class };
+        let class = std::env::var("CAULK_STUDY_SAFE").map_or(class, |safe| Class {
+            declared: safe.parse().unwrap_or(1),
+            is_declaration_false: safe == "falsely",
+            ..class
+        });
         let endings = endings(class, first..first + count, 4);
         println!("{name:42} {endings:?}");
         assert!(endings.keys().all(|ending| !ending.contains("violation")));
@@ -255,10 +283,12 @@ const ONE_DISK: &str = "NEEDLESS report, since one disk shows the end";
 fn ending(class: Class, seed: u64) -> String {
     let mut setup = Setup::plain(class.voters);
     (setup.config.segment_bytes, setup.config.io_unit_bytes) = (256 << 10, 128 << 10);
-    if class.has_keepers {
+    if class.has_keepers || class.declared > 0 {
         setup.racks = "aabbc".into();
         setup.keeper_racks = NodeSet::keepers().iter().zip("cd".chars()).collect();
         setup.keepers = setup.keeper_racks.keys().copied().collect();
+        setup.declared_safe = setup.keepers.iter().take(class.declared).collect();
+        setup.safe_disks = setup.declared_safe.filter(|_| !class.is_declaration_false);
     }
     let mut world = World::new(setup, Rng::with_seed(seed), Detail::Off);
     let was_kept = match world.stage(class) {
@@ -289,6 +319,9 @@ impl World {
         self.found()?;
         self.add_first_keepers()?;
         self.await_normal_operation()?;
+        if class.declared > 0 {
+            self.run_for(millis(3000))?;
+        }
         let (everyone, machines) = (self.setup.everyone(), self.setup.machines());
         machines.iter().for_each(|node| self.steer(node, |faults| Faults { dropped_syncs: 1.0, ..faults }));
         for node in self.rng.subset(everyone, class.caught).iter() {
@@ -320,6 +353,11 @@ impl World {
                 let time = self.between(least, most);
                 self.write_for(time, class.pace, everyone.except(away))?;
             }
+            Before::KeepersCutOff(least, most) => {
+                self.network.isolate(self.setup.keepers, machines);
+                let time = self.between(least, most);
+                self.write_for(time, class.pace, everyone)?;
+            }
             Before::LeaderCutOff(least, most)
             | Before::LeaderSpared(least, most)
             | Before::FollowerSpared(least, most) => {
@@ -331,8 +369,10 @@ impl World {
                 self.write_for(time, class.pace, everyone)?;
             }
         }
-        let dark = self.rng.subset(machines.except(spared), class.dark);
-        let dropping = self.rng.subset(dark.except(dead), class.dropping);
+        let among = |count| if class.has_keepers || count >= machines.len() { machines } else { everyone };
+        let dark = self.rng.subset(among(class.dark).except(spared), class.dark);
+        let may_drop = dark.except(dead).filter(|node| among(class.dropping).contains(node));
+        let dropping = self.rng.subset(may_drop, class.dropping);
         let damaged = self.rng.subset(dark.except(dead), class.damaged);
         let start = self.now;
         let mut order = Vec::from_iter(dark.iter().map(|node| (self.between(0, class.stagger), node)));

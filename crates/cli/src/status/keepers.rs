@@ -48,7 +48,8 @@ pub fn warnings(guide: &Status, answers: &[Answer]) -> Vec<Warning> {
         let not_added = KeeperTrouble::NotAdded { address: node.address.clone() };
         warning(&node.name, own_trouble(node, guide).unwrap_or(not_added))
     };
-    listed.chain(strays.map(stray)).chain(placement(guide)).collect()
+    let unbacked = (guide.has_backstop() == Some(false)).then_some(Warning::NoBackstop);
+    listed.chain(strays.map(stray)).chain(placement(guide)).chain(unbacked).collect()
 }
 
 /// What the node at a keeper's address shows of itself.
@@ -166,4 +167,17 @@ fn a_declaration_that_is_not_in_force_is_warned_of() {
     assert_eq!(declaration(&own(true, false, false), &guide), Some(KeeperTrouble::NotYetPowerSafe));
     assert_eq!(declaration(&own(false, false, false), &guide), Some(KeeperTrouble::HoldsUpSafeKeeper));
     assert_eq!(declaration(&own(false, false, false), &Status::default()), None);
+}
+
+#[test]
+fn writes_without_a_backstop_are_warned_of_only_if_one_is_meant_to_be() {
+    for (duties, warns) in
+        [([None, None], false), ([Some(false), None], true), ([Some(false), Some(true)], false)]
+    {
+        let keepers = duties.map(|backstop| KeeperStatus { backstop, ..Default::default() }).into();
+        assert_eq!(
+            warnings(&Status { keepers, ..Status::default() }, &[]).contains(&Warning::NoBackstop),
+            warns
+        );
+    }
 }

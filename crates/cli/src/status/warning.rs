@@ -23,6 +23,8 @@ pub enum Warning {
         members: Vec<String>,
     },
     FourVoters,
+    /// No power-safe keeper has the writes before they are acknowledged, though one is meant to.
+    NoBackstop,
     Keeper {
         keeper: String,
         #[serde(flatten)]
@@ -192,6 +194,11 @@ impl fmt::Display for Warning {
                 write!(f, "A certificate or authority of {} has only {hours} hours left.", list(members))
             }
             Warning::Keeper { keeper, trouble } => f.write_str(&trouble.words(keeper)),
+            Warning::NoBackstop => write!(
+                f,
+                "No power-safe keeper is a backstop now, so a blackout could lose the last writes without a report. \
+                 That ends by itself once one has answered for a few seconds, or for 30 s if it keeps failing."
+            ),
             Warning::FourVoters => write!(
                 f,
                 "There are four voters. With one away each write is slow, and with two writes stop. Add a fifth."

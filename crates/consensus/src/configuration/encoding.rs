@@ -1,6 +1,6 @@
 //! A configuration as it is written and sent. These are version 1's types, and without what later versions added, its bytes.
 
-use super::{EraRecord, KeeperInfo, Leap, MemberInfo, Retired, Succession, Tenure};
+use super::{Duty, EraRecord, KeeperInfo, Leap, MemberInfo, Retired, Succession, Tenure};
 use crate::secrets::Secrets;
 use crate::{Member, Members, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -42,6 +42,15 @@ enum Step {
         Vec<(Member, Tenure)>,
         Vec<Leap>,
     ),
+    WithDuties(
+        super::Step,
+        Vec<(KeeperInfo, Duty)>,
+        Option<Succession>,
+        Vec<Retired>,
+        Vec<(Member, Tenure)>,
+        Vec<EraRecord>,
+        Vec<Leap>,
+    ),
 }
 
 impl Serialize for super::Configuration {
@@ -62,6 +71,10 @@ impl Serialize for super::Configuration {
             leaps,
         } = self.clone();
         let step = match step {
+            _ if keepers.iter().any(|info| info.duty != Duty::None) => {
+                let keepers = keepers.into_iter().map(|info @ KeeperInfo { duty, .. }| (info, duty));
+                Step::WithDuties(step, keepers.collect(), succession, retired, tenures, eras, leaps)
+            }
             _ if !eras.is_empty() => Step::WithEras(step, keepers, succession, retired, tenures, eras),
             _ if !leaps.is_empty() => Step::WithLeaps(step, keepers, succession, retired, tenures, leaps),
             _ if !tenures.is_empty() => Step::WithTenures(step, keepers, succession, retired, tenures),
@@ -101,6 +114,11 @@ impl<'de> Deserialize<'de> for super::Configuration {
             Step::WithLeaps(step, keepers, succession, retired, tenures, recorded) => {
                 leaps = recorded;
                 (step, keepers, (succession, retired, tenures, Vec::new()))
+            }
+            Step::WithDuties(step, keepers, succession, retired, tenures, eras, recorded) => {
+                leaps = recorded;
+                let keepers = keepers.into_iter().map(|(info, duty)| KeeperInfo { duty, ..info });
+                (step, keepers.collect(), (succession, retired, tenures, eras))
             }
         };
         keepers.iter_mut().for_each(|info| info.member = Member::at(&info.address));

@@ -15,6 +15,20 @@ pub(super) const LEAST_VOTERS_FOR_KEEPERS: usize = 3;
 /// the node is as good a source. It vouches for nothing, because rosters name a keeper by its address.
 pub type MovedKeepers = std::collections::BTreeMap<String, String>;
 
+/// R16: whether commits wait for a keeper. Since version 4.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    /// They do not.
+    #[default]
+    None,
+    /// It is on its way to being a backstop, or from that. A survey after a blackout waits for it.
+    Changing,
+    /// So it does for this one. Each commit waits for it, or for another such.
+    Backstop,
+    /// As `None`, but it has been given up, and an operator should know.
+    Lapsed,
+}
+
 /// What the cluster has on record of one keeper.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeeperInfo {
@@ -26,6 +40,9 @@ pub struct KeeperInfo {
     pub rack: Option<String>,
     /// It is being removed: no leader names it any more, but a survey still asks it.
     pub is_leaving: bool,
+    /// It is written after the rest of the configuration.
+    #[serde(skip)]
+    pub duty: Duty,
     /// Follows from `address`. A leader asks for it many times in each step.
     #[serde(skip)]
     pub(super) member: Member,
@@ -54,6 +71,22 @@ impl Configuration {
         self.keepers.iter().map(KeeperInfo::member).collect()
     }
 
+    /// Those that have this `duty`.
+    pub fn keepers_with(&self, duty: Duty) -> Members {
+        self.keepers.iter().filter(|info| info.duty == duty).map(KeeperInfo::member).collect()
+    }
+
+    /// The keepers that may be all that knows of a commit, if every voter has dropped it.
+    pub(crate) fn keepers_on_duty(&self) -> Members {
+        self.keepers_with(Duty::Backstop).union(self.keepers_with(Duty::Changing))
+    }
+
+    pub(crate) fn with_duties(&self, duty: impl Fn(&KeeperInfo) -> Duty) -> Configuration {
+        let mut next = self.clone();
+        next.keepers.iter_mut().for_each(|info| info.duty = duty(info));
+        next
+    }
+
     /// The peer address of every voter, learner and keeper.
     pub fn addresses(&self) -> impl Iterator<Item = &String> {
         self.members.iter().map(|info| &info.address).chain(self.keepers.iter().map(|info| &info.address))
@@ -78,6 +111,7 @@ impl Configuration {
             address,
             rack: None,
             is_leaving: false,
+            duty: Duty::None,
         });
         match next.checked() {
             Ok(_) | Err(ChangeError::TooManyKeepers) if is_taken => Err(ChangeError::NameTaken),

@@ -11,7 +11,7 @@ mod leaps;
 mod succession;
 
 pub use eras::EraRecord;
-pub use keepers::{KeeperInfo, MAX_KEEPERS, MovedKeepers};
+pub use keepers::{Duty, KeeperInfo, MAX_KEEPERS, MovedKeepers};
 pub(crate) use leaps::Leap;
 pub(crate) use succession::{Donor, Retired, Succession};
 

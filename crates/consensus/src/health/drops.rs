@@ -54,8 +54,12 @@ impl Drops<'_> {
                 && it.intact().any(|range| AckBound::of(range.last) >= commit)
                 && (has_two_copies || it.intact().any(is_stamped))
         };
-        let is_vouched = all(answers).any(|it| keeps_commit(it) && has_outlived(it, answers));
-        let others = voters.except(dropped.union(left_out)).union(who(answers, keeps_commit));
+        // A backstop has every commit until it is cut off, or its disk is not what it was declared. So it counts only where it stood in.
+        let have_stood_in = all(answers).any(|it| it.records.is_on_keepers());
+        let keepers = who(answers, keeps_commit)
+            .except(self.configuration.keepers_on_duty().filter(|_| !have_stood_in));
+        let is_vouched = keepers.iter().flat_map(|it| &answers[it]).any(|it| has_outlived(it, answers));
+        let others = voters.except(dropped.union(left_out)).union(keepers);
         // A disk that drops just part of its last write leaves a tear, and no stamp tells of that write.
         let is_shown = others.len() >= 2 && !self.those(|it| it.testimony.is_torn).contains_all(others);
 

@@ -114,6 +114,11 @@ impl<'a> KeptMajorities<'a> {
         unheard.filter(|_| !self.majorities.iter().all(needs_none))
     }
 
+    /// Row 4a: the backstops whose disks have not been heard. No record or mark excuses one, since dropped syncs can bring those back.
+    pub fn unheard_backstops(&self) -> Members {
+        self.unheard().filter(|keeper| self.configuration.keepers_on_duty().contains(keeper))
+    }
+
     pub fn silent(&self) -> Members {
         self.configuration.keeper_set().filter(|keeper| self.answers[keeper].is_none())
     }

@@ -4,6 +4,7 @@
 //! acknowledged write is read back from each, the clients' record breaks no promise, and `caulk inspect` finds
 //! every disk whole. A story that fails keeps its nodes' logs and files, and says where.
 
+mod backstops;
 mod bad_input;
 mod changes;
 mod compression;

@@ -74,6 +74,11 @@ impl Story {
         Story::found(Options { nodes, ..Options::default() }, flags)
     }
 
+    /// The same, with two keepers.
+    pub fn begin_idle_with_keepers(flags: &[&str]) -> Result<Story> {
+        Story::found(with_keepers(), flags)
+    }
+
     fn found(options: Options, flags: &[&str]) -> Result<Story> {
         let args = ["--segment-bytes", "524288"].iter().chain(flags).map(|&flag| flag.to_owned()).collect();
         let cluster =

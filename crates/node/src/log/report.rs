@@ -113,6 +113,7 @@ impl Replica {
             contact: self.contact_with(info.member()),
             counts: self.consensus().is_some_and(|consensus| consensus.counts_keeper(info.member())),
             power_safe: self.consensus().is_some_and(|it| it.is_keeper_power_safe(info.member())),
+            backstop: self.consensus().and_then(|consensus| consensus.is_backstop(info.member())),
             supported_versions: self.consensus().and_then(|consensus| consensus.versions_of(info.member())),
             ..info.into()
         };

@@ -108,6 +108,13 @@ fn others(page: &mut Page, status: &Status) {
         let labels = format!(r#"keeper="{}",{}"#, escape(&keeper.name), target(&keeper.client_urls));
         page.sample(&labels, u8::from(keeper.is_ready()));
     }
+    page.family(
+        "caulk_has_backstop",
+        "On a leader with power-safe keepers: whether one has every write before it is acknowledged.",
+    );
+    if let Some(has_backstop) = status.has_backstop().filter(|_| status.role == Role::Leader) {
+        page.sample("", u8::from(has_backstop));
+    }
     page.family("caulk_held", "1 for each member or keeper that is held for maintenance.");
     let members = status.members.iter().map(|it| (&it.address, &it.client_urls));
     let everyone = members.chain(status.keepers.iter().map(|it| (&it.address, &it.client_urls)));

@@ -179,6 +179,10 @@ impl Oracle {
         })
     }
 
+    pub(super) fn keepers_that_reached(&self, entry: EntryId) -> NodeSet {
+        self.keepers_that(|known| known.reached.0 >= entry.term_index())
+    }
+
     pub(super) fn keepers_that_heard_of(&self, term: u32) -> NodeSet {
         self.keepers_that(|known| known.highest_term >= term)
     }

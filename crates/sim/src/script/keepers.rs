@@ -73,6 +73,16 @@ impl Story {
         Ok(format!("power-safe keepers: {:?}", NodeSet::named(&Vec::from_iter(safe))))
     }
 
+    /// Those of whom the leader says that commits wait for them.
+    pub fn backstops(&self) -> Result {
+        let leader = self.world.leader().and_then(|leader| self.world.status(leader)).ok_or("no leader")?;
+        let those = |is| {
+            let keepers = leader.keepers.iter().filter(|it| it.backstop == Some(is));
+            NodeSet::named(&Vec::from_iter(keepers.map(|it| it.name.clone())))
+        };
+        Ok(format!("backstops {:?}, and {:?} should be", those(true), those(false)))
+    }
+
     /// As the leader sees them.
     pub fn keepers(&self) -> Result {
         let leader = self.world.leader().and_then(|leader| self.world.status(leader)).ok_or("no leader")?;

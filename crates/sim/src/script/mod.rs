@@ -175,6 +175,7 @@ impl Story {
                     world.setup.keepers.filter(|it| world.status(it).is_some_and(|it| it.drops_syncs));
                 return Ok(format!("keepers on record: {caught:?}"));
             }
+            "backstops" => return self.backstops(),
             "on-keepers" => return Ok(format!("{:?} are on keepers", world.those(|it| it.on_keepers))),
             "upgrade" => self.restart_with(NEW_PROGRAM, nodes)?,
             "roll-back" => self.restart_with(self.world.setup.program, nodes)?,

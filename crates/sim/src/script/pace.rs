@@ -17,7 +17,8 @@ impl Story {
     pub fn stream(&mut self, args: &Args) -> Result {
         let count = args.number("count")?.ok_or("how many?")? as usize;
         let (every, clients) = (args.time("every")?.unwrap_or_default(), args.number("clients")?);
-        let mut servers = Vec::from_iter(self.world.running().iter()).into_iter().cycle().take(count);
+        let running = self.world.running().except(self.world.setup.keepers);
+        let mut servers = Vec::from_iter(running.iter()).into_iter().cycle().take(count);
         let (mut under_way, mut times, mut ends) = (Vec::new(), Vec::new(), BTreeSet::new());
         let (mut due, give_up_at) = (self.world.now, self.world.now + Duration::from_secs(60));
         while times.len() < count && self.world.now < give_up_at {

@@ -43,7 +43,8 @@ impl Leader {
 
     fn keeper_gone(&mut self, cx: &Context) -> Option<Configuration> {
         let (current, before) = (cx.log.configuration(), self.unnamed.take());
-        let keeper = current.keepers().iter().find(|info| info.is_leaving)?.member();
+        let leaving = current.keepers().iter().filter(|info| info.is_leaving).map(|info| info.member());
+        let keeper = Members::from_iter(leaving).except(current.keepers_on_duty()).iter().next()?;
         // No list can come to name it again, since only this leader asks for rosters.
         self.unnamed = before.filter(|it| it.keeper == keeper).or_else(|| {
             self.is_named_by_nobody(keeper, cx).then_some(Unnamed {
