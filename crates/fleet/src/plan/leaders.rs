@@ -2,8 +2,10 @@
 //!
 //! A busy machine may share no cluster with an idle one. So leaders are passed along chains
 //! of clusters, from a busy machine to an idle one. When no such chain is left, no assignment is more even.
+//!
+//! Only a member in one of its cluster's smallest racks is chosen, as the members themselves would (R13).
 
-use crate::lock::{Cluster, Lock};
+use crate::lock::{Cluster, Lock, Member};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -14,13 +16,16 @@ const TOLERANCE: usize = 2;
 pub(super) fn spread(lock: &mut Lock, touched: &BTreeSet<&String>, selected: &BTreeSet<&String>) {
     let names = Vec::from_iter(lock.machines.keys());
     let numbers = BTreeMap::from_iter(names.iter().copied().zip(0..));
-    let ranked = |cluster: &Cluster| {
+    let rank = |(name, cluster): (&String, &Cluster)| {
         let mut members = Vec::from_iter(cluster.planned());
-        members.sort_by_key(|member| member.rank);
-        Vec::from_iter(members.iter().map(|member| numbers[&member.machine]))
+        let racks = Vec::from_iter(members.iter().map(|member| &*lock.machine_of(member).rack));
+        let may_lead = |member: &Member| is_smallest(&lock.machine_of(member).rack, &racks);
+        members.sort_by_key(|member| (selected.contains(name) && !may_lead(member), member.rank));
+        let choices = members.iter().filter(|member| may_lead(member)).count();
+        (Vec::from_iter(members.iter().map(|member| numbers[&member.machine])), choices)
     };
-    let mut seats =
-        Seats { ranked: lock.clusters.values().map(ranked).collect(), led: vec![Vec::new(); names.len()] };
+    let (ranked, choices) = lock.clusters.iter().map(rank).unzip();
+    let mut seats = Seats { ranked, choices, led: vec![Vec::new(); names.len()] };
     for (cluster, machines) in seats.ranked.iter().enumerate() {
         machines.iter().take(1).for_each(|&leader| seats.led[leader].push(cluster));
     }
@@ -36,10 +41,18 @@ pub(super) fn spread(lock: &mut Lock, touched: &BTreeSet<&String>, selected: &BT
     }
 }
 
+/// Whether no rack has fewer of a cluster's voters than `rack`. `racks` has that of each voter.
+pub(super) fn is_smallest(rack: &str, racks: &[&str]) -> bool {
+    let size = |rack: &str| racks.iter().filter(|it| **it == rack).count();
+    racks.iter().all(|other| size(rack) <= size(other))
+}
+
 /// Clusters and machines go by their positions in the lock.
 struct Seats {
     /// Each cluster's machines, with its leader's first.
     ranked: Vec<Vec<usize>>,
+    /// How many of those, from the first, may lead.
+    choices: Vec<usize>,
     /// The clusters that each machine leads.
     led: Vec<Vec<usize>>,
 }
@@ -61,7 +74,7 @@ impl Seats {
                     return true;
                 }
                 for &cluster in self.led[machine].iter().filter(|&&cluster| is_free[cluster]) {
-                    for &next in &self.ranked[cluster] {
+                    for &next in &self.ranked[cluster][..self.choices[cluster]] {
                         if !std::mem::replace(&mut is_seen[next], true) {
                             reached_by[next] = Some(cluster);
                             queue.push_back(next);

@@ -5,7 +5,8 @@ mod histories;
 mod spares;
 
 use caulk_fleet::{
-    Consent, FleetFile, Founding, Lock, Plan, Profile, Reason, Refusal, Selection, Server, Settings, Stage,
+    Cluster, Consent, FleetFile, Founding, Lock, Member, Plan, Profile, Reason, Refusal, Selection, Server,
+    Settings, Stage,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -83,7 +84,7 @@ fn founded(text: &str) -> Lock {
 fn slowing_racks(lock: &Lock) -> impl Iterator<Item = usize> {
     lock.clusters.values().map(|cluster| {
         let slows = |rack: &&String| {
-            let is_outside = |member: &&caulk_fleet::Member| lock.machine_of(member).rack != **rack;
+            let is_outside = |member: &&Member| lock.machine_of(member).rack != **rack;
             let (up, keepers) =
                 (cluster.planned().filter(is_outside), cluster.planned_keepers().filter(is_outside));
             !caulk_fleet::is_quick(cluster.planned().count(), up.count(), keepers.count())
@@ -128,17 +129,41 @@ fn a_large_fleet_is_even_and_a_second_plan_changes_nothing() {
 }
 
 #[test]
+fn leaders_are_alone_in_their_racks_and_are_still_spread() {
+    let three_racks = "racks: {r1: 'm[001-044]', r2: 'm[045-088]', r3: 'm[089-132]'}\n\
+                       settings: {allow-plain-text: true}\nclusters: {'cell-[0001-1200]': }\n";
+    for text in [LARGE, three_racks] {
+        let lock = founded(text);
+        for cluster in lock.clusters.values() {
+            let leader = cluster.planned().find(|member| member.rank == 1).unwrap();
+            let beside =
+                cluster.planned().filter(|it| lock.machine_of(it).rack == lock.machine_of(leader).rack);
+            assert_eq!(beside.count(), 1, "{cluster:?}");
+        }
+        let [members, leaders] = [5, 1].map(|rank| spread(&lock, rank));
+        assert!(members[1] - members[0] <= 1 && leaders[1] - leaders[0] <= 1, "{members:?} {leaders:?}");
+        assert_eq!(plan(text, &lock).unwrap().lock, lock);
+    }
+}
+
+#[test]
 fn retiring_a_machine_moves_only_its_members() {
     let old = founded(LARGE);
     let new = plan(&format!("{LARGE}retire: {{m017: dead}}"), &old).unwrap();
+    let seats = |cluster: &Cluster| {
+        let members = cluster.everyone().map(|it| Member { rank: 0, ..it.clone() });
+        Cluster { members: members.collect(), keepers: Vec::new(), generation: 0, ..cluster.clone() }
+    };
+    let mut others_with_a_new_leader = 0;
     for (name, cluster) in &old.clusters {
         let moves = Vec::from_iter(new.moves.iter().filter(|it| it.cluster == *name).map(|it| &*it.from));
         assert_eq!(moves, Vec::from_iter(cluster.on("m017").map(|_| "m017")));
-        assert_eq!(
-            moves.is_empty() && cluster.keeper_on("m017").is_none(),
-            new.lock.clusters[name] == *cluster
-        );
+        let is_spared = moves.is_empty() && cluster.keeper_on("m017").is_none();
+        assert_eq!(is_spared, seats(&new.lock.clusters[name]) == seats(cluster));
+        others_with_a_new_leader += usize::from(is_spared && new.lock.clusters[name] != *cluster);
     }
+    // A cluster that is left in three racks has no choice of leader, and another may have to make room for it.
+    assert!(others_with_a_new_leader <= 5, "{others_with_a_new_leader}");
     let [members, leaders] = [5, 1].map(|rank| spread(&new.lock, rank));
     assert!(members[1] - members[0] <= 1 && leaders[1] - leaders[0] <= 2, "{members:?} {leaders:?}");
 }

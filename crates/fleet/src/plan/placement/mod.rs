@@ -3,6 +3,7 @@
 mod keepers;
 mod spares;
 
+use super::leaders::is_smallest;
 use crate::Refusal;
 use crate::file::{Capacity, Wanted};
 use crate::lock::{Cluster, Machine, Member, Needs, Retirement, Trial};
@@ -13,6 +14,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const DATA_ROOT: &str = "/var/lib/caulk";
 const PORTS: &str = "ports";
+/// Up to five members can share so many evenly.
+const SHARES: isize = 60;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Move {
@@ -50,6 +53,8 @@ struct Load<'a> {
     members: usize,
     keepers: usize,
     spares: usize,
+    /// How many clusters it would lead, in [`SHARES`], if each drew its leader from those that may lead.
+    leaders: isize,
     disk: u64,
     memory: u64,
     /// Those of the file's range that some cluster has, or has had.
@@ -83,7 +88,7 @@ impl<'a> Floor<'a> {
             let (ports, former_ports) = Default::default();
             floor.machines.insert(
                 name,
-                Load { machine, members: 0, keepers: 0, spares: 0, disk: 0, memory: 0, ports, former_ports },
+                Load { machine, members: 0, keepers: 0, spares: 0, leaders: 0, disk: 0, memory: 0, ports, former_ports },
             );
             floor.racks.entry(&machine.rack).or_default().machines += usize::from(machine.retired.is_none());
         }
@@ -107,6 +112,7 @@ impl<'a> Floor<'a> {
             self.machines.get_mut(&*spare.machine).expect("a lock has each spare's machine").spares += 1;
         }
         cluster.planned().for_each(|member| self.add_members(&member.machine, 1));
+        self.add_leader(&Vec::from_iter(cluster.planned().map(|member| member.machine.clone())), 1);
     }
 
     /// Larger settings, or smaller machines, may leave no room for the members that are there.
@@ -135,21 +141,33 @@ impl<'a> Floor<'a> {
     ) -> Result<Vec<Move>, Refusal> {
         let mut staying = Vec::from_iter(cluster.planned().map(|member| member.machine.clone()));
         let before = self.shape(&staying);
+        self.add_leader(&staying, -1);
         let mut leaving = self.evict(&mut staying, wanted);
-        let mut arriving = Vec::new();
         let has_a_death =
             leaving.iter().any(|it| self.machines[&**it].machine.retired == Some(Retirement::Dead));
+        let stayed = staying.len();
         while staying.len() < wanted.voters {
-            let machine = self.choose(name, cluster, &staying, wanted, has_a_death)?;
+            let machine = self.choose(name, cluster, &staying, wanted, has_a_death, None)?;
             staying.push(machine.into());
-            let rank = staying.len() as u8;
+            self.add_members(machine, 1);
+        }
+        // Only now is it known which of them may lead.
+        for at in self.may_lead(&staying).into_iter().filter(|&at| at >= stayed) {
+            let first_choice = staying.remove(at);
+            self.add_members(&first_choice, -1);
+            let machine = self.choose(name, cluster, &staying, wanted, has_a_death, Some(self.rack(&first_choice)))?;
+            staying.insert(at, machine.into());
+            self.add_members(machine, 1);
+        }
+        self.add_leader(&staying, 1);
+        let mut arriving = Vec::new();
+        for (machine, rank) in staying.iter().zip(1..).skip(stayed) {
             let spare = spares::take_spare(cluster, machine, false).map(|spare| Member { rank, ..spare });
             let member = spare.unwrap_or_else(|| {
                 let member = self.new_member(name, cluster, machine, rank);
                 self.occupy(cluster, &member);
                 member
             });
-            self.add_members(machine, 1);
             arriving.push(member);
         }
         // Within a rack first. Then no rack both gains and loses, and none holds a majority between two moves.
@@ -186,6 +204,7 @@ impl<'a> Floor<'a> {
 
     /// The machine with the fewest members, of those that the rules allow. It keeps clear of the cluster's keepers if it can.
     /// After a death it is the spare's, which a healer may have taken already. Otherwise it leaves the spares alone.
+    /// With `to_lead_in`, it is one of that rack, and has few leaders. Otherwise it has many, to leave such machines free.
     fn choose(
         &self,
         cluster: &str,
@@ -193,6 +212,7 @@ impl<'a> Floor<'a> {
         others: &[String],
         wanted: &Wanted,
         has_a_death: bool,
+        to_lead_in: Option<&str>,
     ) -> Result<&'a str, Refusal> {
         let is_its_spare = |machine: &str| present.spare_voter().is_some_and(|it| it.machine == machine);
         let keepers = &Vec::from_iter(present.planned_keepers().map(|keeper| keeper.machine.clone()));
@@ -202,6 +222,7 @@ impl<'a> Floor<'a> {
             load.machine.retired.is_none()
                 && neighbours(load) < most_in_a_rack(wanted)
                 && others.iter().all(|other| other != name)
+                && to_lead_in.is_none_or(|rack| rack == load.machine.rack)
         });
         // A member that is to be replaced keeps its machine until then, even if that is no longer retired.
         let allowed = fitting.clone().filter(|(name, _)| present.on(name).is_none());
@@ -214,14 +235,9 @@ impl<'a> Floor<'a> {
                 || slows_without(wanted, neighbours(load) + 1)
                     && self.in_rack(keepers, &load.machine.rack) > 0;
             let spares = (!(has_a_death && is_its_spare(name)), present.spare_on(name).is_some());
-            (
-                spares,
-                crowds_a_keeper,
-                load.members,
-                neighbours(load),
-                (rack.members << 16) / rack.machines,
-                chance,
-            )
+            let leaders = load.leaders * if to_lead_in.is_some() { 1 } else { -1 };
+            let crowding = (rack.members << 16) / rack.machines;
+            (spares, crowds_a_keeper, load.members, neighbours(load), crowding, leaders, chance)
         };
         let needs = Needs { disk: wanted.profile.disk, memory: wanted.profile.memory };
         let roomy = allowed
@@ -309,6 +325,20 @@ impl<'a> Floor<'a> {
         if load.machine.retired.is_none() {
             let rack = self.racks.entry(&load.machine.rack).or_default();
             rack.members = rack.members.strict_add_signed(change);
+        }
+    }
+
+    /// Positions among the `machines` of a cluster's voters.
+    fn may_lead(&self, machines: &[String]) -> Vec<usize> {
+        let racks = Vec::from_iter(machines.iter().map(|machine| self.rack(machine)));
+        (0..racks.len()).filter(|&at| is_smallest(racks[at], &racks)).collect()
+    }
+
+    fn add_leader(&mut self, machines: &[String], change: isize) {
+        let choices = self.may_lead(machines);
+        for &at in &choices {
+            let load = self.machines.get_mut(&*machines[at]).expect("a lock has each member's machine");
+            load.leaders += change * SHARES / choices.len() as isize;
         }
     }
 
