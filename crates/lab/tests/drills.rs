@@ -120,6 +120,23 @@ fn the_failover_benchmark_gets_right_answers() -> Result<()> {
 }
 
 #[test]
+fn the_failover_benchmark_gets_right_answers_with_power_safe_keepers() -> Result<()> {
+    if !can_stage(&[Need::SocketFilters]) {
+        return Ok(());
+    }
+    let args = "failover --cures power-safe --scenarios rack-silent --runs 1 --rate 200 --watch 1s";
+    let (_, printed, report) = lab_whether_it_succeeds(args)?;
+    assert_eq!(
+        ["wrong_answers", "lost_writes", "watchers_behind"].map(|key| &report[key]),
+        [0, 0, 0],
+        "{printed}"
+    );
+    let lengths = ["cases", "problems"].map(|key| report[key].as_array().map(Vec::len));
+    assert_eq!(lengths, [Some(1), Some(0)], "{printed}");
+    Ok(())
+}
+
+#[test]
 fn the_failover_benchmark_gets_right_answers_with_keepers() -> Result<()> {
     let args = "failover --scenarios keeper-cost --runs 1 --rate 200 --watch 1s";
     let (_, printed, report) = lab_whether_it_succeeds(args)?;

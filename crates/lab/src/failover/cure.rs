@@ -14,6 +14,8 @@ pub enum Cure {
     None,
     /// Two keepers, in the racks with the fewest voters
     Keepers,
+    /// The same two, with --power-safe-disk
+    PowerSafe,
     /// --survive-power-loss-of rack
     Rack,
     /// --fsync-window 0
@@ -23,7 +25,7 @@ pub enum Cure {
 impl Cure {
     pub fn flags(self) -> Vec<String> {
         match self {
-            Cure::None | Cure::Keepers => Vec::new(),
+            Cure::None | Cure::Keepers | Cure::PowerSafe => Vec::new(),
             Cure::Rack => vec!["--survive-power-loss-of=rack".into()],
             Cure::NoWindow => vec!["--fsync-window=0s".into()],
         }
@@ -32,14 +34,23 @@ impl Cure {
     /// The rack of each keeper, for voters in these `racks`.
     pub fn keepers(self, racks: &[&str]) -> &'static [&'static str] {
         match self {
-            Cure::Keepers if racks == THREE_ONE_ONE => &["b", "c"],
-            Cure::Keepers => &["c", "c"],
-            _ => &[],
+            _ if !self.has_keepers() => &[],
+            _ if racks == THREE_ONE_ONE => &["b", "c"],
+            _ => &["c", "c"],
         }
     }
 
+    pub fn has_keepers(self) -> bool {
+        matches!(self, Cure::Keepers | Cure::PowerSafe)
+    }
+
+    /// What the keepers get besides `flags`.
+    pub fn keepers_flags(self) -> Option<String> {
+        (self == Cure::PowerSafe).then(|| "--power-safe-disk".into())
+    }
+
     pub fn needs_labels(self) -> bool {
-        matches!(self, Cure::Keepers | Cure::Rack)
+        self.has_keepers() || self == Cure::Rack
     }
 }
 

@@ -30,7 +30,7 @@ pub struct Args {
     /// [default: all]
     #[arg(long, value_enum, value_delimiter = ',')]
     scenarios: Vec<Scenario>,
-    /// Run each scenario with each of these. `keepers` and `rack` put nodes that have no labels in racks of two, two and one
+    /// Run each scenario with each of these. `keepers`, `power-safe` and `rack` put nodes that have no labels in racks of two, two and one
     #[arg(long, value_enum, value_delimiter = ',', default_value = "none")]
     cures: Vec<Cure>,
     /// Of each scenario and each partition. `busy-machine` runs once
@@ -70,7 +70,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     let lacks_labels = args.no_labels && args.cures.iter().any(|cure| cure.needs_labels());
-    ensure!(!lacks_labels, "the cures `keepers` and `rack` need labels, so leave out --no-labels");
+    ensure!(
+        !lacks_labels,
+        "the cures `keepers`, `power-safe` and `rack` need labels, so leave out --no-labels"
+    );
     caulk_server::process::raise_file_limit();
     let threads = Threads::new(Threads::usual_count())?;
     let report = Mutex::new(Report::new(!args.no_labels));

@@ -37,10 +37,12 @@ pub enum Scenario {
     /// Its peers see its connections close
     LeaderKilled,
     LeaderSilent,
-    /// Racks of two, two and one. A rack of two followers goes silent
+    /// Racks of two, two and one. A rack of two followers goes silent, and the leader is in the other
     RackSilent,
-    /// The same, but the rack holds the leader
+    /// The same, but the leadership has been moved into that rack
     LeadersRackSilent,
+    /// The same racks, and the leader is whoever the cluster has chosen. Its rack goes silent
+    ChosenRackSilent,
     /// Without labels
     TwoFollowersSilent,
     /// Without labels
@@ -107,6 +109,8 @@ enum Failure {
 
 const RACK: [usize; 3] = [LEADER, 1, 2];
 const ALREADY_DOWN: usize = 4;
+/// In racks of two, two and one.
+const ALONE: usize = 4;
 
 /// One row of the results.
 #[derive(Clone)]
@@ -155,7 +159,8 @@ impl Case {
         let (racks, failure, goal) = match scenario {
             Scenario::LeaderKilled => (NONE, Failure::Killed(&[LEADER]), gap(50.0, 20.0)),
             Scenario::LeaderSilent => (NONE, Failure::Silent(&[LEADER]), gap(300.0, 150.0)),
-            Scenario::RackSilent => (TWO_TWO_ONE, Failure::Silent(&[2, 3]), gap(3500.0, 3100.0)),
+            Scenario::RackSilent => (TWO_TWO_ONE, Failure::Silent(&[2, 3]), gap(2400.0, 2200.0)),
+            Scenario::ChosenRackSilent => (TWO_TWO_ONE, Failure::Silent(&[ALONE]), gap(300.0, 150.0)),
             Scenario::LeadersRackSilent => (TWO_TWO_ONE, Failure::Silent(&[LEADER, 1]), gap(4700.0, 4300.0)),
             Scenario::TwoFollowersSilent => (NONE, Failure::Silent(&[2, 3]), gap(3500.0, 3100.0)),
             Scenario::LeaderAndFollowerSilent => (NONE, Failure::Silent(&[LEADER, 1]), gap(3500.0, 3100.0)),
@@ -178,7 +183,8 @@ impl Case {
                 unreachable!("{scenario} is not one case")
             }
         };
-        let leader = (scenario != Scenario::OneReturnsDamaged).then_some(LEADER);
+        let leader =
+            (!matches!(scenario, Scenario::OneReturnsDamaged | Scenario::ChosenRackSilent)).then_some(LEADER);
         let ageing_ms = match scenario {
             Scenario::LeaderAndFollowerSilent => FSYNC_WINDOW_MS,
             // A fourth is back before anything has aged.
@@ -188,24 +194,24 @@ impl Case {
         Case { name: scenario.to_string(), goal, racks, leader, failure, cure: Cure::None, ageing_ms }
     }
 
-    /// With keepers, nothing waits to age, so the limits are lower.
+    /// Keepers spare an election among three its wait. With power-safe ones nothing waits to age at all.
     pub fn with(mut self, cure: Cure) -> Case {
         if cure == Cure::None {
             self.goal.required_ms += self.ageing_ms;
             self.goal.aim_ms = self.goal.aim_ms.map(|ms| ms + self.ageing_ms);
             return self;
         }
-        let (required_ms, aim_ms, p99_factor) = match self.failure {
-            Failure::Silent([LEADER, _]) => (500.0, Some(200.0), Some(2.0)),
-            Failure::Silent([_, _]) => (300.0, Some(30.0), Some(2.0)),
-            Failure::OneReturnsDamaged => (500.0, Some(200.0), None),
-            Failure::RebootedInTurn => (1000.0, None, None),
+        let (required_ms, aim_ms, p99_factor) = match (cure, &self.failure) {
+            (Cure::PowerSafe, Failure::Silent([LEADER, _])) => (300.0, Some(200.0), Some(2.0)),
+            (Cure::PowerSafe, Failure::Silent([_, _])) => (200.0, Some(30.0), Some(2.0)),
+            (Cure::PowerSafe, Failure::OneReturnsDamaged) => (300.0, Some(200.0), None),
+            (Cure::Keepers, Failure::Silent([LEADER, _])) => (2500.0, Some(2300.0), Some(2.0)),
+            (Cure::Keepers, Failure::Silent([_, _])) => (2400.0, Some(2200.0), Some(2.0)),
+            (Cure::Keepers | Cure::PowerSafe, Failure::RebootedInTurn) => (1000.0, None, None),
+            // The others are measured for comparison, and keep the usual limits.
             _ => (self.goal.required_ms, self.goal.aim_ms, None),
         };
-        // The others are measured for comparison, and keep the usual limits.
-        if cure == Cure::Keepers {
-            self.goal = Goal { required_ms, aim_ms, p99_factor, ..self.goal };
-        }
+        self.goal = Goal { required_ms, aim_ms, p99_factor, ..self.goal };
         let racks = if self.racks.is_empty() && cure.needs_labels() { TWO_TWO_ONE } else { self.racks };
         Case { name: format!("{}, {cure}", self.name), racks, cure, ..self }
     }
@@ -230,7 +236,7 @@ impl Case {
 
     #[tokio::main(flavor = "current_thread")]
     pub async fn measure(&self, args: &Args, threads: &Threads) -> Result<Run> {
-        let cluster = Cluster::new(&Options {
+        let mut cluster = Cluster::new(&Options {
             nodes: if self.racks.is_empty() { 5 } else { self.racks.len() },
             program: args.program(),
             args: self.cure.flags(),
@@ -244,6 +250,9 @@ impl Case {
             parent: args.dir.clone(),
             ..Options::default()
         })?;
+        for keeper in cluster.keepers() {
+            cluster[keeper].args.extend(self.cure.keepers_flags());
+        }
         let mut testbed = Testbed::new(cluster, State::Usual.shape())?;
         let run = self.run(&mut testbed, args, threads).await;
         testbed.cluster.keep_on_error(run)
@@ -259,6 +268,9 @@ impl Case {
         let mut run = Run { calm_gap_ms: calm.longest_gap_ms, calm_p99_ms: calm.p99_ms, ..Run::default() };
         let cluster = &mut testbed.cluster;
         ensure!(cluster.leader() == leader, "the leader changed with nothing wrong\n{}", cluster.describe());
+
+        let is_another_failure = matches!(self.failure, Failure::Silent([ALONE])) && leader != Some(ALONE);
+        ensure!(!is_another_failure, "the rack of one does not lead\n{}", cluster.describe());
 
         load.take_window();
         self.failure.inflict(cluster, &mut load, &mut run, args.watch).await?;
@@ -438,15 +450,15 @@ fn millis(time: Duration) -> f64 {
 #[test]
 fn only_writes_that_must_age_are_allowed_a_window_for_that() {
     let limits = |case: Case| {
-        [Cure::None, Cure::Rack, Cure::NoWindow, Cure::Keepers]
+        [Cure::None, Cure::Rack, Cure::NoWindow, Cure::Keepers, Cure::PowerSafe]
             .map(|cure| case.clone().with(cure).goal.required_ms)
     };
     let partition = |cuts: &str| Case::partition(cuts.parse().unwrap());
-    assert_eq!(limits(Case::of(Scenario::RackSilent)), [3500.0, 3500.0, 3500.0, 300.0]);
-    assert_eq!(limits(Case::of(Scenario::LeaderAndFollowerSilent)), [5500.0, 3500.0, 3500.0, 500.0]);
-    assert_eq!(limits(Case::of(Scenario::FollowersComeAndGo)), [950.0, 50.0, 50.0, 50.0]);
-    assert_eq!(limits(partition("13+14+15+23+24+25")), [6000.0, 4000.0, 4000.0, 4000.0]);
-    assert_eq!(limits(partition("14+15+24+25+34+35")), [4000.0; 4], "the leader goes on");
-    assert_eq!(limits(partition("12+13+14")), [4000.0; 4], "four can elect another");
+    assert_eq!(limits(Case::of(Scenario::RackSilent)), [2400.0, 2400.0, 2400.0, 2400.0, 200.0]);
+    assert_eq!(limits(Case::of(Scenario::LeaderAndFollowerSilent)), [5500.0, 3500.0, 3500.0, 2500.0, 300.0]);
+    assert_eq!(limits(Case::of(Scenario::FollowersComeAndGo)), [950.0, 50.0, 50.0, 50.0, 50.0]);
+    assert_eq!(limits(partition("13+14+15+23+24+25")), [6000.0, 4000.0, 4000.0, 4000.0, 4000.0]);
+    assert_eq!(limits(partition("14+15+24+25+34+35")), [4000.0; 5], "the leader goes on");
+    assert_eq!(limits(partition("12+13+14")), [4000.0; 5], "four can elect another");
     assert_eq!(limits(partition("12+13+14+25+35"))[0], 6000.0, "n4 reaches three, but n5 has a longer log");
 }
