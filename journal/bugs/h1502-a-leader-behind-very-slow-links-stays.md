@@ -8,7 +8,8 @@ client gets a timeout. That lasts for as long as the links are slow. The test ne
 **Cause.** Followers replace a leader that is silent, or that has waited too long for one commit. This one is neither, once slow disks or a gradual change have made them patient.
 A write costs up to three of its round trips: one to forward and answer it, one to replicate it, and one to learn that it has aged. Nobody adds those up.
 
-**What was tried.** Nothing. In the seed the leader did try to hand over, but a transfer is given one election timeout, which was less than a round trip.
+**What was fixed.** A leader now [times its appends, and hands over](../a-leaders-slow-link.md) if its followers' own delays are under a twentieth of the round trip. The first test, with syncs of
+up to 200 ms, passes as `leaders/a_leader_behind_very_slow_links_makes_way`. The bug remains with slower disks, and the test now has 400 ms. It also remains for half an hour in a leader that took over from a slow one.
 
 **Lead.** A follower could grant pre-votes once the writes that it forwards keep timing out. But they also do under overload, where an election only does harm. It would have to
 compare its round trip to the leader with that to the other voters.

@@ -3,7 +3,7 @@
 **Status: open.** It is the price of [the gate](../the-keepers-gate.md), and breaks P36 and P50 from version 3 on. A pause of about 3 s was
 accepted beforehand.
 
-**How it shows.** Two of five voters fail without warning. Writes pause for 3.2 s, and not for 0.2 s. With one of three
+**How it shows.** Two of five voters fail without warning. Writes pause for 3.2 s, or [2.3 s if they are a rack](../a-lost-rack.md), and not for 0.2 s. With one of three
 down, each write takes W for the first 5 s. After a rack's outage, the first write with one member back takes 2.2 to 5.2 s. A clean stop or a hold costs
 none of that.
 
@@ -16,4 +16,4 @@ show one, which is [H410](h410-a-blackout-with-keepers-needs-a-person.md). Openi
 
 **What was fixed.** The pause was 5.3 s if one of the two was the leader. That was [H1121](h1121-a-write-in-doubt-took-a-window-more.md).
 
-**Tests,** expected to fail: `open-bugs/h830_*`. Their twins in `scripts/keepers` pass at version 2. `caulk-lab failover --cures keepers` and the drill's `--keepers` keep their old limits.
+**Tests,** expected to fail: `open-bugs/h830_*`. Their twins in `scripts/keepers` pass at version 2. `caulk-lab failover --cures power-safe` and the drill's `--keepers` keep the old limits.

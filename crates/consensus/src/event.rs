@@ -95,9 +95,16 @@ pub enum Event {
         /// How long this node usually keeps a message waiting.
         delay: std::time::Duration,
     },
-    /// This leader's rack holds a majority, so it is transferring its leadership (R13).
+    /// This leader's own link has been slow for long, and it is transferring its leadership (R14).
+    LinkIsSlow {
+        /// The follower that lacks least.
+        to: Member,
+        /// How long that one takes to acknowledge an append.
+        delay: std::time::Duration,
+    },
+    /// Another rack has fewer voters than this leader's, so it is transferring its leadership (R13).
     LeavesRack {
-        /// A voter outside that rack.
+        /// A voter in such a rack.
         to: Member,
     },
     /// This leader spaces its batches out, so that this member can catch up (R9).

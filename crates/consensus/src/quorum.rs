@@ -189,9 +189,16 @@ impl Voters {
         self.racks.iter().any(|rack| rack.contains_all(members))
     }
 
-    /// R13: the voters of the rack that holds a majority, if there is one, and there are others.
-    pub fn majority_rack(&self) -> Members {
-        self.racks.iter().copied().find(|rack| rack.has_majority_of(self.all)).unwrap_or_default()
+    /// R14: whether `members` are all the voters of a rack, and the rest are spread over others.
+    pub fn are_one_rack_of_several(&self, members: Members) -> bool {
+        self.racks.contains(&members) && !self.share_a_rack(self.all.except(members))
+    }
+
+    /// R13: the voters whose rack has more than some other. A voter without a label counts as a rack of one.
+    pub fn in_larger_racks(&self) -> Members {
+        let size = |voter| self.racks.iter().find(|rack| rack.contains(voter)).map_or(1, |rack| rack.len());
+        let least = self.all.iter().map(size).min();
+        self.all.filter(|voter| Some(size(voter)) > least)
     }
 
     /// R13: how `outage` could take an entry that has not aged from all its `holders`, if it could. One to three voters

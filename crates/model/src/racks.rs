@@ -19,7 +19,9 @@ fn voters(set: Set) -> impl Iterator<Item = Set> + Clone {
 fn layouts(rest: Set) -> Vec<Layout> {
     let Some(first) = voters(rest).next() else { return vec![Vec::new()] };
     let racks = (1..=ALL).filter(|rack| rack & first != 0 && rack & !rest == 0);
-    racks.flat_map(|rack| layouts(rest & !rack).into_iter().map(move |it| [it, vec![rack]].concat())).collect()
+    racks
+        .flat_map(|rack| layouts(rest & !rack).into_iter().map(move |it| [it, vec![rack]].concat()))
+        .collect()
 }
 
 fn rack_of(voter: Set, layout: &Layout) -> Set {
@@ -40,7 +42,9 @@ fn can_a_hasty_trio_do_harm(is_evident: impl Fn(Set, &Layout) -> bool) -> bool {
 fn a_trio_may_be_hurried_only_if_the_stalled_two_are_a_whole_rack() {
     let are_apart = |three: Set, layout: &Layout| layout.iter().all(|rack| three & !rack != 0);
     let are_a_rack = |two, layout: &Layout| layout.contains(&two);
-    assert!(!can_a_hasty_trio_do_harm(|two, layout| are_a_rack(two, layout) && are_apart(ALL & !two, layout)));
+    assert!(
+        !can_a_hasty_trio_do_harm(|two, layout| are_a_rack(two, layout) && are_apart(ALL & !two, layout))
+    );
     assert!(can_a_hasty_trio_do_harm(are_a_rack));
     assert!(can_a_hasty_trio_do_harm(|two, layout| !are_apart(two, layout) && are_apart(ALL & !two, layout)));
 }
@@ -95,8 +99,10 @@ fn hands_over(most_down: u32, rule: impl Fn(u32, u32) -> bool) -> (bool, bool) {
     };
     let always_if_slow = sets().filter(|it| it.count_ones() <= most_down).all(|down| decides(down, 1, 0));
     // With a majority behind slow links, nothing shows whose fault that is.
-    let mut faults = sets().flat_map(|down| sets().flat_map(move |links| sets().map(move |it| (down, links, it))));
-    let ever_if_sound = faults.any(|(down, links, disks)| links.count_ones() < 3 && decides(down, links, disks));
+    let mut faults =
+        sets().flat_map(|down| sets().flat_map(move |links| sets().map(move |it| (down, links, it))));
+    let ever_if_sound =
+        faults.any(|(down, links, disks)| links.count_ones() < 3 && decides(down, links, disks));
     (always_if_slow, ever_if_sound)
 }
 

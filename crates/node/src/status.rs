@@ -107,6 +107,8 @@ pub struct Status {
     pub takes_writes: bool,
     /// This node leads, and each write has to age before it is committed.
     pub slow_writes: Option<SlowWrites>,
+    /// How many seconds ago this node last led, and found its own link slow, if it has since it started.
+    pub slow_link_ago_s: Option<u64>,
     /// It is known to hold every vote and acknowledgement that it ever gave.
     pub proven: bool,
     /// False while its disk lacks some of the state in its memory, which may be the last copy. `None` if it cannot tell, as with a failed disk.

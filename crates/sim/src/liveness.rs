@@ -248,15 +248,16 @@ impl World {
         let now = self.leader().and_then(|leader| self.status(leader)).map(|status| status.term);
         // R13: the leadership may have left its rack meanwhile, in one transfer.
         let has_moved_out = now == term.map(|term| term + 1)
-            && self.is_in_majority_rack(leader)
-            && self.leader().is_some_and(|successor| !self.is_in_majority_rack(successor));
+            && self
+                .leader()
+                .is_some_and(|successor| self.size_of_rack(successor) < self.size_of_rack(leader));
         require!(now == term || has_moved_out, "the recovery of {follower:?} forced an election");
         Ok(())
     }
 
-    fn is_in_majority_rack(&self, node: NodeId) -> bool {
-        let Some(rack) = self.status(node).and_then(|status| status.rack.as_ref()) else { return false };
-        self.those(|status| status.rack.as_ref() == Some(rack)).len() > self.setup.size() / 2
+    fn size_of_rack(&self, node: NodeId) -> usize {
+        let Some(rack) = self.status(node).and_then(|status| status.rack.as_ref()) else { return 1 };
+        self.those(|status| status.rack.as_ref() == Some(rack)).len()
     }
 
     /// On an overloaded machine every message is late. Candidates must not go on splitting the vote.

@@ -34,6 +34,10 @@ pub struct Network {
     pub weather: Weather,
     /// Messages to and from these members take this much longer.
     pub distant: (NodeSet, Duration),
+    /// These members send only so many bytes a second, over all their links.
+    pub narrow: (NodeSet, u32),
+    /// When each of them will have sent all that it has been given.
+    busy_until: PerNode<Duration>,
     /// A longer message is lost, as it is on a real link.
     pub most_bytes: Option<usize>,
     /// How many messages it has been given.
@@ -51,7 +55,20 @@ pub struct Network {
 impl Network {
     pub fn new(latency: Duration) -> Network {
         let (weather, distant, cut, arrivals, held, echoes) = Default::default();
-        Network { latency, weather, distant, most_bytes: None, sent: 0, cut, arrivals, held, echoes }
+        let (narrow, busy_until) = Default::default();
+        Network {
+            latency,
+            weather,
+            distant,
+            narrow,
+            busy_until,
+            most_bytes: None,
+            sent: 0,
+            cut,
+            arrivals,
+            held,
+            echoes,
+        }
     }
 
     pub fn is_open(&self, from: NodeId, to: NodeId) -> bool {
@@ -98,12 +115,22 @@ impl Network {
         if rng.percent(weather.delay) {
             return [Some(now + rng.up_to(weather.longest_delay)), again];
         }
+        let now = self.leaves_at(packet, now);
         let (distant, distance) = self.distant;
         let now =
             if distant.contains(packet.from) || distant.contains(packet.to) { now + distance } else { now };
         let arrival = &mut self.arrivals[packet.from][packet.to];
         *arrival = (*arrival).max(now + self.latency / 10 + rng.up_to(self.latency));
         [Some(*arrival), again]
+    }
+
+    fn leaves_at(&mut self, packet: &Packet, now: Duration) -> Duration {
+        let ((narrow, rate), busy_until) = (self.narrow, &mut self.busy_until[packet.from]);
+        if !narrow.contains(packet.from) {
+            return now;
+        }
+        *busy_until = now.max(*busy_until) + Duration::from_secs(packet.message.len() as u64) / rate;
+        *busy_until
     }
 
     pub fn hold(&mut self, packet: Packet, rng: &mut Rng) {

@@ -77,6 +77,9 @@ pub enum Advice {
     CheckLinks {
         members: Vec<String>,
     },
+    MendSlowLink {
+        member: String,
+    },
     /// Only the node knows both its address and the one that its peers expect, so the `words` are its own.
     FixAddress {
         member: String,
@@ -199,6 +202,11 @@ impl fmt::Display for Advice {
                 f,
                 "If this lasts, read the log of {}, and check the network between the peer ports.",
                 list(members)
+            ),
+            Advice::MendSlowLink { member } => write!(
+                f,
+                "Check the network of {member}. If it still leads in a minute, run `etcdctl move-leader`. If the next leader's \
+                 link is slow too, the network cannot carry this load."
             ),
             Advice::FixAddress { words, .. } => f.write_str(words),
             Advice::ReduceLoad { members, sources, .. } if sources.is_empty() => {

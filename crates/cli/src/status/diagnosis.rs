@@ -3,7 +3,7 @@
 use super::advice::Advice;
 use super::drift::{certificate_trouble, drift, is_renewal_overdue};
 use super::split::{leaves_out, rivals};
-use super::warning::{Warning, warnings};
+use super::warning::{Warning, has_slow_link, warnings};
 use super::{Answer, keepers, list};
 use caulk_node::{
     Damage, LoadProgress, Loss, LossCause, MemberKind, MemberStatus, OverloadCause, Role, SlowWrites,
@@ -275,7 +275,14 @@ impl Heard<'_> {
     fn taking_writes(&self, leader: &Status) -> Finding {
         let mut finding =
             Finding::new(Condition::Healthy, format!("It takes writes, and {} leads.", leader.name));
-        if let Some(slow) = leader.slow_writes {
+        // The followers then seem to lag, and too few to keep up.
+        if has_slow_link(leader) {
+            finding.note_trouble(format!(
+                "Writes are slow, or fail, because the link of {} is slow.",
+                leader.name
+            ));
+            finding.advice.push(Advice::MendSlowLink { member: leader.name.clone() });
+        } else if let Some(slow) = leader.slow_writes {
             finding.note_slow_writes(slow);
         }
         if leader.on_keepers {
@@ -308,7 +315,7 @@ impl Heard<'_> {
             ));
         }
         let uncounted = self.names(|node| is_unready(node) && node.lacking_bytes == 0);
-        if !uncounted.is_empty() {
+        if !uncounted.is_empty() && !has_slow_link(leader) {
             finding.note_trouble(format!("The leader does not count {} in quorums yet.", list(&uncounted)));
         }
         self.note_changes(&mut finding);

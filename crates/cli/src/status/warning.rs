@@ -11,6 +11,8 @@ use std::fmt;
 const CROWDED_RACK: usize = 3;
 /// Kubernetes compacts every five minutes, and counts on what is newer.
 const EXPECTED_HISTORY_S: u64 = 300;
+/// For how long a slow link is warned of. Only a leader can notice one.
+const SLOW_LINK_MEMORY_S: u64 = 3600;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
@@ -61,6 +63,10 @@ pub enum Warning {
         members: Vec<String>,
         trouble: String,
     },
+    SlowLink {
+        member: String,
+        ago_s: u64,
+    },
     Removed {
         nodes: Vec<String>,
     },
@@ -97,6 +103,7 @@ pub fn warnings(nodes: &[&Status], members: &[MemberStatus], removed: &[&Status]
         .chain(nodes.iter().filter_map(commits_set_aside))
         .chain(dropping_disks(nodes))
         .chain(link_troubles(nodes))
+        .chain(nodes.iter().filter_map(slow_link))
         .chain(removed)
         .chain(unfinished_upgrade(nodes, members))
         .collect()
@@ -142,6 +149,16 @@ fn no_memo(node: &&Status) -> Option<Warning> {
 fn commits_set_aside(node: &&Status) -> Option<Warning> {
     let entries = node.counters.commits_set_aside;
     (entries > 0).then(|| Warning::CommitsSetAside { member: node.name.clone(), entries })
+}
+
+/// Whether `node` leads over one now.
+pub fn has_slow_link(node: &Status) -> bool {
+    node.takes_writes && node.slow_link_ago_s.is_some_and(|ago_s| ago_s <= 1)
+}
+
+fn slow_link(node: &&Status) -> Option<Warning> {
+    let ago_s = node.slow_link_ago_s.filter(|&ago_s| ago_s < SLOW_LINK_MEMORY_S && !has_slow_link(node))?;
+    Some(Warning::SlowLink { member: node.name.clone(), ago_s })
 }
 
 /// One for each trouble, however many nodes have it.
@@ -246,6 +263,11 @@ impl fmt::Display for Warning {
                  have shown. Run `caulk aside` on its data directory, and tell those writes' owners."
             ),
             Warning::Link { members, trouble } => write!(f, "On {}, {trouble}.", list(members)),
+            Warning::SlowLink { member, ago_s } => write!(
+                f,
+                "While {member} led, {} ago, its link was too slow for the load. Check its network.",
+                minutes(*ago_s)
+            ),
             Warning::Removed { nodes } => {
                 write!(
                     f,

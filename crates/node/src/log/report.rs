@@ -193,6 +193,8 @@ impl Open {
                 Exposure::EveryDisk => SlowWritesCause::Setting,
             },
         });
+        status.slow_link_ago_s =
+            consensus.had_slow_link_at().map(|at| context.now().saturating_sub(at).as_secs());
         status.directory = Some(hexadecimal(self.storage.directory()));
         status.change = match consensus.configuration().step() {
             Step::Announce => Some(ChangeStep::Announce),

@@ -31,9 +31,10 @@ pub fn words(contacts: &Contacts, event: Event) -> Option<(Level, String)> {
         Event::Follows { term, leader } => {
             (Info, format!("follows {} in term {}", contacts.name(leader), term.0))
         }
-        Event::LeavesRack { to } => {
-            (Info, format!("passes the leadership to {}: its own rack holds a majority", contacts.name(to)))
-        }
+        Event::LeavesRack { to } => (
+            Info,
+            format!("passes the leadership to {}: fewer voters share that one's rack", contacts.name(to)),
+        ),
         Event::SteppedDown { why } => (Info, format!("steps down: {why}")),
         Event::TrioChanged(Some(trio)) => (Warning, format!("only {} keep up: they go on alone", list(trio))),
         Event::TrioChanged(None) => (Info, "four nodes keep up again".into()),
@@ -122,6 +123,14 @@ pub fn words(contacts: &Contacts, event: Event) -> Option<(Level, String)> {
             Warning,
             format!(
                 "makes way for {}: this node is short of CPU or its disk is slow, and messages wait {} ms for it",
+                contacts.name(to),
+                delay.as_millis()
+            ),
+        ),
+        Event::LinkIsSlow { to, delay } => (
+            Warning,
+            format!(
+                "makes way for {}: this node's link is slow. Followers that have no delay of their own take {} ms to answer",
                 contacts.name(to),
                 delay.as_millis()
             ),

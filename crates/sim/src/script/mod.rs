@@ -243,6 +243,15 @@ impl Story {
                 world.network.isolate(nodes, nodes.union(far));
             }
             "slow-link" => world.network.distant = (nodes, args.time("by")?.ok_or("by how much?")?),
+            "narrow-link" => {
+                world.network.narrow = (nodes, args.number("rate")?.ok_or("at what rate?")? as u32)
+            }
+            "blame-own-link" => {
+                return Ok(format!(
+                    "{:?} blame their own links",
+                    world.those(|it| it.slow_link_ago_s.is_some())
+                ));
+            }
             "load" => {
                 world.setup.load.pause = args.time("pause")?.ok_or("with what pause?")?;
                 world.clients.winding_down = false;

@@ -70,6 +70,22 @@ fn slow_writes_are_explained_and_are_trouble_unless_they_were_asked_for() {
 }
 
 #[test]
+fn a_leader_with_a_slow_link_is_blamed_and_its_followers_are_not() {
+    let leading = report(5, |nodes| {
+        nodes[0].slow_link_ago_s = Some(0);
+        nodes[0].slow_writes = Some(SlowWrites { delay_ms: 2000, cause: SlowWritesCause::FewDisks });
+        nodes[1..].iter_mut().for_each(|node| node.counts = false);
+    });
+    assert!(leading.summary.ends_with("n1 leads. Writes are slow, or fail, because the link of n1 is slow."));
+    assert_eq!(leading.advice, [Advice::MendSlowLink { member: "n1".into() }]);
+
+    let afterwards = |ago_s| report(5, |nodes| nodes[1].slow_link_ago_s = Some(ago_s));
+    assert_eq!(afterwards(20).condition, Condition::Healthy);
+    assert!(afterwards(20).warnings.contains(&Warning::SlowLink { member: "n2".into(), ago_s: 20 }));
+    assert!(!afterwards(3600).warnings.iter().any(|it| matches!(it, Warning::SlowLink { .. })));
+}
+
+#[test]
 fn a_member_that_is_back_and_does_not_count_yet_is_not_healthy() {
     let report = report(5, |nodes| nodes[4].counts = false);
     assert_eq!((report.condition, report.takes_writes, report.action), (Condition::Degraded, true, None));

@@ -156,6 +156,10 @@ impl Leader {
         // Members that are merely slow are unsteady too, but they get there in the end.
         let is_full = |peer| self.followers[peer].ack().is_some_and(|ack| !ack.fitness.has_room);
         let lasting = || alive.except(cx.failing_voters()).filter(|peer| !is_full(peer)).with(me);
+        // R14: a rack that stalls as one has probably failed, and no other rack's outage can make this trio hold anything up.
+        let rest = prompt(keeping_up);
+        let is_rack_down =
+            rest.is_trio() && cx.voters().are_one_rack_of_several(cx.voters().all().except(rest));
         match self.trio() {
             _ if four_can_commit(steady(prompt(near))) => None,
             _ if self.keepers_help(keeping_up, cx) => None,
@@ -163,6 +167,7 @@ impl Leader {
             _ if steady(keeping_up).is_trio() => Some(steady(keeping_up)),
             _ if cx.is_commit_overdue() && cx.needs_a_slow_peer() && lasting().is_trio() => Some(lasting()),
             Some(trio) if keeping_up.contains_all(trio) => Some(trio),
+            _ if is_rack_down => Some(rest),
             _ if keeping_up.len() > 3 => None,
             _ if keeping_up.is_trio() => Some(keeping_up),
             _ if alive.with(me).is_trio() => {

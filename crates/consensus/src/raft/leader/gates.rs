@@ -57,6 +57,10 @@ impl Leader {
         self.gates.stopping[voter].is_some_and(|at| cx.now < at + cx.patience())
     }
 
+    pub(super) fn is_held(&self, voter: Member) -> bool {
+        self.gates.held[voter].0 > 0
+    }
+
     /// Whether every keeper that is asked for has said that it may be counted.
     pub(super) fn are_gates_open(&self) -> bool {
         let asked = self.attendance.roster.keepers;

@@ -1,6 +1,7 @@
-//! R13: keeps the leadership out of a rack that holds a majority.
+//! R13: keeps the leadership in a rack with the fewest voters.
 //!
-//! A leader that outlives that rack's outage keeps its term, so writes resume with no election. The move is an ordinary transfer, and
+//! An election among three costs W. A leader that outlives a larger rack's outage needs none, and the loss of a rack of one leaves four
+//! to elect. The move is an ordinary transfer, and
 //! is never urgent. So it waits for a calm cluster, is not soon repeated, and yields to any other reason for leading here.
 
 use super::Leader;
@@ -10,11 +11,13 @@ use crate::{Member, Time};
 
 /// For how many election timeouts every voter must have kept up.
 const CALM_TIMEOUTS: u32 = 5;
-/// After how many a node tries again. The last try has failed, or its successor has.
+/// After how many there is another try. The last has failed, or its successor has.
 const TIMEOUTS_BETWEEN_TRIES: u32 = 300;
+/// A voter is distant if its round trip takes twice as long as any other's, and this part of a heartbeat more.
+const MARGINS_PER_HEARTBEAT: u32 = 50;
 
 pub struct Placement {
-    /// An operator, or the last leader, chose this node although it could have chosen one outside the rack.
+    /// An operator, or the last leader, chose this node although it could have chosen one that is better placed.
     is_chosen: bool,
     calm_since: Option<Time>,
 }
@@ -29,17 +32,31 @@ impl Placement {
     }
 }
 
+/// This node followed `last`, and now follows `next`. A move counts as every node's try. Otherwise each in turn would pass the
+/// leadership to a member that keeps failing.
+pub fn note_succession(last: Member, next: Member, cx: &mut Context) {
+    let ill_placed = cx.voters().in_larger_racks();
+    if ill_placed.contains(last) && !ill_placed.contains(next) {
+        note_try(cx);
+    }
+}
+
+fn note_try(cx: &mut Context) {
+    cx.keeps_place_until = cx.now + cx.config.election_timeout * TIMEOUTS_BETWEEN_TRIES;
+}
+
 impl Leader {
     /// Call it with each heartbeat. `own` is this node's fitness.
     pub(super) fn review_placement(&mut self, own: Fitness, cx: &Context) {
-        let (now, rack, alive) = (cx.now, cx.voters().majority_rack(), self.alive(cx));
+        let (now, ill_placed, alive) = (cx.now, cx.voters().in_larger_racks(), self.alive(cx));
         // A transfer does not say why it was made. If it was for want of a better node, that shows at once, or when its sender stops.
         let is_new = now < self.since + cx.config.election_timeout;
         let is_wanting = |peer| {
             !alive.contains(peer) || is_new && self.followers[peer].ack().is_some_and(|ack| ack.fitness < own)
         };
-        let is_inside = rack.contains(cx.config.me);
-        self.placement.is_chosen &= is_inside && !cx.fellow_voters().except(rack).iter().any(is_wanting);
+        let is_inside = ill_placed.contains(cx.config.me);
+        self.placement.is_chosen &=
+            is_inside && !cx.fellow_voters().except(ill_placed).iter().any(is_wanting);
 
         let is_sound = |peer| {
             let follower = &self.followers[peer];
@@ -63,11 +80,19 @@ impl Leader {
         }
         // One that is slow would only have to make way again (R14).
         let is_fit = |ack: &Ack| ack.fitness >= own && ack.usual_delay < cx.config.slow_delay();
-        let outsiders =
-            cx.fellow_voters().except(cx.voters().majority_rack()).filter(|it| !self.is_stopping(it, cx));
+        let is_suited = |it| !self.is_stopping(it, cx) && !self.is_held(it) && !self.is_distant(it, cx);
+        let outsiders = cx.fellow_voters().except(cx.voters().in_larger_racks()).filter(is_suited);
         let acks = outsiders.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
         let (to, _) = acks.filter(|(_, ack)| is_fit(ack)).min_by_key(|(_, ack)| ack.usual_delay)?;
-        cx.keeps_place_until = cx.now + cx.config.election_timeout * TIMEOUTS_BETWEEN_TRIES;
+        note_try(cx);
         Some(to)
+    }
+
+    /// A rack of one is often a third site that only breaks ties. Commits do not wait for it unless it leads.
+    pub(super) fn is_distant(&self, peer: Member, cx: &Context) -> bool {
+        let round_trip = |voter| self.followers[voter].transit.least();
+        let furthest = cx.fellow_voters().without(peer).iter().map(round_trip).max();
+        let margin = cx.config.heartbeat_interval / MARGINS_PER_HEARTBEAT;
+        furthest.is_some_and(|other| round_trip(peer) > other * 2 + margin)
     }
 }

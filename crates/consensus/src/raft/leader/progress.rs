@@ -2,6 +2,7 @@
 
 use super::chase::Chase;
 use super::window::Window;
+use super::transit::Transit;
 use crate::fetch_window::FetchWindow;
 use crate::message::{Ack, Fitness};
 use crate::{Config, EntryId, Index, Introduction, Offset, Time};
@@ -49,6 +50,7 @@ pub struct Progress {
     /// For entries that are sent from memory.
     live_window: Window,
     pub chase: Chase,
+    pub transit: Transit,
     /// It is owed an append even if there are no entries for it.
     is_due: bool,
     sent_at: Time,
@@ -247,6 +249,7 @@ impl Progress {
             self.ack = Some(Ack { read_seq, ..ack });
         }
         self.on_reply(now);
+        self.transit.on_ack(&ack, now);
         self.is_newly_started = ack.conditions.is_newly_started;
         self.marked_since = self.marked_since.or(Some(now)).filter(|_| ack.conditions.may_show_mark);
         (self.fitness, self.learner, self.offered) = (ack.fitness, None, (ack.upto.index, ack.aged.index));

@@ -10,6 +10,8 @@ use crate::{Event, Member, Time};
 const QUICKER: u32 = 8;
 /// R14: for how many election timeouts a slow leader stays, once it has made way in vain.
 const TIMEOUTS_BEFORE_ANOTHER_TRY: u32 = 60;
+/// R14: for how many election timeouts a slow link may go on carrying the log to a successor. No write is taken meanwhile.
+const TIMEOUTS_OVER_A_SLOW_LINK: u32 = 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct Transfer {
@@ -17,6 +19,8 @@ pub(super) struct Transfer {
     pub until: Time,
     /// Its reason is that this leader is slow.
     is_slow: bool,
+    /// If it is the link that is slow, until when the successor may still be getting the log.
+    sends_until: Option<Time>,
 }
 
 impl Leader {
@@ -38,6 +42,23 @@ impl Leader {
         self.transfer.is_some_and(|transfer| transfer.is_slow)
     }
 
+    /// The successor gets all of a slow link, and passes the log on over its own.
+    pub(super) fn saves_link_for_another_than(&self, peer: Member) -> bool {
+        self.transfer.is_some_and(|transfer| transfer.sends_until.is_some() && transfer.to != peer)
+    }
+
+    /// Gives up a transfer that has run out of time.
+    pub(super) fn review_transfer(&mut self, cx: &Context) {
+        if let Some(Transfer { to, until, sends_until: Some(latest), .. }) = &mut self.transfer
+            && cx.now < *latest
+            && cx.heard_lately(*to)
+            && self.followers[*to].ack().is_none_or(|ack| ack.upto != cx.log.end())
+        {
+            *until = cx.now + cx.config.election_timeout * 2;
+        }
+        self.transfer.take_if(|transfer| transfer.until <= cx.now);
+    }
+
     /// `peer` has every entry.
     pub(super) fn complete_transfer(&self, peer: Member, cx: &mut Context) {
         if let Some(Transfer { is_slow, .. }) = self.transfer.filter(|transfer| transfer.to == peer) {
@@ -49,7 +70,8 @@ impl Leader {
     pub(super) fn transfer_if_unfit(&mut self, cx: &mut Context) {
         let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.with(&cx.log) };
         self.review_placement(own, cx);
-        if cx.now < self.stays_until {
+        self.review_link(cx);
+        if cx.now < self.stays_until || self.transfer.is_some() {
             return;
         }
         if let Some(to) = self.fittest(cx).filter(|&peer| self.followers[peer].fitness() > own) {
@@ -58,6 +80,13 @@ impl Leader {
             cx.out.tell(Event::MakesWay { to, delay: cx.lag.usual.at_best() });
             cx.made_way_in = Some(self.id);
             self.begin_transfer(to, true, cx);
+        } else if let Some((to, delay)) = self.better_linked(cx) {
+            cx.out.tell(Event::LinkIsSlow { to, delay });
+            let timeout = cx.config.election_timeout;
+            cx.keeps_leading_until = cx.now + timeout * TIMEOUTS_BEFORE_ANOTHER_TRY;
+            let sends_until = Some(cx.now + timeout * TIMEOUTS_OVER_A_SLOW_LINK);
+            self.begin_transfer(to, true, cx);
+            self.transfer = self.transfer.map(|transfer| Transfer { sends_until, ..transfer });
         } else if let Some(to) = self.better_placed(own, cx) {
             cx.out.tell(Event::LeavesRack { to });
             self.begin_transfer(to, false, cx);
@@ -73,7 +102,8 @@ impl Leader {
     }
 
     fn begin_transfer(&mut self, to: Member, is_slow: bool, cx: &Context) {
-        self.transfer = Some(Transfer { to, until: cx.now + cx.config.election_timeout, is_slow });
+        let until = cx.now + cx.config.election_timeout;
+        self.transfer = Some(Transfer { to, until, is_slow, sends_until: None });
         self.stays_until = cx.now + cx.config.election_timeout * 5;
         self.followers[to].set_due();
     }
@@ -83,14 +113,14 @@ impl Leader {
             let follower = &self.followers[peer];
             follower.fitness().serving && follower.lags_less_than(cx.config.election_timeout / 2, cx.now)
         });
-        let (rack, failing) = (cx.voters().majority_rack(), cx.failing_voters());
+        let (ill_placed, failing) = (cx.voters().in_larger_racks(), cx.failing_voters());
         let merit = |&peer: &Member| {
             (
                 !self.is_stopping(peer, cx),
                 self.followers[peer].fitness(),
                 !failing.contains(peer),
                 self.is_in_trio(peer),
-                !rack.contains(peer),
+                !ill_placed.contains(peer) && !self.is_distant(peer, cx),
             )
         };
         ready.iter().max_by_key(merit)
@@ -118,7 +148,7 @@ impl Leader {
     }
 
     /// True of all if there is none.
-    fn is_in_trio(&self, peer: Member) -> bool {
+    pub(super) fn is_in_trio(&self, peer: Member) -> bool {
         self.trio().is_none_or(|trio| trio.contains(peer))
     }
 }

@@ -1,0 +1,105 @@
+//! R14: how long appends take to be acknowledged, and whether the leader's own link is to blame.
+//!
+//! A leader with a slow link wakes and syncs on time, and its followers never miss it, since something is always arriving. All that shows
+//! is that every one of them is late, and none knows why.
+
+use super::Leader;
+use crate::context::Context;
+use crate::message::Ack;
+use crate::{Member, Members, Offset, Time};
+use std::time::Duration;
+
+/// For how many election timeouts the link must have been slow before it is blamed. A follower takes some of them to report a delay of its own.
+const SLOW_TIMEOUTS: u32 = 4;
+/// A follower's own delay explains a round trip of up to so many times that, since a window of appends may be queued there.
+const UNEXPLAINED: u32 = 20;
+
+/// What an append asks a follower to acknowledge: the end of its entries, and the newest read.
+type Content = (Offset, u64);
+
+/// One append at a time is timed.
+#[derive(Clone, Debug, Default)]
+pub struct Transit {
+    timed: Option<Timed>,
+    /// The content of the last append, and when it left.
+    sent: (Content, Time),
+    last: Duration,
+    least: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Timed {
+    content: Content,
+    since: Time,
+    /// No reply to an earlier append can pass for its own.
+    is_distinct: bool,
+}
+
+impl Transit {
+    /// An earlier append with the same `content` is taken to have been answered, if it left a `pause` ago.
+    pub fn on_sent(&mut self, content: Content, pause: Duration, now: Time) {
+        let (before, at) = std::mem::replace(&mut self.sent, (content, now));
+        // After a rewind, what was being timed may never arrive.
+        self.timed.take_if(|_| content.0 < before.0);
+        let is_distinct = content > before || at + pause <= now;
+        self.timed.get_or_insert(Timed { content, since: now, is_distinct });
+    }
+
+    pub fn on_ack(&mut self, ack: &Ack, now: Time) {
+        let is_answered = |it: &mut Timed| it.content.0 <= ack.upto.end && it.content.1 <= ack.read_seq;
+        let Some(timed) = self.timed.take_if(is_answered) else { return };
+        self.last = now.saturating_sub(timed.since);
+        if timed.is_distinct {
+            self.least = Some(self.last.min(self.least.unwrap_or(Duration::MAX)));
+        }
+    }
+
+    /// The quickest round trip so far, which is a measure of the distance.
+    pub fn least(&self) -> Duration {
+        self.least.unwrap_or_default()
+    }
+
+    fn present(&self, now: Time) -> Duration {
+        self.last.max(self.timed.map_or(Duration::ZERO, |it| now.saturating_sub(it.since)))
+    }
+}
+
+impl Leader {
+    /// Call it with each heartbeat.
+    pub(super) fn review_link(&mut self, cx: &mut Context) {
+        let is_prompt = |peer| self.followers[peer].transit.present(cx.now) < cx.patience() / 2;
+        let is_slow = !self.alive(cx).iter().any(is_prompt)
+            && self.late_for_no_reason(cx).has_majority_of(cx.voters().all());
+        self.slow_link_since = self.slow_link_since.or(Some(cx.now)).filter(|_| is_slow);
+        if self.has_had_a_slow_link(cx) {
+            cx.had_slow_link_at = Some(cx.now);
+        }
+    }
+
+    /// If the link has been slow for long, the follower that could take over soonest, and how long it takes to answer.
+    pub(super) fn better_linked(&self, cx: &Context) -> Option<(Member, Duration)> {
+        if !self.has_had_a_slow_link(cx) || cx.now < cx.keeps_leading_until {
+            return None;
+        }
+        let ready = self.late_for_no_reason(cx).filter(|it| !self.is_stopping(it, cx) && self.is_in_trio(it));
+        let acks = ready.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
+        let (to, _) = acks.max_by_key(|(_, ack)| (ack.fitness, ack.upto.end))?;
+        Some((to, self.followers[to].transit.present(cx.now)))
+    }
+
+    fn has_had_a_slow_link(&self, cx: &Context) -> bool {
+        self.slow_link_since.is_some_and(|since| since + cx.config.election_timeout * SLOW_TIMEOUTS <= cx.now)
+    }
+
+    /// Those that can be heard and are slow to acknowledge, though they are sound, and keep messages waiting far less.
+    fn late_for_no_reason(&self, cx: &Context) -> Members {
+        // One that is in the middle of a long message says only now and then that it is there.
+        let is_heard = |peer| cx.peers.heard_at(peer).is_some_and(|at| cx.now < at + cx.patience() * 2);
+        cx.fellow_voters().filter(is_heard).filter(|peer| {
+            let delay = self.followers[peer].transit.present(cx.now);
+            let is_blameless =
+                |it: &Ack| it.fitness.serving && it.fitness.has_room && it.usual_delay * UNEXPLAINED < delay;
+            delay >= cx.patience() / 2 && self.followers[peer].ack().is_some_and(is_blameless)
+        })
+    }
+}
