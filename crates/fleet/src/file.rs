@@ -35,6 +35,7 @@ pub(crate) struct Host {
     pub line: u64,
     pub rack: String,
     pub retired: Option<Retirement>,
+    pub is_power_safe: bool,
 }
 
 /// What each machine has for its members. What the file does not say is not checked.
@@ -58,6 +59,13 @@ pub(crate) struct Wanted {
     pub profile: Profile,
 }
 
+impl Wanted {
+    /// How many it should have, if there is room.
+    pub fn keepers(&self) -> usize {
+        self.keepers.unwrap_or(if self.profile.gains_by_keepers { MAX_KEEPERS } else { 0 })
+    }
+}
+
 impl FleetFile {
     pub fn parse(bytes: &[u8], server: &dyn Server) -> Result<FleetFile, Refusal> {
         if bytes.trim_ascii().is_empty() {
@@ -78,6 +86,7 @@ impl FleetFile {
         };
         written.racks.0.iter().try_for_each(|(rack, hosts)| file.add_rack(rack, hosts))?;
         written.retire.0.iter().try_for_each(|(machines, how)| file.retire(machines, *how))?;
+        written.power_safe.iter().try_for_each(|machines| file.mark_power_safe(machines))?;
         for (names, cluster) in written.clusters.0 {
             file.add_clusters(&names, &cluster.unwrap_or_default(), &written.settings, server)?;
         }
@@ -102,7 +111,7 @@ impl FleetFile {
             return Err(Refusal::at(line, "give each rack one short name, on a line of its own"));
         }
         for name in expand(&hosts.text).map_err(|cause| Refusal::at(line, cause))? {
-            let host = Host { line, rack: rack.value.clone(), retired: None };
+            let host = Host { line, rack: rack.value.clone(), retired: None, is_power_safe: false };
             // Two spellings of one host would pass for two machines.
             if let Some(other) = self.hosts.insert(name.trim_end_matches('.').to_lowercase(), host) {
                 return Err(Refusal::at(line, format!("{name} is in rack {} already", other.rack)));
@@ -113,16 +122,40 @@ impl FleetFile {
 
     fn retire(&mut self, machines: &Word, how: Retirement) -> Result<(), Refusal> {
         for name in read(machines, |text| expand(&text.to_lowercase()))? {
-            let refuse = |cause: &str| Err(Refusal::at(line(machines), format!("{name} {cause}")));
-            let named = self.hosts.iter_mut().filter(|(host, _)| **host == name || short_name(host) == name);
-            match &mut Vec::from_iter(named)[..] {
-                [] => return refuse("is in no rack. A machine stays in its rack while it is being retired"),
-                [(_, host)] if host.retired.is_some() => return refuse("is retired twice"),
-                [(_, host)] => host.retired = Some(how),
-                _ => return refuse("could be several machines: give its whole host name"),
+            let hint = ". A machine stays in its rack while it is being retired";
+            if self.host(&name, line(machines), hint)?.retired.replace(how).is_some() {
+                return Err(Refusal::at(line(machines), format!("{name} is retired twice")));
             }
         }
         Ok(())
+    }
+
+    fn mark_power_safe(&mut self, machines: &Spanned<Value>) -> Result<(), Refusal> {
+        if !machines.value.is_as_written {
+            return Err(Refusal::at(
+                line(machines),
+                "`power-safe` takes the names of machines, such as m[01-04]",
+            ));
+        }
+        let names =
+            Some(&machines.value.text).filter(|it| !it.is_empty()).map(|it| expand(&it.to_lowercase()));
+        for name in names.transpose().map_err(|cause| Refusal::at(line(machines), cause))?.unwrap_or_default()
+        {
+            self.host(&name, line(machines), "")?.is_power_safe = true;
+        }
+        Ok(())
+    }
+
+    /// By its whole or short `name`. The `hint` is for one that is unknown.
+    fn host(&mut self, name: &str, line: u64, hint: &str) -> Result<&mut Host, Refusal> {
+        let mut named = self.hosts.iter_mut().filter(|(host, _)| *host == name || short_name(host) == name);
+        match (named.next(), named.next()) {
+            (Some((_, host)), None) => Ok(host),
+            (None, _) => Err(Refusal::at(line, format!("{name} is in no rack{hint}"))),
+            _ => {
+                Err(Refusal::at(line, format!("{name} could be several machines: give its whole host name")))
+            }
+        }
     }
 
     fn add_clusters(
@@ -262,6 +295,8 @@ struct Written {
     machine: Option<Spanned<WrittenMachine>>,
     #[serde(default)]
     retire: Entries<Retirement>,
+    #[serde(rename = "power-safe")]
+    power_safe: Option<Spanned<Value>>,
     tls: Option<Tls>,
     backups: Option<WrittenBackups>,
     heal: Option<WrittenHeal>,

@@ -20,6 +20,7 @@ pub(crate) fn check_settable(name: &str) -> Result<(), String> {
             "only `caulk fleet apply --found` founds a cluster of a fleet"
         }
         "keeper" => "give a cluster `keepers`",
+        "power-safe-disk" => "list the machines under `power-safe`",
         "config-file" => "it would override the lock",
         "name" | "data-dir" | "rack" | "route" | "initial-cluster" | "initial-cluster-state" => {
             "it differs for each member"
@@ -67,6 +68,9 @@ impl Lock {
         set("initial-advertise-peer-urls", &self.peer_url(member));
         if member.keeper.is_some() {
             set("keeper", "true");
+        }
+        if member.keeper.is_some() && machine.power_safe {
+            set("power-safe-disk", "true");
         }
         let newcomer = Some(member).filter(|_| is_newcomer);
         // When a newcomer's turn comes, none of the settled members may be left.

@@ -101,6 +101,9 @@ pub struct Machine {
     pub rack: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retired: Option<Retirement>,
+    /// A person has said that its disk keeps every sync.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub power_safe: bool,
     /// What stands for `host` in a trial.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loopback: Option<String>,
@@ -312,6 +315,7 @@ impl Lock {
                     host,
                     rack: "former ports".into(),
                     retired: Some(Retirement::Dead),
+                    power_safe: false,
                     loopback: None,
                 },
             )

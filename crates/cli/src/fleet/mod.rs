@@ -3,6 +3,7 @@
 mod adopt;
 mod apply;
 mod backup;
+mod blackouts;
 pub mod census;
 pub mod files;
 mod foundings;

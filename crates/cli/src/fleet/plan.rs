@@ -1,5 +1,6 @@
 //! `caulk fleet plan`: makes the next lock, and says what it changes.
 
+use super::blackouts::Blackouts;
 use super::census::{Reach, see};
 use super::files::{Misuse, read_file, read_lock_if_any, unusable};
 use super::foundings::Foundings;
@@ -204,6 +205,7 @@ struct Outcome {
     /// By the loss of the worst rack.
     stopped_by_a_rack: usize,
     slowed_by_a_rack: usize,
+    blackouts: Blackouts,
     /// What is left for `apply`, from earlier plans too.
     to_found: usize,
     to_move: usize,
@@ -239,6 +241,7 @@ impl Outcome {
             leaders: spread(lock, 1),
             stopped_by_a_rack,
             slowed_by_a_rack,
+            blackouts: Blackouts::planned(lock),
             to_found: lock.clusters.values().filter(|it| !matches!(it.state, Founding::Founded(_))).count(),
             to_move: lock.clusters.values().flat_map(|it| it.arriving()).count(),
             keepers_to_change: lock.clusters.values().flat_map(|it| it.changing_keepers()).count(),
@@ -258,6 +261,7 @@ impl Outcome {
             ),
             format!("Losing any rack stops {stopped}, and slows down at most {slowed}."),
         ];
+        lines.extend(self.blackouts.lines());
         if self.to_found + self.to_move + self.keepers_to_change > 0 {
             let (clusters, members) = (count(self.to_found, "cluster"), count(self.to_move, "member"));
             let keepers = count(self.keepers_to_change, "keeper");

@@ -50,6 +50,8 @@ pub struct Report {
     pub warnings: Vec<Warning>,
     /// Which failure would make writes slow, and what would prevent that.
     pub outlook: Option<String>,
+    /// Which power cuts would need a person.
+    pub outages: Option<String>,
     pub waiting_for: Vec<String>,
     pub nodes: Vec<NodeReport>,
 }
@@ -63,6 +65,7 @@ impl Report {
     /// The cluster that answers may be that of a stray endpoint, while the one that is meant is down.
     pub fn doubt_the_endpoints(&mut self) {
         (self.condition, self.takes_writes, self.outlook) = (Condition::Mixed, false, None);
+        self.outages = None;
         self.summary =
             "Most endpoints do not answer, and the cluster that answers has no member at them.".into();
         (self.advice, self.action) = (vec![Advice::StartNodes], Some(Advice::StartNodes.to_string()));
@@ -164,6 +167,7 @@ pub fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
     let (waiting_for, warnings) = (heard.waiting_for(), warnings(&heard.0, heard.members(), &removed));
     let of_keepers = heard.newest().map(|guide| keepers::warnings(guide, &answers)).unwrap_or_default();
     let words: Vec<_> = advice.iter().map(Advice::to_string).collect();
+    let leader = heard.0.iter().find(|node| node.takes_writes).copied();
     let node = |Answer { endpoint, status }| NodeReport {
         endpoint: endpoint.to_string(),
         member: None,
@@ -177,7 +181,8 @@ pub fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
         summary: sentences.join(" "),
         advice,
         action: (!words.is_empty()).then(|| words.join(" ")),
-        outlook: heard.0.iter().find(|node| node.takes_writes).copied().and_then(super::outlook),
+        outlook: leader.and_then(super::outlook),
+        outages: leader.map(|leader| super::blackout::words(leader, &heard.0)),
         warnings: [warnings, of_keepers, drift(&heard.0, &keepers)].concat(),
         waiting_for,
         nodes: answers.into_iter().map(node).collect(),

@@ -1,6 +1,7 @@
 //! `caulk status`: asks every node of one cluster, or of a fleet, and says what the answers mean.
 
 mod advice;
+mod blackout;
 mod diagnosis;
 pub mod drift;
 mod keeper_trouble;
@@ -13,6 +14,7 @@ mod split;
 mod warning;
 
 pub use advice::Advice;
+pub use blackout::Blackout;
 pub use diagnosis::{Condition, Report, diagnose};
 pub use slowness::outlook;
 pub use warning::Warning;

@@ -25,8 +25,8 @@ pub fn nodes(report: &Report) -> String {
     let rows: Vec<_> = std::iter::once(header).chain(report.nodes.iter().map(row)).collect();
     let details: Vec<_> = report.nodes.iter().filter_map(|node| detail(node, &report.summary)).collect();
     let warnings: Vec<_> = report.warnings.iter().map(|warning| format!("Warning: {warning}")).collect();
-    let outlook = report.outlook.iter().map(|outlook| format!("Note: {outlook}")).collect();
-    let parts = [table(&rows), details.join("\n"), warnings.join("\n"), outlook];
+    let notes = report.outlook.iter().chain(&report.outages).map(|note| format!("Note: {note}"));
+    let parts = [table(&rows), details.join("\n"), warnings.join("\n"), Vec::from_iter(notes).join("\n")];
     parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
 }
 

@@ -57,8 +57,13 @@ pub(super) fn updated(file: &FleetFile, old: &Lock) -> Result<Lock, Refusal> {
             let too_many = || Refusal::at(listed.line, "a trial has at most 254 machines");
             loopback = Some(trial.addresses().find(is_free).ok_or_else(too_many)?);
         }
-        let machine =
-            Machine { host: host.clone(), rack: listed.rack.clone(), retired: listed.retired, loopback };
+        let machine = Machine {
+            host: host.clone(),
+            rack: listed.rack.clone(),
+            retired: listed.retired,
+            power_safe: listed.is_power_safe,
+            loopback,
+        };
         lock.machines.insert(name.into(), machine);
     }
     Ok(lock)

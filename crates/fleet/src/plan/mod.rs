@@ -15,7 +15,7 @@ pub use placement::{Move, Reason};
 pub use restoration::restore;
 
 use crate::file::{FleetFile, Wanted};
-use crate::lock::{Cluster, Founding, Lock};
+use crate::lock::{Cluster, Founding, Lock, Member, Stage};
 use crate::names::abbreviate;
 use crate::select::Selection;
 use crate::{Refusal, Server};
@@ -105,6 +105,7 @@ pub fn plan(
     plan.place(file, &wanted)?;
     plan.note_stranded();
     plan.note_spares(old);
+    plan.note_power_safety(old);
     let touched = plan.placed.iter().chain(plan.moves.iter().map(|it| &it.cluster));
     let selected = wanted.iter().map(|(name, _)| *name);
     leaders::spread(&mut plan.lock, &BTreeSet::from_iter(touched), &BTreeSet::from_iter(selected));
@@ -186,6 +187,31 @@ impl Plan {
                 "The spare can replace only the voters of its own rack, which would otherwise get a majority, for {}. Add \
                  machines to a rack with fewer of their voters, or add a rack.",
                 abbreviate(limited)
+            ));
+        }
+    }
+
+    fn note_power_safety(&mut self, old: &Lock) {
+        let lock = &self.lock;
+        let keepers =
+            || lock.clusters.iter().flat_map(|(name, it)| it.planned_keepers().map(move |it| (name, it)));
+        let is_changed = |it: &&Member| {
+            it.keeper == Some(Stage::Added) && old.machine_of(it).power_safe != lock.machine_of(it).power_safe
+        };
+        let changed =
+            BTreeSet::from_iter(keepers().map(|(_, it)| it).filter(is_changed).map(|it| &it.machine));
+        if !changed.is_empty() {
+            let machines = abbreviate(changed);
+            self.notes.push(format!(
+                "Restart the keepers on {machines} with this lock, since `power-safe` has changed there."
+            ));
+        }
+        let ordinary = keepers().filter(|(_, it)| !lock.machine_of(it).power_safe).map(|(name, _)| name);
+        let ordinary = BTreeSet::from_iter(ordinary);
+        if !ordinary.is_empty() && lock.machines.values().any(|it| it.power_safe) {
+            self.notes.push(format!(
+                "A keeper is on a machine that is not power-safe for {}. Mark two or more machines with room in every rack.",
+                abbreviate(ordinary)
             ));
         }
     }

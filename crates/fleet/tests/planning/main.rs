@@ -2,6 +2,7 @@
 
 mod corrections;
 mod histories;
+mod power_safe;
 mod spares;
 
 use caulk_fleet::{

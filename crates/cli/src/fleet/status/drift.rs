@@ -46,6 +46,16 @@ fn settings(clusters: &[Seen]) -> Option<Cause> {
             }
         }
     }
+    for seen in clusters {
+        let keepers =
+            seen.keepers.iter().filter_map(|(keeper, status)| Some((*keeper, status.as_ref().ok()?)));
+        for (keeper, status) in keepers.filter(|(keeper, _)| seen.is_selected(keeper)) {
+            if status.declared_power_safe != seen.lock.machine_of(keeper).power_safe {
+                machines.insert(keeper.machine.clone());
+                names.insert("power-safe-disk");
+            }
+        }
+    }
     let what = format!(
         "Members on {} run with another {} than the lock's.",
         some_of(&machines),

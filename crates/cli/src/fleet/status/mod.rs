@@ -11,12 +11,13 @@ mod spares;
 mod tables;
 mod troubles;
 
+use super::blackouts::Blackouts;
 use super::census::{Reach, Seen, census};
 use super::files::{Misuse, write_whole};
 use super::rolls::Rolls;
 use super::scope::{Exit, Scope, count};
 use super::work::Work;
-use crate::status::{render::CLEAR, screen};
+use crate::status::{Blackout, render::CLEAR, screen};
 use anyhow::{Result, ensure};
 use caulk_server::units::parse_duration;
 use cause::{Cause, Section};
@@ -99,9 +100,17 @@ impl StatusArgs {
         let mut parts =
             vec![format!("{writing} of {} {take} writes.{verdict}", count(clusters.len(), "cluster"))];
         parts.extend(causes.chunk_by(|a, b| a.section == b.section).map(cause::section));
+        let blackouts = Blackouts::of(clusters.iter().filter_map(|seen| {
+            let nodes = Vec::from_iter(seen.heard().map(|(_, status)| status));
+            Some((seen.name, Blackout::of(seen.leader()?.1, &nodes)))
+        }));
+        // While something is wrong, that is what the reader needs.
+        if exit == Exit::Done {
+            parts.push(Vec::from_iter(blackouts.lines()).join("\n"));
+        }
         let mut json = json!({
             "clusters": clusters.len(), "taking_writes": writing, "need_a_person": needy, "healthy": exit == Exit::Done,
-            "causes": causes,
+            "causes": causes, "blackouts": blackouts,
         });
         if let Some(grouping) = self.by {
             let rows = tables::rows(clusters, grouping);

@@ -5,7 +5,7 @@ mod spares;
 
 use super::leaders::is_smallest;
 use crate::Refusal;
-use crate::file::{Capacity, Wanted};
+use crate::file::{Capacity, MAX_KEEPERS, Wanted};
 use crate::lock::{Cluster, Machine, Member, Needs, Retirement, Trial};
 use crate::ports::FormerPorts;
 use serde::Serialize;
@@ -73,7 +73,15 @@ impl Load<'_> {
 #[derive(Default)]
 struct RackLoad {
     machines: usize,
+    power_safe: usize,
     members: usize,
+}
+
+impl RackLoad {
+    /// Whether a cluster's keepers may need them all, and the other machines can do without their help.
+    fn has_few_power_safe(&self) -> bool {
+        self.power_safe <= MAX_KEEPERS && self.power_safe * 2 <= self.machines
+    }
 }
 
 impl<'a> Floor<'a> {
@@ -90,7 +98,9 @@ impl<'a> Floor<'a> {
                 name,
                 Load { machine, members: 0, keepers: 0, spares: 0, leaders: 0, disk: 0, memory: 0, ports, former_ports },
             );
-            floor.racks.entry(&machine.rack).or_default().machines += usize::from(machine.retired.is_none());
+            let rack = floor.racks.entry(&machine.rack).or_default();
+            rack.machines += usize::from(machine.retired.is_none());
+            rack.power_safe += usize::from(machine.retired.is_none() && machine.power_safe);
         }
         floor
     }
@@ -233,7 +243,9 @@ impl<'a> Floor<'a> {
             let chance = xxh3_64_with_seed(name.as_bytes(), seed);
             let crowds_a_keeper = keepers.iter().any(|it| it == name)
                 || slows_without(wanted, neighbours(load) + 1)
-                    && self.in_rack(keepers, &load.machine.rack) > 0;
+                    && self.in_rack(keepers, &load.machine.rack) > 0
+                // The keepers are to go into the racks that may lead.
+                || to_lead_in.is_some() && wanted.keepers() > 0 && load.machine.power_safe && rack.has_few_power_safe();
             let spares = (!(has_a_death && is_its_spare(name)), present.spare_on(name).is_some());
             let leaders = load.leaders * if to_lead_in.is_some() { 1 } else { -1 };
             let crowding = (rack.members << 16) / rack.machines;

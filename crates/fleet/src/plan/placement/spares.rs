@@ -53,6 +53,7 @@ impl Floor<'_> {
             (
                 is_ill_placed,
                 crowds && slows_without(wanted, voters + 1),
+                is_keeper && !load.machine.power_safe,
                 load.spares,
                 xxh3_64_with_seed(machine.as_bytes(), seed),
             )

@@ -70,3 +70,20 @@ fn no_plan_does_without_keepers_that_nobody_has_declared_gone() -> Result<()> {
     trial.order(&format!("power-on {keepers}"))?;
     trial.comes_to_say(0, &format!("fleet status {WAIT}"), "All is well").map(drop)
 }
+
+#[test]
+fn keepers_on_power_safe_machines_get_the_flag_and_status_says_what_that_spares() -> Result<()> {
+    let trial = &Trial::found(FILE)?;
+    let status = &format!("fleet status {WAIT}");
+    trial.says(0, status, "keepers that are not power-safe were standing in")?;
+
+    let spared = "A blackout needs a person only if a machine stays away, or disks lose writes.";
+    trial.plan(&format!("{FILE}power-safe: m[1-5]\n"), spared)?;
+    trial.comes_to_say(1, "fleet status", "run with another power-safe-disk than the lock's")?;
+    for keeper in trial.lock()?["clusters"]["small"]["keepers"].as_array().context("it has none")? {
+        trial.order(&format!("restart {}", keeper["machine"].as_str().context("it has no machine")?))?;
+    }
+    trial.comes_to_say(0, status, spared)?;
+    let own = format!("status {TLS} --endpoints {}", urls(&trial.members()?["small"]).join(","));
+    trial.comes_to_say(0, &own, &format!("One rack's outage needs no person. {spared}")).map(drop)
+}
