@@ -512,6 +512,11 @@ impl Message {
         matches!(self.body, Body::Note(Note::Fetched(_)))
     }
 
+    /// R14: whether it should also go the way of those, since what is queued ahead of it may be the very reason for it.
+    pub fn must_overtake(&self) -> bool {
+        matches!(self.body, Body::Request { request: Request::TimeoutNow { is_slow: true, .. }, .. })
+    }
+
     /// Whether it is among the few that a node needs in order to ask a peer for help. None of them has a secret.
     pub(crate) fn only_asks(&self) -> bool {
         self.asks_what_is_held() || self.is_about_eras() || matches!(self.body, Body::Stale(_))

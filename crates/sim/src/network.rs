@@ -124,6 +124,11 @@ impl Network {
         [Some(*arrival), again]
     }
 
+    /// When a message on the bulk lane arrives, if its sender's link is narrow. It then passes what is queued on the other lane.
+    pub fn overtake(&self, packet: &Packet, now: Duration) -> Option<Duration> {
+        self.narrow.0.contains(packet.from).then_some(now + self.latency)
+    }
+
     fn leaves_at(&mut self, packet: &Packet, now: Duration) -> Duration {
         let ((narrow, rate), busy_until) = (self.narrow, &mut self.busy_until[packet.from]);
         if !narrow.contains(packet.from) {

@@ -452,7 +452,12 @@ impl Context {
         let (supported, is_guarded) = (self.config.versions, self.is_guard_on_disk);
         let stamp = Stamp { version: self.version, supported, cluster: self.cluster, is_guarded };
         let bulk = matches!(&packet, Packet::Consensus(message) if message.is_bulk());
-        self.output.push_back(Output::Send { to, message: Outgoing::new(stamp, packet), bulk });
+        let must_overtake = matches!(&packet, Packet::Consensus(message) if message.must_overtake());
+        let message = Outgoing::new(stamp, packet);
+        if must_overtake {
+            self.output.push_back(Output::Send { to, message: message.clone(), bulk: true });
+        }
+        self.output.push_back(Output::Send { to, message, bulk });
     }
 
     /// Takes the peers and the configuration from consensus.

@@ -30,9 +30,7 @@ impl Story {
                 under_way.push((self.stream_one(server), self.world.now));
             }
             self.world.run_for(TICK)?;
-            if !args.has("across-leaders") {
-                ends.insert(self.leaders_end()?);
-            }
+            ends.insert(self.leaders_end()?);
             let is_done =
                 |(id, _): &mut (RequestId, _)| matches!(self.world.clients.answer(*id), Some(Ok(_)));
             times.extend(under_way.extract_if(.., is_done).map(|(_, sent)| self.world.now - sent));

@@ -10,17 +10,20 @@ use crate::{Event, Member, Time};
 const QUICKER: u32 = 8;
 /// R14: for how many election timeouts a slow leader stays, once it has made way in vain.
 const TIMEOUTS_BEFORE_ANOTHER_TRY: u32 = 60;
-/// R14: for how many election timeouts a slow link may go on carrying the log to a successor. No write is taken meanwhile.
-const TIMEOUTS_OVER_A_SLOW_LINK: u32 = 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct Transfer {
     to: Member,
     pub until: Time,
-    /// Its reason is that this leader is slow.
-    is_slow: bool,
-    /// If it is the link that is slow, until when the successor may still be getting the log.
-    sends_until: Option<Time>,
+    reason: Reason,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    Other,
+    SlowNode,
+    /// The rest of the log could take minutes to arrive, so the successor does not wait for it. Its writes are sent again.
+    SlowLink,
 }
 
 impl Leader {
@@ -30,7 +33,7 @@ impl Leader {
             self.placement.choose_this_node();
         }
         if let Some(to) = to.or_else(|| self.fittest(cx)).filter(|&to| cx.fellow_voters().contains(to)) {
-            self.begin_transfer(to, false, cx);
+            self.begin_transfer(to, Reason::Other, cx);
         }
     }
 
@@ -39,30 +42,15 @@ impl Leader {
     }
 
     pub(super) fn is_making_way(&self) -> bool {
-        self.transfer.is_some_and(|transfer| transfer.is_slow)
+        self.transfer.is_some_and(|transfer| transfer.reason != Reason::Other)
     }
 
-    /// The successor gets all of a slow link, and passes the log on over its own.
-    pub(super) fn saves_link_for_another_than(&self, peer: Member) -> bool {
-        self.transfer.is_some_and(|transfer| transfer.sends_until.is_some() && transfer.to != peer)
-    }
-
-    /// Gives up a transfer that has run out of time.
-    pub(super) fn review_transfer(&mut self, cx: &Context) {
-        if let Some(Transfer { to, until, sends_until: Some(latest), .. }) = &mut self.transfer
-            && cx.now < *latest
-            && cx.heard_lately(*to)
-            && self.followers[*to].ack().is_none_or(|ack| ack.upto != cx.log.end())
-        {
-            *until = cx.now + cx.config.election_timeout * 2;
-        }
-        self.transfer.take_if(|transfer| transfer.until <= cx.now);
-    }
-
-    /// `peer` has every entry.
+    /// `peer` has every entry that it is to get.
     pub(super) fn complete_transfer(&self, peer: Member, cx: &mut Context) {
-        if let Some(Transfer { is_slow, .. }) = self.transfer.filter(|transfer| transfer.to == peer) {
-            cx.request(peer, Request::TimeoutNow { trio: self.trio(), is_slow });
+        if let Some(Transfer { reason, .. }) = self.transfer.filter(|transfer| transfer.to == peer) {
+            // Only the slow link may have called for a trio.
+            let trio = self.trio().filter(|_| reason != Reason::SlowLink);
+            cx.request(peer, Request::TimeoutNow { trio, is_slow: reason != Reason::Other });
         }
     }
 
@@ -71,25 +59,25 @@ impl Leader {
         let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.with(&cx.log) };
         self.review_placement(own, cx);
         self.review_link(cx);
-        if cx.now < self.stays_until || self.transfer.is_some() {
+        if let Some(Transfer { to, reason: Reason::SlowLink, .. }) = self.transfer {
+            self.complete_transfer(to, cx);
+        }
+        if cx.now < self.stays_until {
             return;
         }
         if let Some(to) = self.fittest(cx).filter(|&peer| self.followers[peer].fitness() > own) {
-            self.begin_transfer(to, false, cx);
+            self.begin_transfer(to, Reason::Other, cx);
         } else if let Some(to) = self.much_quicker(own, cx) {
             cx.out.tell(Event::MakesWay { to, delay: cx.lag.usual.at_best() });
             cx.made_way_in = Some(self.id);
-            self.begin_transfer(to, true, cx);
+            self.begin_transfer(to, Reason::SlowNode, cx);
         } else if let Some((to, delay)) = self.better_linked(cx) {
             cx.out.tell(Event::LinkIsSlow { to, delay });
-            let timeout = cx.config.election_timeout;
-            cx.keeps_leading_until = cx.now + timeout * TIMEOUTS_BEFORE_ANOTHER_TRY;
-            let sends_until = Some(cx.now + timeout * TIMEOUTS_OVER_A_SLOW_LINK);
-            self.begin_transfer(to, true, cx);
-            self.transfer = self.transfer.map(|transfer| Transfer { sends_until, ..transfer });
+            cx.made_way_in = Some(self.id);
+            self.begin_transfer(to, Reason::SlowLink, cx);
         } else if let Some(to) = self.better_placed(own, cx) {
             cx.out.tell(Event::LeavesRack { to });
-            self.begin_transfer(to, false, cx);
+            self.begin_transfer(to, Reason::Other, cx);
         }
     }
 
@@ -101,9 +89,8 @@ impl Leader {
         }
     }
 
-    fn begin_transfer(&mut self, to: Member, is_slow: bool, cx: &Context) {
-        let until = cx.now + cx.config.election_timeout;
-        self.transfer = Some(Transfer { to, until, is_slow, sends_until: None });
+    fn begin_transfer(&mut self, to: Member, reason: Reason, cx: &Context) {
+        self.transfer = Some(Transfer { to, until: cx.now + cx.config.election_timeout, reason });
         self.stays_until = cx.now + cx.config.election_timeout * 5;
         self.followers[to].set_due();
     }
@@ -148,7 +135,7 @@ impl Leader {
     }
 
     /// True of all if there is none.
-    pub(super) fn is_in_trio(&self, peer: Member) -> bool {
+    fn is_in_trio(&self, peer: Member) -> bool {
         self.trio().is_none_or(|trio| trio.contains(peer))
     }
 }

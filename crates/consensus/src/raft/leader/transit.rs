@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// For how many election timeouts the link must have been slow before it is blamed. A follower takes some of them to report a delay of its own.
 const SLOW_TIMEOUTS: u32 = 4;
+/// After how many without that, a leader that was to stay may make way all the same.
+const SOUND_TIMEOUTS: u32 = 30;
 /// A follower's own delay explains a round trip of up to so many times that, since a window of appends may be queued there.
 const UNEXPLAINED: u32 = 20;
 
@@ -64,31 +66,54 @@ impl Transit {
     }
 }
 
+/// What a leader has seen of its own link.
+pub struct OwnLink {
+    is_slow: bool,
+    /// When that last changed.
+    since: Time,
+    /// It has carried the load for a while, so leading is not what makes it slow.
+    has_been_sound: bool,
+}
+
+impl OwnLink {
+    pub fn new(now: Time) -> OwnLink {
+        OwnLink { is_slow: false, since: now, has_been_sound: false }
+    }
+
+    fn has_lasted(&self, timeouts: u32, cx: &Context) -> bool {
+        self.since + cx.config.election_timeout * timeouts <= cx.now
+    }
+
+    fn is_to_blame(&self, cx: &Context) -> bool {
+        self.is_slow && self.has_lasted(SLOW_TIMEOUTS, cx)
+    }
+}
+
 impl Leader {
     /// Call it with each heartbeat.
     pub(super) fn review_link(&mut self, cx: &mut Context) {
         let is_prompt = |peer| self.followers[peer].transit.present(cx.now) < cx.patience() / 2;
         let is_slow = !self.alive(cx).iter().any(is_prompt)
             && self.late_for_no_reason(cx).has_majority_of(cx.voters().all());
-        self.slow_link_since = self.slow_link_since.or(Some(cx.now)).filter(|_| is_slow);
-        if self.has_had_a_slow_link(cx) {
+        let link = &mut self.link;
+        if std::mem::replace(&mut link.is_slow, is_slow) != is_slow {
+            link.since = cx.now;
+        }
+        link.has_been_sound |= !is_slow && link.has_lasted(SOUND_TIMEOUTS, cx);
+        if link.is_to_blame(cx) {
             cx.had_slow_link_at = Some(cx.now);
         }
     }
 
-    /// If the link has been slow for long, the follower that could take over soonest, and how long it takes to answer.
+    /// If the link has been slow for long, the follower that is likeliest to win, and how long it takes to answer.
     pub(super) fn better_linked(&self, cx: &Context) -> Option<(Member, Duration)> {
-        if !self.has_had_a_slow_link(cx) || cx.now < cx.keeps_leading_until {
+        if !self.link.is_to_blame(cx) || cx.now < cx.keeps_leading_until && !self.link.has_been_sound {
             return None;
         }
-        let ready = self.late_for_no_reason(cx).filter(|it| !self.is_stopping(it, cx) && self.is_in_trio(it));
+        let ready = self.late_for_no_reason(cx).filter(|it| !self.is_stopping(it, cx));
         let acks = ready.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
-        let (to, _) = acks.max_by_key(|(_, ack)| (ack.fitness, ack.upto.end))?;
+        let (to, _) = acks.max_by_key(|(_, ack)| (ack.upto.end, ack.fitness))?;
         Some((to, self.followers[to].transit.present(cx.now)))
-    }
-
-    fn has_had_a_slow_link(&self, cx: &Context) -> bool {
-        self.slow_link_since.is_some_and(|since| since + cx.config.election_timeout * SLOW_TIMEOUTS <= cx.now)
     }
 
     /// Those that can be heard and are slow to acknowledge, though they are sound, and keep messages waiting far less.
