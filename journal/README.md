@@ -29,6 +29,8 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A leader that is too slow to serve](starved-nodes.md)
 - [From three windows to one: kept terms, inherited entries and the leader's place](three-windows-to-one.md)
 - [Racks, and members that were already down](racks.md)
+- [The pause when a rack is lost, and where the leader is](a-lost-rack.md)
+- [A leader whose own link is slow](a-leaders-slow-link.md)
 - [Permits and away records, on metadata that has four copies](records-in-several-copies.md)
 - [Rosters in place of permits and away records](rosters.md)
 - [Keepers: quick writes on a bare majority](keepers.md)
@@ -114,6 +116,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Timers, the allocator and peer links](threads-and-links.md)
 - [Finding peers while DNS is down or behind](names-and-callers.md)
 - [A fleet is two files, and has no controller](fleets.md)
+- [Power-safe machines in a fleet](power-safe-machines.md)
 - [A port stays one cluster's](former-ports.md)
 - [What an operator sees of keepers](keepers-for-operators.md)
 - [A hold is a lease without keys](holds.md)

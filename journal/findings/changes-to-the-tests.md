@@ -957,6 +957,16 @@ Somebody who wrote neither read both, and found each as strict. The first still 
 The drill's bound on previous values was lowered from 6 events a read to 3 after a run on a stale program, and is 6 again.
 The oracle now lets a read of the log be contradicted if its receipt is not genuine, as it does an append. No simulated client had sent one with a receipt.
 
+## With leaders in the smallest racks
+
+| Change | Why |
+|---|---|
+| `writes_pause_for_three_seconds_and_are_quick_after_five` is `writes_pause_for_one_window_and_are_quick_after_five` | Stricter: 2.4 s in place of 3.3. The wait that follows is 0.9 s longer, so that the second put comes at the same time after the failure |
+| The simulator's check that a follower's recovery forces no election | It allowed one transfer out of a rack with a majority. It now allows one into any smaller rack |
+| Both scripts of H1502 have syncs of up to 400 ms | With 200 ms the bug is fixed, and that story is now a script that must pass |
+| `retiring_a_machine_moves_only_its_members` | **Looser:** up to five of the other 1,100 or so clusters may get another leader. Nothing else of theirs may change. [The reason](../a-lost-rack.md#what-failed) |
+| The limits of `caulk-lab failover` | `rack-silent` has 2.4 s in place of 3.5. `--cures keepers` had limits from before the gates, which it could not meet ([H830](../bugs/h830-keepers-stand-in-only-after-five-seconds.md)). They are now **looser,** at 2.4 s, 2.5 s and the limits without keepers. `--cures power-safe` has the old ones, tightened to 0.2 and 0.3 s |
+
 ## After writes moved to their own thread
 
 - **The final audit** stopped a node while the write that deletes a half-fetched optional checkpoint was in flight, and then found that file damaged (seed 506 of `usual`, without keepers).

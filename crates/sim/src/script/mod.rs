@@ -244,6 +244,7 @@ impl Story {
             }
             "slow-link" => world.network.distant = (nodes, args.time("by")?.ok_or("by how much?")?),
             "narrow-link" => {
+                let nodes = nodes.union(world.leader().filter(|_| args.has("leader")).into_iter().collect());
                 world.network.narrow = (nodes, args.number("rate")?.ok_or("at what rate?")? as u32)
             }
             "blame-own-link" => {

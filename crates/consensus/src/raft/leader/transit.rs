@@ -112,7 +112,8 @@ impl Leader {
         }
         let ready = self.late_for_no_reason(cx).filter(|it| !self.is_stopping(it, cx));
         let acks = ready.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
-        let (to, _) = acks.max_by_key(|(_, ack)| (ack.upto.end, ack.fitness))?;
+        let merit = |ack: &Ack| (ack.usual_delay < cx.config.slow_delay(), ack.upto.end, ack.fitness);
+        let (to, _) = acks.max_by_key(|(_, ack)| merit(ack))?;
         Some((to, self.followers[to].transit.present(cx.now)))
     }
 
