@@ -27,6 +27,6 @@ A founded cluster's keepers move when machines are marked, since they have nothi
 ## What `plan` and `status` say
 
 Both end with when a blackout would need a person. `plan` goes by the lock. `status` goes by what the leader has heard from its keepers, so a keeper that has lost its standing, or a cluster that is not yet
-finalized, does not pass for safe. A cluster with one keeper of each kind counts as ordinary, since the ordinary one may have been standing in. `fleet status` prints this only while all is well, and always has it in its JSON.
+finalized, does not pass for safe. One such keeper [spares the person](the-moving-gate.md), but only two spare the pause, so the plan aims for two. `fleet status` prints this only while all is well, and always has it in its JSON.
 
 None of this was timed.

@@ -19,12 +19,12 @@ pub enum Blackout {
 }
 
 impl Blackout {
-    /// `keepers` says of each whether it is power-safe.
+    /// `keepers` says of each whether it is power-safe. One such is enough.
     pub fn with_keepers(keepers: &[bool], is_strict: bool) -> Blackout {
         match () {
             () if is_strict && !keepers.is_empty() => Blackout::GatesAlwaysOpen,
-            () if keepers.contains(&false) => Blackout::WhileKeepersStandIn,
-            () => Blackout::OnlyAfterHarm,
+            () if keepers.is_empty() || keepers.contains(&true) => Blackout::OnlyAfterHarm,
+            () => Blackout::WhileKeepersStandIn,
         }
     }
 
@@ -97,9 +97,9 @@ fn it_tells_of_racks_keepers_and_disks() {
     };
     let harm = "A blackout needs a person only if a machine stays away, or disks lose writes.";
     assert_eq!(said("-----", &[], 3, true), harm);
-    assert_eq!(said("aabbc", &[true, true], 0, false), format!("One rack's outage needs no person. {harm}"));
+    assert_eq!(said("aabbc", &[true, false], 0, false), format!("One rack's outage needs no person. {harm}"));
     assert!(said("aaabc", &[], 0, false).starts_with("An outage of rack a needs a person if"));
-    assert!(said("aabbc", &[true, false], 0, false).contains("were standing in"));
+    assert!(said("aabbc", &[false, false], 0, false).contains("were standing in"));
     assert!(said("aabbc", &[true, true], 0, true).contains("--strict-recovery"));
     assert!(
         [said("aabbc", &[], 4, false), said("abc", &[], 3, false)].iter().all(|it| it.contains("every time"))
