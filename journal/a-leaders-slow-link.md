@@ -24,9 +24,9 @@ Late means that one append takes half an election timeout to be acknowledged. Ho
 |---|---|---|
 | As for any transfer: the successor gets the whole log within a second | Not run. The queues hold more than that | |
 | Send to the successor alone, and allow it 20 s | 4.6 s after the decision. 1,011 of 8,000 writes failed | 18.6 s, and 3,933 failed |
-| **Tell the successor at once, over the connection for repairs** | Not run | Not run |
+| **Tell the successor at once, over the connection for repairs** | 0.4 s, and 557 failed | 0.2 s, and 66 failed |
 
-Those are single runs on a machine with a load of over 200. In the simulator the last option has a new leader within 6 s of the link's failure. The last option needs no rule for the draining. Its successor may lack entries that another follower has, and then loses the vote. But its term has deposed the
+Those are single runs on a machine with a load of over 200. The last row ran over the lab's faulty disk, and its longest pauses were 4.2 and 3.0 s, against 5.0 and 19.8. The last option needs no rule for the draining. Its successor may lack entries that another follower has, and then loses the vote. But its term has deposed the
 leader by then, and the best log wins the next one. Uncommitted writes are sent again, as after any failure of a leader.
 
 ## What failed
