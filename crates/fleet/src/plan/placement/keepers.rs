@@ -117,7 +117,10 @@ impl<'a> Floor<'a> {
         let merit = |&(machine, load): &(&&str, &Load)| {
             let (rack, chance) = (load.machine.rack.as_str(), xxh3_64_with_seed(machine.as_bytes(), seed));
             // A healer would take the spare, so a plan does too.
-            let spares = (fills_a_gap && !is_its_spare(machine), cluster.spare_voter().is_some_and(|it| it.machine == *machine));
+            let spares = (
+                fills_a_gap && !is_its_spare(machine),
+                cluster.spare_voter().is_some_and(|it| it.machine == *machine),
+            );
             (spares, harm(rack), !load.machine.power_safe, self.in_rack(others, rack), load.keepers, chance)
         };
         self.machines.iter().filter(is_allowed).min_by_key(merit).map(|(machine, _)| *machine)

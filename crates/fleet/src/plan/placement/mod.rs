@@ -96,7 +96,17 @@ impl<'a> Floor<'a> {
             let (ports, former_ports) = Default::default();
             floor.machines.insert(
                 name,
-                Load { machine, members: 0, keepers: 0, spares: 0, leaders: 0, disk: 0, memory: 0, ports, former_ports },
+                Load {
+                    machine,
+                    members: 0,
+                    keepers: 0,
+                    spares: 0,
+                    leaders: 0,
+                    disk: 0,
+                    memory: 0,
+                    ports,
+                    former_ports,
+                },
             );
             let rack = floor.racks.entry(&machine.rack).or_default();
             rack.machines += usize::from(machine.retired.is_none());
@@ -165,7 +175,8 @@ impl<'a> Floor<'a> {
         for at in self.may_lead(&staying).into_iter().filter(|&at| at >= stayed) {
             let first_choice = staying.remove(at);
             self.add_members(&first_choice, -1);
-            let machine = self.choose(name, cluster, &staying, wanted, has_a_death, Some(self.rack(&first_choice)))?;
+            let machine =
+                self.choose(name, cluster, &staying, wanted, has_a_death, Some(self.rack(&first_choice)))?;
             staying.insert(at, machine.into());
             self.add_members(machine, 1);
         }
