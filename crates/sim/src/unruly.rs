@@ -127,6 +127,18 @@ impl World {
         self.endure_one(member, Vice::Frozen, [awake, frozen])
     }
 
+    /// For scripts: `member` `hears` and is `deaf` by turns. While it is deaf, those that it is `mute_to` do not hear it either.
+    #[cfg(test)]
+    pub fn deafen_repeatedly(
+        &mut self,
+        member: NodeId,
+        mute_to: NodeSet,
+        [hears, deaf]: [Duration; 2],
+    ) -> Check {
+        let deaf_to = self.setup.everyone().without(member);
+        self.endure_one(member, Vice::Links { mute_to, deaf_to }, [hears, deaf])
+    }
+
     /// For scripts: the others that run must serve for a spell, whatever has been done to `members`.
     #[cfg(test)]
     pub fn serve_beside(&mut self, members: NodeSet, counts_open_bugs: bool) -> Check {

@@ -211,6 +211,12 @@ impl Story {
                 world.freeze_repeatedly(args.node(everyone)?, awake, frozen)?;
                 return Ok("writes went on".into());
             }
+            "deafen-repeatedly" => {
+                let (hears, deaf) = args.time("hears")?.zip(args.time("deaf")?).ok_or("for how long?")?;
+                let mute_to = args.nodes_in("mute-to", everyone).unwrap_or_default();
+                world.deafen_repeatedly(args.node(everyone)?, mute_to, [hears, deaf])?;
+                return Ok("writes went on".into());
+            }
             "fail-in-turn" => {
                 world.fail_in_turn(
                     nodes,

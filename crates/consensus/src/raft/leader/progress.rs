@@ -1,8 +1,8 @@
 //! What a leader knows of one follower.
 
 use super::chase::Chase;
-use super::window::Window;
 use super::transit::Transit;
+use super::window::Window;
 use crate::fetch_window::FetchWindow;
 use crate::message::{Ack, Fitness};
 use crate::{Config, EntryId, Index, Introduction, Offset, Time};
