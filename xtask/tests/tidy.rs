@@ -112,7 +112,9 @@ fn nothing_is_left_for_later() {
 fn alerts_and_the_dashboard_use_metrics_that_exist() {
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
     let (page, users) = (
-        read("crates/server/src/api/metrics.rs") + &read("crates/cli/src/fleet/backup/mod.rs"),
+        read("crates/server/src/api/metrics.rs")
+            + &read("crates/cli/src/fleet/backup/mod.rs")
+            + &read("crates/cli/src/fleet/heal/mod.rs"),
         read("deploy/alerts.yml") + &read("deploy/dashboard.json"),
     );
     let words = users.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');

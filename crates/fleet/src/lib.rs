@@ -16,12 +16,12 @@ mod spares;
 
 pub use file::FleetFile;
 pub use lock::{Backups, Cluster, Founding, Lock, Machine, Member, Needs, Retirement, Stage, Tls, Trial};
-pub use lock::{PeerTls, Restored, Shipping};
+pub use lock::{Heal, PeerTls, Restored, Shipping};
 pub use plan::{Consent, Move, Plan, Reason, Running, RunningMember, plan};
 pub use plan::{TRIAL_VARIABLE, restore};
 pub use ports::FORGOTTEN;
 pub use select::{Selection, Selector};
-pub use spares::{Heal, Roll};
+pub use spares::Roll;
 
 use std::collections::BTreeMap;
 use std::fmt;

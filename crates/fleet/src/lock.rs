@@ -4,7 +4,6 @@
 
 use crate::Settings;
 use crate::ports::{FORGOTTEN, FormerPorts, Socket};
-use crate::spares::Heal;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,6 +62,16 @@ pub struct Backups {
     pub changes_s: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ship: Option<Shipping>,
+}
+
+/// What `caulk fleet heal` may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Heal {
+    /// How long a member must have been silent, in seconds.
+    pub after_s: u64,
+    /// How many machines may be healed at a time.
+    pub machines: usize,
 }
 
 /// How finished files of backups leave the site.

@@ -3,17 +3,6 @@
 //! A heal changes the cluster, and no file. So a lock learns of it only from the cluster's own list of members.
 
 use crate::lock::{Cluster, Lock, Member, Stage};
-use serde::{Deserialize, Serialize};
-
-/// What `caulk fleet heal` may do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Heal {
-    /// How long a member must have been silent, in seconds.
-    pub after_s: u64,
-    /// How many machines may be healed at a time.
-    pub machines: usize,
-}
 
 /// The peer addresses that a cluster has on record.
 #[derive(Clone, Debug, Default)]

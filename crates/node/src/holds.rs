@@ -1,7 +1,6 @@
 //! The leases by which `caulk fleet hold` marks a member that is about to be stopped. A node reports them, and keeps
 //! their ids for administrators.
 
-use crate::log::Replica;
 use caulk_consensus::Configuration;
 use caulk_kv::{Command, LeaseId, Store};
 use std::ops::Range;
@@ -29,10 +28,6 @@ pub(crate) fn count(address: &str, store: &Store) -> usize {
     }
     let ids = [hold_leases, vacant_hold_leases].into_iter().flat_map(|ids| ids(address));
     ids.filter(|&id| store.has_lease(LeaseId(id))).count()
-}
-
-pub(crate) fn standing(replica: &Replica, store: &Store) -> Option<u64> {
-    replica.standing(|address| count(address, store) > 0)
 }
 
 #[derive(PartialEq, Eq)]

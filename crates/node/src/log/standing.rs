@@ -30,14 +30,14 @@ impl Replica {
     }
 
     /// See [`Status::standing`](crate::Status::standing).
-    pub fn standing(&self, is_held: impl Fn(&str) -> bool) -> Option<u64> {
+    pub fn standing(&self, store: &caulk_kv::Store) -> Option<u64> {
         let consensus = self.consensus().filter(|_| self.version() >= Version::FOURTH)?;
         let configuration = consensus.configuration();
         let of = |address: &String| {
             let member = Member::at(address);
             // A member that has come back and gone again has not been silent for long.
             let last_word = (!self.contact_with(member)?.answers).then(|| self.peers.replied_at(member));
-            Some((last_word, consensus.is_follower_whole(member), is_held(address)))
+            Some((last_word, consensus.is_follower_whole(member), crate::holds::count(address, store) > 0))
         };
         let members = Option::<Vec<_>>::from_iter(configuration.addresses().map(of))?;
         let facts = (self.leader()?.1, &configuration.without_secrets(), members);

@@ -404,7 +404,7 @@ impl Service {
                 .chain(status.keepers.iter().map(|it| &it.address));
             status.held =
                 listed.filter(|address| crate::holds::count(address, &state.store) > 0).cloned().collect();
-            status.standing = crate::holds::standing(replica, &state.store).map(|it| format!("{it:x}"));
+            status.standing = replica.standing(&state.store).map(|it| format!("{it:x}"));
             status.state_bytes = state.store.memory_bytes();
             status.history_s =
                 trimming::history_age(&state.store, &self.sightings, replica).map(|age| age.as_secs());

@@ -182,8 +182,7 @@ impl Calls {
             return;
         }
         if let Request::ChangeMembersIf(expected, _) = *call.request
-            && cx.applier.state().and_then(|it| crate::holds::standing(cx.replica, &it.store))
-                != Some(expected)
+            && cx.applier.state().and_then(|it| cx.replica.standing(&it.store)) != Some(expected)
         {
             // Its own first step has changed the standing. If the change is given up, the call times out.
             if !is_begun(call) {
