@@ -30,6 +30,7 @@ An ordinary keeper ensures that by erasing the record and waiting W. A power-saf
   outlast the keepers by a commit or an election. The voters' memory of the gates replaced it. It travels with the aged logs, so it needed no new field in the metadata.
 - **We had not seen that revisions could repeat.** The first model failed S6 in 4 of 14,000 schedules: three voters and two lying keepers drop a write while two voters keep their power.
   That is no blackout, so nothing leapt. An earlier model without elections could not show it.
+- **The first rule for that leapt too often:** also when a majority had lost its metadata, and keepers that had run all along cleared it. `rack` seed 2015 with `--keepers power-safe` showed it.
 - **Comparing the voters' memory with the keeper's end is not enough.** In seed 7,374 a deposed leader raised an image's end before the survey came. So the survey goes by the record of that very run, where it has one.
 - **Saving just one copy of the state** would take two syncs a batch, and not three. But a start cannot tell a copy that was torn from the newest one damaged. So damage to that and to the last entries would hide a commit. It was not built.
 - **Catching a disk by every acknowledgement** would be more sensitive than by its record. But the file of the commit has one copy, which an honest power cut can tear, and a wrong catch puts every node on that disk on record.

@@ -195,7 +195,9 @@ impl fmt::Display for Report {
         let Report { slowest_recovery_s: seconds, slowest_seed: seed, .. } = self;
         writeln!(f, "The slowest recovery took {seconds:.1} simulated seconds, in seed {seed}.")?;
         if let Some(Failure { seed, .. }) = self.failures.first() {
-            let flags = format!("--climate {:?} --keepers {:?}", self.climate, self.keepers).to_lowercase();
+            let keepers = clap::ValueEnum::to_possible_value(&self.keepers).expect("none is hidden");
+            let flags =
+                format!("--climate {:?} --keepers {}", self.climate, keepers.get_name()).to_lowercase();
             writeln!(
                 f,
                 "To replay the first failure: caulk-lab sim --first-seed {seed} --seeds 1 {flags} --trace"

@@ -102,7 +102,9 @@ impl<'a> KeptMajorities<'a> {
             self.has_stopped(majority)
                 || self.on_record(majority, |runs| has_voucher(runs, self.end, self.answers))
         };
-        all(self.answers).any(|it| !it.past_runs.moving.is_empty()) && !self.majorities.iter().all(is_denied)
+        all(self.answers).any(|it| !it.past_runs.moving.is_empty())
+            && !self.is_denied_for_all_runs()
+            && !self.majorities.iter().all(is_denied)
     }
 
     /// Row 4a: the keepers whose disks have not been heard, if one of them may have been sent entries. Even a commit that needed no keeper
