@@ -12,16 +12,20 @@ equal drops did that in 100 of 100 seeds, and a quiet cluster in 35. Only `--sur
 | Simulated mean for one client, against 3.60 ms | 5.38 ms | 3.80 ms |
 | At 1,000 writes a second, against 4.95 ms | 6.97 ms | 5.22 ms |
 | On the beat, against 11.7 ms | 13.6 ms | 12.2 ms |
-| CPU of both keepers at about 6,500 writes a second, against 21 ms a second | 35 to 41 | 47 to 49 |
-| Written by the keeper at that rate | 0.4 to 0.9 MB/s | 3.7 MB/s |
+| Real median at 8,000 writes a second, against 3.52 to 3.90 ms | 4.67 to 5.02 ms | 3.66 to 3.90 ms |
+| The 99th percentile, against 5.5 to 6.4 ms | 7.0 to 7.6 ms | 5.7 to 6.0 ms |
+| CPU of all seven, against 3.17 to 3.40 cores | 2.87 to 2.94, in fewer batches | 3.39 to 3.46 |
+| Of that, the backstop, against 0.04 | 0.10 | 0.12 to 0.13 |
+| Written by it | 1.5 MB/s in 730 writes | 6.7 MB/s in 1,000 writes |
 
-The simulated messages and syncs take up to 1 ms each. The last two rows are of real processes on a very busy machine, where the five voters took 1,000 to 1,300 ms a second, and the second keeper was often fed too.
+The simulated messages and syncs take up to 1 ms each. The real figures are of three runs of 6 s, with five voters and two keepers on one quiet machine of 32 cores and one disk, under
+`caulk-lab bench --rate 8000 --keys 2000`. Its CPUs waited at most 0.07 s for the host. They are from before entries were compressed. The comparison is with ordinary keepers.
 
-Told costs a second round trip and sync, which is far over the quarter that was allowed. [Its patch](backstops-told.patch) is as it was measured, and is not safe to ship: the commit's one file is
+Told costs a second round trip and sync, which is over the quarter that was allowed. [Its patch](backstops-told.patch) is as it was measured, and is not safe to ship: the commit's one file is
 overwritten in place, so a power cut can tear it. The model also shows that it is not enough for replies to wait, since a follower's read or watch reveals a commit too. So in both the commit itself waits.
 
-**For 100 clusters** a backstop's disk must take what 100 followers' logs do, without their checkpoints or fill. That is one sync for each batch and about 570 B for each write of the usual mix. A busy machine makes a batch every
-16 ms, so 100 busy clusters are about 6,000 syncs a second. At 8,000 writes a second each they are 460 MB/s, and the 2 to 3 s that are held take 1.4 GB. These are products, and were not run.
+**For 100 clusters** at that rate each, a backstop's disk must take about 100,000 syncs and 670 MB a second, and hold 2 GB. On busy machines a cluster makes a batch only every 16 ms, which leaves about 6,000 syncs
+and less padding. At 100 writes a second each, it is at most 10,000 syncs of one block. These are products, and were not run.
 
 ## Beginning and ending the duty
 
@@ -62,6 +66,7 @@ It is now left out of that rule. So when the voters are caught, an honest backst
 | backstop cut 0-2.4 s before | | 0 | 10 |
 
 With the backstop cut off 2.4 to 6 s before, it has been given up, and 7 of 40 lost a write in silence and 31 with a report. With two backstops, the first six rows lost nothing in 12 seeds each.
+So did 23 rows in 24 seeds each, with one backstop or two.
 When three honest machines of seven are damaged, 7 of 24 seeds ended in a refusal that the oracle excuses because no keeper vouches. Those were not traced.
 
 Without the flag, "keepers, L170" lost a write in silence in 3 of 40 seeds, the same at 1 write/s in 15, and "keepers, all drop" in 1. That agrees with the 5, 50 and 2 in 100 before. Rows without keepers run no new code.

@@ -13,7 +13,7 @@ A higher commit would also leave more voters out of those that can show where a 
 
 **Cost,** at about 7,000 writes a second, in two runs each on a very busy machine. Each keeper went from 4 to 6 ms of CPU a second to 10 to 11, beside 1,000 to 1,300 for the five voters. That adds
 1% to the cluster. The leader's two more messages for each batch were lost in the noise. `caulk-lab failover --scenarios keeper-cost` gave the keepers' share under load as 1.8 and 1.9% before, and 2.3 and 3.5% after,
-where it aims at 3%. It has not been run on a quiet machine.
+where it aims at 3%. On a quiet machine, which makes 1,000 batches a second, two keepers took 2.3 to 2.6% of the CPU. There is no such figure from before the notes.
 
 **What it does not do.** A keeper that loses power too has forgotten the note, and shows what it did before. So the rows of [the study](stamps.md) in which every machine goes dark gain nothing.
 
