@@ -1033,3 +1033,9 @@ The script is `in_flight/a_voter_acknowledges_with_the_write_that_makes_it_a_lea
   restarts one within the same instant. The check now asks what it did before of a keeper that has restarted, which is its commit and its entries. Of one that has kept running it also asks the notes.
 - **`power_safe/no_write_waits_when_two_followers_fall_silent`** asked that three single puts take under 10 ms beside a load, and times them in steps of 5 ms. One that waits for the load's batch takes 10.
   That failed in two of eight seeds without backstops, and in two of six with them. It now asks for under 15 ms. A put that had to age would take 2 s.
+
+## The capped disk tells how much is free
+
+The rack drill's returning nodes ran on a disk that could not tell, unlike any real one. Such a node makes every late segment on its own thread, since it must
+know that the entries fit. The cap now passes on what the device says. Its rates, the load and the judge are as before. A node that knows of free room also keeps
+the log from before a jump for longer, and so recycles less. [The comparison](../catching-up-beside-clients.md) has this disk on both sides.

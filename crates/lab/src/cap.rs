@@ -126,20 +126,30 @@ impl Cap {
     }
 }
 
-/// Makes every read and write of `disk` wait for its turn.
-pub fn capped(disk: Arc<dyn Disk>, cap: Cap) -> Arc<dyn Disk> {
-    Arc::new(Capped { inner: disk, cap: Arc::new(cap) })
+/// Makes every read and write of `disk` wait for its turn. If that cannot tell how much is free, the `device` beneath it does, as any
+/// real disk would. A node that is not told makes each late segment on its own thread.
+pub fn capped(disk: Arc<dyn Disk>, device: Arc<dyn Disk>, cap: Cap) -> Arc<dyn Disk> {
+    Arc::new(CappedDisk { inner: disk, device, cap: Arc::new(cap) })
 }
 
-/// A disk, or one of its files.
-struct Capped<T> {
-    inner: T,
+struct CappedDisk {
+    inner: Arc<dyn Disk>,
+    device: Arc<dyn Disk>,
     cap: Arc<Cap>,
 }
 
-impl Disk for Capped<Arc<dyn Disk>> {
+struct CappedFile {
+    inner: Box<dyn File>,
+    cap: Arc<Cap>,
+}
+
+impl Disk for CappedDisk {
     fn block_bytes(&self) -> u64 {
         self.inner.block_bytes()
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.inner.free_bytes().or_else(|| self.device.free_bytes())
     }
 
     fn subvolume(&self) -> Option<Subvolume> {
@@ -151,11 +161,11 @@ impl Disk for Capped<Arc<dyn Disk>> {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(Capped { inner: self.inner.open(name)?, cap: self.cap.clone() }))
+        Ok(Box::new(CappedFile { inner: self.inner.open(name)?, cap: self.cap.clone() }))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(Capped { inner: self.inner.create(name)?, cap: self.cap.clone() }))
+        Ok(Box::new(CappedFile { inner: self.inner.create(name)?, cap: self.cap.clone() }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -171,7 +181,7 @@ impl Disk for Capped<Arc<dyn Disk>> {
     }
 }
 
-impl File for Capped<Box<dyn File>> {
+impl File for CappedFile {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         let bytes = self.inner.read(offset, into)?;
         self.cap.spend(Use::Read, bytes).map(|()| bytes)

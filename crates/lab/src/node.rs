@@ -25,7 +25,7 @@ pub fn run(args: Args) -> Result<()> {
     let cap = args.cap.as_deref().map(Cap::open).transpose()?;
     serve(args.serve, |device| match cap {
         // Outermost, so that the faulty disk's own reading is not charged to the node.
-        Some(cap) => capped(folder.wrap(device), cap),
+        Some(cap) => capped(folder.wrap(device.clone()), device, cap),
         None => folder.wrap(device),
     })
 }

@@ -108,6 +108,12 @@ impl Config {
         self.request_timeout + self.longest_ageing()
     }
 
+    /// A node goes on beside a write for so long. Then it waits for the disk, and is silent like a dead node. So its peers replace it, and
+    /// nothing piles up behind a disk that hangs.
+    pub(crate) fn write_patience(&self) -> Duration {
+        self.election_timeout / 4
+    }
+
     /// A lease outlasts its time to live by this much, for the reply to its last renewal to arrive.
     pub(crate) fn lease_grace(&self) -> Duration {
         self.election_timeout / 4

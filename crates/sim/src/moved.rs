@@ -10,6 +10,8 @@ pub struct Bytes {
     pub paid: u64,
     /// How many jobs have done that.
     pub jobs: u64,
+    /// The most that one of them has written.
+    pub at_once: u64,
 }
 
 #[derive(Default)]
@@ -33,7 +35,9 @@ impl Moved {
 
     pub fn note_job(&mut self, name: &'static str, paid: u64, activity: &Activity) {
         let bytes = self.by_job.entry(name).or_default();
+        let before = bytes.written;
         bytes.add(activity);
+        bytes.at_once = bytes.at_once.max(bytes.written - before);
         bytes.paid += paid;
         bytes.jobs += 1;
     }

@@ -34,10 +34,21 @@ impl Consensus {
         self.cx.log.holes_in(range)
     }
 
-    /// R9: whether the fetched entries of `segment` may wait in memory until they have all come. Once this no longer holds, they must
-    /// be [released](Self::handle_released).
+    /// R9: whether the fetched entries of `span` may wait in memory. Once this no longer holds, they must be
+    /// [released](Self::handle_released).
+    pub fn may_hold(&self, span: &Range<Offset>) -> bool {
+        self.repair.may_hold(span, self.leader().is_some() && !self.is_surveying(), &self.cx)
+    }
+
+    /// The same for those of a `segment`, until they have all come.
     pub fn may_gather(&self, segment: &Range<Offset>) -> bool {
-        self.repair.may_gather(segment, self.leader().is_some(), &self.cx)
+        self.may_hold(segment) && crate::repair::Repair::wants_whole(segment, &self.cx.log)
+    }
+
+    /// Whether an entry that is yet to come begins or ends at `edge`.
+    pub fn expects_entry_at(&self, edge: Offset) -> bool {
+        let holes = self.cx.log.yet_to_come(self.cx.log.holes().to_vec());
+        holes.iter().any(|hole| hole.after.end == edge || hole.last.end == edge)
     }
 
     /// The node keeps these entries of a hole in memory, out of a message that it is about to hand over.

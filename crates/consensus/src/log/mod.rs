@@ -54,7 +54,7 @@ pub struct Log {
     /// See [`Self::excuse`].
     is_excused: bool,
     unreadable: Unreadable,
-    /// Fetched entries that the node keeps in memory until it has their whole segment. For every rule they are still holes.
+    /// Fetched entries that the node keeps in memory for a while. For every rule they are still holes.
     gathered: Holdings,
     /// See [`crate::Found::unread`].
     unread: Option<Range<Offset>>,

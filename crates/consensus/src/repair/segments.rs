@@ -1,33 +1,37 @@
-//! R9: skipped log that the node gathers into whole segments, and writes aside from the log's own writes.
+//! R9: fetched log that the node gathers in memory, so that it holds up the log's own writes as little as can be.
 //!
 //! Gathered entries are only in memory. They count for nothing, except that they are not asked for again. So they may wait only
 //! while nothing else waits for just them.
 
 use super::Repair;
 use crate::context::Context;
-use crate::{Batch, EntryRange, Offset, Write};
+use crate::{Batch, EntryRange, Log, Offset, Write};
 use std::ops::Range;
 
 impl Repair {
-    /// Whether the fetched entries of `segment` may wait for each other.
-    pub fn may_gather(&self, segment: &Range<Offset>, is_led: bool, cx: &Context) -> bool {
+    /// Whether the fetched entries of `span` may wait in memory. A node `is_led` if it has a leader, and does not survey.
+    pub fn may_hold(&self, span: &Range<Offset>, is_led: bool, cx: &Context) -> bool {
         let log = &cx.log;
+        // An election may wait for a log that is not whole, and a peer that surveys for an entry that it has asked for.
+        let is_awaited = !is_led && !log.is_whole() || self.doubts.sought().any(|at| span.contains(&at));
+        log.is_anchored()
+            && cx.evidence.is_proven()
+            && !cx.is_halted()
+            && span.end <= log.commit().end
+            && !is_awaited
+    }
+
+    /// Whether all the entries of `segment` will be fetched, at about the same time.
+    pub fn wants_whole(segment: &Range<Offset>, log: &Log) -> bool {
         // The log on one side of such an entry may not be fetched for long, or ever.
         let mut borders = log.checkpoints().iter().map(|held| held.at.end);
         let in_segment = |hole: &EntryRange| {
             hole.last.end.min(segment.end).saturating_sub(hole.after.end.max(segment.start))
         };
-        let is_wanted_whole = log.holes().iter().map(in_segment).sum::<u64>() == segment.end - segment.start
-            && segment.end <= log.commit().end
-            && !borders.any(|end| segment.start < end && end < segment.end);
-        // An election may wait for a log that is not whole, and a peer that surveys for an entry that it has asked for.
-        let is_awaited = !is_led && !log.is_whole() || self.doubts.sought().any(|at| segment.contains(&at));
-        log.is_anchored()
-            && cx.evidence.is_proven()
-            && !cx.is_halted()
-            && log.skipped().covers(segment)
-            && is_wanted_whole
-            && !is_awaited
+        let bytes = segment.end - segment.start;
+        log.holes().iter().map(in_segment).sum::<u64>() == bytes
+            && [0, bytes].contains(&log.skipped().bytes_in(segment.clone()))
+            && !borders.any(|end| segment.start < end && end < segment.end)
     }
 
     pub fn on_gathered(&mut self, range: EntryRange, cx: &mut Context) {

@@ -18,7 +18,7 @@ pub struct Lender {
     /// `None` while it is lent.
     home: Option<Box<Storage>>,
     desk: Arc<Mutex<Desk>>,
-    errands: Vec<Errand>,
+    errands: Errands,
     /// The files that are out of use.
     removals: Vec<Box<dyn FnOnce() + Send>>,
     recyclable_bytes: Option<u64>,
@@ -39,16 +39,50 @@ struct Order {
     memory: SharedMemory,
     clock: Arc<dyn Clock>,
     parts: Vec<Write>,
-    errands: Vec<Errand>,
+    errands: Errands,
+}
+
+/// They are run before a write's parts, or after its sync.
+#[derive(Default)]
+struct Errands {
+    first: Vec<Errand>,
+    last: Vec<Errand>,
+}
+
+impl Errands {
+    fn run_around(
+        self,
+        parts: Vec<Write>,
+        storage: &mut Storage,
+        memory: &mut dyn Memory,
+    ) -> Result<Vec<Sequel>, Failure> {
+        let mut sequels =
+            self.first.into_iter().map(|errand| errand(storage)).collect::<Result<Vec<_>, _>>()?;
+        parts.into_iter().try_for_each(|part| storage.write(part, memory))?;
+        storage.sync()?;
+        for errand in self.last {
+            sequels.push(errand(storage)?);
+        }
+        Ok(sequels)
+    }
+}
+
+fn errand<T: Send + 'static>(
+    work: impl FnOnce(&mut Storage) -> Result<T, Failure> + Send + 'static,
+    sequel: impl FnOnce(&mut Open, &mut Context, T) -> Result<(), Failure> + Send + 'static,
+) -> Errand {
+    Box::new(|storage| {
+        let result = work(storage)?;
+        Ok(Box::new(|open, context| sequel(open, context, result)))
+    })
 }
 
 impl Desk {
     fn work(&mut self) {
         *self = match std::mem::take(self) {
             Desk::Ordered(Order { mut storage, mut memory, clock, parts, errands }) => {
-                let result = (parts.into_iter().try_for_each(|part| storage.write(part, &mut memory)))
-                    .and_then(|()| storage.sync())
-                    .and_then(|()| errands.into_iter().map(|errand| errand(&mut storage)).collect())
+                let result = errands
+                    .run_around(parts, &mut storage, &mut memory)
                     // R6: the process may die before the node has heard of this.
                     .map_err(|it| if it.is_displacement() { it } else { storage.close(it, &mut memory) });
                 Desk::Ended(storage, clock.now(), result)
@@ -87,14 +121,20 @@ impl Lender {
         work: impl FnOnce(&mut Storage) -> Result<T, Failure> + Send + 'static,
         sequel: impl FnOnce(&mut Open, &mut Context, T) -> Result<(), Failure> + Send + 'static,
     ) {
-        self.errands.push(Box::new(|storage| {
-            let result = work(storage)?;
-            Ok(Box::new(|open, context| sequel(open, context, result)))
-        }));
+        self.errands.last.push(errand(work, sequel));
+    }
+
+    /// The same, but before all that consensus has asked for.
+    pub fn errand_first<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&mut Storage) -> Result<T, Failure> + Send + 'static,
+        sequel: impl FnOnce(&mut Open, &mut Context, T) -> Result<(), Failure> + Send + 'static,
+    ) {
+        self.errands.first.push(errand(work, sequel));
     }
 
     pub fn has_errands(&self) -> bool {
-        !self.errands.is_empty()
+        !(self.errands.first.is_empty() && self.errands.last.is_empty())
     }
 
     /// Returns the work of writing and syncing `parts`, and then running the errands.

@@ -76,7 +76,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use successor::ForeignPeers;
-use work::{Backfill, Checkpointer, Gatherer, RanOut, ReadBack, Room};
+use work::{Backfill, Backlog, Checkpointer, Gatherer, RanOut, ReadBack, Room, Slices};
 
 /// One member's copy of the log, in whatever state its disk is.
 pub struct Replica {
@@ -174,7 +174,9 @@ struct Open {
     /// How much of the log has been fetched since it was last whole.
     repaired_bytes: u64,
     backfill: Backfill,
+    backlog: Backlog,
     gatherer: Gatherer,
+    slices: Slices,
     read_back: Option<ReadBack>,
     checkpointer: Checkpointer,
     scrubber: Scrubber,

@@ -3,7 +3,7 @@
 //! Nothing may be promised before it is durable. Consensus holds each promise until `writes` has ended its write.
 
 use super::scrub::Scrubber;
-use super::work::{Backfill, Checkpointer, Gatherer, Room};
+use super::work::{Backfill, Backlog, Checkpointer, Gatherer, Room, Slices};
 use super::{Context, Lender, Open, Peers};
 use caulk_consensus::{AckBound, Consensus, Member, Message, gap_depends_on_the_clock, leaps_in_doubt};
 use caulk_storage::{self as storage, Boot, Failure};
@@ -34,7 +34,9 @@ impl Open {
             read_metadata_at: now,
             repaired_bytes: 0,
             backfill: Backfill::default(),
+            backlog: Backlog::default(),
             gatherer: Gatherer::default(),
+            slices: Slices::default(),
             read_back: None,
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now, context.config.scrub_interval, boot.checked_from),
@@ -73,6 +75,7 @@ impl Open {
                 context.counters.bytes_fetched += batch.range.bytes();
                 self.repaired_bytes += batch.range.bytes();
                 self.gather(context, batch);
+                self.slice(context, batch);
             }
             self.look_before_filling(context, &self.consensus.holes_in(&batch.range))?;
         }
@@ -98,7 +101,9 @@ impl Open {
         self.consensus.set_wall_clock(context.now(), context.machine.clock.wall_clock());
         self.measure_disk(context)?;
         self.review_unread(context);
+        self.review_backlog(context);
         self.review_gathered(context)?;
+        self.review_slices(context)?;
         self.consensus.advance(context.now());
         if let Some(configuration) = self.consensus.wanted_entry()
             && let Some(leader_id) = self.consensus.may_propose()

@@ -6,10 +6,6 @@ use crate::packet::Packet;
 use caulk_consensus::{Consensus, EntryId, LeaderId, Time, Write, WriteNumber};
 use caulk_storage::{Failure, Memory, Storage};
 
-/// A node goes on beside a write for this part of an election timeout. Then it waits for the disk, and is silent like a dead node.
-/// So its peers replace it, and nothing piles up behind a disk that hangs.
-const PATIENCE_PER_ELECTION_TIMEOUT: u32 = 4;
-
 /// A write that has begun. Consensus knows what it carries, and has yet to hear that it is synced.
 pub struct InFlight {
     pub number: WriteNumber,
@@ -46,6 +42,7 @@ impl Standing {
 impl Open {
     /// Lets out what it can, and begins the next write if none is in flight.
     pub(super) fn keep_writing(&mut self, context: &mut Context) -> Result<(), Failure> {
+        self.review_late_spare(context);
         // Until a jump is saved, the old log looks as if it would keep its room.
         let has_jumped = self.written.end.end < self.consensus.log().chain().start().end;
         if has_jumped || self.standing_on_disk != Some(Standing::of(&self.consensus)) {
@@ -63,6 +60,10 @@ impl Open {
     }
 
     pub(super) fn can_begin_write(&self) -> bool {
+        self.has_next_write() && !self.room.awaits_spare()
+    }
+
+    fn has_next_write(&self) -> bool {
         self.consensus.can_begin_write() || self.in_flight.is_none() && self.storage.has_errands()
     }
 
@@ -72,8 +73,7 @@ impl Open {
 
     /// When the node stops going on beside the write in flight.
     pub(super) fn write_deadline(&self, context: &Context) -> Time {
-        let patience = context.config.election_timeout / PATIENCE_PER_ELECTION_TIMEOUT;
-        self.in_flight.as_ref().map_or(Time::MAX, |write| write.began_at + patience)
+        self.in_flight.as_ref().map_or(Time::MAX, |write| write.began_at + context.config.write_patience())
     }
 
     /// The commit, as far as this node's own log has been synced. So whatever it applies is on its disk, and in its memo (R6).
@@ -105,7 +105,7 @@ impl Open {
     /// Makes all that consensus has decided durable, and waits for that.
     pub(super) fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
         self.end_write(context)?;
-        while self.can_begin_write() {
+        while self.has_next_write() {
             _ = self.begin_write(context)?;
             self.end_write(context)?;
         }
@@ -155,9 +155,10 @@ impl Open {
 
     /// Waits for the write in flight, if there is one, and acts on its end.
     pub(super) fn end_write(&mut self, context: &mut Context) -> Result<(), Failure> {
-        let Some(InFlight { number, end, cuts, .. }) = self.in_flight.take() else { return Ok(()) };
+        let Some(InFlight { number, began_at, end, cuts }) = self.in_flight.take() else { return Ok(()) };
         let sequels = self.storage.take_back(&*context.machine.clock)?;
         self.consensus.handle_synced(context.now(), number);
+        self.note_write(context, end.end.saturating_sub(self.written.end.end), context.now() - began_at);
         self.written.end = end;
         if cuts {
             self.look_before_rewriting(context, end.end)?;

@@ -7,7 +7,8 @@ use crate::nodes::NodeId;
 
 impl Story {
     /// What a node, or its jobs that are `named` so, have `read` and `written` since it started, and how much of the former was `unpaid`.
-    /// It also counts those `jobs`. Each that is asked for is compared with that limit, and must be `over` another.
+    /// It also counts those `jobs`, and the most that one wrote `at-once`.
+    /// Each that is asked for is compared with that limit, and must be `over` another.
     pub fn moved(&self, member: NodeId, args: &Args) -> Result {
         let (job, least) = (args.get("named"), args.number("over")?);
         let bytes = self.world[member].moved.by(job);
@@ -18,6 +19,7 @@ impl Story {
             ("written", bytes.written, least),
             ("unpaid", unpaid, None),
             ("jobs", bytes.jobs, least),
+            ("at-once", bytes.at_once, None),
         ] {
             findings.extend(args.number(key)?.map(|most| match least {
                 Some(least) if (least..most).contains(&bytes) => format!("{least} to {most} {key}"),
@@ -71,6 +73,12 @@ const WITHOUT_A_CHECKPOINT: &str =
 fn a_fault_at_any_step_of_a_fetched_segment_costs_only_time() {
     survives_each_step(WITHOUT_LOG, "segment", 30);
     survives_each_step(&WITHOUT_LOG.replace("cluster 5", "cluster 5 deferred-writes"), "segment", 30);
+}
+
+#[test]
+fn a_fault_at_any_step_of_a_repair_in_slices_costs_only_time() {
+    let before = "cluster 5 deferred-writes segment=262144\npower-loss n5\nput a=1\nfill puts=40 bytes=1000\nload pause=50ms";
+    survives_each_step(before, "fetch", 30);
 }
 
 #[test]

@@ -49,11 +49,14 @@ impl Demand {
         }
     }
 
-    /// Call it in each step, with the `room` that the log has left.
-    pub fn want(&mut self, now: Time, room: u64, segment_bytes: u64) -> Want {
-        let is_brisk = self.needed_at.is_some_and(|at| now < at + BRISK);
-        let (needed, stock) =
-            if is_brisk { (segment_bytes, 0) } else { (segment_bytes * 5 / 8, self.stock_bytes) };
+    /// Call it in each step, with the `room` that the log has left. A node `is_behind` until it has all the log and its state.
+    pub fn want(&mut self, now: Time, room: u64, segment_bytes: u64, is_behind: bool) -> Want {
+        let was_needed_within = |time| self.needed_at.is_some_and(|at| now < at + time);
+        let is_brisk = was_needed_within(BRISK);
+        // The disk of a busy member that catches up has nothing to spare for a stock, and a segment takes long to prepare.
+        let is_tight = is_brisk || is_behind && was_needed_within(STOCK_LASTS);
+        let needed = if is_tight { segment_bytes } else { segment_bytes * 5 / 8 };
+        let stock = if is_brisk { 0 } else { self.stock_bytes };
         if self.is_stocking && room < needed {
             self.on_ordered(now, true);
         }
@@ -105,7 +108,7 @@ mod tests {
             end += 1000 * if ms < 16_000 { 4 } else { megabytes_per_s };
             let (now, room) = (Time::from_millis(ms), prepared_to - end);
             demand.measure(now, end, &config, None);
-            let Want { is_brisk, needed, stock } = demand.want(now, room, segment);
+            let Want { is_brisk, needed, stock } = demand.want(now, room, segment, false);
             if unfilled > 0 {
                 let takes_ms = if began_briskly || 2 * room < unfilled { 100 } else { 700 };
                 unfilled -= unfilled.min(segment / takes_ms);

@@ -2,25 +2,30 @@
 //! writes much becomes a job. This module starts those, and acts on their outcomes.
 
 mod backfill;
+mod backlog;
 mod checkpoints;
 mod claim;
 mod demand;
 mod gatherer;
+mod late_spare;
 mod maps;
 mod room;
+mod slices;
 mod tasks;
 
 pub use backfill::Backfill;
+pub use backlog::Backlog;
 pub use checkpoints::{Checkpointer, ChunkRun, Copies, CopyStep, ReadBack, next_copy};
 pub use gatherer::Gatherer;
 pub use room::{RanOut, Room};
+pub use slices::Slices;
 
 use super::read_only::ReadOnly;
 use super::scrub::Scrubbed;
 use super::{Context, Open, Replica};
 use crate::api::Output;
 use crate::job::{Done, Job, Pace, Priority};
-use caulk_consensus::{Batch, FetchResponse, Member, Offset, Spans, WriteNumber};
+use caulk_consensus::{Batch, FetchResponse, Member, Offset, Spans, Task, WriteNumber};
 use caulk_storage::{Failure, FetchedSegment, ReadError, SavedMaps, Spare};
 use std::ops::Range;
 
@@ -161,6 +166,10 @@ impl Open {
             Outcome::Checked(checked) => {
                 checked.as_ref().err().cloned().map_or(Ok(()), |span| self.examine_log(context, span))?;
                 self.consensus.handle_checked(context.now(), checked.ok());
+            }
+            // The first are asked for with the target, before any leader has been heard.
+            Outcome::Allowed(peer) if self.consensus.awaits_commit() => {
+                self.room.hold(Task::Allowance { peer, bytes: 0 })
             }
             Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
             Outcome::Checkpoint(outcome) => self.finish_checkpoint_job(context, outcome)?,

@@ -4,6 +4,7 @@
 //! also how a full disk is noticed early, while the log still has room for the entries that free some.
 
 use super::demand::{Demand, Race, Want};
+use super::late_spare::LateSpare;
 use super::maps::Maps;
 use super::{Outcome, pay};
 use crate::api::Level;
@@ -11,7 +12,7 @@ use crate::job::Priority;
 use crate::log::{Context, Open};
 use crate::packet::Packet;
 use caulk_consensus::{Member, Offset, Task, Time};
-use caulk_storage::{Failure, Spare};
+use caulk_storage::{Failure, HEADER_BYTES, Spare};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -38,6 +39,7 @@ pub struct Room {
     /// For the same job: the log will soon need that segment, so it may no longer wait for the budget.
     is_short: Arc<AtomicBool>,
     demand: Demand,
+    late_spare: LateSpare,
     pub(super) maps: Maps,
     /// When to look again at how much of the disk is free.
     measure_at: Time,
@@ -94,7 +96,13 @@ impl Room {
     pub fn deadline(&self) -> Time {
         let retry_at =
             if let NextSegment::Failed { retry_at, .. } = self.next { retry_at } else { Time::MAX };
-        if let Deletion::DueBy(time) = self.deletion { retry_at.min(time) } else { retry_at }
+        let due_by = if let Deletion::DueBy(time) = self.deletion { time } else { Time::MAX };
+        retry_at.min(due_by).min(self.late_spare.deadline())
+    }
+
+    /// Whether the next write waits for the segment that is being prepared.
+    pub fn awaits_spare(&self) -> bool {
+        self.late_spare.is_awaited()
     }
 
     /// A checkpoint, or chunks of one, were to be written.
@@ -281,9 +289,26 @@ impl Open {
         }
     }
 
+    pub(in crate::log) fn review_late_spare(&mut self, context: &Context) {
+        let (end, next) = (self.consensus.log().end().end, self.storage.unwritten().end);
+        let is_needed = matches!(self.room.next, NextSegment::Preparing { .. })
+            && (next..next + context.config.segment_bytes).contains(&(end + HEADER_BYTES as u64 - 1));
+        self.room.late_spare.review(is_needed, context.now(), context.config.election_timeout / 2);
+    }
+
+    /// How far the log can still grow, beyond what is about to be written.
+    fn log_room(&self) -> u64 {
+        let log = self.consensus.log();
+        // By the time that the end of its target is committed, the leader has as much again for it.
+        let expected = if self.consensus.awaits_commit() { log.end().end - log.commit().end } else { 0 };
+        if self.room.awaits_spare() { 0 } else { self.storage.room().saturating_sub(expected) }
+    }
+
     pub(super) fn prepare_segment(&mut self, context: &mut Context) {
-        let (room, segment) = (self.storage.room(), context.config.segment_bytes);
-        let Want { is_brisk, needed, stock } = self.room.demand.want(context.now(), room, segment);
+        let room = self.log_room();
+        let segment = context.config.segment_bytes;
+        let is_behind = !self.consensus.log().is_complete() || !context.loaded.can_execute_writes();
+        let Want { is_brisk, needed, stock } = self.room.demand.want(context.now(), room, segment, is_behind);
         self.room.log_bytes.store(room, Relaxed);
         self.room.is_short.store(room < needed, Relaxed);
         let due = match self.room.next {
@@ -312,8 +337,9 @@ impl Open {
             return self.room.next = NextSegment::NotNeeded;
         }
         self.room.next = NextSegment::Preparing { full: !self.room.is_left() };
+        let wanted = enough + self.storage.room() - room;
         self.storage.errand(
-            move |storage| Ok(storage.spare_wanted(enough)),
+            move |storage| Ok(storage.spare_wanted(wanted)),
             move |open, context, spare| {
                 match spare {
                     Some(spare) => open.start_preparing(context, spare, needed, is_brisk),
@@ -325,15 +351,19 @@ impl Open {
     }
 
     fn start_preparing(&mut self, context: &mut Context, spare: Spare, needed: u64, is_brisk: bool) {
-        let (room, segment) = (self.storage.room(), context.config.segment_bytes);
+        let (room, segment) = (self.log_room(), context.config.segment_bytes);
         let priority = if room < needed { Priority::Client } else { Priority::Room };
         self.room.demand.on_ordered(context.now(), room < needed);
         let (room, is_short, mut unfilled) =
             (self.room.log_bytes.clone(), self.room.is_short.clone(), segment);
+        let on_step = self.room.late_spare.watch();
         self.start(context, "prepare", priority, move |pace| {
             pace.raise_when(is_short.clone(), Priority::Client);
             let mut race = Race::default();
-            let least = &mut |left| race.least_step(left, room.load(Relaxed), is_short.load(Relaxed));
+            let least = &mut |left| {
+                on_step();
+                race.least_step(left, room.load(Relaxed), is_short.load(Relaxed))
+            };
             Outcome::Prepared(spare.prepare_in_steps(least, &mut |bytes| {
                 // At full speed, a segment is prepared at least twice as fast as the log is written.
                 pay(pace, bytes, is_brisk || 2 * room.load(Relaxed) < unfilled);
@@ -348,8 +378,10 @@ impl Open {
         spare: Result<Spare, Failure>,
     ) -> Result<(), Failure> {
         self.room.demand.on_delivered();
+        self.room.late_spare = LateSpare::default();
         match spare {
-            Ok(spare) => self.storage.errand(
+            // The entries of the same write may need it.
+            Ok(spare) => self.storage.errand_first(
                 |storage| storage.install(spare),
                 |open, _, ()| {
                     open.room.next = NextSegment::NotNeeded;

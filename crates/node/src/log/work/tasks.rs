@@ -41,8 +41,11 @@ impl Open {
             }
             Task::Allowance { .. }
                 if self.awaits_room(context)
+                    || self.consensus.awaits_commit()
+                    || self.gives_way(context)
                     || self.backfill_waits(context)
-                    || self.gatherer.is_backed_up(context) =>
+                    || self.gatherer.is_backed_up(context)
+                    || self.slices.is_backed_up(&context.config) =>
             {
                 self.room.hold(task)
             }

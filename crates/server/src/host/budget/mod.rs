@@ -140,7 +140,7 @@ impl Budget {
         let latest = self.starting_until.lock().unwrap_or_else(|| Instant::now() + LONGEST_LEASE);
         let began = Instant::now();
         let place = loop {
-            match share.with(|share| share.begin_call(class, bytes)) {
+            match share.with(|share| share.begin_call(class, bytes, Some(self.cap).filter(|&cap| cap > 0))) {
                 Some(Some(place)) => break place,
                 Some(None) if Instant::now() < latest => sleep(LOOK_FOR_PLACE.max(began.elapsed() / 4)),
                 _ => return call(PIECE_BYTES),

@@ -143,7 +143,7 @@ impl Machine {
                         Duration::ZERO => job.step = Step::Admitted,
                         wait => job.wakes_at = *now + wait.min(100 * MS),
                     },
-                    Step::Admitted => match share.begin_call(job.class, UNIT) {
+                    Step::Admitted => match share.begin_call(job.class, UNIT, None) {
                         Some(place) => job.step = Step::Calling { place, began: *now, left: UNIT },
                         None => job.wakes_at = *now + MS / 2,
                     },
@@ -256,7 +256,7 @@ fn few_calls_are_in_flight_on_a_disk_that_stalls() {
 fn the_places_and_turns_of_nodes_that_die_come_free() {
     let (mut machine, class) = (Machine::new(1000, MS / 10, 250), class_of(Priority::Scrub).unwrap());
     machine.run(1);
-    while machine.share.begin_call(class, UNIT).is_some() {}
+    while machine.share.begin_call(class, UNIT, None).is_some() {}
     assert_eq!(std::iter::from_fn(|| machine.share.begin_turn()).count(), TURNS);
     let mut machine = machine.with(27, Priority::Scrub);
     assert!(machine.run(3).rates[0] >= 400);
@@ -274,4 +274,14 @@ fn a_turn_lasts_while_it_is_renewed_and_ends_when_it_is_given_back() {
     }
     machine.share.end_turn(turns[0]);
     assert!(machine.share.begin_turn().is_some());
+}
+
+#[test]
+fn a_low_cap_leaves_few_places_although_the_first_syncs_were_slow() {
+    let places = |cap| {
+        let mut share = Share::default();
+        share.note_syncs(Syncs { count: 1, bytes: 4096, time: 20 * MS });
+        std::iter::from_fn(|| share.begin_call(class_of(Priority::Repair).unwrap(), UNIT, cap)).count()
+    };
+    assert_eq!([None, Some(20_000_000)].map(places), [24, 2]);
 }

@@ -16,7 +16,7 @@ const CLIENTS_PERCENT: u64 = 75;
 /// Of what they use beyond that share, only this much is carried forward.
 const MOST_OWED_BY_CLIENTS: Duration = Duration::from_millis(250);
 
-/// In a burst they may go beyond their share by this much in all, at the cost of whatever is less urgent than a repair. So they
+/// In a burst they may go beyond their share by this much in all, at the cost of all that no quorum waits for. So they
 /// have the whole disk for four seconds, in which to make up for an outage.
 const CLIENTS_BURST: Duration = Duration::from_secs(1);
 /// The most that [`Schedule::refund`] saves up.
@@ -74,9 +74,9 @@ impl Schedule {
     /// Returns how much of the time that has `passed` was theirs.
     fn serve_clients(&mut self, passed: u64) -> u64 {
         let share = passed / 100 * CLIENTS_PERCENT;
-        let for_repairs = self.queues.backlog(0..REPAIR + 1);
+        let for_quorums = self.queues.backlog(0..REPAIR);
         let burst_left = (CLIENTS_BURST.as_nanos() as u64).saturating_sub(self.burst);
-        let beyond = (passed - share).saturating_sub(for_repairs).min(burst_left);
+        let beyond = (passed - share).saturating_sub(for_quorums).min(burst_left);
         let served = self.owed_by_clients.min(share + beyond);
         self.owed_by_clients -= served;
         self.refundable = (self.refundable + served).min(MOST_REFUNDABLE.as_nanos() as u64);
@@ -154,8 +154,12 @@ mod tests {
 
     /// The percentage of the budget that a far follower's loading gets in each second, in which the clients move so many percent.
     fn loading_beside<const N: usize>(clients: [u32; N]) -> [u64; N] {
-        let (mut schedule, loading, mut ticks) = (Schedule::default(), REPAIR + 1, 1..);
-        schedule.enqueue(loading, Duration::from_secs(100));
+        share_beside(REPAIR + 1, clients)
+    }
+
+    fn share_beside<const N: usize>(class: usize, clients: [u32; N]) -> [u64; N] {
+        let (mut schedule, mut ticks) = (Schedule::default(), 1..);
+        schedule.enqueue(class, Duration::from_secs(100));
         clients.map(|percent| {
             let before = schedule.queues.backlog(0..CLASSES);
             for tick in ticks.by_ref().take(1000) {
@@ -175,6 +179,12 @@ mod tests {
     fn a_burst_of_the_clients_stops_a_loading_but_not_for_ever() {
         assert_eq!(loading_beside([110, 110, 110, 110, 110, 110]), [0, 0, 0, 0, 25, 25]);
         assert_eq!(loading_beside([110, 110, 110, 110, 110, 0, 0, 110])[7], 0, "it comes back");
+    }
+
+    #[test]
+    fn a_burst_of_the_clients_stops_only_a_repair_that_no_quorum_waits_for() {
+        assert_eq!(share_beside(REPAIR, [110; 6]), [0, 0, 0, 0, 25, 25]);
+        assert_eq!(share_beside(QUORUM, [110; 6]), [25; 6]);
     }
 
     /// H252.

@@ -112,15 +112,18 @@ impl Share {
         &self.steering
     }
 
-    fn places(&self, class: usize) -> usize {
-        let places = ((self.steering.window() / PIECE_BYTES as f64).ceil() as usize).clamp(1, MOST_PLACES);
+    /// For work that moves so many bytes a second at `most`.
+    fn places(&self, class: usize, most: f64) -> usize {
+        let places =
+            ((self.steering.window(most) / PIECE_BYTES as f64).ceil() as usize).clamp(1, MOST_PLACES);
         if is_urgent(class) { LEAST_URGENT_PLACES.max(2 * places) } else { places }
     }
 
     /// In bytes a second. By Little's law, calls get through at their speed times the number in flight.
     pub fn rate(&self, class: usize) -> f64 {
         let spare = self.steering.spare();
-        let through = self.steering.speed_of_a_call().map(|speed| speed * FILLED * self.places(class) as f64);
+        let through =
+            self.steering.speed_of_a_call().map(|speed| speed * FILLED * self.places(class, f64::MAX) as f64);
         let rate = match is_urgent(class) {
             true => through.unwrap_or(FIRST_RATE.max(spare)),
             false => through.map_or(spare, |through| through.min(spare)),
@@ -128,13 +131,15 @@ impl Share {
         rate.max(LEAST_RATE)
     }
 
-    pub fn begin_call(&mut self, class: usize, bytes: usize) -> Option<Place> {
+    /// A node whose budget has a `cap` needs no more places than that rate fills. More would only take the disk's turns from its log.
+    pub fn begin_call(&mut self, class: usize, bytes: usize, cap: Option<u64>) -> Option<Place> {
         let steering = &self.steering;
         let piece_bytes = if steering.are_clients_writing() { PIECE_BYTES } else { usize::MAX };
         let expected = steering.speed_of_a_call().map_or(0.0, |speed| bytes as f64 / speed);
         let lasts = Duration::try_from_secs_f64(LEASE_PER_CALL * expected).unwrap_or(LONGEST_LEASE);
         let lapses = self.at + lasts.clamp(SHORTEST_LEASE, LONGEST_LEASE).as_nanos() as u64;
-        let lease = self.in_flight.take(self.places(class), lapses)?;
+        let lease =
+            self.in_flight.take(self.places(class, cap.map_or(f64::MAX, |cap| cap as f64)), lapses)?;
         Some(Place { lease, piece_bytes })
     }
 

@@ -103,9 +103,9 @@ impl Steering {
         self.base.unwrap_or(0.0)
     }
 
-    /// How many bytes may be in flight. A write of the log and its sync may each have to wait for those.
-    pub fn window(&self) -> f64 {
-        self.spare * (self.base() + LEAST_ALLOWANCE / 2.0)
+    /// How many bytes may be in flight, at no more than the rate `most`. A write of the log and its sync may each have to wait for those.
+    pub fn window(&self, most: f64) -> f64 {
+        self.spare.min(most) * (self.base() + LEAST_ALLOWANCE / 2.0)
     }
 
     pub fn are_clients_writing(&self) -> bool {
