@@ -204,7 +204,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Judging whether the full rate lasts](the-full-rate-lasts.md)
 - [Harder drills: fewer members down, private shares and a disk that slows](harder-drills.md)
 - [One planner for catching up](catching-up.md), with [the shortcut that was taken out](catching-up-shortcut.patch)
-- [Catching up beside the clients](catching-up-beside-clients.md)
+- [Catching up beside the clients](catching-up-beside-clients.md), with [scrubbing after the backfill](scrubbing-after-the-backfill.patch), which gained nothing
 - [Moving fewer bytes on a full machine](fewer-bytes.md), with [fewer checkpoints](fewer-checkpoints.patch), which lost
 - [Where the time goes in a rack outage](where-the-time-goes.md)
 - [Why a full machine falls below its rate](full-machine-trace.md), with [the experiments](full-machine-trace.patch)

@@ -59,6 +59,8 @@ and were taken with the shortcut in. [The patch](catching-up-shortcut.patch) put
 
 ## What is left
 
+[A later entry](catching-up-beside-clients.md) takes up the first two.
+
 - **Past the retained log the member's disk is saturated.** The log grows by 6.4 MB/s there, and each member wrote about 10 MB/s of fill on its own thread, in steps
   of up to 1.2 s. Its fetches must give way while commits wait for it, and the segments that a jump leaves behind should be recycled.
 - **A member that catches up still drags the p99.** Its log showed steps that waited 0.5 to 1.1 s for the disk, with thousands of slow calls after each. Calls that it only
