@@ -48,7 +48,7 @@ A wrong guess: the first version still filled inline. The drill's disk [could no
 ## Results
 
 The virtual machines had 32 AMD EPYC cores, and ran nine drills at once, at a load of 30 to 40. Their processors waited 9 s in 10,300, and 7 s in 4,800. Each figure is of seeds 1, 2 and 3, in seconds.
-The first set still had the patch above, and began segments early on all nodes. The second is the final code, on top of milestones, **so its gain over the first is theirs.** No run lost a write or refused needlessly.
+The first set still had the patch above, and began segments early on all nodes. The second has neither, and is on top of milestones, **so its gain over the first is theirs.** No run lost a write or refused needlessly.
 
 | Case | Figure | Before | First set | With milestones | Target |
 |---|---|---|---|---|---|
@@ -79,4 +79,5 @@ The audit's `storm-laggards` held in two runs of drafts, at about 1,200 and 2,40
   makes needless. Either that or the checkpoints must go.
 - **A jump still fills one segment on the node's thread,** for 0.75 s, and calls that the node only forwards wait for it.
 - **Without some segments, the clients' backlog is written by 2.0 s.** In the slower runs the p99 then stayed at 200 to 330 ms for another second. In the one that we traced, a member was filling two segments.
+- **Two first writes took 1.0 s with milestones,** and were not traced. That is the usual 0.25 s and one fill on the node's thread, so we suspect a target beyond the segments in stock.
 - H1161 is as it was.

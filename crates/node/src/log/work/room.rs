@@ -307,7 +307,9 @@ impl Open {
     pub(super) fn prepare_segment(&mut self, context: &mut Context) {
         let room = self.log_room();
         let segment = context.config.segment_bytes;
-        let is_behind = !self.consensus.log().is_complete() || !context.loaded.can_execute_writes();
+        // Only a proven node is sent new entries.
+        let is_behind = self.consensus.is_proven()
+            && !(self.consensus.log().is_complete() && context.loaded.can_execute_writes());
         let Want { is_brisk, needed, stock } = self.room.demand.want(context.now(), room, segment, is_behind);
         self.room.log_bytes.store(room, Relaxed);
         self.room.is_short.store(room < needed, Relaxed);
