@@ -10,6 +10,6 @@
 
 **Cost.** If only a bare majority is left just then, that commit takes W.
 
-**Test.** Script `keepers/the_first_commit_after_a_leap_does_without_keepers`. Planted bug `kept-after-a-leap`. Model `KeptAfterLeap`.
+**Test.** Scripts `keepers/the_first_commit_after_a_leap_does_without_keepers` and `power_safe/the_first_commit_after_a_leap_ages_all_the_same`. Planted bug `kept-after-a-leap`. Model `KeptAfterLeap`.
 
 **Since [L400](l400-a-staggered-blackout-lost-kept-writes.md)** a blackout is reported whenever no keeper vouches. The planted bugs and the model's variants that only widened the exception went with it.

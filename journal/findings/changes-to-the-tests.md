@@ -1039,3 +1039,18 @@ The script is `in_flight/a_voter_acknowledges_with_the_write_that_makes_it_a_lea
 The rack drill's returning nodes ran on a disk that could not tell, unlike any real one. Such a node makes every late segment on its own thread, since it must
 know that the entries fit. The cap now passes on what the device says. Its rates, the load and the judge are as before. A node that knows of free room also keeps
 the log from before a jump for longer, and so recycles less. [The comparison](../catching-up-beside-clients.md) has this disk on both sides.
+## A second reading of the changes that came with power-safe keepers
+
+Somebody who wrote none of these read them.
+
+| Change | Verdict |
+|---|---|
+| The oracle reads the metadata of a voter that turns into a learner | **It was looser than it had to be.** It held for every step that ends a node's proof, and reads what the files show, synced or not. A step with a failed sync is now judged by the memo alone again |
+| Chaos's `three_of_four_forgot` asks for four voters or a change | Stricter. It only adds a condition |
+| A broken declaration excuses a write that rested on keepers | As strict without the flag, and with a true one. The promise for one rack or three machines is checked before it |
+| Safe disks are spared drops and images | As strict for ordinary keepers, which three quarters of those seeds still have |
+| A keeper that has restarted is asked only for what it had synced | As strict. Before the notes, its end never passed its commit and its entries |
+| `the_first_commit_after_a_leap_does_without_keepers` waits 3 s more | Its put no longer tests that rule, since the leap's first commit has aged by then. Gates had already put the rule out of its reach. `power_safe/the_first_commit_after_a_leap_ages_all_the_same` now guards it |
+| Three puts may take under 15 ms, for 10 | **Looser by one step of its clock.** It still fails a put that waits the 10 ms after which keepers are fed |
+
+**A gap remains.** The oracle counts a refusal as correct when no voter has a commit, even if a backstop does or should. So no seed could have shown [L2102](../bugs/l2102-a-new-backstop-missed-some-writes.md).

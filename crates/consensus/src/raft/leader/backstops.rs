@@ -19,15 +19,15 @@ pub struct Lapse {
 
 impl Leader {
     /// As much of `commit`, which the voters could make, as the backstops allow.
-    pub(super) fn backed_part(&self, commit: EntryId, cx: &Context) -> EntryId {
+    pub(super) fn backed_part(&mut self, commit: EntryId, cx: &Context) -> EntryId {
+        let with = |duty| cx.log.configuration().keepers_with(duty);
+        let (awaited, is_unsettled) = (self.awaited_backstops(cx), with(Duty::Backstop).is_empty());
+        self.passed = with(Duty::Changing)
+            .filter(|it| self.passed.contains(it) || is_unsettled && !awaited.contains(it));
         let synced = |keeper| self.feed.safely_held(keeper).filter(|it| it.leader_id == self.id);
-        let ends = self.awaited_backstops(cx).iter().map(|keeper| synced(keeper).unwrap_or(cx.log.commit()));
+        let ends = awaited.iter().map(|keeper| synced(keeper).unwrap_or(cx.log.commit()));
         // A survey may not yet know to wait for one whose duty is changing, so no single one of those will do.
-        let limit = if cx.log.configuration().keepers_with(Duty::Backstop).is_empty() {
-            ends.min_by_key(|it| it.end)
-        } else {
-            ends.max_by_key(|it| it.end)
-        };
+        let limit = if is_unsettled { ends.min_by_key(|it| it.end) } else { ends.max_by_key(|it| it.end) };
         limit
             .filter(|it| it.end < commit.end)
             .map_or(commit, |it| std::cmp::max_by_key(it, cx.log.commit(), |it| it.end))
@@ -39,8 +39,9 @@ impl Leader {
         let with = |duty| cx.log.configuration().keepers_with(duty);
         match with(Duty::Backstop) {
             settled if !settled.is_empty() => settled,
-            _ if with(Duty::Changing).is_empty() || self.has_configuration_aged(cx) => Members::default(),
-            _ => with(Duty::Changing),
+            // One that is about to be a backstop must miss nothing, since no later entry is of use past a gap.
+            _ => with(Duty::Changing)
+                .filter(|it| !(self.has_configuration_aged(cx) && self.has_failed(it, cx))),
         }
     }
 
@@ -48,11 +49,16 @@ impl Leader {
     /// wait for them. It changes no quorum.
     pub(super) fn relieve_backstops(&mut self, cx: &Context) {
         let current = cx.log.configuration();
-        let failed = current.keepers_with(Duty::Backstop).filter(|keeper| self.has_failed(keeper, cx));
-        let may_append = self.has_opened(cx) && self.next_configuration.is_none() && self.transfer.is_none();
-        if failed.is_empty() || !may_append || !self.can_commit(cx) {
+        if !self.has_opened(cx) || self.next_configuration.is_some() || self.transfer.is_some() {
             return;
         }
+        self.failed = self.failed.filter(|keeper| current.keepers_with(Duty::Changing).contains(keeper));
+        // Commits wait for one that is on its way to being a backstop too, so its failure counts the same.
+        let failed = current.keepers_on_duty().except(self.failed).filter(|it| self.has_failed(it, cx));
+        if failed.is_empty() || !self.can_commit(cx) {
+            return;
+        }
+        self.failed = self.failed.union(failed);
         let spell = cx.config.election_timeout * RELAPSE_TIMEOUTS;
         self.lapses.retain(current.keeper_set());
         for keeper in failed.iter() {
@@ -62,12 +68,13 @@ impl Leader {
         }
         let duty =
             |info: &KeeperInfo| if failed.contains(info.member()) { Duty::Changing } else { info.duty };
-        self.next_configuration = Some(current.with_duties(duty).into());
+        self.next_configuration =
+            Some(current.with_duties(duty)).filter(|next| next != &**current).map(Into::into);
     }
 
-    /// Whether the next entry may be what lets a full backlog be committed.
-    pub(super) fn is_relieving_backstops(&self) -> bool {
-        self.next_configuration.as_ref().is_some_and(|it| !it.keepers_with(Duty::Changing).is_empty())
+    /// Whether the next configuration may be what lets a full backlog be committed, or stand in the way of that one.
+    pub(super) fn may_be_relieving_backstops(&self, cx: &Context) -> bool {
+        self.next_configuration.is_some() && !self.awaited_backstops(cx).is_empty()
     }
 
     /// The next duties, if any change is due. The last configuration is committed.
@@ -77,6 +84,7 @@ impl Leader {
             let is_ready = cx.version() >= Version::FOURTH
                 && self.feed.usable(keeper, cx).is_some()
                 && !self.has_failed(keeper, cx)
+                && !self.passed.contains(keeper)
                 && self.lapses[keeper].is_none_or(|lapse| lapse.rests_until <= cx.now);
             match info.duty {
                 Duty::None | Duty::Lapsed if is_ready => Duty::Changing,
