@@ -97,4 +97,3 @@ An idle spare had 25 MB, and took 1.5% of a core in redialling. After 30 refusal
 - A new leader counts silence from its election, so a cluster that changes leaders more often than `after` is not healed. `CaulkLeaderChanges` covers that.
 - A disk that hangs under a process that still answers with no error is left to a person.
 - Nothing limits how many spares on one machine copy at once, but for that machine's budget for its disk.
-- [This patch](healing-power-safe.patch) gives a spare keeper a power-safe machine, and keeps a healer from moving the lead into a larger rack. It needs a plan that knows of both.

@@ -18,7 +18,7 @@ pub use file::FleetFile;
 pub use lock::{Backups, Cluster, Founding, Lock, Machine, Member, Needs, Retirement, Stage, Tls, Trial};
 pub use lock::{Heal, PeerTls, Restored, Shipping};
 pub use plan::{Consent, Move, Plan, Reason, Running, RunningMember, plan};
-pub use plan::{TRIAL_VARIABLE, restore};
+pub use plan::{TRIAL_VARIABLE, is_smallest, restore};
 pub use ports::FORGOTTEN;
 pub use select::{Selection, Selector};
 pub use spares::Roll;

@@ -42,7 +42,7 @@ pub(super) fn spread(lock: &mut Lock, touched: &BTreeSet<&String>, selected: &BT
 }
 
 /// Whether no rack has fewer of a cluster's voters than `rack`. `racks` has that of each voter.
-pub(super) fn is_smallest(rack: &str, racks: &[&str]) -> bool {
+pub fn is_smallest(rack: &str, racks: &[&str]) -> bool {
     let size = |rack: &str| racks.iter().filter(|it| **it == rack).count();
     racks.iter().all(|other| size(rack) <= size(other))
 }

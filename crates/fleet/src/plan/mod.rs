@@ -10,6 +10,7 @@ mod placement;
 mod restoration;
 
 pub use adoption::{Running, RunningMember};
+pub use leaders::is_smallest;
 pub use machines::TRIAL_VARIABLE;
 pub use placement::{Move, Reason};
 pub use restoration::restore;
@@ -104,8 +105,8 @@ pub fn plan(
     plan.lock.remember_ports_of(old);
     plan.place(file, &wanted)?;
     plan.note_stranded();
-    plan.note_spares(old);
     plan.note_power_safety(old);
+    plan.note_spares(old);
     let touched = plan.placed.iter().chain(plan.moves.iter().map(|it| &it.cluster));
     let selected = wanted.iter().map(|(name, _)| *name);
     leaders::spread(&mut plan.lock, &BTreeSet::from_iter(touched), &BTreeSet::from_iter(selected));
@@ -173,30 +174,16 @@ impl Plan {
         }
     }
 
-    fn note_spares(&mut self, old: &Lock) {
-        let (lock, mut limited) = (&self.lock, Vec::new());
-        for (name, cluster) in &lock.clusters {
-            if cluster.is_founded() && old.clusters.get(name).is_none_or(|it| it.spares != cluster.spares) {
-                self.spares_changed.push(name.clone());
-            }
-            let falls_short = |spare| cluster.planned().any(|old| !lock.may_replace(cluster, old, spare));
-            limited.extend(cluster.spare_voter().is_some_and(falls_short).then_some(name));
-        }
-        if !limited.is_empty() {
-            self.notes.push(format!(
-                "The spare can replace only the voters of its own rack, which would otherwise get a majority, for {}. Add \
-                 machines to a rack with fewer of their voters, or add a rack.",
-                abbreviate(limited)
-            ));
-        }
-    }
-
     fn note_power_safety(&mut self, old: &Lock) {
         let lock = &self.lock;
         let keepers =
             || lock.clusters.iter().flat_map(|(name, it)| it.planned_keepers().map(move |it| (name, it)));
         let is_changed = |it: &&Member| {
-            it.keeper == Some(Stage::Added) && old.machine_of(it).power_safe != lock.machine_of(it).power_safe
+            it.keeper == Some(Stage::Added)
+                && old
+                    .machines
+                    .get(&it.machine)
+                    .is_some_and(|old| old.power_safe != lock.machine_of(it).power_safe)
         };
         let changed =
             BTreeSet::from_iter(keepers().map(|(_, it)| it).filter(is_changed).map(|it| &it.machine));
@@ -212,6 +199,24 @@ impl Plan {
             self.notes.push(format!(
                 "A keeper is on a machine that is not power-safe for {}. Mark two or more machines with room in every rack.",
                 abbreviate(ordinary)
+            ));
+        }
+    }
+
+    fn note_spares(&mut self, old: &Lock) {
+        let (lock, mut limited) = (&self.lock, Vec::new());
+        for (name, cluster) in &lock.clusters {
+            if cluster.is_founded() && old.clusters.get(name).is_none_or(|it| it.spares != cluster.spares) {
+                self.spares_changed.push(name.clone());
+            }
+            let falls_short = |spare| cluster.planned().any(|old| !lock.may_replace(cluster, old, spare));
+            limited.extend(cluster.spare_voter().is_some_and(falls_short).then_some(name));
+        }
+        if !limited.is_empty() {
+            self.notes.push(format!(
+                "The spare can replace only the voters of its own rack, which would otherwise get a majority, for {}. Add \
+                 machines to a rack with fewer of their voters, or add a rack.",
+                abbreviate(limited)
             ));
         }
     }

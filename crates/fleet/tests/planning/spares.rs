@@ -120,3 +120,18 @@ fn a_heal_outranks_a_plan_that_has_missed_it() {
         assert!(moves.iter().all(|it| it.from == other.machine && it.to != spare.machine));
     }
 }
+
+#[test]
+fn the_spare_keeper_is_power_safe_too_once_machines_are_marked() {
+    let text = format!("{LARGE}{HEAL}");
+    let marked = format!("{text}power-safe: m[001-010,035-044,069-078,102-111]\n");
+    for old in [Lock::default(), founded(&text)] {
+        let lock = plan(&marked, &old).unwrap().lock;
+        for (name, cluster) in &lock.clusters {
+            let mut keepers = cluster.planned_keepers().chain([cluster.spare_keeper().unwrap()]);
+            assert!(keepers.all(|it| lock.flags(name, it).contains_key("power-safe-disk")), "{cluster:?}");
+            assert!(!lock.flags(name, cluster.spare_voter().unwrap()).contains_key("power-safe-disk"));
+        }
+        assert_eq!(plan(&marked, &lock).unwrap().lock, lock);
+    }
+}

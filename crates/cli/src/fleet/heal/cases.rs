@@ -3,7 +3,7 @@
 use crate::fleet::holds::founded;
 use crate::fleet::rolls::{Rolls, lists};
 use crate::fleet::work::Hindrance;
-use caulk_fleet::{Heal, Lock, Member};
+use caulk_fleet::{Heal, Lock, Member, is_smallest};
 use caulk_node::{Contact, MAX_VOTERS, MemberKind, Status};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -256,8 +256,13 @@ impl<'a> Survey<'a> {
         let members = &self.lock.clusters[name].members;
         let is_steady =
             |it| self.contact(name, it).is_some_and(|it| it.answers && it.for_ms >= self.after_ms());
+        let racks = Vec::from_iter(members.iter().map(|it| &*self.lock.machine_of(it).rack));
+        // A heal may have made the planned leader's rack a larger one.
+        let is_well_placed =
+            members.iter().zip(&racks).any(|(it, rack)| it.rank == 1 && is_smallest(rack, &racks));
         self.leader(name).is_some_and(|leader| {
-            members.iter().all(is_steady)
+            is_well_placed
+                && members.iter().all(is_steady)
                 && members.iter().any(|it| it.rank != 1 && self.lock.peer_url(it) == leader.address)
         })
     }

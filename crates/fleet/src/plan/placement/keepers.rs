@@ -27,7 +27,7 @@ impl<'a> Floor<'a> {
         }
         dismiss_keepers(cluster, &machines[..staying]);
         while machines.len() < count
-            && let Some(machine) = self.choose_for_keeper(name, cluster, &machines, wanted, true)
+            && let Some(machine) = self.choose_for_keeper(name, cluster, &machines, wanted, false)
         {
             machines.push(machine.into());
         }
@@ -78,7 +78,7 @@ impl<'a> Floor<'a> {
         }
         let others = [&machines[..at], &machines[at + 1..]].concat();
         let harm = self.harm_of_racks(cluster, &others, wanted);
-        let best = self.choose_for_keeper(name, cluster, &others, wanted, false)?;
+        let best = self.choose_for_keeper(name, cluster, &others, wanted, true)?;
         (is_safe(best) && harm(self.rack(best)) <= harm(self.rack(&machines[at]))).then_some(best)
     }
 
@@ -104,7 +104,7 @@ impl<'a> Floor<'a> {
         cluster: &Cluster,
         others: &[String],
         wanted: &Wanted,
-        fills_a_gap: bool,
+        is_for_safety: bool,
     ) -> Option<&'a str> {
         let harm = self.harm_of_racks(cluster, others, wanted);
         let is_its_spare = |machine: &str| cluster.spare_keeper().is_some_and(|it| it.machine == machine);
@@ -115,12 +115,10 @@ impl<'a> Floor<'a> {
         };
         let seed = xxh3_64(name.as_bytes());
         let merit = |&(machine, load): &(&&str, &Load)| {
-            let (rack, chance) = (load.machine.rack.as_str(), xxh3_64_with_seed(machine.as_bytes(), seed));
             // A healer would take the spare, so a plan does too.
-            let spares = (
-                fills_a_gap && !is_its_spare(machine),
-                cluster.spare_voter().is_some_and(|it| it.machine == *machine),
-            );
+            let takes_spare = is_its_spare(machine) && (load.machine.power_safe || !is_for_safety);
+            let spares = (!takes_spare, cluster.spare_on(machine).is_some());
+            let (rack, chance) = (load.machine.rack.as_str(), xxh3_64_with_seed(machine.as_bytes(), seed));
             (spares, harm(rack), !load.machine.power_safe, self.in_rack(others, rack), load.keepers, chance)
         };
         self.machines.iter().filter(is_allowed).min_by_key(merit).map(|(machine, _)| *machine)

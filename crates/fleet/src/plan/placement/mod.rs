@@ -52,9 +52,9 @@ struct Load<'a> {
     /// Those that will stay. The other figures include members that have yet to leave.
     members: usize,
     keepers: usize,
-    spares: usize,
     /// How many clusters it would lead, in [`SHARES`], if each drew its leader from those that may lead.
     leaders: isize,
+    spares: usize,
     disk: u64,
     memory: u64,
     /// Those of the file's range that some cluster has, or has had.
@@ -167,7 +167,7 @@ impl<'a> Floor<'a> {
             leaving.iter().any(|it| self.machines[&**it].machine.retired == Some(Retirement::Dead));
         let stayed = staying.len();
         while staying.len() < wanted.voters {
-            let machine = self.choose(name, cluster, &staying, wanted, has_a_death, None)?;
+            let machine = self.choose(name, cluster, &staying, wanted, None, has_a_death)?;
             staying.push(machine.into());
             self.add_members(machine, 1);
         }
@@ -176,7 +176,7 @@ impl<'a> Floor<'a> {
             let first_choice = staying.remove(at);
             self.add_members(&first_choice, -1);
             let machine =
-                self.choose(name, cluster, &staying, wanted, has_a_death, Some(self.rack(&first_choice)))?;
+                self.choose(name, cluster, &staying, wanted, Some(self.rack(&first_choice)), has_a_death)?;
             staying.insert(at, machine.into());
             self.add_members(machine, 1);
         }
@@ -224,16 +224,16 @@ impl<'a> Floor<'a> {
     }
 
     /// The machine with the fewest members, of those that the rules allow. It keeps clear of the cluster's keepers if it can.
-    /// After a death it is the spare's, which a healer may have taken already. Otherwise it leaves the spares alone.
     /// With `to_lead_in`, it is one of that rack, and has few leaders. Otherwise it has many, to leave such machines free.
+    /// After a death it is the spare's, which a healer may have taken already. Otherwise it leaves the spares alone.
     fn choose(
         &self,
         cluster: &str,
         present: &Cluster,
         others: &[String],
         wanted: &Wanted,
-        has_a_death: bool,
         to_lead_in: Option<&str>,
+        has_a_death: bool,
     ) -> Result<&'a str, Refusal> {
         let is_its_spare = |machine: &str| present.spare_voter().is_some_and(|it| it.machine == machine);
         let keepers = &Vec::from_iter(present.planned_keepers().map(|keeper| keeper.machine.clone()));
@@ -257,9 +257,9 @@ impl<'a> Floor<'a> {
                     && self.in_rack(keepers, &load.machine.rack) > 0
                 // The keepers are to go into the racks that may lead.
                 || to_lead_in.is_some() && wanted.keepers() > 0 && load.machine.power_safe && rack.has_few_power_safe();
-            let spares = (!(has_a_death && is_its_spare(name)), present.spare_on(name).is_some());
             let leaders = load.leaders * if to_lead_in.is_some() { 1 } else { -1 };
             let crowding = (rack.members << 16) / rack.machines;
+            let spares = (!(has_a_death && is_its_spare(name)), present.spare_on(name).is_some());
             (spares, crowds_a_keeper, load.members, neighbours(load), crowding, leaders, chance)
         };
         let needs = Needs { disk: wanted.profile.disk, memory: wanted.profile.memory };

@@ -6,7 +6,7 @@ use crate::lock::{Cluster, Member, Needs, Stage};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 impl Floor<'_> {
-    /// Drops those that may not stay. One that may is never moved, since a healer may be about to use it.
+    /// Drops those that may not stay. No other is moved but to a power-safe machine, since a healer may be about to use it.
     pub fn dismiss_spares(&self, cluster: &mut Cluster, is_healed: bool) {
         let mut spares = std::mem::take(&mut cluster.spares);
         spares.retain(|spare| {
@@ -26,7 +26,14 @@ impl Floor<'_> {
         wanted: &Wanted,
         is_keeper: bool,
     ) -> bool {
-        if cluster.spares.iter().any(|it| it.keeper.is_some() == is_keeper)
+        let is_safe = |machine: &str| self.machines[machine].machine.power_safe;
+        let present = cluster.spares.iter().position(|it| it.keeper.is_some() == is_keeper);
+        let could_be_safer = |at: usize| {
+            is_keeper
+                && !is_safe(&cluster.spares[at].machine)
+                && self.racks.values().any(|it| it.power_safe > 0)
+        };
+        if present.is_some_and(|at| !could_be_safer(at))
             || is_keeper && cluster.planned_keepers().next().is_none()
         {
             return true;
@@ -52,15 +59,16 @@ impl Floor<'_> {
             };
             (
                 is_ill_placed,
+                load.machine.power_safe != is_keeper,
                 crowds && slows_without(wanted, voters + 1),
-                is_keeper && !load.machine.power_safe,
                 load.spares,
                 xxh3_64_with_seed(machine.as_bytes(), seed),
             )
         };
-        let Some((&machine, _)) = self.machines.iter().filter(is_allowed).min_by_key(merit) else {
-            return false;
-        };
+        let best = self.machines.iter().filter(is_allowed).min_by_key(merit);
+        let is_better = |best: &(&&str, &Load)| present.is_none() || is_safe(best.0) && !merit(best).0;
+        let Some((&machine, _)) = best.filter(is_better) else { return present.is_some() };
+        present.into_iter().for_each(|at| _ = cluster.spares.remove(at));
         let spare = match is_keeper {
             true => self.new_keeper(name, cluster, machine),
             false => self.new_member(name, cluster, machine, 0),
