@@ -51,5 +51,6 @@ No cluster was verified within 45 s in any run.
 
 - The log is 0.2% longer for large values. Whoever reads such an entry copies it once more, so entries over 4 MiB are left as they came.
 - A tear that lands only the first sectors of a large entry's last block now looks corrupt, where the fill showed it. That was already so over small values, and errs on the safe side. A lone voter recycles nothing.
+  With `--fsync-window 0` it can make a cluster [wait for an absent member](bugs/h2120-tears-hide-in-recycled-blocks.md), where it resumed before.
 - An entry shorter than a block gets no milestone, so the last block of a batch may still need the fill.
 - A value over 4 kB no longer lies in one piece. [The tests' searches](findings/changes-to-the-tests.md#after-milestones) allow for that, and `--compression none` turns milestones off.

@@ -1011,6 +1011,7 @@ Somebody who wrote none of these read them.
 
 **`writes_pause_for_three_seconds_and_are_quick_after_five` holds for 6 of 10 seeds,** and that shows no fault. In three, a put "took 10ms". The script measures in steps of 5 ms, and the one that was traced took 5.2 ms,
 behind another batch. In the fourth the gates opened 5.22 s after the partition, and the script asks at 5.16 s. They take 3 s and W, beside the time to suspect a voter and a wait for a heartbeat. The script was left as it is.
+
 ## After milestones
 
 - **Searches for a value in a node's files** missed the long ones that [milestones](../milestones.md) divide, which are one in 100 in the lab and one in 500 in the audit. A check that a value is absent would then have passed
@@ -1040,6 +1041,7 @@ The rack drill's returning nodes ran on a disk that could not tell, unlike any r
 know that the entries fit. The cap now passes on what the device says. Its rates, the load and the judge are as before. A node that knows of free room also keeps
 the log from before a jump for longer, and so recycles less. [The comparison](../catching-up-beside-clients.md) has this disk on both sides.
 ## A second reading of the changes that came with power-safe keepers
+- **The oracle takes an old milestone for blank space,** by its own reading of the format: only at the start of a block, and only that of the file's last place.
 
 Somebody who wrote none of these read them.
 
@@ -1054,3 +1056,7 @@ Somebody who wrote none of these read them.
 | Three puts may take under 15 ms, for 10 | **Looser by one step of its clock.** It still fails a put that waits the 10 ms after which keepers are fed |
 
 **A gap remains.** The oracle counts a refusal as correct when no voter has a commit, even if a backstop does or should. So no seed could have shown [L2102](../bugs/l2102-a-new-backstop-missed-some-writes.md).
+| Searches for divided values | As strict. They find all that they did. None finds a compressed value, so a check that a value is absent needs a cluster without `lz4`, which all have. The searches of `bug-tests` and of the rack's doomed entry are unchanged, and their markers lie in short entries or at the start of a batch, where no milestone is |
+| `old_log_is_written_once` | As strict. The entries have the same length, and the limits and the output are the same |
+| `lengthening_completes_an_entry` | As strict. Its leader lays out the same bytes as before, and the output is the same |
+| An old milestone is blank | As strict in its rule: the same block had the fill before, and a node must still take a dropped one for unwritten. But the oracle has always let a tear that shows nothing blank count as damage, and more tears are now of that kind. So it could not notice [H2120](../bugs/h2120-tears-hide-in-recycled-blocks.md) |

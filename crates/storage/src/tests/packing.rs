@@ -4,11 +4,13 @@ use super::disk::TestDisk;
 use super::recycling::cost_of_a_spare;
 use super::{BLOCK, CLUSTER, Node, SEGMENT, configuration, open, settings};
 use crate::packing::unpack;
+use crate::segments::parse_name;
 use crate::{Boot, Compression, Content, Settings, compress_chunk, entries, expand_chunk, inspect, verify};
 use bytes::Bytes;
 use caulk_consensus::{AckBound, Batch, EntryId, Metadata, Offset, Rng, Version, Versions, Write};
 use caulk_fixtures::{directory, pin, pin_directory};
 use proptest::prelude::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -175,6 +177,45 @@ fn no_damage_and_no_other_block_passes_for_an_old_milestone() {
         for damaged in others.chain([&flipped[..], &[0; BLOCK as usize]]) {
             node.harm(start + place.start as u64..start + place.end as u64, |it| it.copy_from_slice(damaged));
             assert_eq!(node.acknowledged_to(), end, "block {block}");
+        }
+    }
+}
+
+/// A block that the disk has kept from two turns ago, at the same place in the same file, is damage. Without maps, the file is read.
+#[test]
+fn only_the_milestones_of_a_files_last_turn_are_blank() {
+    for has_maps in [true, false] {
+        let mut node = Node::packing(Compression::Blocks);
+        // For each segment that has been written: its bytes, and where its file lay before.
+        let mut turns = BTreeMap::<Offset, (Vec<u8>, Option<Offset>)>::new();
+        node.grow_to(SEGMENT, &[10]);
+        let former = |node: &Node, at| parse_name(&node.segment(at)).unwrap().recycled_from;
+        let first = loop {
+            let (start, from) = (node.end(), former(&node, node.end()));
+            if let Some(first) = from.and_then(|from| turns.get(&turns.get(&from)?.1?)) {
+                break first;
+            }
+            node.grow_to(start + SEGMENT, &[LARGE]);
+            assert!(start < 20 * SEGMENT, "no file is recycled twice");
+            turns.insert(start, (node.file_at(start), from));
+            node.save();
+            if !has_maps {
+                node.storage = reopen(&node.disk).storage;
+                node.write(Write::Cut(node.end())).unwrap();
+            }
+            node.trim_all();
+        };
+        let (start, last) = (node.end(), node.file_at(node.end()));
+        assert!(last == turns[&former(&node, start).unwrap()].0, "the segment has got some fill");
+        let end = node.append(&[LARGE]).range.last.end;
+        let new = node.file_at(start);
+        for block in 1..4 {
+            let place = (block * BLOCK) as usize..((block + 1) * BLOCK) as usize;
+            for (file, acknowledged) in [(&first.0, end), (&last, start), (&new, end)] {
+                let span = start + place.start as u64..start + place.end as u64;
+                node.harm(span, |it| it.copy_from_slice(&file[place.clone()]));
+                assert_eq!(node.acknowledged_to(), acknowledged, "block {block}");
+            }
         }
     }
 }
