@@ -1,0 +1,13 @@
+# H1940: a leader that is mostly deaf keeps leading
+
+**Status: open.** The simulator found it, in `unruly` seed 83 without keepers, once [the rack of one led](../a-lost-rack.md). The test has no labels, so that rule only chose the victim.
+
+**How it shows.** The leader loses 87% of what is sent to it, and two followers hardly hear it. It commits with the other two, in a window of 5 s. Of 51 writes that those two took in 30 s, three arrived, and none
+was answered in time.
+
+**Cause.** A lost acknowledgement is made up for by the next. A forwarded write is sent once, and again only if the link breaks or the leader changes. Followers replace a leader that is silent or commits nothing, and this one is neither.
+Real links are TCP, which sends a lost packet again, so there the same fault should be a slow link.
+
+**Lead.** The receiver already drops a batch that it has seen. So a follower could send a batch again once it has gone unanswered for an election timeout. That must not double the traffic of an overloaded leader.
+
+**Test,** expected to fail: [`h1940_a_leader_that_is_mostly_deaf_stays`](../../crates/sim/open-bugs/h1940_a_leader_that_is_mostly_deaf_stays). It depends on its seed, since some write usually gets through.
