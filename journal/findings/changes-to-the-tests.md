@@ -1060,3 +1060,8 @@ Somebody who wrote none of these read them.
 | `old_log_is_written_once` | As strict. The entries have the same length, and the limits and the output are the same |
 | `lengthening_completes_an_entry` | As strict. Its leader lays out the same bytes as before, and the output is the same |
 | An old milestone is blank | As strict in its rule: the same block had the fill before, and a node must still take a dropped one for unwritten. But the oracle has always let a tear that shows nothing blank count as damage, and more tears are now of that kind. So it could not notice [H2120](../bugs/h2120-tears-hide-in-recycled-blocks.md) |
+
+## A leader that is mostly deaf
+
+`unruly` failed seed 83 by [H1940](../bugs/h1940-a-leader-that-is-mostly-deaf-stays.md). It now counts that exact failure as an open bug, as it does H1502, and goes on with every other check. That is looser about promise 5, and excuses no lost write.
+The bug's own script still fails.

@@ -117,6 +117,7 @@ impl Excuse {
 pub enum OpenBug {
     H647,
     H1502,
+    H1940,
 }
 
 impl OpenBug {
@@ -125,6 +126,9 @@ impl OpenBug {
             OpenBug::H647 => "H647: a healthy voter had a very slow disk, and a write took 30 to 60 s",
             OpenBug::H1502 => {
                 "H1502: a leader behind very slow links kept committing, too late for any client"
+            }
+            OpenBug::H1940 => {
+                "H1940: a leader that was mostly deaf kept committing, and missed forwarded writes"
             }
         }
     }

@@ -52,6 +52,13 @@ struct Habit {
     turns_at: Duration,
 }
 
+impl Habit {
+    fn is_mostly_deaf_to(&self, peers: NodeSet) -> bool {
+        matches!(self.vice, Vice::Links { deaf_to, .. } if deaf_to.iter().any(|peer| peers.contains(peer)))
+            && self.rhythm.is_some_and(|[hears, deaf]| deaf > hears)
+    }
+}
+
 /// The writes that are sent to the healthy three.
 struct Probes {
     healthy: NodeSet,
@@ -63,6 +70,8 @@ struct Probes {
     counts_open_bugs: bool,
     /// Those of the healthy on whose disks H647 can show.
     slowest: NodeSet,
+    /// Those of the others that by turns hear the healthy and, for longer, do not. H1940 can show if one leads.
+    mostly_deaf: NodeSet,
     /// Promise 5's time has run out.
     is_late: bool,
     /// The newest commit, and when it was first seen.
@@ -78,6 +87,7 @@ impl Probes {
             served_at: now,
             counts_open_bugs: false,
             slowest: NodeSet::default(),
+            mostly_deaf: NodeSet::default(),
             is_late: false,
             commit: (Index(0), now),
         }
@@ -185,6 +195,9 @@ impl World {
 
     fn endure(&mut self, unruly: NodeSet, habits: &mut [Habit], probes: &mut Probes) -> Check {
         let end = self.now + SPELL;
+        probes.mostly_deaf = unruly.filter(|member| {
+            habits.iter().any(|habit| habit.member == member && habit.is_mostly_deaf_to(probes.healthy))
+        });
         while self.now < end || probes.is_late {
             self.follow_habits(unruly, habits)?;
             self.demand_writes(probes)?;
@@ -353,10 +366,12 @@ impl World {
         let (far, delay) = self.network.distant;
         let is_leader_far =
             delay >= self.setup.config.election_timeout && self.leader().is_some_and(|it| far.contains(it));
-        let (bug, limit) = if is_leader_far && self.now < probes.commit.1 + RESUME_WITHIN / 2 {
-            // It lasts for as long as the links are slow, so the time begins again.
+        let is_leader_deaf = self.leader().is_some_and(|it| probes.mostly_deaf.contains(it));
+        let commits = self.now < probes.commit.1 + RESUME_WITHIN / 2;
+        let (bug, limit) = if commits && (is_leader_far || is_leader_deaf) {
+            // It lasts for as long as the links are bad, so the time begins again.
             (probes.served_at, probes.is_late) = (self.now, false);
-            (OpenBug::H1502, waited)
+            (if is_leader_far { OpenBug::H1502 } else { OpenBug::H1940 }, waited)
         } else if !probes.slowest.is_empty() {
             (OpenBug::H647, RESUME_WITHIN * 2)
         } else {
