@@ -38,4 +38,4 @@ leader by then, and the best log wins the next one. Uncommitted writes are sent 
 ## Decision
 
 The bold options, in [R14](../docs/internals/protocol-members.md#a-slow-leader-makes-way). The former leader reports a delay for half an hour, so that it does not get the lead back for being in a small rack.
-A network that is too slow as a whole costs a needless election, and one more for each flood that follows 30 quiet seconds.
+A network that is too slow as a whole costs a needless election, and one more for each flood that follows 30 quiet seconds. It costs more if the chosen successor loses ([H2160](bugs/h2160-leaders-take-turns-in-a-lasting-flood.md)).

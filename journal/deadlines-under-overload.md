@@ -28,6 +28,7 @@ etcd 3.4.16 had 5% (3.3 s) in the last row. The members got a sixth more of thei
   there for a quarter of their time.
 
 Calls without a deadline keep the old rule. **The cost:** calls that take over half of their deadline with no overload at all are refused too, once a member has 128 of them.
+At first [a quarter was enough](bugs/h2161-bursts-over-a-long-link-were-refused.md), if they came in bursts.
 
 ## Why three times the peak still fails
 

@@ -967,6 +967,16 @@ The oracle now lets a read of the log be contradicted if its receipt is not genu
 | `retiring_a_machine_moves_only_its_members` | **Looser:** up to five of the other 1,100 or so clusters may get another leader. Nothing else of theirs may change. [The reason](../a-lost-rack.md#what-failed) |
 | The limits of `caulk-lab failover` | `rack-silent` has 2.4 s in place of 3.5. `--cures keepers` had limits from before the gates, which it could not meet ([H830](../bugs/h830-keepers-stand-in-only-after-five-seconds.md)). They are now **looser,** at 2.4 s, 2.5 s and the limits without keepers. `--cures power-safe` has the old ones, tightened to 0.2 and 0.3 s |
 
+Somebody who wrote none of these read them, and two scripts whose expected output had changed.
+
+- **The limits for keepers are looser,** from 0.3 and 0.5 s. H830 is still open, and its scripts keep the old promise. But `one-returns-damaged` with ordinary keepers now has only the limit that it has without any.
+- **The check of a follower's recovery is looser** in racks of two, two and one. Any one election that the rack of one wins now passes for a transfer, and that member campaigns first.
+- **`a_slow_leader_that_nobody_can_replace_stays`** is as strict. Only the order of two votes differs.
+- **`a_leader_with_a_slow_link_makes_way`** no longer shows that the second former leader knows its successor. It learns that only after 9 s, since the successor needs its nonce, which waits behind its queue.
+
+With [H2161](../bugs/h2161-bursts-over-a-long-link-were-refused.md), `a_call_that_would_miss_its_deadline_in_a_slow_line_is_refused_at_once` has a deadline of 10 s in place of 16. Its answers take 5 s, and none is quick,
+so they must take half of the deadline.
+
 ## After writes moved to their own thread
 
 - **The final audit** stopped a node while the write that deletes a half-fetched optional checkpoint was in flight, and then found that file damaged (seed 506 of `usual`, without keepers).

@@ -18,6 +18,10 @@ pub(super) const SHORT_LINE: usize = 128;
 const EXPECTED_DIVISOR: u32 = 2;
 /// One that took this part was slow.
 const SLOW_DIVISOR: u32 = 4;
+/// One that took this part was quick. If none lately was, distance or slow disks may be the cause, and a shorter line would not help.
+const QUICK_DIVISOR: u32 = 8;
+/// Refusals then begin only once calls take longer than they may be expected to. They go on down to this part of that.
+const GOES_ON_FROM: f64 = 0.8;
 /// It takes so many slow answers, since a few large lists are slow without any line.
 const SLOW_ANSWERS: u32 = 32;
 /// And they must keep coming for this part of the time that they took. After a stall they all come at once.
@@ -38,6 +42,7 @@ struct State {
     /// The time for each place in the line, and until when that holds.
     verdict: Option<(Duration, Instant)>,
     sample: Option<Sample>,
+    quick_at: Option<Instant>,
 }
 
 /// The slow answers since the last verdict.
@@ -70,7 +75,10 @@ impl Forecast {
             return;
         }
         let mut kinds = self.0.lock();
-        let State { verdict, sample } = kinds.entry(call.kind()).or_default();
+        let State { verdict, sample, quick_at } = kinds.entry(call.kind()).or_default();
+        if took < call.allowed / QUICK_DIVISOR {
+            *quick_at = Some(now);
+        }
         sample.take_if(|sample| sample.began + 2 * sample.usual() < now);
         if took < call.allowed / SLOW_DIVISOR {
             return sample.iter_mut().for_each(|sample| sample.prompt += 1);
@@ -89,7 +97,10 @@ impl Forecast {
         {
             // Either alone can be too high: the first if a burst meets a long link, and the second if the line has other kinds.
             let per_place = it.took.div_f64(it.places as f64).min(lasted / it.answers);
-            *verdict = (it.answers > it.prompt).then_some((per_place, now + it.usual()));
+            let part = if verdict.is_some_and(|(_, until)| now < until) { GOES_ON_FROM } else { 1.0 };
+            let is_line = quick_at.is_some_and(|at| now < at + 2 * it.usual())
+                || it.usual() >= (call.allowed / EXPECTED_DIVISOR).mul_f64(part);
+            *verdict = (is_line && it.answers > it.prompt).then_some((per_place, now + it.usual()));
         }
     }
 
@@ -156,6 +167,18 @@ mod tests {
     #[test]
     fn distance_alone_refuses_nothing() {
         assert_eq!(Cluster::new(450 * MS).run(10, 100, 15_000).1, 0);
+    }
+
+    /// H2161. Nor do they once an overload has passed.
+    #[test]
+    fn bursts_over_a_long_link_refuse_nothing() {
+        for (distance, overload_ms) in [(260, 0), (450, 0), (300, 3000)] {
+            let mut cluster = Cluster::new(distance * MS);
+            cluster.run(3, 1, overload_ms);
+            cluster.run(1, 1000, 2000);
+            let refused = (0..10).map(|_| cluster.run(1, 1000, 950).1 + cluster.run(20, 1000, 50).1);
+            assert_eq!(refused.sum::<usize>(), 0, "{distance} ms");
+        }
     }
 
     #[test]

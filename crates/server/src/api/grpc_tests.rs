@@ -117,7 +117,7 @@ async fn a_call_that_would_miss_its_deadline_in_a_slow_line_is_refused_at_once()
     service.0.backend.handle.publish_step(Default::default(), Instant::now() + 3600 * second);
     let begin = || {
         let service = service.clone();
-        tokio::spawn(async move { send(&service, "KV/Put", ("grpc-timeout", "16S"), put(1)).await.0 })
+        tokio::spawn(async move { send(&service, "KV/Put", ("grpc-timeout", "10S"), put(1)).await.0 })
     };
     let (mut calls, mut line) = (Vec::from_iter((0..400).map(|_| begin())), Vec::new());
     while line.len() < calls.len() {
@@ -135,7 +135,7 @@ async fn a_call_that_would_miss_its_deadline_in_a_slow_line_is_refused_at_once()
         }
         futures_util::future::join_all(calls.split_off(left)).await;
     }
-    // By now a place takes about 13 ms, so there is room for about 600.
+    // By now a place takes about 13 ms, so there is room for about 400.
     calls.extend((0..400).map(|_| begin()));
     assert_eq!(calls.pop().unwrap().await.unwrap(), Code::ResourceExhausted);
 }
