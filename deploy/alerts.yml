@@ -209,8 +209,8 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "No healer has finished a round for ten minutes."
-          action: "See that caulk-heal.service runs, and read its log."
+          summary: "No healer has finished a round, or none hears a leader."
+          action: "See that caulk-heal.service runs and reaches the members, and read its log."
       - alert: CaulkDiskKeepsFailing
         # A restart changes the counter too.
         expr: changes(caulk_damage_found_total[1d]) - resets(caulk_damage_found_total[1d]) >= 3

@@ -97,3 +97,6 @@ An idle spare had 25 MB, and took 1.5% of a core in redialling. After 30 refusal
 - A new leader counts silence from its election, so a cluster that changes leaders more often than `after` is not healed. `CaulkLeaderChanges` covers that.
 - A disk that hangs under a process that still answers with no error is left to a person.
 - Nothing limits how many spares on one machine copy at once, but for that machine's budget for its disk.
+- A spare that dies between the old voter's removal and its own promotion leaves four voters and a dead learner. The alerts say so, and a person must plan twice.
+- `hold` refuses every machine of a cluster that has a spare as a learner, so a hold cannot stop a heal that has begun.
+- Spares are no scrape targets and no endpoints, so a healed voter is neither until the next plan.

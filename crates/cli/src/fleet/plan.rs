@@ -162,7 +162,7 @@ fn check_spares(old: &Lock, plan: &Plan, rolls: &Rolls) -> Result<()> {
         names.is_empty(),
         Misuse(format!(
             "nothing was changed: this would stop a spare of {names}, which may be in use. Plan where the members can be \
-             reached, and once any heal has ended"
+             reached, and once any heal has ended. If the spare has died, first retire only the machine that it was replacing"
         ))
     );
     Ok(())

@@ -44,6 +44,13 @@ fn a_lock_without_healing_has_no_field_that_an_older_program_would_refuse() {
     assert!(!text.contains("heal") && !text.contains("spares"), "{text}");
 }
 
+/// That release's `fleet plan --write` made it.
+#[test]
+fn a_lock_of_0_3_is_read_and_written_as_it_was() {
+    let text = include_str!("../../../fixtures/locks/0.3.lock");
+    assert_eq!(Lock::parse(text).unwrap().to_text(), text);
+}
+
 #[test]
 fn a_plan_says_where_spares_fall_short() {
     let notes = |text: String| plan(&format!("{text}{HEAL}"), &Lock::default()).unwrap().notes.join(" ");

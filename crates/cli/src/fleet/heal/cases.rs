@@ -106,7 +106,7 @@ impl<'a> Survey<'a> {
     }
 
     pub fn has_one_overdue(&self, name: &str) -> bool {
-        self.lock.clusters[name].everyone().any(|it| self.is_overdue(name, it))
+        self.lock.clusters[name].processes().any(|it| self.is_overdue(name, it))
     }
 
     /// Of `members`, the one that has been silent longest, among those that `spare` may replace if there is any. Every healer
@@ -171,7 +171,16 @@ impl<'a> Survey<'a> {
         if cluster.arriving().next().is_some() || cluster.changing_keepers().next().is_some() {
             return Err(Hindrance::for_now("left to `caulk fleet apply`, since the lock has moves for it"));
         }
-        if cluster.processes().filter(is_listed).count() != leader.members.len() + leader.keepers.len() {
+        // A later lock may have given a former voter's ports to its own spare.
+        let is_learner = |it: &Member| {
+            leader
+                .members
+                .iter()
+                .any(|on| on.kind == MemberKind::Learner && on.address == self.lock.peer_url(it))
+        };
+        if cluster.processes().filter(is_listed).count() != leader.members.len() + leader.keepers.len()
+            || cluster.members.iter().any(is_learner)
+        {
             return Err(Hindrance::other_members());
         }
         if leader.change.is_some() || leader.keepers.iter().any(|it| it.leaving) {
@@ -242,13 +251,16 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// For each role that the cluster has, whether it has a spare.
+    /// For each role that the cluster has, whether it has a spare that is not in use.
     pub fn spares_left(&self, name: &str) -> impl Iterator<Item = (&'static str, bool)> {
         let cluster = &self.lock.clusters[name];
-        let may_run = |it: &Member| self.machines.get(&it.machine).is_none_or(|it| it.heard >= it.silent);
+        let is_left = |it: &Member| {
+            self.leader(name).is_some_and(|leader| !lists(leader, &self.lock.peer_url(it)))
+                && self.machines.get(&it.machine).is_none_or(|it| it.heard >= it.silent)
+        };
         let keeper =
-            cluster.planned_keepers().next().map(|_| ("keeper", cluster.spare_keeper().is_some_and(may_run)));
-        [("voter", cluster.spare_voter().is_some_and(may_run))].into_iter().chain(keeper)
+            cluster.planned_keepers().next().map(|_| ("keeper", cluster.spare_keeper().is_some_and(is_left)));
+        [("voter", cluster.spare_voter().is_some_and(is_left))].into_iter().chain(keeper)
     }
 
     /// Another than the planned member has led for `after`, and has heard everyone for as long. It may have had a reason to.

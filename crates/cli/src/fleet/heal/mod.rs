@@ -134,9 +134,9 @@ impl HealArgs {
         {
             work.note::<()>(name, Err(Hindrance::no_writes()));
         }
-        let page =
-            || metrics(&survey, &round, &Vec::from_iter(lock.clusters.keys().filter(|it| is_selected(it))));
-        self.metrics.iter().try_for_each(|path| write_whole(path, &page()))?;
+        if let Some(path) = &self.metrics {
+            write_whole(path, &metrics(&survey, &round, is_selected))?;
+        }
         Ok(round)
     }
 }
@@ -146,10 +146,16 @@ fn read_lock(scope: &Scope) -> Result<Lock> {
     Some(scope.read_lock()?).filter(|it| it.heal.is_some()).context(Misuse(advice.into()))
 }
 
-fn metrics(survey: &Survey, round: &Round, clusters: &[&String]) -> String {
+/// The alerts go by the most hopeful healer. So this says nothing of a cluster whose leader it has not heard, and a round that has
+/// heard none does not count as finished.
+fn metrics(survey: &Survey, round: &Round, is_selected: impl Fn(&String) -> bool) -> String {
+    let selected = Vec::from_iter(founded(survey.lock).map(|(name, _)| name).filter(|it| is_selected(it)));
+    let clusters = &Vec::from_iter(selected.iter().copied().filter(|it| survey.leader(it).is_some()));
+    let is_blind = clusters.is_empty() && !selected.is_empty();
     let head = |name: &str, help: &str| format!("# HELP {name} {help}\n# TYPE {name} gauge\n");
-    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let mut page = head("caulk_heal_timestamp_seconds", "When the last round ended.");
+    let now = if is_blind { 0 } else { std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() };
+    let mut page =
+        head("caulk_heal_timestamp_seconds", "When the last round ended, or 0 if it heard no leader.");
     page += &format!("caulk_heal_timestamp_seconds {now}\n");
     page += &head(
         "caulk_heal_spares",

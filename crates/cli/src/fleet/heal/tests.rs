@@ -3,9 +3,10 @@
 use super::cases::{Step, Survey};
 use super::evidence::check;
 use super::turns::Turns;
+use super::{Round, metrics};
 use crate::fleet::rolls::Rolls;
 use crate::fleet::settings::ThisProgram;
-use caulk_fleet::{Consent, FleetFile, Founding, Lock, Member, Selection};
+use caulk_fleet::{Consent, FleetFile, Founding, Lock, Member, Selection, Stage};
 use caulk_node::{Contact, Damage, KeeperStatus, MemberKind, MemberStatus, State, Status, Tenure};
 use std::collections::BTreeMap;
 
@@ -289,4 +290,106 @@ fn a_leader_is_moved_only_after_it_has_led_a_whole_cluster_for_long() {
     assert!(may_move(&world));
     world.hear(&other.machine, true, LONG - 1);
     assert!(!may_move(&world));
+}
+
+/// W2140.
+#[test]
+fn a_learner_at_a_former_voters_address_shows_that_the_lock_is_old() {
+    // The spare has replaced `former`. A later lock's spare has its ports, and is joining for another voter.
+    let (mut world, former) = before(Step::Remove);
+    let (address, other) = (world.lock.peer_url(&former), world.voter("x", 1));
+    for member in &mut world.leader("x").members {
+        member.kind = if member.address == address { MemberKind::Learner } else { MemberKind::Voter };
+    }
+    world.hear(&former.machine, false, LONG / 2);
+    world.kill(&other);
+    world.waits("x", "not those of this lock");
+}
+
+/// W2141.
+#[test]
+fn a_spare_that_dies_in_use_is_reported() {
+    let ((mut world, old), name) = (before(Step::Remove), "x".to_owned());
+    let (address, spare) =
+        (world.lock.peer_url(&old), world.lock.clusters["x"].spare_voter().unwrap().clone());
+    world.leader("x").members.retain(|it| it.address != address);
+    assert!(!Survey::new(&world.lock, &world.rolls).has_one_overdue("x"));
+    world.kill(&spare);
+    let survey = Survey::new(&world.lock, &world.rolls);
+    assert!(survey.has_one_overdue("x"));
+    let page = metrics(&survey, &Round::default(), |it| *it == name);
+    assert!(page.contains("\"voter\"} 0") && page.contains("\"keeper\"} 1"), "{page}");
+}
+
+/// W2141.
+#[test]
+fn a_healer_vouches_only_for_what_it_has_heard() {
+    let mut world = world();
+    let page = |world: &World| metrics(&Survey::new(&world.lock, &world.rolls), &Round::default(), |_| true);
+    let is_blind = |page: &str| page.contains("\ncaulk_heal_timestamp_seconds 0\n");
+    assert!(page(&world).contains("cluster=\"x\""));
+    world.rolls.0.remove("x");
+    assert!(!page(&world).contains("cluster=\"x\"") && !is_blind(&page(&world)));
+    world.rolls.0.clear();
+    assert!(is_blind(&page(&world)));
+}
+
+#[test]
+fn no_step_uses_a_spare_that_is_held_or_unfit() {
+    let changes: [fn(&mut Status); 3] = [
+        |it| it.disk_full = true,
+        |it| it.damage.push(Damage::Disk { error: "EIO".into() }),
+        |it| it.cluster_id = 99,
+    ];
+    for change in changes {
+        let (mut world, _) = before(Step::Begin);
+        change(world.own(&world.lock.clusters["x"].spare_voter().unwrap().clone()));
+        world.waits("x", "has trouble with its disk");
+    }
+    // Another cluster's leader tells of the hold.
+    let (mut world, _) = before(Step::Begin);
+    let neighbour = world.voter("y", 0);
+    world.leader("y").held = vec![world.lock.peer_url(&neighbour)];
+    let spare = &mut world.lock.clusters.get_mut("x").unwrap().spares[0];
+    (spare.machine, spare.peer_port) = (neighbour.machine, 1);
+    world.waits("x", "is held");
+}
+
+#[test]
+fn the_old_member_stays_while_another_is_catching_up() {
+    let changes: [fn(&mut Status); 2] = [|it| it.state = State::Recovering, |it| it.lacking_bytes = 1];
+    for change in changes {
+        let (mut world, _) = before(Step::Remove);
+        change(world.own(&world.voter("x", 1)));
+        world.waits("x", "is catching up");
+    }
+}
+
+#[test]
+fn a_cluster_with_planned_moves_is_left_to_apply() {
+    let (mut world, _) = before(Step::Begin);
+    world.lock.clusters.get_mut("x").unwrap().keepers[0].keeper = Some(Stage::Leaving);
+    world.waits("x", "left to `caulk fleet apply`");
+}
+
+#[test]
+fn a_silent_keeper_waits_for_the_voters() {
+    let mut world = world();
+    let (keeper, voter) = (world.lock.clusters["x"].keepers[0].clone(), world.voter("x", 0));
+    world.kill(&keeper);
+    assert_eq!(world.next("x"), Ok(Some(Step::Begin)));
+    world.hear(&voter.machine, false, 1);
+    assert_eq!(world.next("x"), Ok(None));
+}
+
+#[test]
+fn the_lead_is_not_moved_into_a_larger_rack() {
+    let mut world = world();
+    let members = world.lock.clusters["x"].members.clone();
+    let planned = members.iter().position(|it| it.rank == 1).unwrap();
+    // The planned leader is alone in its rack, so any other has a neighbour.
+    let other = (planned + 1) % members.len();
+    let members = &mut world.lock.clusters.get_mut("x").unwrap().members;
+    (members[planned].rank, members[other].rank) = (members[other].rank, 1);
+    assert!(!Survey::new(&world.lock, &world.rolls).may_change_leader("x"));
 }
