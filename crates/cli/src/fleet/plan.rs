@@ -60,7 +60,7 @@ impl PlanArgs {
         let foundings = Foundings::beside(&scope.lock)?;
         let written = foundings.reserve_in(read_lock_if_any(&scope.lock)?.unwrap_or_default());
         let rolls = match self.reach.asker(written.tls.as_ref()) {
-            Ok(asker) => Rolls::of_healed(&asker, &written).await,
+            Ok(asker) => Rolls::confirmed(&asker, &written).await,
             Err(_) => Rolls::default(),
         };
         let mut old = written.clone();

@@ -10,6 +10,11 @@ use caulk_node::{MemberKind, Status};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+/// How long a leader may take to confirm a heal that its followers tell of. That is time for a few elections.
+const CONFIRMATION: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(200);
 
 /// By cluster: the leader's status, or else that of the member that knows most. A cluster of which nobody answers is left out.
 #[derive(Default)]
@@ -19,6 +24,17 @@ impl Rolls {
     /// Of the clusters that a healer may have changed.
     pub async fn of_healed(asker: &Asker, lock: &Lock) -> Rolls {
         if lock.is_healed() { Rolls::default().renewed(asker, lock).await } else { Rolls::default() }
+    }
+
+    /// The same for a command that writes the heals down, and must not miss one because the lead is just moving.
+    pub async fn confirmed(asker: &Asker, lock: &Lock) -> Rolls {
+        let (mut rolls, began) = (Rolls::of_healed(asker, lock).await, Instant::now());
+        let heals = |rolls: &Rolls, for_good| rolls.enter_in(&mut lock.clone(), for_good).len();
+        while heals(&rolls, true) < heals(&rolls, false) && began.elapsed() < CONFIRMATION {
+            tokio::time::sleep(PAUSE).await;
+            rolls = rolls.renewed(asker, lock).await;
+        }
+        rolls
     }
 
     /// Of all that are founded. Whoever led last time is asked first.

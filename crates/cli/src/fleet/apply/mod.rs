@@ -50,7 +50,7 @@ impl Apply {
         let foundings = Foundings::beside(&scope.lock)?;
         let first = scope.read_lock()?;
         let work = self.work.begin(&first)?;
-        let (rolls, mut healed) = (Rolls::of_healed(&work.asker, &first).await, 0);
+        let (rolls, mut healed) = (Rolls::confirmed(&work.asker, &first).await, 0);
         let current = match first.is_healed() {
             true => change_lock(&scope.lock, |lock| healed = rolls.enter_in(lock, true).len())?,
             false => first.clone(),

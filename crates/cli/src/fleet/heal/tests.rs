@@ -393,3 +393,23 @@ fn the_lead_is_not_moved_into_a_larger_rack() {
     (members[planned].rank, members[other].rank) = (members[other].rank, 1);
     assert!(!Survey::new(&world.lock, &world.rolls).may_change_leader("x"));
 }
+
+#[test]
+fn a_heal_stops_at_a_change_that_somebody_else_has_made() {
+    let (mut world, _) = before(Step::Remove);
+    world.leader("x").keepers[0].leaving = true;
+    world.waits("x", "a change of members is under way");
+
+    let (mut world, old) = before(Step::Remove);
+    let gone = [old, world.voter("x", 1)].map(|it| world.lock.peer_url(&it));
+    world.leader("x").members.retain(|it| !gone.contains(&it.address));
+    world.waits("x", "not those of this lock");
+}
+
+#[test]
+fn a_spare_that_answers_the_healer_is_not_taken_for_dead() {
+    let (mut world, _) = before(Step::Remove);
+    let spare = world.lock.clusters["x"].spare_voter().unwrap().clone();
+    world.hear(&spare.machine, false, LONG);
+    world.waits("x", "its leader does not hear it");
+}

@@ -443,6 +443,26 @@ fn one_of_three_voters_is_healed_and_a_spare_stands_in_for_nobody_after_a_blacko
     load.finish()
 }
 
+/// H2142.
+#[test]
+fn apply_records_a_heal_though_the_leader_is_briefly_out_of_reach() -> Result<()> {
+    let fleet = &Fleet::found("c: {keepers: 0}")?;
+    let (trial, dead, proxies) = (&fleet.trial, fleet.victim("c", "")?, fleet.proxied("cut.lock")?);
+    let healed = fleet.roll("c")?.with(0, dead, fleet.machines("c", "spares")[0]);
+    trial.order(&format!("power-off {dead}"))?;
+    let healer = fleet.start("fleet heal --watch 200ms")?;
+    fleet.comes_to("c", &healed)?;
+    drop(healer);
+    let leader = poll(PATIENCE, || fleet.leader("c")).context("no leader")?;
+    let have_all = || fleet.statuses("c").all(|it| it.last_index >= leader.last_index);
+    poll(PATIENCE, || have_all().then_some(())).context("a voter is behind")?;
+    proxies.iter().filter(|it| it.1 == leader.name).try_for_each(|(.., it)| it.set(Link::Cut))?;
+    let _apply = fleet.start("fleet apply --lock cut.lock")?;
+    sleep(Duration::from_secs(1));
+    proxies.iter().try_for_each(|(.., it)| it.set(Link::Open))?;
+    wait_for_words(&trial.path("heal.log"), "Found 1 cluster healed").map(drop)
+}
+
 #[test]
 fn the_first_machine_of_each_rack_gets_a_healer() -> Result<()> {
     let trial = Trial::without_members()?;
