@@ -11,7 +11,7 @@ use crate::api::Level;
 use crate::job::Priority;
 use crate::log::{Context, Open};
 use crate::packet::Packet;
-use caulk_consensus::{Member, Offset, Task, Time};
+use caulk_consensus::{Member, Offset, RoleName, Task, Time};
 use caulk_storage::{Failure, HEADER_BYTES, Spare};
 use std::ops::Range;
 use std::sync::Arc;
@@ -293,7 +293,8 @@ impl Open {
         let (end, next) = (self.consensus.log().end().end, self.storage.unwritten().end);
         let is_needed = matches!(self.room.next, NextSegment::Preparing { .. })
             && (next..next + context.config.segment_bytes).contains(&(end + HEADER_BYTES as u64 - 1));
-        self.room.late_spare.review(is_needed, context.now(), context.config.election_timeout / 2);
+        let is_leader = self.consensus.role() == RoleName::Leader;
+        self.room.late_spare.review(is_needed, is_leader, context.now(), context.config.election_timeout);
     }
 
     /// How far the log can still grow, beyond what is about to be written.
