@@ -80,5 +80,5 @@ The audit's `storm-laggards` held in two runs of drafts, at about 1,200 and 2,40
 - **A jump still fills one segment on the node's thread,** for 0.75 s, and calls that the node only forwards wait for it.
 - **Without some segments, the clients' backlog is written by 2.0 s.** In the slower runs the p99 then stayed at 200 to 330 ms for another second. In the one that we traced, a member was filling two segments.
 - **Two first writes took 1.0 s with milestones,** and were not traced. That is the usual 0.25 s and one fill on the node's thread, so we suspect a target beyond the segments in stock.
-  Two traced runs on a very busy machine neither confirm nor refute that. They took 0.8 and 1.6 s with no fill on a node's thread, while their nodes were short of cores for over 80% of the time.
+  Seeds 2 and 3 did not do it again when traced on a busy machine: 0.38 and 0.32 s. Two runs that were starved of cores took 0.8 and 1.6 s. None of the four filled on a node's thread.
 - H1161 is as it was.
