@@ -9,6 +9,7 @@ no trio, or one of two. With a trio and just one silent voter it called nobody a
 
 **Fix.** A lone silent voter is called away with a trio too, unless it is in that trio. The model's leader always did so, and safety does not depend on the choice.
 
-**Cost.** If that voter returns while the fourth is still slow, it counts only after the fsync window, like any other that was away.
+**Cost.** If that voter returns while the fourth is still slow, it counts only after the fsync window, like any other that was away. So if a member of the trio fails just then, writes can wait for that long.
+Commits also wait once for the record to be saved.
 
 **Tests.** Script `away/a_slow_fourth_does_not_keep_an_absent_voter_off_the_record`. Planted bug `no-record-beside-a-slow-voter`.

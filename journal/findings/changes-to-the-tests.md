@@ -1075,3 +1075,13 @@ Somebody who wrote none of these read them.
 
 `unruly` failed seed 83 by [H1940](../bugs/h1940-a-leader-that-is-mostly-deaf-stays.md). It now counts that exact failure as an open bug, as it does H1502, and goes on with every other check. That is looser about promise 5, and excuses no lost write.
 The bug's own script still fails.
+
+## A second reading of five checks
+
+| Check | Verdict | Then |
+|---|---|---|
+| H1940's counting | Too wide: deafness to one healthy member sufficed | It must be deaf to all that hear it |
+| The deadline of 10 s in `a_call_that_would_miss_its_deadline...` | Looser: the last call exceeded the room 1.8 times, and not 1.2 | Fewer calls are added |
+| The excuse for a false declaration | Too wide: any keeper that had ever gone back excused any such loss | It must go back after its declaration, and after that commit |
+| `check_message` | Still accepts metadata that is written and not synced, in a step with no failed sync | Left |
+| The model's traces | Looser than its comment: a former voter's report counts as no trace, and one keeper's going back excuses every entry | Left |

@@ -54,7 +54,10 @@ struct Habit {
 
 impl Habit {
     fn is_mostly_deaf_to(&self, peers: NodeSet) -> bool {
-        matches!(self.vice, Vice::Links { deaf_to, .. } if deaf_to.iter().any(|peer| peers.contains(peer)))
+        let Vice::Links { deaf_to, mute_to } = self.vice else { return false };
+        let hearers = peers.except(mute_to);
+        !hearers.is_empty()
+            && hearers.except(deaf_to).is_empty()
             && self.rhythm.is_some_and(|[hears, deaf]| deaf > hears)
     }
 }
@@ -70,7 +73,7 @@ struct Probes {
     counts_open_bugs: bool,
     /// Those of the healthy on whose disks H647 can show.
     slowest: NodeSet,
-    /// Those of the others that by turns hear the healthy and, for longer, do not. H1940 can show if one leads.
+    /// Those of the others that by turns hear the healthy who hear them and, for longer, do not. H1940 can show if one leads.
     mostly_deaf: NodeSet,
     /// Promise 5's time has run out.
     is_late: bool,

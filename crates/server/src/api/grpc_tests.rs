@@ -136,6 +136,6 @@ async fn a_call_that_would_miss_its_deadline_in_a_slow_line_is_refused_at_once()
         futures_util::future::join_all(calls.split_off(left)).await;
     }
     // By now a place takes about 13 ms, so there is room for about 400.
-    calls.extend((0..400).map(|_| begin()));
+    calls.extend((0..160).map(|_| begin()));
     assert_eq!(calls.pop().unwrap().await.unwrap(), Code::ResourceExhausted);
 }

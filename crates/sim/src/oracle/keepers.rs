@@ -32,6 +32,8 @@ pub struct KeeperHistory {
     /// It has been power-safe by its flag, and its disk has undone a sync or been put back.
     was_declared: bool,
     has_gone_back: bool,
+    /// When it last did so after it had been power-safe.
+    broke_declaration_at: Option<Duration>,
     /// The leader has said that this run counts.
     counts: bool,
     /// For each voter: from when until when it was seen to have just one roster, which named this run.
@@ -77,11 +79,13 @@ impl Oracle {
 
     /// Its disk has undone a sync, or been put back.
     pub fn handle_keeper_going_back(&mut self, keeper: NodeId) {
-        self.keepers.entry(keeper).or_default().has_gone_back = true;
+        let known = self.keepers.entry(keeper).or_default();
+        known.has_gone_back = true;
+        known.broke_declaration_at = known.was_declared.then_some(self.now);
     }
 
-    pub(super) fn is_a_declaration_broken(&self) -> bool {
-        !self.keepers_that(|known| known.was_declared && known.has_gone_back).is_empty()
+    pub(super) fn is_a_declaration_broken_since(&self, time: Duration) -> bool {
+        !self.keepers_that(|known| known.broke_declaration_at >= Some(time)).is_empty()
     }
 
     /// Whether every run that a roster can name has left a moving gate on a sound disk, and every voter's records are sound too.
