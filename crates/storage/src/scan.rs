@@ -270,14 +270,14 @@ impl Scan {
         // A disk that drops syncs can keep a term's entries, and yet forget the term.
         let term = term.unwrap_or(AckBound::OPEN_ENDED.term);
         let (start, term) = known.last().map_or((0, term), |last| (last.end, term.max(last.leader_id.term)));
-        let start =
-            may_have_jumped.then(|| last_write_past_a_jump(segments, start)).flatten().unwrap_or(start);
         let refilling = metadata.map_or(AckBound::default(), |metadata| metadata.refilling);
-        let tail = tail::read(&mut Cursor::new(segments), start, term, refilling);
-        Tail {
-            acked_at_most: known.into_iter().map(AckBound::of).fold(tail.acked_at_most, AckBound::max),
-            ..tail
-        }
+        let read = |start| tail::read(&mut Cursor::new(segments), start, term, refilling);
+        // The missing segments may be lost ones and no jump, so what lies beyond them can only raise the bound.
+        let near = read(start);
+        let bound = known.into_iter().map(AckBound::of).fold(near.acked_at_most, AckBound::max);
+        let far = may_have_jumped.then(|| last_write_past_a_jump(segments, start)).flatten();
+        let tail = far.map_or(near, read);
+        Tail { acked_at_most: tail.acked_at_most.max(bound), ..tail }
     }
 
     /// See [`caulk_consensus::Found::ruined_next`].

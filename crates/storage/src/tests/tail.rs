@@ -163,3 +163,16 @@ fn a_later_write_shows_a_sync_although_its_first_entry_is_gone() {
     [earlier[0], later[0]].iter().for_each(|first| node.unwrite(first.span()));
     assert_eq!(reopen(&node.disk).found.past_a_sync, earlier.last().copied());
 }
+
+/// L2061. With no metadata, a hole may be a jump's. But it may as well be a lost segment, whose entries were acknowledged.
+#[test]
+fn a_flip_beyond_a_lost_segment_does_not_shorten_the_log() {
+    let (mut node, _) = log();
+    while node.append(&[300]).range.last.end <= 2 * SEGMENT {}
+    node.unwrite(2 * SEGMENT..3 * SEGMENT);
+    node.flip(2 * SEGMENT + BLOCK + 100);
+    node.disk.remove(&node.segment(SEGMENT)).unwrap();
+    let files = node.disk.list().unwrap();
+    files.iter().filter(|(name, _)| name.starts_with("meta")).for_each(|it| node.disk.remove(&it.0).unwrap());
+    assert!(reopen(&node.disk).found.tail.end >= 2 * SEGMENT);
+}
