@@ -242,5 +242,6 @@ These are diaries, not decisions.
 - [Gaps in the hour's soak](findings/gaps-in-the-soak.md)
 - [Every run behind the results of 0.2](findings/measuring-0-2.md)
 - [Members that return, measured on a quiet machine](findings/measuring-the-return.md)
+- [A lost rack, measured beside 0.3](findings/measuring-the-lost-rack.md)
 - [What the fixes since 0.2 cost](findings/what-the-fixes-cost.md), and [every run that measured them](findings/measuring-the-fixes.md)
 - [The results of 0.1](findings/results-of-0-1.md), and [earlier ones](findings/earlier-results.md)
