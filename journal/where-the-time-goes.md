@@ -81,3 +81,27 @@ on its own thread, and some wrote a whole checkpoint. From the third second, scr
 
 **The rate did not last:** it fell 63 times. Our first guess was the scrubber, since it keeps the disk 97% busy. But a write and its sync took only 2 ms more than before, as [intended](sharing-the-disk.md). The falls came when the host took 30 to 47% of one machine.
 So this run cannot show that the rate lasts on steady machines.
+
+### After milestones, and repair in slices
+
+The same command and seed at 1a758c18, which has [milestones](milestones.md) and [keeps repair out of the clients' way](catching-up-beside-clients.md). One run, on other machines. Their host took less after the outage, so not all of the gain is ours.
+
+| Phase | Limit | Machines: half; last | Before | Until then: computing; taken by the host; disk; link | Meanwhile the returning nodes were |
+|---|---|---|---|---|---|
+| First write | 0.15 | 0.38; 0.41 | 0.47; 0.95 | 65%; 4%; 94%; 9% | Starting 28%, proving 67%, loading 5% |
+| Full rate | 1 | 5.0; **9.0** | 6.0; 8.0 | 70%; 2%; 97%; 28% | Proving 11%, loading 76%, verifying 12% |
+| Votes | 2 | **31; 38** | 22; 24 | 67%; 4%; 97%; 35% | Loading 50%, fetching 10%, verifying 37% |
+| Ready | 12 | **37; 42** | 35; 39 | 67%; 4%; 97%; 34% | Loading 46%, fetching 10%, verifying 42% |
+
+A write took 36 ms at the median and 97 ms at the p99 before the outage, 65 and 2,100 ms in the first 30 s, and then 39 and 99. The rate fell 7 times, for 13 s in all, where it had fallen for 208 s. The later fill is gone: 1 MB/s, from 203.
+
+**The members that had been away vote later than before,** and were again the last in every phase after the first write. We did not trace that.
+
+## What stands in the way
+
+| Gap | The measurement | A lead |
+|---|---|---|
+| A member that was away needs 38 s to vote, for 43 MB of state | In the first 30 s the five disks gave 373 MB/s to scrubbing, and 75 to what peers fetched | Its fetches rank above scrubbing, so they seem to be bound by what it asks for at a time, or by its jumps. Trace one such member |
+| The first write takes 0.4 s, and 0.6 s among 720 clusters | There the median node had opened its files at 0.13 s, had its target at 0.25 s and was proven at 0.44 s. The write came 0.17 s later | The witness could begin its check when the survey arrives, and not when it is asked |
+| The full rate takes up to 9 s | In the first second, returning nodes filled 17 to 50 MB of new segments on their own threads on each machine, and some wrote a checkpoint | Keep a ready segment across a restart. Begin no checkpoint during a backlog |
+| One slow machine slows every cluster that has a member on it | Those 45% of the clusters had four fifths of the falls | None yet. Part of it is the drill's own clients |

@@ -1085,3 +1085,8 @@ The bug's own script still fails.
 | The excuse for a false declaration | Too wide: any keeper that had ever gone back excused any such loss | It must go back after its declaration, and after that commit |
 | `check_message` | Still accepts metadata that is written and not synced, in a step with no failed sync | Left |
 | The model's traces | Looser than its comment: a former voter's report counts as no trace, and one keeper's going back excuses every entry | Left |
+
+## Leaders after a fleet's rolling restart
+
+`a_fleet_loses_nothing_through_outages...` asked that no machine lead more than two of three clusters. Each of those now has its only rack of one on the same machine, where [its leader belongs](../a-lost-rack.md).
+The test now asks that this machine lead all three.

@@ -92,7 +92,8 @@ fn a_fleet_loses_nothing_through_outages_moves_and_a_rolling_restart() -> Result
     let status = trial.json(&format!("fleet status --by machine {WAIT}"))?;
     let machines = status["machines"].as_object().context("no table")?;
     ensure!(status["taking_writes"] == 3 && !machines.contains_key("m2"), "{status}");
-    ensure!(machines.values().all(|row| row["leaders"].as_u64() <= Some(2)), "{status}");
+    // Each cluster has two voters in r1 and two in r2, so its leader belongs on the one machine of r3.
+    ensure!(machines["m5"]["leaders"] == 3, "{status}");
 
     trial.order("power-off m[1-7]")?;
     trial.says(3, "fleet status", "No member answers")?;
