@@ -7,6 +7,7 @@ and was put on record for dropping syncs. By reading, the same false bound could
 
 **Cause.** The flipped block passed for a write beyond a jump, so the tail was read from there, and only from there.
 
-**Fix.** The tail is read from both places, and the higher bound holds.
+**Fix.** The tail is read from its usual place, and then from each further one. The highest bound holds, and a tear in any counts. A first fix left out
+the usual place if an intact entry lay beyond it, which a second reader found. That case has no test.
 
 **Tests.** `a_flip_beyond_a_lost_segment_does_not_shorten_the_log`. Planted bug `a-flip-hides-a-lost-segment`.

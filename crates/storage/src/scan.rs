@@ -258,26 +258,29 @@ impl Scan {
             }
             // The search has already verified the entries that follow `synced_to` without a gap, so the tail begins
             // after them.
-            Some(metadata) if !metadata.is_stand_in() => {
-                let mut run = Vec::from_iter(self.run_from(metadata.synced_to.end()));
-                let end = run.last().map_or(0, |last| last.end);
-                run.extend(lasts.into_iter().filter(|last| may_have_jumped && last.end > end));
-                run
-            }
+            Some(metadata) if !metadata.is_stand_in() => self.run_from(metadata.synced_to.end()).collect(),
             // With none of the metadata that was written with the log, any entry may have been acknowledged.
-            _ => lasts,
+            _ => lasts.clone(),
         };
+        let refilling = metadata.map_or(AckBound::default(), |metadata| metadata.refilling);
         // A disk that drops syncs can keep a term's entries, and yet forget the term.
         let term = term.unwrap_or(AckBound::OPEN_ENDED.term);
         let (start, term) = known.last().map_or((0, term), |last| (last.end, term.max(last.leader_id.term)));
-        let refilling = metadata.map_or(AckBound::default(), |metadata| metadata.refilling);
         let read = |start| tail::read(&mut Cursor::new(segments), start, term, refilling);
-        // The missing segments may be lost ones and no jump, so what lies beyond them can only raise the bound.
-        let near = read(start);
-        let bound = known.into_iter().map(AckBound::of).fold(near.acked_at_most, AckBound::max);
-        let far = may_have_jumped.then(|| last_write_past_a_jump(segments, start)).flatten();
-        let tail = far.map_or(near, read);
-        Tail { acked_at_most: tail.acked_at_most.max(bound), ..tail }
+        let mut tail = read(start);
+        tail.acked_at_most = known.into_iter().map(AckBound::of).fold(tail.acked_at_most, AckBound::max);
+        if may_have_jumped {
+            // A hole may as well be a lost segment or a dropped write, so what lies beyond it can only add to the doubt.
+            lasts.retain(|last| last.end > start);
+            let last_intact = lasts.last().map(|last| last.end);
+            let last_write = last_write_past_a_jump(segments, last_intact.unwrap_or(start));
+            for far in last_intact.into_iter().chain(last_write).map(read) {
+                tail.acked_at_most = tail.acked_at_most.max(far.acked_at_most);
+                tail.is_torn |= far.is_torn;
+            }
+            tail.acked_at_most = lasts.into_iter().map(AckBound::of).fold(tail.acked_at_most, AckBound::max);
+        }
+        tail
     }
 
     /// See [`caulk_consensus::Found::ruined_next`].
