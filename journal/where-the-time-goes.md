@@ -105,3 +105,5 @@ A write took 36 ms at the median and 97 ms at the p99 before the outage, 65 and 
 | The first write takes 0.4 s, and 0.6 s among 720 clusters | There the median node had opened its files at 0.13 s, had its target at 0.25 s and was proven at 0.44 s. The write came 0.17 s later | The witness could begin its check when the survey arrives, and not when it is asked |
 | The full rate takes up to 9 s | In the first second, returning nodes filled 17 to 50 MB of new segments on their own threads on each machine, and some wrote a checkpoint | Keep a ready segment across a restart. Begin no checkpoint during a backlog |
 | One slow machine slows every cluster that has a member on it | Those 45% of the clusters had four fifths of the falls | None yet. Part of it is the drill's own clients |
+
+The second run on five machines had [H2062](bugs/h2062-a-node-spun-while-it-waited-for-a-segment.md), so a node that waited for a segment burnt a core meanwhile.

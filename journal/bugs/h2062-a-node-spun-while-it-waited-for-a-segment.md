@@ -8,4 +8,4 @@
 
 **Fix.** Only the node says whether a write can begin.
 
-**Test.** The simulator fails any node that spins.
+**Tests.** Script `fetching/a_node_sleeps_while_it_waits_for_a_segment`. Planted bug `a-put-off-write-is-output`.
