@@ -118,6 +118,7 @@ pub enum OpenBug {
     H647,
     H1502,
     H1940,
+    H2063,
 }
 
 impl OpenBug {
@@ -127,6 +128,7 @@ impl OpenBug {
             OpenBug::H1502 => {
                 "H1502: a leader behind very slow links kept committing, too late for any client"
             }
+            OpenBug::H2063 => "H2063: four members served, but their brief stalls kept a trio in force",
             OpenBug::H1940 => {
                 "H1940: a leader that was mostly deaf kept committing, and missed forwarded writes"
             }
