@@ -1095,3 +1095,4 @@ The test now asks that this machine lead all three.
 
 The check with one member away asks that no trio be left within 30 s. Seed 780 failed that by [H2063](../bugs/h2063-brief-stalls-keep-a-trio.md), and that exact failure is now counted as an open bug.
 That is looser about the trio. Writes and the record are still demanded, and no lost write is excused.
+A second reader found that it could also hide a pause of up to 60 s, so a write must now have come in the first 30 s. Any trio that stays in such a seed is still put down to this bug.

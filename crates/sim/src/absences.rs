@@ -50,13 +50,16 @@ impl World {
         let kill = self.draw_kill();
         self.kill(absent, kill)?;
         let (goal, name) = ("record the absent member as away", Some(absent.name()));
+        let began = Some(self.now);
         let settled = self.await_or_judge(others, goal, |world| {
             world.those(|status| status.away == name && status.permits.is_empty()) == others
         });
         match settled {
             // All that is amiss must be the trio.
             Err(Stop::NeedlessRefusal(_))
-                if self.do_writes_stall() && self.has_only_a_trio_left(others, &name) =>
+                if self.do_writes_stall()
+                    && self.clients.newest_acknowledged_write() >= began
+                    && self.has_only_a_trio_left(others, &name) =>
             {
                 self.await_or_judge(others, goal, |world| {
                     world.those(|status| status.away == name) == others
