@@ -36,6 +36,11 @@ def name(op):
     return f"{op.kind} {op.id + ' ' if op.id else ''}on n{op.node + 1}"
 
 
+def refusal(op):
+    """The promises that are broken if this refused call took effect."""
+    return "P11 P111" if "too many requests" in op.error else "P11"
+
+
 def inside(key, keys):
     return keys[0] <= key < keys[1] if keys[1] else key == keys[0]
 
@@ -134,7 +139,7 @@ class History:
                           lambda: f"{name(write)} got revision {rev}, though {floor(write.start)} was shown before it was sent")
         for id, write in writes.items():
             if write.kind == "write" and (write.refused or hasattr(write, "failed")):
-                judge("P11" if write.refused else "P13", id not in made, write.end,
+                judge(refusal(write) if write.refused else "P13", id not in made, write.end,
                       lambda: f"{name(write)} was told {write.error or 'that its guard failed'!r}, and made revision {made[id]}")
         self.keys, self.revisions, self.full = sorted(self.changes), sorted(self.at), Spans(full)
         self.order = {key: sorted(revs) for key, revs in self.changes.items()}
@@ -245,7 +250,7 @@ def check_log(ops, writes, vanishing, judge):
     indexes, receipts = sorted(records), {op.receipt for op in appends}
     for op in ops:
         if op.kind == "append" and op.refused:
-            judge("P11", op.id not in places, op.end, lambda: f"{name(op)} was told {op.error!r}, and is in the log")
+            judge(refusal(op), op.id not in places, op.end, lambda: f"{name(op)} was told {op.error!r}, and is in the log")
         elif op.kind == "append" and not op.error:
             judge("P3 P19", op.receipt[0] > floor(op.start), op.end, lambda: f"{name(op)} got an index below an earlier one's")
         elif hasattr(op, "records"):

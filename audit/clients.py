@@ -64,6 +64,8 @@ class Board(ctypes.Structure):
     _fields_ = [("stop", ctypes.c_bool), ("hold", ctypes.c_bool), ("retry_locks", ctypes.c_bool),
                 ("targets", ctypes.c_bool * 8),
                 ("flood", ctypes.c_int), ("flood_keys", ctypes.c_int), ("flooded", ctypes.c_long),
+                ("large", ctypes.c_double),  # the share of the recorded values that span several blocks
+                ("crowd", ctypes.c_int), ("shed", ctypes.c_long),  # further calls a second with a deadline, and how many were refused
                 ("token", ctypes.c_char * 200),
                 ("acked", ctypes.c_double),  # when the newest acknowledged write was sent
                 ("last_id", ctypes.c_char * 40), ("last_key", ctypes.c_char * 80),
@@ -75,8 +77,11 @@ class Board(ctypes.Structure):
 
 
 def value_of(id):
-    """Most values have 100 to 400 bytes, and a few span several blocks."""
+    """Most values have 100 to 400 bytes, and a few span several blocks. So do all whose id begins with "L": with text, noise or zeros."""
     draw = zlib.crc32(id.encode())
+    if id.startswith("L"):
+        size = (1 + draw // 3 % 6) * 4096 - draw // 18 % 300
+        return f"<{id}>" + (id * (size // len(id)), random.Random(id).randbytes(size).decode("latin-1"), "\0" * size + id)[draw % 3]
     return f"<{id}>" * ((20_000 if draw % 500 == 0 else 100 + draw % 300) // (len(id) + 2))
 
 
@@ -97,7 +102,7 @@ class Client:
         self.ops, self.ids, self.kvs, self.busy = [], itertools.count(), {}, [0] * len(HOSTS)
 
     def fresh(self):
-        return f"{self.name}{next(self.ids)}"
+        return f"{'L' * (random.random() < self.board.large)}{self.name}{next(self.ids)}"
 
     def node(self):
         """Any node, but the dead ones must not hold up all the callers."""
@@ -252,6 +257,17 @@ class Workload(Client):
         task.add_done_callback(self.probes.discard)
         await asyncio.sleep(0.03)
 
+    async def crowd(self):
+        """Calls to n1 that do not wait for each other, each with a deadline. No key is written twice, so any effect stays in sight."""
+        async def one():
+            home, draw, how = f"/a/once/{self.fresh()}", random.random(), {"node": 0, "timeout": 1, "impatient": True}
+            op = await (self.append(**how) if draw < 0.2 else self.write((home, home + "+")[:1 + (draw < 0.4)], **how))
+            self.board.shed += "too many requests" in (op.error or "")
+        for _ in range(self.board.crowd // 10):
+            self.probes.add(task := asyncio.create_task(one()))
+            task.add_done_callback(self.probes.discard)
+        await asyncio.sleep(0.1)
+
     async def compactor(self):
         await asyncio.sleep(2)
         if (at := self.board.rev - 6000) > 1:
@@ -383,6 +399,7 @@ class Workload(Client):
         bodies += [(self.retrier, f"/a/retry/{path[:4]}{i}", path) for path in ("lock/lock", "election/campaign") for i in range(4)]
         bodies += [(self.watcher, prefix("/a/k/00/"), 2000), (self.watcher, ("/a/lease/", "/a/m"), 2000)]
         bodies += [(self.watcher, ALL, 0), (self.compactor,), (self.probe,)] if whole_watch else []
+        bodies += [(self.crowd,)] * isinstance(self.wire, Grpc)
         tasks = [asyncio.create_task(self.loop(*body)) for body in bodies]
         while not self.board.stop:
             done, _ = await asyncio.wait(tasks, timeout=0.1)

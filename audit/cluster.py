@@ -68,6 +68,7 @@ class Node:
         self.url, self.peer_url = f"http://{self.host}:{PORT}", f"http://{self.host}:{PORT + 1}"
         self.tls_url, self.environment = f"https://{self.host}:{TLS_PORT}", {}
         self.identity = ""  # flags in place of the usual --name
+        self.flags = ""  # its own, which override the cluster's
         self.was_replaced = False
         self.data, self.output = root / self.name, root / f"{self.name}.log"
         self.memory, self.side = root / "memory" / self.name, root / "memory" / f"{self.name}.side"
@@ -102,7 +103,7 @@ class Node:
 
     def find(self, id):
         """(file, offset) for each intact copy of this value."""
-        value, found = clients.value_of(id).encode(), []
+        value, found = clients.value_of(id).encode("latin-1"), []
         for path in self.files():
             with contextlib.suppress(FileNotFoundError):
                 data = path.read_bytes()
@@ -187,7 +188,7 @@ class Node:
         They are the simulator's `Faults`, in postcard. A node that cannot decode them ends.
         """
         orders = struct.pack("<4d", reads, writes, syncs, 0) + (b"\1\0" if full else b"\0") + bytes([0, 0, stalled, 0])
-        (self.side / "next").write_bytes(orders + varint(delay_ms * 10**6))
+        (self.side / "next").write_bytes(orders + varint(delay_ms * 10**6) + b"\0")
         (self.side / "next").rename(self.side / "faults")
 
 
@@ -209,6 +210,8 @@ class Cluster:
         self.samples, self.facts, self.notes, self.windows, self.recoveries = [], [], [], [], []
         self.vanishing = "P1"  # the promise that is broken if an acknowledged write vanishes
         self.may_be_lost, self.slowest, self.costs, self.measured, self.certificates = False, 0, [], [], None
+        self.fleet = None  # a lock, from which the nodes take their flags
+        self.clears_records = True
         self.has_forgotten = False  # some disk may be on record for dropping syncs
         self.board.hold, self.board.flood, self.board.flood_keys = True, 3000, 5000
         callers = {"j": 64, "w": 0, "g": 16}
@@ -236,6 +239,12 @@ class Cluster:
         for _, writer in itertools.chain(*self.client.wire.idle.values()):
             writer.close()
         return result
+
+    def together(self, calls):
+        """Several of the dealer's own calls, side by side."""
+        async def gather():
+            return await asyncio.gather(*calls)
+        return self.do(gather())
 
     def note(self, text):
         self.notes.append((now(), text))
@@ -333,13 +342,16 @@ class Cluster:
             flags = f"""{node.identity or f"--name {node.name}"} --listen-client-urls {urls} --listen-peer-urls {node.peer_url}
                         {f"--initial-cluster {members(node.peers)}" if node.peers else ""} --allow-plain-text
                         --bcrypt-cost 4 --watch-progress-notify-interval 500ms {f"--rack {node.rack}" if node.rack else ""}"""
+            if self.fleet:
+                flags = f"--fleet {self.fleet} --cluster one --machine {node.host}"
             if folder := self.certificates:
                 flags += f" --client-crl-file {folder}/revoked.pem"
                 for port in ("--", "--peer-"):
                     flags += f" {port}cert-file {folder}/{node}.pem {port}key-file {folder}/{node}.key {port}trusted-ca-file {folder}/ca.pem"
             with open(node.output, "ab") as output:
                 node.process = subprocess.Popen(
-                    [*node.inside.split(), *program, "--data-dir", node.data, "--run-dir", node.memory, *flags.split(), *self.flags],
+                    [*node.inside.split(), *program, "--data-dir", node.data, "--run-dir", node.memory, *flags.split(), *self.flags,
+                     *node.flags.split()],
                     stdin=subprocess.DEVNULL, stdout=output, stderr=output,
                     env=ENVIRONMENT | {"CACHE_DIRECTORY": str(node.cache)} | node.environment)
 
@@ -396,7 +408,7 @@ class Cluster:
             for node in forget:
                 node.put_back(images[node], keeps[node])
             self.has_forgotten = True
-        for node in nodes:  # each outage chooses afresh which disks forget. This clears the record once the node has recovered
+        for node in nodes if self.clears_records else ():  # each outage chooses afresh which disks forget. This clears the record once the node has recovered
             for record in [*node.data.glob("drops-syncs"), *node.cache.glob("drops-syncs-*")]:
                 record.unlink()
         self.note(f"power off {nodes}" + (f"; the share of the last {dead - moment:.1f} s that stays: {keeps}" if forgot else ""))
@@ -471,6 +483,8 @@ class Cluster:
         deadline = now() + seconds
         while not (done := until(lambda: all(n.ready() for n in self.nodes), min(10, deadline - now()))) and now() < deadline:
             self.note(f"not ready, and the bytes that they lack: {lacking()}")
+        for node in () if done else self.nodes:
+            self.note(f"{node} says {node.get('/readyz')[1]} and {json.dumps(node.status())}")
         return self.expect(promises, done, f"not all are in service after {seconds} s. {'' if done else f'{lacking()} {self.details()}'}")
 
     @contextlib.contextmanager

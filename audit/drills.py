@@ -544,6 +544,7 @@ def laggards(c):
 
 SCENARIOS["storm-laggards"] = storm, dict(rounds=[laggards], flood=300,
                                           flags="--retain-bytes 48MiB --segment-bytes 4MiB --recovery-budget 4MB"), False
+SCENARIOS["storm-laggards-busy"] = storm, SCENARIOS["storm-laggards"][1] | dict(flood=1900), False
 
 
 @scenario(rack=dict(down=3), blackout=dict(down=5))

@@ -33,12 +33,12 @@ def add(c: Cluster, keeper: Node) -> None:
     c.stage(c.expect("P37", done.returncode == 0, f"caulk keeper add fails: {done.stdout[-300:]}"), "no keeper")
 
 
-def found(c: Cluster, racks: str, keeper_racks: str, **cluster: Any) -> list[Node]:
+def found(c: Cluster, racks: str, keeper_racks: str, keeper_flags: str = "", **cluster: Any) -> list[Node]:
     nodes: list[Node] = c.found(size=len(racks), racks=racks, **cluster)
     small_disks(keepers(c), 200)
     for keeper, rack in zip(keepers(c), keeper_racks):
         keeper.identity = f"--name {keeper.name} --keeper --initial-cluster-state existing"
-        keeper.rack, keeper.peers = rack, [*nodes, keeper]
+        keeper.rack, keeper.peers, keeper.flags = rack, [*nodes, keeper], keeper_flags
         c.start([keeper])
         add(c, keeper)
     counted(c)

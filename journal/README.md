@@ -186,6 +186,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Other programs bring no beat](other-programs-bring-no-beat.md)
 - [A wider window for far members](a-window-for-far-members.md)
 - [Each service beside etcd, and landmarks for the log service](each-service-beside-etcd.md)
+- [What is still slower than etcd](what-is-still-slower-than-etcd.md)
 - [Profile-guided optimisation](profile-guided-optimisation.md)
 - [Relieving the leader's thread at saturation](saturation.md)
 - [Memory while a large checkpoint is written](large-state-memory.md)
@@ -207,8 +208,10 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Catching up beside the clients](catching-up-beside-clients.md), with [scrubbing after the backfill](scrubbing-after-the-backfill.patch), which gained nothing
 - [Moving fewer bytes on a full machine](fewer-bytes.md), with [fewer checkpoints](fewer-checkpoints.patch), which lost
 - [Where the time goes in a rack outage](where-the-time-goes.md)
+- [What a returning member's vote waits for](what-a-vote-waits-for.md), with [larger slices](larger-slices.patch), which came too late, and [the experiments](what-a-vote-waits-for.patch)
 - [Why a full machine falls below its rate](full-machine-trace.md), with [the experiments](full-machine-trace.patch)
 - [Sharing the disk by what it really gives](sharing-the-disk.md), with [the design that lost](sharing-the-disk-two-loops.patch)
+- [What a full machine meets, and what it still misses](what-a-full-machine-still-misses.md), with [urgent loading](loading-urgently.patch), which lost, and [one thread fewer](one-thread-fewer.patch), which was not enough
 - [Testing failures that are silent](silent-failures.md)
 - [An outage when two members are down already](two-members-down.md)
 - [One schedule for all the tests](schedule-of-the-tests.md)
@@ -228,20 +231,23 @@ These are diaries, not decisions.
 - [Twelve reports of a loss that was none](findings/twelve-false-losses.md)
 - [Planted bugs that survived](findings/bugs-that-survived.md)
 - [Release 0.2 as a user gets it](findings/the-packages-of-0-2.md)
+- [A fleet loses a rack, on release 0.4](findings/a-fleet-loses-a-rack.md)
+- [Release 0.4 as a user gets it](findings/the-packages-of-0-4.md)
 - [What the simulator found in the rules for members, directories and racks](findings/simulating-members.md)
 - [Full logs on separate machines](findings/full-logs-on-separate-machines.md)
 - [Bugs in reading the end of a damaged log](findings/reading-the-tail.md)
 - [Bugs in `caulk recover`](findings/forced-recovery-bugs.md)
-- [What the checks on real processes found](findings/what-real-processes-found.md), [a check of 0.2 from outside](findings/checking-0-2-from-outside.md), [one of the faster starts](findings/checking-the-faster-starts.md), [one of keepers](findings/checking-keepers.md), and [one of the release](findings/checking-the-release.md)
+- [What the checks on real processes found](findings/what-real-processes-found.md), [a check of 0.2 from outside](findings/checking-0-2-from-outside.md), [one of the faster starts](findings/checking-the-faster-starts.md), [one of keepers](findings/checking-keepers.md), [one of the release](findings/checking-the-release.md), and [one of 0.4](findings/checking-0-4-from-outside.md)
 - [What reading found that the simulator had not](findings/what-reading-found.md), and [what it found in the membership code](findings/reading-the-membership-code.md)
 - [What a fresh reader found in the latest changes](findings/reading-the-latest-changes.md)
 - [Looking for a way round a permission](findings/ways-round-a-permission.md)
-- [What following the runbook found](findings/following-the-runbook.md), and [the fine print that the manual leaves out](findings/fine-print.md)
+- [What following the runbook found](findings/following-the-runbook.md), [the manual of 0.4](findings/following-the-manual-of-0-4.md), and [the fine print that the manual leaves out](findings/fine-print.md), and [that of setting up](findings/fine-print-of-setting-up.md)
 - [Tests that failed by chance](findings/tests-that-failed-by-chance.md), and how their races were found
 - [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict, [a review of those since 0785927](findings/reviewing-the-changed-tests.md), and [one of those since 0d3632f8](findings/reading-the-tests-of-the-last-fixes.md)
 - [Gaps in the hour's soak](findings/gaps-in-the-soak.md)
 - [Every run behind the results of 0.2](findings/measuring-0-2.md)
 - [Members that return, measured on a quiet machine](findings/measuring-the-return.md)
 - [A lost rack, measured beside 0.3](findings/measuring-the-lost-rack.md)
+- [Every run behind the results of 0.4](findings/measuring-0-4.md)
 - [What the fixes since 0.2 cost](findings/what-the-fixes-cost.md), and [every run that measured them](findings/measuring-the-fixes.md)
 - [The results of 0.1](findings/results-of-0-1.md), and [earlier ones](findings/earlier-results.md)

@@ -71,5 +71,9 @@ When three honest machines of seven are damaged, 7 of 24 seeds ended in a refusa
 
 Without the flag, "keepers, L170" lost a write in silence in 3 of 40 seeds, the same at 1 write/s in 15, and "keepers, all drop" in 1. That agrees with the 5, 50 and 2 in 100 before. Rows without keepers run no new code.
 
+At 5d6fa5e9 the two rows that lose most without a backstop ran the whole 2,000 seeds, and each of the 60 rows ran at least 24. No write was lost while the backstop answered.
+Equal drops resumed whole in all 2,000. A quiet cluster did in 1,755, and reported a loss that was none in 245. A seed takes about 2 s of a core, so 2,000 of every row would take 70 core-hours, which we did not have.
+An honest blackout over 10 s needed a person in 3 of 24 seeds with one power-safe keeper beside an ordinary one, and in none of 48 with two power-safe ones.
+
 The oracle fails a commit that no keeper was sent, and a silent loss that no harm to the keeper explains, while a leader says that it has a backstop and for most of W afterwards. 288 seeds of eight
 climates with `--keepers power-safe`, and 130 of three with `falsely-safe`, had no violation and no needless refusal.

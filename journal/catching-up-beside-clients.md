@@ -81,4 +81,4 @@ The audit's `storm-laggards` held in two runs of drafts, at about 1,200 and 2,40
 - **Without some segments, the clients' backlog is written by 2.0 s.** In the slower runs the p99 then stayed at 200 to 330 ms for another second. In the one that we traced, a member was filling two segments.
 - **Two first writes took 1.0 s with milestones,** and were not traced. That is the usual 0.25 s and one fill on the node's thread, so we suspect a target beyond the segments in stock.
   Seeds 2 and 3 did not do it again when traced on a busy machine: 0.38 and 0.32 s. Two runs that were starved of cores took 0.8 and 1.6 s. None of the four filled on a node's thread.
-- H1161 is as it was.
+- H1161 is as it was. [A later page](what-a-vote-waits-for.md) traces it, and the late votes.

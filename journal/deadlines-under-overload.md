@@ -33,7 +33,7 @@ At first [a quarter was enough](bugs/h2161-bursts-over-a-long-link-were-refused.
 ## Why three times the peak still fails
 
 **The target was missed.** A refusal costs about 16 µs, and a write 55 µs on all five members together. So at three times the peak, refusing alone takes nine tenths of the core, and even the refusals are late.
-70% needs a refusal in about 5 µs. The profile is flat: `h2`, its headers, and 16% in copying and allocating. Refusing before a call's future is made might save a quarter, and was not built.
+70% needs a refusal in about 5 µs. The profile is flat: `h2`, its headers, and 16% in copying and allocating. Refusing before a call's future is made [later saved a fifth](what-is-still-slower-than-etcd.md#three-times-the-peak).
 The rest needs [a lane past `h2`](a-lane-past-h2.md). Members with a core each have five times as much for refusals, which we did not measure.
 
 ## Wrong guesses

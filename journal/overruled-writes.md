@@ -45,3 +45,30 @@ It spares only 3 answers here, where clients compare with the newest revision th
 
 A later test on real processes showed that this also failed calls in a clean stop, so [a leader that stops now names its last write](bugs/h1590-a-clean-stop-made-a-failed-comparison-unknown.md).
 With thirty clients on three keys and one follower frozen for 150 ms, 35 stops gave 12 unknowns before that, and 70 stops gave none after.
+
+## What it costs in a failover under load
+
+`caulk-lab failover` then [missed whenever the leader went silent](findings/measuring-the-lost-rack.md), since 12 to 211 calls failed, and none had with 0.3.
+
+To trace them, the drill's client followed each with a read and a watch of its key. These are single runs at 8,000 writes a second, on a busy machine.
+
+| Scenario | Pause, ms | Failed calls | Guarded writes whose key another write changed first |
+|---|---|---|---|
+| `leader-killed` | 82 | 9 | 9 |
+| `leader-silent` | 279 | 29 | 29 |
+| `leaders-rack-silent` | 5,477 | 392 | 392 |
+
+So no put and no read fails, and none of these calls took effect. The numbers fit the load: one write in a hundred is a guarded write of one of eight busy keys, and members
+go on sending to a silent leader until they miss it. When all those writes are sent again together, nearly every such guard loses to a put.
+
+**They cannot be answered.** Take two worlds. In one, the leader died before the write reached it. In the other it was only cut off, found the comparison true, and synced the entry.
+The other members see the same in both. In the second, `caulk recover` keeps that entry if that disk is the only one left. So any answer of "failed" is W528 again.
+
+| Further option | Why not |
+|---|---|
+| The member sends it once more by itself | It would get the same failed comparison, with the first entry still on that disk. A client's second call is a new call, and its first stays unknown |
+| Judge a comparison by the old leader's last committed revision, and not by the member's revision when it first sent the write | It looks sound, since an overruled entry lies after that. It spares only guards that were overtaken in the last few milliseconds before the failure, and it changes R14. Not built |
+| Send guarded writes again before the others | One guard on each key would hold, and the rest would still lose. Members would have to agree on the order. Not built |
+| A leader makes entries only while a majority has just answered it | That narrows the time, but the others cannot tell which writes came inside it. Not built |
+
+So the product stays as it is, and [the drill counts these calls apart](findings/changes-to-the-tests.md#overtaken-guards-in-the-failover-drill).

@@ -43,3 +43,39 @@ These are single runs from a cold clone on 32 cores, in minutes and seconds. The
 | In all | 26:07 | 16:54 |
 
 Only the second row's gain is from the longer queue. The first stage is bound by the CPU, which also builds cargo-deny, `fuzz/` and 0.1.
+
+## Back under 25 minutes, for 0.4
+
+The tests grew, and at 5d6fa5e9 a cold run took 29:40. The logs of three runs showed three places where cores were idle.
+
+| Stage | Took about | What was idle |
+|---|---|---|
+| Builds, lints, the simulator and the model | 9:30 | Nothing. Three tests of the simulator play 2,000 seeds of `usual`, at 3.7 s of CPU each on a busy machine, which is about a third of the stage's CPU |
+| Real processes | 8:30 | The last 55 s, when three long tests ran alone, because their names come late in the alphabet |
+| Hostile trials | 5:50 | Most cores. Of 35 trials, 25 take turns for the disk's sake |
+| The audit beside `bug-tests/` | 5:50 | Half the cores, once the audit had ended after 80 s. The 171 programs take 15 s each, eight at a time |
+
+| Option | Gain by itself, estimated from those logs | Decision |
+|---|---|---|
+| Play those 2,000 seeds beside the hostile trials, under `SCHED_IDLE`, on three quarters of the cores | 3:15 | Chosen. The trials keep all 32 cores and as many threads, and take a core the moment that they want it. The seeds use neither the disk nor the network |
+| Give a third of `bug-tests/` and Kubernetes to the audit's cores, after the audit | 2:00 | Chosen. Each program still runs with seven others on 16 cores |
+| Begin the four long tests on real processes earlier | 0:45 | Chosen. They still follow the fault tests, which load the disk most |
+| Run all of `bug-tests/` 16 at a time on 32 cores | 1:25 | No. Nodes would start more threads, and many of those programs limit a node's memory |
+| Run the hostile trials on 16 cores, beside `bug-tests/` | 4:15 | No. The attacker would have half as many threads, and two kinds of timed tests would share the kernel |
+| Play the seeds beside the tests on real processes | Up to 3:15 | No. Those already want most of the CPU |
+| More than 24 tests on real processes at once | About 1:30 | No. They share one disk, and have deadlines |
+
+No test's load, limit or timing changed, and the same tests run. The price is that a failure of the long seeds shows ten minutes later.
+
+**One cold run then took 25:51, which misses the target of 25 minutes.** Every stage passed.
+
+| Stage | Estimated | Took |
+|---|---|---|
+| Builds, lints, the rest of the simulator and the model | 6:15 | 7:20 |
+| Real processes | 7:45 | 7:34 |
+| Hostile trials, with the long seeds done after 4:07 | 5:50 | 5:29 |
+| The audit, Kubernetes and `bug-tests/` | 3:50 | 5:27 |
+
+Two guesses were wrong. The audit takes 2:55 and not 80 s, since the times that it prints leave out the checking of its records. So its half ends 1:26 after the other,
+and giving it a fifth of `bug-tests/` instead of a third should save about 40 s. And the first stage is still bound by the CPU, with the build of 0.3 and the lints
+running to its end. The long seeds leave 1:22 of idle time unused, so more of the simulator could move there. Neither change has been tried.

@@ -1,5 +1,7 @@
 # Where the time goes in a rack outage
 
+[The same runs on release 0.4](findings/a-fleet-loses-a-rack.md) have the newest tables.
+
 ## The questions
 
 1. **Does a full machine keep its rate when its disk and link are its own?** On one machine, survivors and returning nodes share processors, a page cache and
@@ -95,7 +97,7 @@ The same command and seed at 1a758c18, which has [milestones](milestones.md) and
 
 A write took 36 ms at the median and 97 ms at the p99 before the outage, 65 and 2,100 ms in the first 30 s, and then 39 and 99. The rate fell 7 times, for 13 s in all, where it had fallen for 208 s. The later fill is gone: 1 MB/s, from 203.
 
-**The members that had been away vote later than before,** and were again the last in every phase after the first write. We did not trace that.
+**The members that had been away vote later than before,** and were again the last in every phase after the first write. [A later trace](what-a-vote-waits-for.md) points to the slices.
 
 ## What stands in the way
 

@@ -4,6 +4,9 @@
 
 **How it shows.** A client sends a write 2 s after a member asked it to leave. The connection has ended by then. The write has no effect, but its client cannot tell.
 
+**For an operator.** A client that is over 250 ms late can lose a call at a clean stop, and etcd's Go client 3.5.1 its watches.
+What helps: Retry.
+
 **Cause.** A stop waits twice for 250 ms for connections without a call.
 
 **Lead.** Wait longer for a connection that has not answered the ping after GOAWAY, which `api/frames.rs` could see. That was not built. A client whose machine has died looks the same, so each stop beside one would take the whole

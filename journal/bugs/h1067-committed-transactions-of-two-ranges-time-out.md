@@ -5,6 +5,9 @@
 **How it shows.** The leader dies with 7,000 transactions under way through one follower. Each reads two small ranges, in a store of 100,000 keys. All took effect, and 1,102 were answered. With 4,000 all were, and so were
 7,000 that read two single keys.
 
+**For an operator.** After a failover or a broken link, thousands of committed transactions can time out, if each reads two ranges or over 16 keys that lie far apart.
+What helps: Read the keys to see whether they took effect.
+
 **Cause.** For over 16 keys, or two ranges, an answer is rebuilt from one view. A member makes views of over 16,384 keys one at a time.
 
 **What was done.** That view had all keys. It now goes only from the first key that was read to the last, which cures transactions that stay under one small prefix.

@@ -4,6 +4,9 @@
 
 **How it shows.** Every call to every disk takes a second. A dead holder's lease of 10 s ends far more than 6 s late.
 
+**For an operator.** While commits take several seconds, or faults keep stopping them, a dead holder's lease can end half a minute late.
+What helps: Revoke it.
+
 **Cause.** The lease clock stands still in an outage, and cannot tell a commit of many seconds from one. The same rule made [a lease end 14 s late](../findings/checking-keepers.md) under repeated faults.
 
 **Tried.** H946 has the numbers for longer allowances. Each is also what a real outage may take from a live holder, and an early end is worse than a late one.

@@ -5,6 +5,9 @@
 **How it shows.** A cluster of 0.1 has its own `--initial-cluster-token`. All members are migrated, and drop that flag. They go on with
 the default token, and lose nothing. A member that is later given the true token is refused as being of another cluster.
 
+**For an operator.** Members that all drop `--initial-cluster-token` as they are migrated from 0.1 go on with the default, and refuse one that has the true token.
+What helps: Keep the flag until each has run the new release.
+
 **Cause.** Release 0.1 keeps the token nowhere in its directory, and no running member is left to tell it.
 
 **Why no fix is known.** Those disks are the same as those of a cluster that has always had the default token. To refuse the start would stop every such cluster

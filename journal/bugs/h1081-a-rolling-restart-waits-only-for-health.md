@@ -5,6 +5,9 @@
 **How it shows.** Three members are rebooted in turn, and each has more to fetch than its budget allows in that time. The next is stopped once `/health` passes, as scripts for etcd do.
 After the last stop nobody can be elected, and calls fail until it is back or a repair ends. Nothing is lost. One such member is not enough to show it: the leader hands over, and the member that is being repaired acknowledges.
 
+**For an operator.** Writes can stop in a rolling restart that waits only for `/health`.
+What helps: Wait for `/readyz`.
+
 **Cause.** `/health` makes a linearizable read, and a member that may not vote yet forwards that.
 
 **Why it is not fixed.** `/health` could fail until the member counts. But 0.2's manual says that it passes while a read works there. Load balancers would drop members that serve, and a

@@ -4,6 +4,9 @@
 
 **How it showed.** Three voters of one rack had run on their only keeper for 20 s. It went silent, and writes paused for 12 s.
 
+**For an operator.** Three voters of one rack that run on their only keeper pause for 12 s if it falls silent.
+What helps: Two keepers, or at most two voters in a rack.
+
 **Cause.** A trio inside one rack waits 10 s before it is named, so that the other two can vouch for it if its power fails next. That
 wait began afresh, although those two lacked 20 s of commits, and so could vouch for nothing.
 

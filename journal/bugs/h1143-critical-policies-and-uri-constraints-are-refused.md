@@ -5,6 +5,9 @@
 **How it shows.** The handshake fails if a certificate below the trusted one marks `certificatePolicies` as critical. It also fails for a certificate with a URI, such as a SPIFFE
 name, if an authority has name constraints on URIs. etcd accepts both.
 
+**For an operator.** Certificates with critical policies, or under name constraints on URIs, are refused.
+What helps: Reissue them as the log says.
+
 **Cause.** rustls-webpki 0.103 does not parse a certificate with a critical extension that it does not know, and takes every URI to break such a constraint.
 
 **Tried.** Its source has a hook for extended key usages, which [H1142](h1142-certificates-that-etcd-takes-were-refused-or-nameless.md) uses, and none for these. A path reaches our own check only after both

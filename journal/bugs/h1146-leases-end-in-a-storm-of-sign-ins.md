@@ -5,6 +5,9 @@
 **How it shows.** 1,000 clients with passwords keep sessions of 5 s on five members, and a follower stops cleanly. In two runs on an overloaded machine, 191 and 143 sessions ended, and
 none without passwords. etcd 3.5.1 lost 906, at three times the load.
 
+**For an operator.** Short leases end when hundreds of different users sign in again at once, as after their member stops.
+What helps: Longer leases, or certificates in place of passwords.
+
 **Cause.** That client signs in again for each stream, and a member verifies two passwords at a time. Of 400 clients that sign in at once and then renew, 283 lose their
 leases, and 309 on 0.2. None does if they skip the sign-in.
 

@@ -5,6 +5,9 @@ with 2 MiB of retained log and a budget of 3 MB/s. It showed in five runs of fiv
 
 **How it shows.** A member's own checkpoint finds no room, and it falls behind. Its disk stays full, and it never catches up. Nothing is lost.
 
+**For an operator.** A member that has no room for its next checkpoint keeps its old log, and may never catch up. So can one that restarts several times within seconds on a nearly full disk.
+What helps: Enlarge its disk.
+
 **Cause.** It can still rebuild the state from an old checkpoint and the log after it. So it fetches no checkpoint and makes no way, and it has no room to write one.
 Why the checkpoint's claim did not keep that room was not traced.
 

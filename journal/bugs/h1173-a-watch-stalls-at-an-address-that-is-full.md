@@ -5,6 +5,9 @@
 **How it shows.** An address has 16,000 idle watches. Four of its connections leave hundreds more and a list of 100 MB unread. A watcher with a connection of its own there gets no event and no error.
 With 10,000 idle watches and a list of 200 MB, one such connection stalls a watch that shares it.
 
+**For an operator.** A watch stalls, with no error, if its address has filled its share of memory, and other streams go unread on its connection, or on several others.
+What helps: Stop those clients, or give them an address of their own.
+
 **Likely cause.** The streams and the list fill the address's share. The messages that were made for the paused connections then take its overdraft, so none can be made for the one that reads.
 
 **Tried.** It shows both with a window of events for each connection and [without](h1174-a-watch-stalled-beside-unread-ones-on-its-connection.md).

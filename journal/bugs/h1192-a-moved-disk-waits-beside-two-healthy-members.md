@@ -5,6 +5,9 @@
 **How it shows.** Three of five voters lose power. One returns on its intact disk, with another run directory, as in a new container. It waits, and no write is taken.
 The same follows if it stops cleanly and moves while two are down. Without the move, writes resume. `caulk recover` ends the wait.
 
+**For an operator.** While two of five voters are down, writes stop if a third returns on its intact disk with a new machine, container, path or run directory.
+What helps: Bring one of the two back, or run `caulk recover`.
+
 **Cause.** Of five voters, one that has moved needs three others to hear of that, so that every majority that its original can be in knows of it.
 
 **Why it stays.** The disk looks like an image whose original still runs with the absent two. If it counted, both sides could take writes. No cure was built.

@@ -5,6 +5,9 @@
 **How it shows.** Every message to or from the leader takes seconds, and the other voters are close to each other. Writes are committed, but later than their calls may wait, so every
 client gets a timeout. That lasts for as long as the links are slow. The test needs 2.9 s each way. The seed needed 1 s, with a window of 5 s and I/O units of 1 KiB.
 
+**For an operator.** A leader whose every message takes seconds can go on leading, while all writes time out, if the others' disks are slow too.
+What helps: Stop that member.
+
 **Cause.** Followers replace a leader that is silent, or that has waited too long for one commit. This one is neither, once slow disks or a gradual change have made them patient.
 A write costs up to three of its round trips: one to forward and answer it, one to replicate it, and one to learn that it has aged. Nobody adds those up.
 

@@ -5,6 +5,9 @@
 **How it shows.** The leader loses 87% of what is sent to it, and two followers hardly hear it. It commits with the other two, in a window of 5 s. Of 51 writes that those two took in 30 s, three arrived, and none
 was answered in time.
 
+**For an operator.** A leader that loses nearly all that is sent to it, with no connection breaking, can go on leading while other members' writes time out.
+What helps: Stop that member.
+
 **Cause.** A lost acknowledgement is made up for by the next. A forwarded write is sent once, and again only if the link breaks or the leader changes. Followers replace a leader that is silent or commits nothing, and this one is neither.
 Real links are TCP, which sends a lost packet again, so there the same fault should be a slow link.
 

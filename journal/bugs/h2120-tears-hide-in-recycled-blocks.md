@@ -25,6 +25,9 @@ Of all the ways to cut one write short at a sector, so many look corrupt to `cau
 | `none` | 0 of 7 | 0 of 15 | 0 of 39 | 0 of 199 |
 | `blocks` | 2 of 7 | 5 of 15 | 7 of 39 | 3 of 199 |
 
+**For an operator.** With `--fsync-window 0`, members that tore their last write within a block in a blackout can wait for one that is absent.
+What helps: Start that member, or run `caulk recover`.
+
 **Cause.** The fill shows in every word of a block, and a milestone only in its first.
 
 **A lead,** which was not tried. A milestone in every sector would show these tears over large values, for 1.6% of their bytes in place of 0.2%. A packed entry states the distance

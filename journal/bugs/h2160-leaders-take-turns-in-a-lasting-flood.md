@@ -5,6 +5,9 @@
 **How it shows.** The load is several times what any member's link can carry. The leadership then changes about every 15 s, and each change can leave the cluster without a leader for 3.5 s.
 In one traced run, the handover began 5 of 7 terms in 80 s. A load that only just exceeds the links cost one handover in three runs of four.
 
+**For an operator.** While writes far exceed what every member's link can carry, the leader changes about every 15 s.
+What helps: Fewer writes, or quicker links.
+
 **Cause.** Only the follower that is told to campaign learns that it must stay for half an hour. It is told at once, so it may lack an entry that another follower has, and then loses.
 The winner does not know why there was an election. It blames its own link after 4 s, even if it has given up the leadership for that reason before.
 

@@ -5,6 +5,9 @@
 **How it showed.** In a harsh seed of the simulator, a slow member began again from a newer checkpoint for as long as the load
 lasted. The other four took writes.
 
+**For an operator.** A member that fetches more slowly than clients write may not catch up until the load falls. The others take writes meanwhile.
+What helps: A quicker link or disk, or a larger `--recovery-budget`.
+
 **Cause.** Its peers keep at most `--pin-bytes` of trimmed log for it: 1 GiB by default, and 8 KiB in that seed. Nothing tied the pace of writes to its own.
 
 **What is fixed.** Once trimming has made a member begin again, it tells the leader how fast the log may grow, and the leader spaces its batches

@@ -5,6 +5,9 @@
 **How it shows.** Five voters stand in racks of three, one and one, and the two go silent. etcd's Go client renews a lease of 15 s every 5 s, and
 gives it up 15 s after the last answer. No renewal is answered for over 10 s, so such a client can give up its lease.
 
+**For an operator.** When three voters of one rack are left alone, renewals go unanswered for so long that clients give up leases of 15 s.
+What helps: Leases of 30 s, or at most two voters in a rack.
+
 **Cause.** `LeaseClock::advance` stops the lease's time meanwhile, so caulk would keep it. But a renewal waits for the entries before it to commit,
 and the client's own clock runs on.
 

@@ -5,6 +5,9 @@
 **How it shows.** Under --strict-recovery one of two keepers dies, and the cluster works on until no roster names it. A rack of three then loses
 power, and returns on intact disks. The three wait for the dead keeper without end, although the other one vouches.
 
+**For an operator.** With `--strict-recovery`, a majority that lost power waits for a keeper that died long before.
+What helps: Remove a dead keeper promptly, or run `caulk recover`.
+
 **Cause.** `KeptMajorities::beyond` (`health/keepers.rs`) awaits every listed keeper whenever recovery is strict and a majority is unproven, even one
 that a running keeper has vouched for.
 

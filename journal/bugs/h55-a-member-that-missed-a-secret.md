@@ -6,6 +6,9 @@
 and the secret that follows it. When it returns, all the members that it knows are gone. It refuses those who joined
 meanwhile, so three healthy voters take no write. Its status asks for the present `--initial-cluster`, and [S30](s30-a-removed-member-forges-a-card.md) has the other ways on.
 
+**For an operator.** If members have separate certificates, one that went down during a removal, or during a `recover` that left out a running node, can refuse members that joined later.
+What helps: Update its `--initial-cluster`.
+
 **Cause.** A card must have the newest secret that its reader has. A node that has a removal and not its secret knows nothing that the removed member does not.
 
 **Fixed: a forced recovery.** Its secret followed only the first commit, which is an election and a window later. Now `caulk recover` draws it, and the era's first configuration has it. No format changed.

@@ -10,6 +10,9 @@ refused for good. Nothing was lost. Three things led there:
 - A busy machine wrote a checkpoint more slowly than the log. [H621](h621-the-budget-starved-a-checkpoint.md)'s test failed so once in CI, and once in 11 runs
   under load, in one of three that made no pause between puts. That disk of 160 MB ended with one checkpoint of 20 MB and 139 MB of log.
 
+**For an operator.** With a small `--retain-bytes`, very many keys and values of only a few bytes fill a disk of the stated size, and writes stop.
+What helps: Count 32 bytes more for each key, or enlarge the disk.
+
 **Cause.** Nothing kept a checkpoint's room from the log. The fixes of H620 and H621 only made the checkpoint likelier to win that race.
 
 **Fix.** Once more log than is retained has followed a node's newest checkpoint, the next has a claim to its size, and to a segment for the

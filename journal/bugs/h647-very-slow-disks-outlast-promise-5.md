@@ -5,6 +5,9 @@
 **How it shows.** If all three members that are left take a second for each sync, the first write takes about 40 s. And when `unruly` gave healthy members syncs of up to 500 ms, 4 of 1,000 seeds took no write
 for 30 s. Three of those had a window of 5 s. So that climate stops at 200 ms.
 
+**For an operator.** A failover to three members can take over 30 s if all their syncs take a second, or if they share a rack and two take 250 to 450 ms, as measured on a busy machine. Rarely, it can with quicker but still slow disks, while the other two keep misbehaving.
+What helps: Quicker disks. Stop a member that keeps failing.
+
 **Cause.** The candidate's vote, the others' votes, the end of the old roster and the first entry are saved one after another, most with four syncs in a row. A slow follower also allows a leader that commits
 nothing 15 s and 2 W, where a quick one allows 3 s and 2 W. In one seed the leader kept changing its trio.
 

@@ -5,6 +5,9 @@
 **How it shows.** One of three voters is away for a second. The other two lose power and drop that second, all but the leader's metadata.
 All report a loss, although nothing was acknowledged. Five voters resume.
 
+**For an operator.** With three or four voters, a loss that is none is reported if a majority loses power just after the others were cut off.
+What helps: `caulk recover`, or five voters.
+
 **Cause.** By reading: the metadata names entries that nobody has, and the voter that kept its power cannot deny that the other two
 committed them.
 

@@ -5,6 +5,9 @@
 **How it shows.** Three of five members lose power within `--fsync-window` of `caulk init`, and come back blank. The cluster needs `caulk
 recover`, which keeps every write.
 
+**For an operator.** A majority that loses power within 2 s of `caulk init` can come back blank, and needs a person.
+What helps: `caulk recover`.
+
 **Cause.** Writes are taken before the members' directory ids have aged, so the three look like disks that were never admitted.
 
 **What was tried.** We had the first leader commit nothing until its first entry had aged on a majority. In the simulator, an outage after the first write then

@@ -5,6 +5,9 @@
 **How it showed.** The leader of three was stopped cleanly. Of 90 Go clients of etcd 3.4.23, 9 to 22 gave up a lease of 5 s, and none without authentication.
 With the cheapest hashes 1 to 11 did. Leases of 15 s outlasted a failover to three of five.
 
+**For an operator.** While writes are slow, signing in takes 2 s, unless the last token that this member gave the user is still good. So `etcdctl --user` can time out, and etcd's Go client 3.4 can give up a lease of 5 s when the leader of three stops.
+What helps: Try again. Keepers, a longer `--dial-timeout`, a client of 3.5, or leases of 15 s.
+
 **Cause.** That client signs in on a new connection, with no token. The new token is a write, and so is a lease's first renewal after an election.
 A new `etcdctl --user` waits for its token too, which outlasts its dial timeout of 2 s.
 

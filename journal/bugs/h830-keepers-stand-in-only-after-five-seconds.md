@@ -7,6 +7,9 @@ accepted beforehand.
 down, each write takes W for the first 5 s. After a rack's outage, the first write with one member back takes 2.2 to 5.2 s. A clean stop or a hold costs
 none of that.
 
+**For an operator.** Ordinary keepers stand in only 5 s after voters fail without warning. When two of five do, writes pause for 2 to 3 s, and not for 200 ms.
+What helps: [Power-safe keepers](../../docs/operating/keepers.md#power-safe-keepers). Stop voters with SIGTERM.
+
 **Cause.** The gates open 3 s after the voters have become too few, and take W to do so.
 
 **Why it stays.** A disk must have ceased to show a shut gate W before its keeper counts. So a keeper that counts within 0.2 s of any failure can never

@@ -6,6 +6,9 @@
 reported, although no disk dropped anything. So it is if the majority's records are void too, and name no run whose gate could be asked for. Strict
 recovery believes no gate.
 
+**For an operator.** A blackout is reported as a possible loss if ordinary keepers were standing in or about to, or if a majority also lost its metadata. With `--strict-recovery`, every blackout that takes the keepers is.
+What helps: Start every keeper, and run `caulk recover`. Power-safe keepers avoid the first case.
+
 **Why it stays.** With the gates open, the disks are the same as after a commit that they all dropped. For void records, a keeper would have to prove that
 the runs which it lists are all that it has had, on any disk. That was not tried.
 

@@ -6,6 +6,9 @@ it ended a silent loss.
 **How it shows.** n1 to n3 lose power and drop syncs, and n2 and n3 return. Within 5 s, n3 to n5 do the same. n2 has every write, and yet a
 loss is reported.
 
+**For an operator.** A loss that is none is reported after two outages of three voters, a few seconds apart, in which four disks drop syncs.
+What helps: `caulk recover`.
+
 **Cause.** n1 is a suspect for what it dropped in the first outage, though it was off for the second.
 
 **Tried, and undone.** Those that were left out were taken from the suspects. That cures this story, and loses a write in silence in its twin: n2 is cut off,

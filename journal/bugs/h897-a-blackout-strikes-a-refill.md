@@ -5,6 +5,9 @@
 **How it shows.** A disk is replaced, and all members lose power before the new one is admitted. They wait for the old disk. So they do if a disk
 is lost during a restore ([H88](h88-a-disk-was-lost-during-a-restore.md)), or a rack outage wipes one just after another was emptied. The test stages only the first.
 
+**For an operator.** A person is needed if a blackout strikes a refill, if a disk is lost during a restore, or if a rack outage wipes a disk just after another was emptied.
+What helps: `caulk recover`.
+
 **Cause.** The old disk may merely be unmounted, and have the only copy of a write that the others dropped.
 
 **What was tried.** We let row 4a go on if only one voter is on another directory. The test then passed. But in `row4a_one_disk_of_three_that_is_mounted_late`, where the

@@ -4,6 +4,9 @@
 
 **How it shows.** Such a read needs no leader, yet it times out, or the member answers "no leader".
 
+**For an operator.** A member whose disk hangs refuses even serializable reads.
+What helps: Ask another member.
+
 **Cause.** The node's thread both syncs the log and serves reads.
 
 **Why it is left.** The standby thread could be lent the state during each sync. That was not built, since it is worse than the bug. A hung member applies nothing, so it would serve a deleted user for as long as

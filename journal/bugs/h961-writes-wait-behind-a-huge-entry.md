@@ -4,6 +4,9 @@
 
 **How it shows.** A deletion of 133 MB of keys stops all writes while it is stored: for 21 s on a disk of 25 MB/s. A slower disk costs the leader its place.
 
+**For an operator.** One huge deletion stops all writes while it is stored: 21 s on a disk of 25 MB/s. A slower disk costs the leader its place.
+What helps: Delete in parts.
+
 **Cause.** A revision is one entry, which lists each key that it deletes, and the log has one order.
 
 **Lead.** An entry could name only the range. But watches and reads of old revisions take their keys from the entry, so that is another design of the history. It was not tried.

@@ -4,6 +4,9 @@
 
 **How it shows.** Under `--allow-lone-voter-changes`, a lone voter that lost power waits for a learner that once ran, until that returns or a person runs `caulk recover`.
 
+**For an operator.** Under `--allow-lone-voter-changes`, a lone voter that lost power waits for a dead learner.
+What helps: Bring it back, or run `caulk recover`.
+
 **Cause.** Its disk could be an image from before the learner's promotion, and the learner could have later writes.
 
 **Why no fix is known.** Both histories leave the same disk, and only the learner knows which it is. To go on is [L6](l06-an-old-copy-forks-the-history.md).

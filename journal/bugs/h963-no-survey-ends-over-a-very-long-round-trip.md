@@ -4,6 +4,9 @@
 
 **How it shows.** A member that lost power never recovers if its round trip takes over 24 election timeouts.
 
+**For an operator.** No member recovers over a round trip of 24 election timeouts.
+What helps: A longer `--election-timeout`.
+
 **Cause.** A survey's rounds grow only to that length, and an answer counts only in the round that asked for it.
 
 **What was tried.** With sixteen doublings in place of three, the test passes. But that would cure only the simulator. A real link gives up a handshake, or bytes that

@@ -5,6 +5,9 @@
 **How it shows.** A member loses power with an entry that `caulk recover` then gives up. It returns with a clock that goes on from where it stopped, as on a suspended
 machine, or one with no battery. It reports two histories and halts, though no old majority ever ran. Setting the clock afterwards does not help. The others go on.
 
+**For an operator.** A member that was merely absent, with entries that were given up, reports two histories and halts if its clock stood still meanwhile, or the others' are fast.
+What helps: Set its clock before it starts. Afterwards, empty its disk.
+
 **Cause.** `lag_behind` takes today's lag of the clock for its lag when the member last had a leader. This clock lags by the whole absence, so the recovery seems to come before that.
 
 **Why it stays.** Its disk and clock are those of a member whose clock was slow all along, and which helped to commit the entry after the recovery. To follow then would set

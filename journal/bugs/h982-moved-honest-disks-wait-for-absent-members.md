@@ -5,6 +5,9 @@
 **How it shows.** Under `--fsync-window 0`, five voters stop cleanly. Three return, two of them with another run directory, data path or container. No write is taken.
 The same holds for two of three voters, if one has moved.
 
+**For an operator.** With `--fsync-window 0`, a bare majority of intact disks can wait for absent members, if some have a new machine, container, path or run directory.
+What helps: Move one member at a time, while all others run. Bring the absent back, or run `caulk recover`.
+
 **Cause.** A member that has moved counts only once it has heard from every quorum that its original can be in.
 
 **Why it stays.** A disk that has moved looks like an image whose original still runs with the absent members. 0.2 trusted it, and both sides then took writes. No cure was built.

@@ -11,6 +11,9 @@ After a clean shutdown and a reboot four are enough, but three wait for a fourth
 With keepers, the first to return of a rack of three can also wait for a second. A voter rewrites all four copies of its metadata whenever it goes on or off keepers. Before version 3,
 [a short stall](h536-a-stall-and-a-power-cut-tear-all-metadata.md) of two others is enough for that. A power cut in the next W can then tear them all ([the check](../findings/checking-the-release.md#what-broke)). That case has no test, and another layout of the copies might avoid it.
 
+**For an operator.** Three or four intact nodes [wait](../../docs/operating/limits.md#when-caulk-waits) for an absent one that may have the only copy of a write, as after a blackout. So does one of three voters in a new container while another is dead, and a rack whose switch failed three times in 20 s before its power did.
+What helps: Bring it back, or run `caulk recover`.
+
 **Cause.** The disks that returned may have dropped their last syncs, and the absent node may have the only copy of a write.
 
 **Why no fix can exist.** The four disks look the same whether or not it has. Promises 1 and 5 collide here, and promise 1 goes

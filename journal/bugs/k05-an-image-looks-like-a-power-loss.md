@@ -17,6 +17,9 @@ Metadata that is put back into the same files is noticed by the node itself, unl
 A lone voter's image stops serving once a later member calls it. But where each member has a certificate of its own, it serves on if it cannot believe
 the caller's card: if it is from 16 removals ago, or from between a removal and its secret ([H55](h55-a-member-that-missed-a-secret.md)).
 
+**For an operator.** Putting an old disk image back can roll writes back, if no member in reach can tell that it is old. A disk that drops syncs for longer than `--fsync-window` does the same harm.
+What helps: Restore backups, never images. A longer window.
+
 **Cause.** The files keep their inodes and birth times. So the disk looks as if it had lost power, and is trusted to have
 forgotten no more than `--fsync-window`.
 

@@ -6,6 +6,9 @@
 of its own. Then every disk that has the later leader's entry is wiped. Two branches are left, and the committed one has the
 lower term.
 
+**For an operator.** It cannot always tell which of two branches of the log was committed, so you must choose.
+What helps: Ask the owners of the keys that it lists.
+
 **Cause.** The disks would be the same if the other branch had been committed instead.
 
 **Why no fix can exist.** The evidence is gone. `caulk recover` can only ask a person, who may choose wrongly.

@@ -8,6 +8,9 @@ then hear of the new era. If their clocks said that those writes came before the
 A node goes by its own clock and by its leader's, and one that is right is enough. But a power loss can take its own time
 ([L40](l40-a-power-loss-hid-an-old-era.md)), and then only the leader's counts.
 
+**For an operator.** If replaced machines run again with slow clocks and commit writes, and the clocks are then corrected, they set those writes aside and report it, instead of halting.
+What helps: Keep replaced machines off.
+
 **Cause.** Only the clocks put the two in order ([L31](l31-an-old-era-without-a-leader-gives-way.md)).
 
 **What was narrowed.** We had thought that no message passes between the sides, but one does when they meet. From version 3 the news of an era carries its sender's wall clock, and the

@@ -7,6 +7,9 @@
 answer, and every list still has them. Or the newcomers were once removed, and only a node that has run since then lists them. A second history then begins. When the real voters hear of it they
 [halt, and keep their writes](l75-an-era-of-the-wrong-voters-was-obeyed.md), and a person must give up one side's. The plan does say which members it knows of, and that others may go on.
 
+**For an operator.** It can start a second history if every node that it reaches has missed a change of voters, and each voter that knows of it is stopped, or named in `--gone`. The real voters halt when they hear of that, and keep their writes.
+What helps: Start every member, and give it every endpoint.
+
 **Cause.** All that answers is just as it would be if the voters had never changed, and the absent member were gone for good.
 
 A node's memo [counts too](w73-recover-went-by-flags-that-showed-nothing.md). What a node on an empty disk has only heard from a peer, which has gone since, does not.

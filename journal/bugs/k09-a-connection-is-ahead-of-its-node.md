@@ -5,6 +5,9 @@
 **How it shows.** A node that is behind passes on an answer from the leader, and then loses its leader. Serializable reads on that
 connection end in "no leader". Those on a new connection are answered.
 
+**For an operator.** Without a leader, a node refuses serializable reads on a connection that has seen a newer revision than the node has.
+What helps: Reconnect.
+
 **Cause.** The node does not have the revision that it has shown there, and nobody can send it.
 
 **Why no fix can exist.** It could only show an older state, in which the client's own write is undone. No connection to etcd sees that, because

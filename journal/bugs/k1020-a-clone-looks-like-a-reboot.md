@@ -10,6 +10,9 @@
 
 An image on another machine passes for a clone if its metadata cannot be read at its first start.
 
+**For an operator.** A member and a clone of its machine can both count if the clone has the same machine id, the node [sees no new UUID](../../docs/operating/deploying.md#what-a-machine-remembers), and some peers have not heard of its start. None hears of it with `--fsync-window 0`. Both sides of a partition can then take writes.
+What helps: Never run a copy of a member.
+
 **Cause.** Nothing tells the clone that it is not the original.
 
 **Fix.** A hypervisor gives a clone a new `product_uuid`, and [a start that finds one is a move](../telling-a-clone.md). Its tests are

@@ -4,6 +4,9 @@
 
 **How it shows.** Without keepers, while two of five members are down, each write takes just over 2 s. Patroni gives each of five endpoints 2 s. It keeps its lease, but cannot write.
 
+**For an operator.** While two of five members are down, each write takes just over the 2 s that Patroni allows by default. It keeps its lease.
+What helps: A `retry_timeout` of 15 s, or keepers.
+
 **Why no fix is safe.** The three may be one rack, whose disks may all drop their last 2 s of syncs in one power cut. An earlier answer could be for a write that then vanishes. A shorter default window would
 weaken that promise for everybody.
 

@@ -9,6 +9,9 @@ So it is with any repair that needs more blocks than caulk holds: of a lost chec
 room to keep [metadata that cannot be read](h32-long-read-errors-in-some-files-count-as-damage.md) beside the new. Those cases have no test.
 Such a node [usually still tells its peers what it holds](h106-one-full-disk-keeps-four-waiting.md).
 
+**For an operator.** A full disk can replace only one missing segment. If three nodes need more room than that, writes wait.
+What helps: Free some space.
+
 **Cause.** Whatever filled the disk has taken the blocks of the lost files.
 
 **Why no fix can close it.** A larger reserve, or more uses for this one, would cure some cases, as it did [a segment that was cut short](h99-a-full-disk-cannot-mend-a-short-segment.md). None cures all.

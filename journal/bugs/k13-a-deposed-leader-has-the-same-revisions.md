@@ -5,6 +5,9 @@
 **How it shows.** It takes [K1](k01-every-disk-drops-a-write.md) within W of an election. A leader is cut off, with writes that it cannot commit. The others elect another, acknowledge writes, lose power, and all drop both the election and those writes.
 The old leader's writes are then committed, with revisions that clients saw for the lost ones. The [gap](../revision-gaps.md) comes only after them.
 
+**For an operator.** If that happens within 2 s of an election, the old leader's last writes can take the revisions of the vanished ones.
+What helps: The same as for K1.
+
 **Cause.** A write gets its revision before it is in the log, and a new leader goes on from the last that it has.
 
 **Why no fix can close it.** For all that the recovery can tell, the old leader's writes were acknowledged. So it may neither cut them nor number them anew. It could be prevented in two ways, and each costs every failover:

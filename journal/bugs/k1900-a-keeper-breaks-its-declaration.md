@@ -5,6 +5,9 @@
 **How it shows.** A bare majority commits a write with power-safe keepers. All those machines lose power. The voters' disks drop the write, and each keeper's disk
 drops it too, or is put back to an image. The cluster goes on without the write and reports nothing. The revisions leave a gap.
 
+**For an operator.** Writes can vanish unreported if a majority drops them in a power cut, together with keepers that are falsely declared power-safe. An image of such a keeper does the same, if no voter knows that it is old.
+What helps: [Test the disks](../../docs/operating/keepers.md#testing-a-disk). Never put back an image.
+
 **Why it stays.** The disks are then those of an honest power cut a moment earlier, which [the moving gate](../the-moving-gate.md) exists to survive. They differ only if a voter's disk
 remembers that a gate had moved further, and then the loss is reported.
 

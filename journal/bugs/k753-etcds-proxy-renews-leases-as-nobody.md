@@ -4,6 +4,9 @@
 
 **How it showed.** With authentication on, every lease that a client held through `etcd grpc-proxy` 3.5.1 ended. On etcd 3.5.1 they last.
 
+**For an operator.** With authentication on, no lease is renewed through etcd's grpc-proxy, which leaves out the client's token. etcd 3.6.9 has the same check.
+What helps: Give holders of leases the members' own endpoints.
+
 **Cause.** The proxy renews on a stream of its own, which has no token. etcd 3.5.1 checks no renewal. caulk demands permission to write the lease's keys.
 
 **Why no fix is safe.** The proxy's request is an id and nothing else. It is byte for byte what a user whose permission has been revoked sends by leaving out

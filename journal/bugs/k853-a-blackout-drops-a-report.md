@@ -4,6 +4,9 @@
 
 **How it shows.** A loss is reported. Within W every node that reports it loses power and drops that save. The evidence is destroyed too, or stays away. Writes are then taken.
 
+**For an operator.** A report of loss ends if a blackout within 2 s of it makes every disk drop it, and its evidence is gone too.
+What helps: Act on the alert, even if it has ended.
+
 **Why no fix can close it.** The disks are byte for byte those of a cluster whose evidence was gone before anybody surveyed it.
 
 One could keep a report to oneself until its save has aged. The test would then pass, and save nothing: the same write would be lost, with no alert and no line

@@ -10,6 +10,9 @@ certificates, a stranger can run that `init` ([S50](s50-a-stranger-takes-one-nod
 A check of the promises on real processes showed it on the same machines too. Three voters, whose flags list them all, reboot with their
 data directories deleted. `caulk init` then founds an empty cluster. Without the reboot it refuses.
 
+**For an operator.** On an empty directory in a new machine or container, `caulk init` or a bare `--init-if-blank` founds a second cluster if the others are out of reach, or the host lacks the disk behind a volume. So does `caulk init` on the same machines, if all were emptied in place and rebooted. Without client certificates, a stranger can run `init`.
+What helps: Run `init` once, use `--init-if-blank-until`, and require client certificates.
+
 **Cause.** The keepsake has gone with the machine's own files, or could not be written. There is none either if the flags list every member, and
 all their directories were emptied in place.
 

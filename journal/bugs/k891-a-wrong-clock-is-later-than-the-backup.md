@@ -4,6 +4,9 @@
 
 **How it shows.** One backup is restored twice, first by a clock that is a day ahead. The second time, the revision falls.
 
+**For an operator.** The revision can fall or repeat after a restore or recovery by clocks that are wrong, but later than the backup.
+What helps: Set the clocks first.
+
 **Cause.** A restored cluster takes its revision from the clocks, and checks them only against the backup's revision and time. Backups of 0.1 and
 of etcd have no time. `caulk recover` relies on the clocks too, if every disk in reach has forgotten an earlier jump.
 

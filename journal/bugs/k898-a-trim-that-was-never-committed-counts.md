@@ -5,6 +5,9 @@
 **How it shows.** A leader that is cut off writes a trim. A member is wiped, and every other copy of an entry below that trim is damaged. The history
 ends one trim early, and no loss is reported. No key changes.
 
+**For an operator.** After a disk is wiped, history can end one trim early. No key changes.
+What helps: Retain more than you need.
+
 **Cause.** Recovery acts on the trim, and a checkpoint stands for the entry.
 
 **Why no fix can close it.** The disks would be the same if the wiped member had committed the trim. To report a loss would then stop a cluster that has

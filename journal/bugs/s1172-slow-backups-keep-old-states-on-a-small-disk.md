@@ -4,6 +4,9 @@
 
 **How it shows.** A client reads two backups of 320 MB slowly, and rewrites its values after beginning each. On a disk of 3.3 GB, the node grows by more than 512 MB. With users, only an administrator can do that.
 
+**For an operator.** Each backup that is read slowly can keep a whole old state in memory, unless the disk has [ample room](../../docs/operating/request-limits.md#limits-on-one-request).
+What helps: Leave spare memory or disk space. Turn on authentication.
+
 **Cause.** A backup that is being read stays in memory unless the disk has ample room for it.
 
 **Tried.** Giving it up. That ended honest backups twice, in H980 and H1171.

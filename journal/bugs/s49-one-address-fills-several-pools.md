@@ -5,6 +5,9 @@
 **How it showed.** One address opened 16,000 watch streams and 1,900 connections, and read 180 MB at an old revision. The node grew by 620 MB, where the
 threat model allows 512. That now takes under 400 MB, also inside a transaction that writes. Other clients' shares are not affected.
 
+**For an operator.** An address that has filled its share, and leaves events unread too, makes a node grow by more than 512 MB.
+What helps: Leave spare memory.
+
 **Cause.** Each pool was sized so that an attack on it alone fits, and nothing limited their sum.
 
 **Fix.** All that a source's account holds, which could be over 1.5 GB, is limited to 384 MiB together: requests, calls, streams, watches,

@@ -6,6 +6,9 @@
 cannot load their state. Anybody who could run `caulk recover` before authentication was on can run it again, and is not warned if that turns authentication off. One member that still knows tells the others. For about 10 s after `auth enable`, not all four copies
 say it yet, so fewer need be lost.
 
+**For an operator.** If every member that answers has lost all records that authentication was on, has none in its newest log, and cannot load its state, `caulk recover` is as open as it was before `auth enable`.
+What helps: Require client certificates.
+
 **Cause.** Only that file, the metadata and the memo say that authentication has been on. Where none does, that counts as "never".
 
 **The cases that are fixed.** Deleting the one file used to be enough. Now the metadata says it too, and a start makes the file again. That costs a byte in its format, and one write. The metadata does not say

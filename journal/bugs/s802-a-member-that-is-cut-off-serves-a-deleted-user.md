@@ -5,6 +5,9 @@
 **How it shows.** n3 is paused while a user is deleted, and runs again once the others are down. That user can still read n3's keys, with
 serializable reads.
 
+**For an operator.** A member that is cut off serves serializable reads by old permissions.
+What helps: Stop such a member.
+
 **Cause.** A serializable read is checked against the member's own state, which lacks the deletion.
 
 **Why no fix can exist.** Take the same story without the deletion. n3 has the same disk, memory and messages in both, so it answers alike. In the second it must answer,

@@ -5,6 +5,9 @@
 **How it shows.** A cluster with users loses every disk. n1 gets an image from before authentication was turned on. Anybody can run `caulk
 recover`, and then read the image's keys.
 
+**For an operator.** Without client certificates, anybody can recover an image from before `auth enable`, if no member in reach knows better.
+What helps: Require client certificates.
+
 **Cause.** No disk that is left says that the cluster has users.
 
 **Why no fix is known.** The disks are those of a cluster that never had any, where `caulk recover` must need no password.

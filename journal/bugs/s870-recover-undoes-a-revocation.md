@@ -4,6 +4,9 @@
 
 **How it shows.** A user is deleted, or loses a role or a password. A forced recovery gives that entry up, and the old access works again.
 
+**For an operator.** `caulk recover` undoes a revocation of which no copy is left.
+What helps: Check the users after a recovery.
+
 **Cause.** Users and roles are state like any other, and are as they were at the last kept entry.
 
 **The case that is fixed.** If the entry can still be read, the plan listed it, but `--accept-loss` went on, and `fleet recover` did not even show the list. Both now

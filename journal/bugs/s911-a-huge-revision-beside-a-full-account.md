@@ -4,6 +4,9 @@
 
 **How it shows.** An address fills its share with connections and unread answers, and then watches a past deletion of 132 MB of keys. The node grows by 546 MB, where the threat model allows 512.
 
+**For an operator.** An address that has filled its share, and then watches one huge deletion, makes a node grow by more than 512 MB.
+What helps: Leave spare memory, or delete in parts.
+
 **Cause.** An entry is read whole, and a watcher is given a revision whole. [The largest](s48-a-watch-of-one-past-deletion.md) takes 450 MB.
 
 **Tried.** Counting the events in the address's share, as was tried for S49, left 535 MB. They are not the cause. A watch that passes the deletion and wants none of its keys takes 533 MB, and the deletion with

@@ -5,6 +5,7 @@ and a file of its own.
 
 **Hangs**
 
+- The script `a_slow_leader_does_not_make_way_for_one_that_keeps_failing` took no write in 30 s with `seed=5`, at 5d6fa5e9. It has three slow disks and two misbehaving members, as [H647](h647-very-slow-disks-outlast-promise-5.md) has. It was not traced.
 - Harsh seed 3076, with changes of members forced on, ends in a needless refusal at bbff0a6. It still replays there. One voter is wiped and one is
   an older copy. A third disk forgets the cut of a torn tail, and keeps later metadata, so that its node cannot tell where its log ended either.
   On that evidence the report is K3's, and names no commit. The oracle did not count the third node. Whether that node could have known
@@ -112,3 +113,21 @@ Neither loses a write, and both end with a person rightly being needed.
 
 `only_an_administrator_founds_and_then_any_client_is_served` failed once at 6977580d, on a machine with a load of 100. `caulk status` exited 0 just after `init`, but did not say `healthy`.
 The test does not print what it said. It did not come back in 24 runs. It later failed once more. No document promises that at once, so the test now waits for it, and prints what it saw.
+
+## Two failures on the packaged program
+
+Both came once, in [`dist-test` at 7339badd](../findings/the-packages-of-0-4.md). Nothing points to the optimised build, so CI may meet the first too.
+
+- **`chaos_with_racks_silence_and_absences_breaks_no_promise`** counted a needless refusal, in seed 1815373130. Of three members one was wiped, and the other two had damaged logs and checkpoints.
+  The lab made a dry run of `caulk recover`, and accepted the loss 3 s later. In between and just afterwards a member found more damage, and the cluster then reported that no checkpoint could be pieced together.
+  So `recover` refused a plan that kept less than the one it had shown, as it should, and the lab does not ask twice. No violation was found, but that cluster's writes could not be read back.
+  We did not check that the damage really left no whole checkpoint.
+- **`a_cluster_is_restored_to_a_moment_beside_its_old_directories_and_only_with_consent`** was [the test's fault](../findings/changes-to-the-tests.md#a-restore-without-a-lock-guessed-by-other-names).
+
+## Two refusals in the long runs of 0.4
+
+Both fail at e3709ef8 and at 5d6fa5e9. Neither has a script.
+
+- **Unruly 9300200041** took no write for 30 s. Its fsync window is 5 s, and it must survive a power loss of all, so each write needs 5 s of its 7. One voter wakes for 30 ms in every 4 s, and another crashes every 1.7 s.
+  The leader kept recording trios with those two, and none with the three healthy voters.
+- **Ragged 9300404004,** with `--keepers power-safe`, rightly stopped after a blackout of three voters. Half a minute later its report named an earlier entry, which no disk held and which had never been committed. The oracle calls that needless.

@@ -4,6 +4,9 @@
 
 **How it shows.** `backup follow` is stopped, and runs again only after `caulk finalize`. A moment between the two is extracted at version 4, which 0.3 refuses. This release restores it.
 
+**For an operator.** A moment from before `caulk finalize` is extracted in the new format, if `backup follow` fetched it only afterwards.
+What helps: Let `follow` catch up before you finalize.
+
 **Cause.** A page of changes has the version that the cluster had when it was fetched. Its entries do not say which of them raised that.
 
 **Tried.** Taking the version of the full backup that the moment starts from. The test passed. But a moment after `finalize` then came out in the old format too, so its

@@ -5,6 +5,9 @@
 **How it shows.** n1 and n2 stop. n3's disk and two empty ones are recovered at new addresses, and overwrite a key. Against the runbook, n1
 and n2 then run again, while the new machines are silent. They answer a linearizable read with the overwritten value, and take writes.
 
+**For an operator.** A majority of replaced machines that runs again answers with old values, and takes writes, until a call from the new cluster halts it. It does not halt if the recovery was made from an old image, or from a disk that it had already replaced.
+What helps: Keep replaced machines off.
+
 **Cause.** Nothing on the old machines' disks says that they were replaced. They halt only when a call of the new cluster reaches them. Nor do they halt
 if the recovery was made before version 3.
 

@@ -5,6 +5,9 @@
 **How it shows.** Release 0.1 restores a backup, which takes the revision to 16 digits. The same backup is then restored by this release.
 The revision falls to 13 digits.
 
+**For an operator.** The revision falls if 0.1 took it to 16 digits, and a backup from before that is restored.
+What helps: `--bump-revision`.
+
 **Cause.** `clock_revision` picks the short clock by the backup's revision.
 
 **Why no fix is known.** The backup is the same file whether or not 0.1 has restored it since. To take 16 digits for every backup of 0.1

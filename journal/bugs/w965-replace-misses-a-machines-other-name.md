@@ -4,6 +4,9 @@
 
 **How it shows.** `caulk replace` and `keeper add` put a second node on a member's machine without a word, if that is given by another name or address.
 
+**For an operator.** `caulk replace` and `keeper add` do not warn that two nodes would share a machine, if they use different addresses of it.
+What helps: Use one address for each machine.
+
 **Cause.** Hosts are compared as they are written.
 
 **Fix.** Hosts are also looked up, for at most 2 s, and two that share an address are one machine.

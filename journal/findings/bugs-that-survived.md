@@ -123,3 +123,44 @@ One share of the random seeds was ended before its run with no bug planted.
 
 22 that were new or rewritten ran at c6b479e7, and 21 were caught, `recover-waits-for-no-keeper` among them. Random seeds did not find `lease-clock-runs-without-a-leader` in ten minutes
 on a very busy machine. It now names the scripts of leases, which catch it. Six more were caught at a03d5f35. The rest of the list was not run again.
+
+## The whole list at release 0.4
+
+**All 472 ran, and in the end all were caught.** It was not one run. Most ran at 5d6fa5e9, and about 50 at 7339badd, which has the release's rules, on nine cores of a very busy machine.
+
+**The last two were planted by hand,** and their new tests fail with them and pass without.
+
+| Bug | Why it survived | What catches it now |
+|---|---|---|
+| `revision-falls-after-a-recovery` | The edit was harmless, and passed 6,000 crashes and every script. An era begins 4,000,000 terms on, which counts as 244 leaps. So the rule for gaps hides the state from the era's first entry until the jump, and no read is served before that entry. We had wrongly suspected that the simulator did not record the answer | A new edit, which lifts both rules after a forced recovery. In the script `no_read_comes_before_the_jump`, a follower loads its state before the leader, and the bug has it answer at revision 2 after 3 |
+| `verified-without-the-log` | We had guessed that the rule for learners covers for it. It does not: a wiped member is still a voter in the configuration. No script can ask who is verified. Why the test on real processes passed, in its one run, was not traced | The same edit, and `crates/sim/tests/verified.rs`. It holds back the repair of a wiped member, and of a damaged voter, for longer than the scrubber's first pass |
+
+**The first one led to a flaw in caulk.** A node's headline is not subject to either rule. In that script, with no bug planted, the follower says that it has caught up, at revision 2, until the jump.
+By our reading of the server, a process that has shown no higher revision puts that into the header of `Status` or `MemberList`. We have not seen it on real processes.
+
+**Fourteen more had escaped their tests,** and random seeds missed four in about four minutes of a core each. None showed a bug in caulk.
+
+| Bug | Why it survived | What catches it now |
+|---|---|---|
+| `slow-idle-leader-is-hurried`, `makes-way-for-a-newcomer`, `saving-member-is-given-up`, `trio-with-a-newcomer`, `incarnations-are-not-rationed`, `deserted-leader-is-followed`, `restless-voters-waste-terms`, `the-stamp-of-a-trim-is-skipped` | Other dice. Each script catches its bug at some timings only | One more timing in each. The next change of the node may undo that |
+| `keeps-after-a-stop`, `old-damage-ends-a-round`, `a-backfill-always-yields` | Not traced. Other timings did not help | New unit tests of the rules |
+| `on-keepers-outlasts-a-clean-stop` | Both voters of its script stop, and the edit matters only if one does | A unit test that was there already |
+| `a-trio-calls-nobody-away` | The edit had become harmless | The same script, with a new edit |
+| `a-failed-segment-is-installed` | Not traced | A new script. It shows that the file is installed, but no harm from that |
+| `stale-read`, `old-term-commits`, `short-disk-deletes-to-the-trim` | Random seeds. **No unit test of consensus had guarded the first two,** which are rules of Raft itself | New unit tests |
+| `no-repair-journal` | Random seeds | A unit test that was there already |
+
+`a-trim-hides-a-leap` outlasted the limit of 12 minutes, and was caught by running one of its script's stories by hand. The runner's pass with no bug planted ended only for the 35 of the server and the lab, and for 25 of the others.
+For the rest we rely on the ordinary runs of those tests and seeds.
+
+### One build for most bugs
+
+A build for each bug was the cost, so the runner now gives most bugs a switch in one shared build, and hunts them side by side. An edit of a type, a constant or a signature still needs a build of its own. These times are from that busy machine.
+
+| Way | CPU seconds for a bug of consensus that one script catches |
+|---|---|
+| A build each, without optimisation | 13 to build, and 12 for the script |
+| The shared build | About 350 once, and then only the script |
+
+Our first shared build kept the settings for quick builds, and its simulator ran at half speed: 12.1 s for three seeds, against 6.4. It now has the usual optimisation.
+A hunt also stops at the first test that fails. A wide filter still costs minutes, so name the one script.

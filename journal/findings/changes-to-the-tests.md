@@ -1096,3 +1096,50 @@ The test now asks that this machine lead all three.
 The check with one member away asks that no trio be left within 30 s. Seed 780 failed that by [H2063](../bugs/h2063-brief-stalls-keep-a-trio.md), and that exact failure is now counted as an open bug.
 That is looser about the trio. Writes and the record are still demanded, and no lost write is excused.
 A second reader found that it could also hide a pause of up to 60 s, so a write must now have come in the first 30 s. Any trio that stays in such a seed is still put down to this bug.
+
+## Two more stories need the faulty disk
+
+The first pass of `dist-test` now leaves out `a_quiet_cluster_whose_disks_all_go_back_to_one_instant_keeps_its_last_write` and
+`a_blackout_that_takes_a_rack_back_into_its_recovery_is_reported`. Both make a disk forget, which the shipped program cannot do. That is as strict: they still run in
+the second pass, and in CI.
+## Overtaken guards in the failover drill
+
+`caulk-lab failover` allowed no failed call. But since the fix of W528 [some guarded writes must end in an unknown outcome](../overruled-writes.md#what-it-costs-in-a-failover-under-load), so it missed whenever the leader went silent.
+
+**It is now looser by those calls,** in the scenarios that kill or silence the leader. It shows them in a column of their own, and they are still among the failed calls. It proves four things of each, and any other failure is still a miss:
+
+1. The call was a guarded write, and its error was `possibly due to previous leader failure`.
+2. It was sent before any write had been acknowledged in the present term. So it was under way during the change of leader.
+3. The first change to its key after its guard was another write's. A read and a watch show that.
+4. It had no effect. From then on, any sight of its value is a wrong answer, where before that was allowed.
+
+A clean restart of the leader, and a failure of followers, still allow no failed call. No limit on a pause has changed. A second reader went through those four proofs, and found them sound. The drill is still looser than it was.
+
+`caulk-lab cliffs deadlines` became stricter. It divided the answers by 15 s even if its client had needed longer to send, which overstates them. It now divides by the time taken, and says how much was sent.
+## A directory that is mounted again
+
+Seed 9100401054 of `ragged` said that n3 served without an entry. R9 allows that after 5 s without a leader, except on a new directory. n3 was on the directory on which it had last served, but the oracle
+took it for new, since an empty one had been mounted in between. It now asks whether this is that same directory. No excuse for a lost write changes. The script
+`a_directory_that_is_mounted_again_is_not_new` fails in the same way under the old oracle.
+
+With the fix of [H2260](../bugs/h2260-voters-asked-each-other-for-what-only-a-keeper-had.md), three members of `a_member_that_skipped_an_entry_is_no_witness_for_it` are waiting at its second look, where they were
+still recovering. No write is taken then, as before, and the same loss is reported.
+
+## The drill did not find the entry that it was to ruin
+
+`rack-outage` ruins every copy of one entry in its doomed clusters, which must then refuse. It looked for that entry in the newest 64 MiB of segments. A node now keeps up to ten empty segments ready beyond its log, so
+with a log of 300 MB the drill found nothing, left the entry intact, and called the cluster's recovery a violation. It now searches until it has found the entry. No verdict has changed.
+Two such clusters on one machine went on before this change, and report the loss after it.
+
+## The audit's orders for a faulty disk
+
+Since 47b0e6e3 the orders had one more field than the audit sent, so a node ended as soon as a scenario steered its disk. None of those scenarios is in CI.
+The audit now sends that field. It also counts a call that was refused with `too many requests` under P111 as well as P11. No check is looser.
+
+## A restore without a lock guessed by other names
+
+`a_cluster_is_restored_to_a_moment_beside_its_old_directories_and_only_with_consent` failed in 2 of 32 runs. Without a lock file, `fleet restore` looks for the old members where the fleet file would put them.
+Placement goes by the machines' names, and the test's second file names them by their random addresses. So with two machines in each of three racks, the guess can miss all three voters of a cluster.
+
+The test now has one machine in each rack, where any names give the same places. Its assertions are unchanged, but its cluster `a` no longer has room for keepers. It passed 32 of 32.
+The limit is real for users too: with no lock file and renamed machines, the command may not find a cluster that still runs. It always says that a person must keep the old site off.

@@ -1,7 +1,7 @@
 # Earlier results
 
-[docs/results](results-of-0-1.md) keeps one current result for each claim. These are the runs that newer ones
-replaced, and the runs that failed. The simulator's are in [long-runs.md](long-runs.md), and the soak's in
+[The results](../../docs/results/README.md) are those of the current release. [Those of 0.2 and 0.3](#releases-02-and-03) are at the end of this page.
+The other sections have the runs that [the results of 0.1](results-of-0-1.md) replaced, and the runs that failed. The simulator's are in [long-runs.md](long-runs.md), and the soak's in
 [gaps-in-the-soak.md](gaps-in-the-soak.md).
 
 ## The rack drill
@@ -109,3 +109,120 @@ through a kill, a pause, a partition and two power cuts with damage.
 At 92ae161 on one machine, and at 27f5a7c on five, an audit of 3.3 million calls found no promise broken. It took the documented limits
 for granted: when one cluster was taken past a limit on purpose, 718 acknowledged writes vanished, and that was not counted. Its code was not
 kept. [The present audit](results-of-0-1-promises.md) takes the promises at their word.
+
+## Releases 0.2 and 0.3
+
+This is the results page as release 0.3 had it. Each table names its commit: c6b479e7 and de39de99 have fixes since release 0.2, and the others are of 0.2.
+The benchmarks ran on virtual machines with 32 AMD EPYC cores, 128 GiB and one disk, which ran nothing else. The programs are
+plain release builds, without the package's profile-guided optimisation. Commands are `caulk-lab`'s, which [measuring.md](../../docs/results/measuring.md) describes.
+A range covers three runs. **Bold** misses a target that we set beforehand. In no benchmark that finished did caulk lose a write or give a wrong answer.
+The journal has every run, and what was not measured, [for 0.2](measuring-0-2.md) and [since](measuring-the-fixes.md).
+
+### 0.2 and 0.3: a rack outage
+
+At 7942c920. Every cluster loses power on three nodes of five, and they return with damaged files. No cluster refused needlessly.
+Times are seconds from the nodes' start, with targets in brackets.
+
+    rack-outage --clusters 4 --outages 10 --patience 34s
+    rack-outage --clusters N --log-size 4MB --rate 10 --already-down 1 --patience 45s --lasting 5s [--keepers 2]
+
+| Clusters on one machine | First write: median | Slowest | Full rate: median | Slowest |
+|---|---|---|---|---|
+| 4 with 2 GB of log and 8,000 writes a second, over ten outages | 0.19 | **2.5** (0.35) | 2.0 | **7.0, and once over 34** (2) |
+| 200 small | 1.2–1.4 | **4.1–4.5** (4) | 2.3–2.6 | **8.2–9.0** (5) |
+| 200 small, with keepers | 1.3–1.6 | 1.8–**3.0** (2) | 2.9–3.3 | 4.4–4.9 |
+| 600 small (at c6b479e7) | 5.6–10.6 | **13.8–20.7** (8) | | 17.8–25.4 |
+| 1 with a million keys (one run, at 98b5f4e9) | | 0.19 | | 7.0 (10) |
+
+- With full logs, 36 of 40 recoveries took a write within 0.25 s, and 22 had their full rate after 2.0 s. The one that took over 34 s
+  was left with three nodes and no keepers. In three outages of 0.1, on another seed, the slowest first write took 0.6–0.7 s and the full rate 42 s or more.
+- **The rate does not always last.** With full logs, the worst p99 afterwards was 49 ms, against a usual 13. The small clusters ask for more
+  syncs than the one disk can give, so many slow down again: for up to 7 s with 200, and 20 s with 600. With 600, some calls fail too.
+- Returning nodes with full logs served watches within 11.3 s. Those runs ended before every log was verified.
+- **Across a network it was slower.** On [five small machines](full-logs-on-separate-machines.md) with tunnelled links
+  (`rack-share --clusters 1 --outages 10`), the median first write took 0.26 s and the slowest **4.1 s.** The slowest full rate took **28 s.**
+
+### 0.2 and 0.3: one cluster, beside etcd and 0.2
+
+At c6b479e7, in turn with 0.2 (6d2fffd3). Figures marked * are from b470872f. CPU and disk bytes are the sums of five nodes.
+
+    compare --baseline OLD --scenarios steady,saturation --seconds 12 --log-size 250MB
+    compare --scenarios leader-killed,leader-paused --seconds 5
+    old-pages --duration 10s
+
+| | caulk | 0.2 | etcd 3.5.1 |
+|---|---|---|---|
+| At 8,000 writes a second: p50, ms | 3.1–3.5 | 3.3–3.4 | 5.0–6.0 |
+| p99, ms | 5.3–11.3 | 6.0–6.2 | 25–34 |
+| CPU for a write, µs | 382–396 | 373–388 | 1,249–1,284 |
+| Bytes written for a byte, with this short log | 18–20 | 20–26 | 23–24 |
+| A node's memory, MB | | 160–177* | 905–943* |
+| Peak, thousands of writes a second (target: 1.3 times 0.1's 103) | **97–111** | **98–108** | 21–22 |
+| Pause when the leader is killed, ms | 23–28 | 24–27* | 1,035–1,172* |
+| Pause when the leader goes silent, ms | 162–166 | 161–233* | 930–1,135* |
+| Pages of lists a second, at revisions 10 s old (at 98b5f4e9) | | 375–420 | 171–189 |
+
+With 10,000 watchers of one prefix (`fan-out`, at 85524ca3), events have a p99 of 114–184 ms. In 0.1 it is 7.2–8.5 s.
+
+### 0.2 and 0.3: eight busy clusters on one machine
+
+At b470872f, in turn with 0.1. Each cluster takes 8,000 writes a second, and its log is not yet full.
+
+    cost --values json --seconds 8 --loads full:8,full:8
+
+| The second load | 0.2 | 0.1 | Target, times 0.1 |
+|---|---|---|---|
+| p99, ms | 18–20 | 23–26 | 1 |
+| CPU for a write, µs | **180–194** | 238–239 | 0.8 |
+| Bytes written for a byte | 13.1–13.2 | 13.2 | 1 |
+| Bytes read for a byte | **2.2–2.3** | 2.6 | 0.35 |
+
+In the first load, 0.2 writes 19.5 bytes for a byte, because new nodes prepare spare segments.
+
+### 0.2 and 0.3: two of five nodes fail
+
+At c6b479e7, with 8,000 writes a second. No call failed. [The columns](../../docs/operating/keepers.md) assume different things of disks.
+
+    failover --cures none,keepers,rack,no-window --scenarios rack-silent,leaders-rack-silent,one-returns-damaged --watch 8s
+    failover --cures keepers --scenarios three-rebooted-in-turn
+
+| Milliseconds | Default | Two keepers | `--survive-power-loss-of rack` | `--fsync-window 0` |
+|---|---|---|---|---|
+| Pause when two followers go silent | 3,053–3,088 | **3,067–3,098** | 3,111–3,128 | 1,039–1,081 |
+| The p99 afterwards | 2,130 | 2,130–2,245 | 6.0–6.9 | 6.4–8.1 |
+| Pause when the leader and a follower go silent | 4,510–4,580 | **3,208–3,231** | 2,434–2,568 | 382–404 |
+| Three lose power, and one returns damaged: first write | 2,076–2,090 | **2,176–2,199** | 2,192–2,229 | 182–212 |
+
+Keepers miss their targets because [their gates](../../docs/operating/keepers.md#gates) must open first, and their p99 includes the slow writes until then.
+With keepers, three voters can be rebooted in turn with no write slower than 31 ms.
+
+### 0.2 and 0.3: large states
+
+One run each, with 8,000 writes a second. The cold start comes just as a checkpoint begins, which is the worst moment, and uses `--verify-on-start tail`.
+The first column had three nodes, at 98b5f4e9. The others had one, at b470872f, and [a quicker filling](measuring-0-2.md#large-states).
+Two or three of these runs shared the machine.
+
+    full-log --nodes N --keys KEYS --value-bytes BYTES [--hurry]
+
+| Keys | 1M of 430 B | 1M of 2 kB | 10M of 100 B | 4M of 2 kB |
+|---|---|---|---|---|
+| Cold start until every value is in memory, which the first write waits for, s | 10 | 20 | 11 | 28 |
+| p99 during a checkpoint, ms | 8.0 | 7.9 | 7.3 | 14 |
+| p99 between checkpoints, ms | 12 | 9.1 | 12 | 23 |
+| A node's peak memory, GB | 1.2 | 2.7 | 3.2 | 10.7 |
+| Bytes that a node writes for a byte | 2.2 | **2.7** (2.2) | | |
+| Its disk traffic, MB/s | 10.5 | 53 | | |
+
+One machine cannot hold the steady state of 16 GB. But one node loaded it, wrote a checkpoint, restarted, and was backed up and restored, in at most 19.9 GB of memory.
+The backup took 116 s, and the restore 45 s and a first start of 69 s (`full-log --trials backup --keys 8000000 --value-bytes 1982`, at 7942c920).
+
+### 0.2 and 0.3: faults
+
+At de39de99, [`caulk-lab sim`](long-runs.md#after-the-fixes-since-02) ran 15,600 fresh seeds, with **0.59 million** crashes (target: 2 million).
+14% ended in a refusal or loss that [the limits](../../docs/operating/limits.md) excuse. 332 of them lost a write, and 322 of those were `ragged` blackouts, in which any number of disks may drop syncs.
+Ten more failed. In four, a report of loss ended without its entry, and in four the cluster took no write for 30 s. In one, writes stayed slow, and in one a stall was charged to a lease.
+None of 400 simulated rack drills needed a person.
+
+When all five disks drop up to 1.9 s of syncs under load, about 2% of blackouts lose a write in silence. [Other kinds of blackout](../stamps.md#every-row-at-c6b479e7) range from none to all.
+
+Over 350 [planted bugs](bugs-that-survived.md) check the tests. Checks on real processes find promises broken as [the known issues](../../docs/operating/known-issues.md) say.

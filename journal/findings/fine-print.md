@@ -216,3 +216,158 @@ of their timeout, that room shrinks, down to 256 requests, and the rest are refu
 writes are slow, the same 12 MiB may be 24,576 requests, and three fsync windows are not held against any of them. One connection may have
 `--max-concurrent-streams` calls open, 4,096, and on a metrics port 8. One request is at most `--max-request-bytes`,
 1.5 MiB.
+
+## Cut for release 0.4 from the limits, the keepers' page and the runbook
+
+These passages were true just before 0.4, and are in the words that those pages then used.
+
+### Failover and the choice of a leader
+
+Replacing a silent leader takes 1 to 1.5 s if its disk was
+slow, or it wrote a batch of 512 KiB or more in the last 3 s. During a batch of 8 MiB or more, it can take 12 s longer.
+
+With `--rack` labels, a voter in one of the smallest racks leads, so that a larger rack's outage needs no election. If that rack is a distant
+site, move the leader once with `etcdctl move-leader`. It does not go back by itself to a voter that is far from the rest.
+
+A leader whose disk, CPU or link stays much slower than its followers' for 4 s hands over. On an overloaded machine or network, a flood of large writes can
+cause that. A follower that is starved of CPU cannot answer its own clients in time, so leave some to spare.
+
+### Disks that are known to drop syncs
+
+A disk is *on record* once an outage has shown that it dropped a write which it had synced. Within seconds that holds for every member and
+keeper on the same file system, in any cluster, if they share a `--run-dir`. `caulk status` names them, and each has the file `drops-syncs` in
+its data directory.
+
+- **To put a disk on record,** make that file, empty, in any data directory on it.
+- **To clear it,** once its write cache is safe, delete the file from any one data directory on it, and restart that member without a reboot
+  in between. That clears every node on the disk. To do so during a blackout does not prevent its report.
+
+The record outlasts a wipe or a restore, since [the machine remembers it](../../docs/operating/deploying.md#what-a-machine-remembers). It moves with the disk, and not with a copy
+of the files, and a new file system has none. On others than ext4 and ZFS, containers share it only if they mount the same folder of the disk. Each btrfs subvolume has its own.
+
+A member on record counts one window later after a clean stop. One that was itself caught also does so after 10 s without a majority.
+
+### More waits and reports
+
+Two members that have both moved wait until DNS knows one of the new addresses.
+
+- **The node's disk has moved** to another machine id, hardware UUID, data path or run directory. Any third peer is enough, if it has its own disk.
+  Beside two wiped disks, or one of three, only `caulk recover` ends the wait.
+
+An empty node can usually answer for one whose disk is gone. But once four members have lost their power or their disks, the
+cluster waits for the disk itself, or for `caulk recover`. That begins at three members with `--strict-recovery`, or if they
+span racks under `--survive-power-loss-of rack`.
+
+With `--fsync-window 0`, any three intact disks resume where they last ran, as in plain Raft. A member with a new machine, container,
+data path or run directory first asks its peers, and may wait for absent ones.
+
+- Half the voters or more start on copied or earlier directories. Fewer suffice if others have lost their metadata. A btrfs
+  snapshot counts as a copy.
+- In a blackout, two disks drop writes, and all but one do so or are behind: four of five drop, say, or three beside a voter that
+  went dark a moment earlier or whose log's end is damaged.
+- Four disks that are [on record](../../docs/operating/limits.md#disks-on-record) lose power together, or their machines lose their memory
+  without a clean stop.
+
+`caulk recover` can only go by the disks that are left. If they show two
+branches, you must choose one. If none shows that a leader was deposed, it keeps that leader's last entries, so a write that
+was reported as failed can take effect.
+
+A node may not vote until it has repaired all that it has found. With thousands of flipped bits, that takes as long as reading
+its log: about 25 s for 500 MB at a `--recovery-budget` of 20 MB/s.
+
+- A member that was away may refuse newer members if all those that it knew are gone. Give it the current
+  `--initial-cluster`, and an empty directory if it missed a `caulk recover`.
+
+- A read or watch from a skipped revision is told "compacted". The node then logs `a client has seen revision ...`, which
+  means that acknowledged writes were probably lost. A watch causes only a warning, since it may be waiting for the future.
+
+- For about a day after a restore or recovery, the jump depends on the leader's clock being right.
+
+### Keepers
+
+A voter that loses power within a
+window of starting or ceasing to rely on keepers can tear all its metadata, and then [needs a third peer](../../docs/operating/limits.md#when-caulk-waits) to vouch for it.
+The other costs arise when a majority of the voters and keepers fail together. With good placement, that takes two racks.
+
+- **A wait.** After a blackout, the cluster always waits for its [backstops](../../docs/operating/keepers.md#backstops). If no keeper has run all along, or after a blackout of the voters, the cluster waits for every voter and keeper.
+  It does not wait for a keeper that had died earlier, by about 4 s under load or 14 s when idle, nor after a clean shutdown
+  of all the voters.
+
+| The gates open | And shut |
+|---|---|
+| When the voters have been too few for 3 s | A second after there are enough, or no majority |
+| When a voter that the others cannot spare gets SIGTERM. It waits for that, so no write is slow | A few seconds after it is back |
+| When `caulk fleet hold` holds such a voter. It waits too | The same, or after a minute if the voter goes on running. Stop it with SIGTERM then |
+
+Declare both keepers. One alone spares the person, but writes wait for the other's gate. The flag takes effect at format version 4, so after
+[`caulk finalize`](../../docs/operating/upgrading.md) on an upgraded cluster. `--strict-recovery` still reports every blackout that takes the keepers.
+To add or drop the flag, stop the keeper with SIGTERM while the cluster is healthy. `caulk status` shows its role as `power-safe keeper`.
+While it stands in, its disk does three syncs for each batch of writes.
+
+Never put back an image of such a keeper's disk. Use an empty directory. caulk recognises an image if a voter knows that the keeper had saved more. That
+covers an image from before the last few seconds of writes, but in a quiet cluster it may miss one that lacks only the last burst.
+
+A keeper is caught if it returns from a power cut without a save of which it had told the leader. Its disk then goes on record, it counts as
+an ordinary keeper, and `CaulkKeeperNotPowerSafe` fires. So it is when anything else puts that disk on record. Do not rely on being caught: the first
+power cut may be the blackout.
+
+Every write waits for a backstop's sync, so its disk must be as quick as the voters'. It takes
+what a follower's log takes: one sync for each batch, and every byte. At 8,000 writes a second that was 1,000 syncs and 7 MB a second, for 2% more CPU and the same median latency.
+
+`caulk keeper add` refuses the machine of a member or of the other keeper, unless you add
+`--allow-shared-machine`.
+
+### The runbook
+
+Each command keeps to one cluster. It refuses endpoints of two, or of one that accounts for less than half of them, and lists
+which is which. If another cluster turns up later, or at a URL that a member advertises, that endpoint is named and not used.
+
+Without `--plan`, `caulk recover` stops if it would keep less than the last plan that was
+printed, which the members remember through restarts. It has then printed the new plan, so a second run accepts that.
+
+| Cause | What to do |
+|---|---|
+| The log has two branches, and nothing shows which was committed | Copy the data directories. Ask the owners of the listed keys which writes were acknowledged, and add `--keep BRANCH` |
+| Too few members answer | Start more, on empty directories if need be. If most disks are gone, most of the endpoints and of each `--initial-cluster` must answer |
+| A voter may be running out of reach, and most disks are gone | It may know of newer voters. Bring it back, or see that it stays off and add `--gone NAME` |
+| A keeper does not answer, and it or every voter has a new address | Restart it with the new `--initial-cluster`, and give its endpoint too. If it is destroyed, or you are rehearsing without a copy of it, add `--gone NAME` |
+| A keeper answers at both its old address and a new one | Stop the one that lacks its disk, or has a copy of it |
+| A member holds a backup from `caulk restore` | Restore the others too. To recover without that backup, start the member on an empty directory |
+| Members have no room | Free some space, and do not restart them. As a last resort, copy the data directories and add the flag that it names: `--accept-few-copies` or `--without-memory` |
+| Authentication may end up off | Add `--accept-auth-off`, and check `etcdctl auth status` afterwards |
+| Changes to users or roles would be undone, or cannot be ruled out | Add `--accept-old-access`, and make the changes listed under `Access` again |
+| You are not an administrator | Use [the administrator's certificate](../../docs/operating/deploying.md#tls). Loopback is enough only if the node checks no certificates and authentication was never on |
+
+- Check any keys that the plan listed under `Maybe back`, such as locks. Their last writes may have timed out, and others may have taken their place since.
+  If a member ran release 0.3, their clients may even have been told that they had failed, whatever the plan says.
+
+- An append after a receipt that has since been trimmed is refused if the recovery may have given that record up. That includes the last few
+  records, which no member knew to be committed. After a recovery at [format version 3](../../docs/operating/upgrading.md), it includes every trimmed receipt.
+- Log indexes are used again, so a reader that does not begin at 0 must give `--after RECEIPT`. `caulk log check RECEIPT`
+  says whether a record survived. Entries that the plan called `Unreadable` leave a gap in the log.
+
+| Key | Holds |
+|---|---|
+| `outcome` | `planned`, `undecided` (see `branches`), `recovered`, `refused` (nothing changed) or `unfinished` (members may be halted) |
+| `reason`, `error` | For the last two, a code and a message. The codes are `in_service`, `repairing`, `too_few`, `all_blank`, `forbidden`, `plan_changed`, `keeps_less`, `auth_off`, `old_access`, `few_copies`, `time_up` and `other` |
+| `silent` | The endpoints that did not answer, and why |
+| `plan.name` | The value for `--plan` |
+| `plan.unheard_keepers` | By name, whether each such keeper is `silent`, `blank` or `partly_unread` |
+| `plan.gives_up_writes` | Whether it gives up writes that a member knows of |
+| `plan.may_give_up_writes` | Whether that is so, or cannot be ruled out |
+
+While writes are slow, signing in is a
+write too, and a change of members takes over 6 s.
+
+**`caulk status` says that the leader's link is slow.** The leader hands over by itself, and `status` warns of that member for an hour. Check its
+network. If the successor's link is slow from the start, it stays for half an hour, and the network probably cannot carry the load.
+
+**The leader logs `slows writes`.** A member cannot catch up at the full rate, so each write waits for up to 1.5 election
+timeouts.
+
+A client that is slow to send a
+request or read an answer has until 6 s after the signal. If keepers must stand in, it waits for [their gates](../../docs/operating/keepers.md#gates).
+
+While `restart_is_safe` is false, a member first waits for up to a minute to save its state.
+
+While `CaulkLeaderNotScraped` fires, `CaulkTakesNoWrites` fires only if the members lose their leader, or their requests fail.

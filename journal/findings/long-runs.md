@@ -325,3 +325,34 @@ The aim was 5,000 fresh seeds of each climate, and no climate reached it. These 
 | Harsh 8000550376 | 091f80bd | Disks were blamed for an earlier outage because of this one. 63f8d587 fixed that, and the seed passes there |
 | Harsh 8000620182 | 0751f3d6 | The simulator kept a node's peers in a set of at most 16, which `caulk recover` at new addresses exceeded. It now keeps a list, and the seed passes |
 | Ragged 8000610382, harsh 8000620191 | 0751f3d6 | [L1600](../bugs/l1600-a-trim-hid-the-stamps-that-followed-it.md), and [a fault of the oracle](changes-to-the-tests.md#with-the-fix-of-l1600) |
+
+## Before release 0.4
+
+At 5d6fa5e9, 11,600 fresh seeds from 9100000000 on made 399,374 crashes, in all eight climates, beside other work. 1,627 were excused, 201 of them for a lost write. Three failed, and none of those lost a write.
+
+| Seed | What it was |
+|---|---|
+| Aftermath 9100209038, with `--keepers power-safe` | [H2260](../bugs/h2260-voters-asked-each-other-for-what-only-a-keeper-had.md), fixed. **A draft of its script found [L2261](../bugs/l2261-a-keeper-released-what-every-voter-had-skipped.md),** a loss that no seed had met |
+| Ragged 9100401054 | [A fault of the oracle](changes-to-the-tests.md#a-directory-that-is-mounted-again) |
+| Harsh 9100703098 | A possible loss is reported that is none. It is a case of [K3](../bugs/k03-a-loss-that-may-be-none.md) that the oracle does not recognise |
+
+## Release 0.4
+
+6,100 seeds from 9200000000 on ran at 7339badd, and 9,320 from 9300000000 and 9400000000 on at e3709ef8, which lengthens one wait. The release differs from that only in what the server puts into headers, which the seeds do not use.
+The aims were a million crashes, and 5,000 seeds of each climate. **Only `unruly` reached the second.** We gave it most of the later time because its crashes are the cheapest, so the million says less than it seems to.
+
+| Climate | Seeds | Of those, with declared keepers | Crashes | Excused | Of those, for a lost write | Failures |
+|---|---:|---:|---:|---:|---:|---:|
+| `aftermath` | 1,100 | 600 | 8,365 | 92 | 46 | 0 |
+| `blackout` | 1,500 | | 97,080 | 0 | 0 | 0 |
+| `drill` | 500 | | 2,228 | 0 | 0 | 0 |
+| `harsh` | 920 | 150 | 18,983 | 323 | 1 | 1 |
+| `rack` | 1,200 | 200, falsely | 23,673 | 120 | 0 | 0 |
+| `ragged` | 1,450 | 700 | 12,291 | 249 | 22 | 1 |
+| `unruly` | 8,250 | | 849,149 | 0 | 0 | 1 |
+| `usual` | 500 | | 29,591 | 183 | 2 | 0 |
+| All | 15,420 | 1,650 | 1,041,360 | 967 | 71 | 3 |
+
+Six of the lost writes had keepers that were declared power-safe. The four that we read ran at format version 3, which has no backstops.
+
+Harsh 9200411001 is [H2262](../bugs/h2262-a-forgotten-term-makes-an-old-tail-count.md). The other two [were not traced to a cause](../bugs/suspected.md#two-refusals-in-the-long-runs-of-04). None of the three lost a write.

@@ -33,6 +33,7 @@ The three rounds waited 0.4, 0.4 and 0.9 s with 0.3, and 0.6, 0.8 and 1.2 s with
 **Every pause is within its limit, yet the drill says MISSED in all 18 runs that silence the leader,** because it allows no failed call. With 0.3 none failed in any run.
 We did not keep these runs' errors. In three short runs of `leader-silent` on a busy machine, each was `request timed out, possibly due to previous leader failure`.
 Two of those were of d1a0d990, so the work on racks is not the cause. It fits the price of [W528's fix](../bugs/w528-a-failed-write-takes-effect-after-recover.md), which calls such a failed comparison unknown. We did not bisect it.
+[A later trace](../overruled-writes.md#what-it-costs-in-a-failover-under-load) confirmed that.
 
 This is the p99 in milliseconds before the failure, and from 7 to 14 s after it. With no cure the later one is 2,130 in both scenarios and both builds.
 
@@ -64,3 +65,4 @@ With 4d926e71 the returning members acknowledged after 0.25 to 0.27 s, voted aft
 
 Three figures are worse, and none is traced. The slowest first write is 30 to 60 ms later. In two runs a returning node served watches only after 11 or 12 s.
 The CPU, which includes the clients and the filling, is 13% higher. [An earlier gap of 20%](measuring-the-return.md) was gone when one drill drove both builds, so this one too may be the drill's own.
+[It was, and the other two did not come back](../what-a-full-machine-still-misses.md#four-clusters-two-regressions-that-were-none).

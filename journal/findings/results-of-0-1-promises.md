@@ -173,8 +173,8 @@ The same with all the fixes up to L54, three runs each in turn (`--scenarios ste
 
 ## Each promise
 
-*Held* means that no scenario broke it, in the part that [the list](../../audit/PROMISES.md) says is checked. The column for bbff0a6 is [the audit as
-it was then](../../audit/at-bbff0a6.txt). Scenarios that were added later also break P6, P18, P20, P22, P26, P28, P29, P30, P34, P41 and P42 on that commit: with
+*Held* means that no scenario broke it, in the part that [the list](../../audit/PROMISES.md) says is checked. The column for bbff0a6 is the audit as
+it was then. Scenarios that were added later also break P6, P18, P20, P22, P26, P28, P29, P30, P34, P41 and P42 on that commit: with
 a retried call for a lock, a late mount, a copied directory, read errors at a start, a full disk, a restore, and attacks on TLS.
 The last column is for the other programs [above](#what-is-broken), and two small ones for P21 and P45.
 

@@ -21,7 +21,7 @@ const TIME_LIMIT: Duration = Duration::from_secs(180);
 /// Enough for a traceback.
 const LAST_LINES: usize = 20;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Args {
     /// Run only those with one of these in their names, such as `h04`
     names: Vec<String>,
@@ -48,15 +48,17 @@ enum Status {
     Fixed,
 }
 
-impl Args {
-    pub fn for_fixed_on(programs: PathBuf) -> Args {
-        Args {
-            names: Vec::new(),
-            only: Some(Status::Fixed),
-            strict: false,
-            jobs: None,
-            programs: Some(programs),
-        }
+/// The schedule runs the fixed bugs' programs in two stages, on different cores.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    TwoThirds,
+    Rest,
+}
+
+impl Part {
+    /// Neighbours in the list are alike, so dealing them out gives each part its share of the long ones.
+    fn of(place: usize) -> Part {
+        if place % 3 == 2 { Part::Rest } else { Part::TwoThirds }
     }
 }
 
@@ -88,6 +90,16 @@ pub struct Test {
 pub fn run_all(args: &Args) -> Result<()> {
     let mut tests = list(&args.names)?;
     tests.retain(|test| args.only.is_none_or(|only| test.is_open == (only == Status::Open)));
+    run_these(&tests, args)
+}
+
+pub fn run_fixed(programs: PathBuf, part: Part) -> Result<()> {
+    let fixed = list(&[])?.into_iter().filter(|test| !test.is_open).enumerate();
+    let tests = Vec::from_iter(fixed.filter_map(|(place, test)| (Part::of(place) == part).then_some(test)));
+    run_these(&tests, &Args { programs: Some(programs), ..Args::default() })
+}
+
+fn run_these(tests: &[Test], args: &Args) -> Result<()> {
     ensure!(!tests.is_empty(), "no program has such a name");
     let python = tools::python_packages()?.join("python");
     tools::namespaces()?;

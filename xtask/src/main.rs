@@ -97,10 +97,12 @@ fn run_stage(stage: Stage) -> Result<()> {
         Stage::Doctests => run(cargo(["test", "--quiet", "--release", "--locked", "--workspace", "--doc"])),
         Stage::Quick => nextest::quick(),
         Stage::Deterministic => nextest::deterministic(),
+        Stage::LongSeeds => nextest::long_seeds(),
         Stage::Processes => nextest::processes(),
         Stage::Hostile => nextest::hostile(),
         Stage::Audit => audit::run(&["ci".into()]),
-        Stage::BugTests => bug_tests::run_all(&bug_tests::Args::for_fixed_on(programs)),
+        Stage::BugTests => bug_tests::run_fixed(programs, bug_tests::Part::TwoThirds),
+        Stage::BugTestsRest => bug_tests::run_fixed(programs, bug_tests::Part::Rest),
         Stage::Kubernetes => kubernetes::run(&programs),
     }
 }
@@ -127,9 +129,11 @@ fn build_and_pack() -> Result<PathBuf> {
 
 /// The fault tests that make a disk fail or forget, which only `caulk-lab node` can do.
 const NEED_THE_FAULTY_DISK: &[&str] = &[
+    "backstops::a_quiet_cluster_whose_disks_all_go_back_to_one_instant_keeps_its_last_write",
     "changes::",
     "damaged_outages::forgotten_syncs_never_tear_every_copy_of_the_metadata",
     "damaged_outages::torn_tails",
+    "dropping_disks::a_blackout_that_takes_a_rack_back_into_its_recovery_is_reported",
     "forced_recovery::no_log_is_given_up_unasked_for_a_checkpoint_that_the_others_cannot_store",
     "forgetting::three_that_are_left_alone_for_less_than_the_window_may_forget_it_all",
     "forgetting::three_that_forgot_their_newest_writes_do_not_elect_among_themselves",

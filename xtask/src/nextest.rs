@@ -1,6 +1,6 @@
 //! Runs the tests that are written in Rust, each as a process of its own, through cargo-nextest.
 
-use crate::schedule::{CORE, DETERMINISTIC, HOSTILE, OF_A_RELEASE, SLOW, processes_at_once};
+use crate::schedule::{CORE, DETERMINISTIC, HOSTILE, LONG_SEEDS, OF_A_RELEASE, SLOW, processes_at_once};
 use crate::{cores, in_workspace, released, run, target_dir, tools};
 use anyhow::Result;
 use std::fs::File;
@@ -25,7 +25,11 @@ pub fn quick() -> Result<()> {
 }
 
 pub fn deterministic() -> Result<()> {
-    run(listed(DETERMINISTIC, cores())?)
+    run(listed(&format!("({DETERMINISTIC}) - ({LONG_SEEDS})"), cores())?)
+}
+
+pub fn long_seeds() -> Result<()> {
+    run(listed(LONG_SEEDS, cores())?)
 }
 
 pub fn processes() -> Result<()> {

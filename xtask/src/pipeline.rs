@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::io::{BufRead, BufReader};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
@@ -75,6 +76,19 @@ struct Outcome {
 enum Precedence {
     First,
     Behind,
+    /// Unlike one that is only nice, such a thread leaves its core as soon as any other wakes.
+    Idle,
+}
+
+impl Precedence {
+    /// The program and arguments that run a command with it.
+    fn prefix(self) -> [&'static str; 3] {
+        match self {
+            Precedence::First => ["nice", "-n", "0"],
+            Precedence::Behind => ["nice", "-n", "10"],
+            Precedence::Idle => ["chrt", "--idle", "0"],
+        }
+    }
 }
 
 impl Pipeline {
@@ -103,9 +117,21 @@ impl Pipeline {
                 self.follow(&Plan::InTurn(parts), precedence)
             }
             Plan::OnOwnCores(parts) => in_threads(parts, |number, part| {
-                keep_to_share(number, parts.len())?;
+                keep_to_shares(number..number + 1, parts.len())?;
                 self.follow(part, precedence)
             }),
+            Plan::WithIdleTime(first, second) if crate::cores() < LEAST_OWN_CORES * 2 => {
+                [first, second].into_iter().try_for_each(|stage| self.follow(&Plan::Run(stage), precedence))
+            }
+            Plan::WithIdleTime(first, second) => {
+                in_threads(&[Plan::Run(first), Plan::Run(second)], |number, part| {
+                    if number == 0 {
+                        return self.follow(part, precedence);
+                    }
+                    keep_to_shares(1..4, 4)?;
+                    self.follow(part, Precedence::Idle)
+                })
+            }
         }
     }
 
@@ -122,11 +148,11 @@ impl Pipeline {
 
     fn run_stage(&self, stage: Stage, precedence: Precedence) -> Result<()> {
         let (name, (lines, output)) = (name(stage), std::io::pipe()?);
-        let mut command = Command::new("nice");
-        command.args(["-n", if precedence == Precedence::First { "0" } else { "10" }]);
-        command.arg(&self.xtask).args(["stage", &name]);
+        let [program, args @ ..] = precedence.prefix();
+        let mut command = Command::new(program);
+        command.args(args).arg(&self.xtask).args(["stage", &name]);
         self.name_the_list(command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output));
-        let mut child = command.spawn().context("cannot run nice")?;
+        let mut child = command.spawn().with_context(|| format!("cannot run {program}"))?;
         // It holds the pipe open.
         drop(command);
         for line in BufReader::new(lines).split(b'\n') {
@@ -184,12 +210,12 @@ fn in_threads(parts: &[Plan], work: impl Fn(usize, &Plan) -> Result<()> + Sync) 
     })
 }
 
-/// Confines this thread, and whatever it starts.
-fn keep_to_share(number: usize, shares: usize) -> Result<()> {
+/// Confines this thread, and whatever it starts, to the `kept` ones of so many equal `shares` of its cores.
+fn keep_to_shares(kept: Range<usize>, shares: usize) -> Result<()> {
     let (allowed, mut own) = (sched_getaffinity(None)?, CpuSet::new());
     let each = allowed.count() as usize / shares;
     let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
-    cores.skip(number * each).take(each).for_each(|core| own.set(core));
+    cores.skip(kept.start * each).take(kept.len() * each).for_each(|core| own.set(core));
     Ok(sched_setaffinity(None, &own)?)
 }
 

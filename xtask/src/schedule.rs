@@ -2,14 +2,17 @@
 //!
 //! `.config/nextest.toml` orders the tests within a stage. `journal/schedule-of-the-tests.md` has the reasons.
 
-use Plan::{AtOnce, InTurn, OnOwnCores, Run};
+use Plan::{AtOnce, InTurn, OnOwnCores, Run, WithIdleTime};
 use clap::ValueEnum;
 
-/// With fewer cores than this for each, the parts of [`OnOwnCores`] take turns on the whole machine.
+/// With fewer cores than this for each, the parts of [`OnOwnCores`] and of [`WithIdleTime`] take turns on the whole machine.
 pub const LEAST_OWN_CORES: usize = 16;
 
 /// A busy machine cannot upset these. Those few tests of the same crates that read the clock say so by their names.
 pub const DETERMINISTIC: &str = "package(/^(caulk-(admin|consensus|fixtures|kv|model|node|sim|storage)|xtask)$/) - test(/_(in_time|quickly)$/)";
+/// The longest of those, which take most of their CPU. They use neither the disk nor the network.
+pub const LONG_SEEDS: &str =
+    "package(caulk-sim) & test(/^tests::(fixed_seeds_keep_|fresh_seeds_|a_seed_replays_)/)";
 pub const HOSTILE: &str = "binary_id(caulk-lab::hostile)";
 /// Those that start a release's program.
 pub const OF_A_RELEASE: &str = "test(from_release_)";
@@ -56,16 +59,20 @@ pub enum Stage {
     Doctests,
     /// Build and run the tests of the core crates and the simulator's scripts
     Quick,
-    /// Run the simulator, the model, and the tests of the crates that have no I/O
+    /// Run the simulator but for its longest runs, the model, and the tests of the crates that have no I/O
     Deterministic,
+    /// Run the simulator's longest runs
+    LongSeeds,
     /// Run the tests that have real processes or sockets, but for the hostile trials
     Processes,
     /// Run the hostile trials
     Hostile,
     /// Run a share of the audit
     Audit,
-    /// Run bug-tests/fixed
+    /// Run two thirds of bug-tests/fixed
     BugTests,
+    /// Run the other third
+    BugTestsRest,
     /// Run a real control plane of Kubernetes through a rack outage and a rolling restart
     Kubernetes,
 }
@@ -84,6 +91,8 @@ pub enum Plan {
     AtOnce(&'static [Plan]),
     /// Each has an equal share of the cores to itself.
     OnOwnCores(&'static [Plan]),
+    /// The first has the whole machine. The second runs only while a core would be idle, and never on a quarter of them.
+    WithIdleTime(Stage, Stage),
 }
 
 const BUILD: Plan = InTurn(&[AtOnce(&[Run(Stage::Build), Run(Stage::Nextest)]), Run(Stage::List)]);
@@ -103,10 +112,13 @@ const BUILD_AND_SIMULATE: Plan = InTurn(&[
     AtOnce(&[InTurn(&[Run(Stage::NextVersion), Run(Stage::Doctests)]), Run(Stage::Deterministic)]),
 ]);
 
+/// Most trials take turns, for the disk's sake, and one leaves most cores idle.
+const ATTACK_AND_SIMULATE: Plan = WithIdleTime(Stage::Hostile, Stage::LongSeeds);
+
 pub const USUAL: Plan = InTurn(&[
     AtOnce(&[BUILD_AND_SIMULATE, Run(Stage::Released), Run(Stage::Python)]),
     Run(Stage::Processes),
-    Run(Stage::Hostile),
+    ATTACK_AND_SIMULATE,
 ]);
 
 pub const ALL: Plan = InTurn(&[
@@ -121,7 +133,10 @@ pub const ALL: Plan = InTurn(&[
         Run(Stage::Fuzz),
     ]),
     Run(Stage::Processes),
-    Run(Stage::Hostile),
-    // Only the audit writes to the disk. It takes longer than the other two together.
-    OnOwnCores(&[Run(Stage::Audit), InTurn(&[Run(Stage::BugTests), Run(Stage::Kubernetes)])]),
+    ATTACK_AND_SIMULATE,
+    // Only the audit writes to the disk. The two halves take about as long.
+    OnOwnCores(&[
+        InTurn(&[Run(Stage::Audit), Run(Stage::Kubernetes), Run(Stage::BugTestsRest)]),
+        Run(Stage::BugTests),
+    ]),
 ]);

@@ -131,3 +131,18 @@ fn delete_checkpoints(aged: EntryId, pins: &[Pin], cx: &mut Context) -> bool {
     free.into_iter().for_each(|at| cx.delete_checkpoint(at));
     !pinned.is_empty()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::{chain, e, founded, holdings};
+
+    #[test]
+    fn a_full_disk_keeps_the_trimmed_log_that_its_checkpoint_does_not_stand_for() {
+        let held = holdings(&[1, 2, 3, 4, 5]);
+        let mut log = Log::new(chain(5), held, Default::default(), e(4), e(5), Vec::new(), founded(3));
+        log.adopt(chain(5), e(4), &founded(3));
+        let full = Retention { free_bytes: Some(0), ..Retention::default() };
+        assert_eq!([e(2), e(5)].map(|own| full.deletable(own, &log)), [Some(e(2)), Some(e(4))]);
+    }
+}

@@ -390,7 +390,7 @@ impl Node {
         match &self.0 {
             Kind::Full(replica, service) => {
                 let (revision, auth_enabled) = (service.revision().0, service.is_auth_enabled());
-                let (has_caught_up, ageing) = (service.has_caught_up(), service.ageing());
+                let (has_caught_up, ageing) = (service.has_caught_up(replica), service.ageing());
                 let state_bytes = service.state_bytes();
                 Headline { revision, state_bytes, has_caught_up, auth_enabled, ageing, ..replica.headline() }
             }

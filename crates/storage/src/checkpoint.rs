@@ -13,13 +13,14 @@ use bytes::Bytes;
 use caulk_consensus::{ChunkSet, EntryId, Hash, Index};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 pub const PREFIX: &str = "checkpoint-";
 /// Chunks are written and verified about this much at a time: little enough not to hold up the log.
 const STEP_BYTES: u64 = 256 << 10;
-/// Chunks are loaded, or read for a peer, about this much at a time.
+/// Chunks are loaded, read for a peer, or stored from one, about this much at a time.
 const LOAD_BYTES: u64 = 1 << 20;
 /// Seeds every chunk's hash. Unlike an entry's, it does not depend on the offset, so that a chunk can be reused in a
 /// later checkpoint.
@@ -256,14 +257,33 @@ impl Checkpoints {
         }
         let (manifest, file) = (self.manifest(at).ok_or(NotStored::Other)?, self.disk.open(&name(at))?);
         let chunks = manifest.chunks.get(first as usize - 1..).and_then(|rest| rest.get(..received.len()));
-        for (chunk, bytes) in chunks.ok_or(NotStored::Other)?.iter().zip(received) {
-            if self.cluster.hash(CHUNK_PLACE, bytes) != chunk.hash {
-                return Err(NotStored::Other);
-            }
-            file.write(chunk.offset, &self.padded(bytes))?;
+        let chunks = chunks.ok_or(NotStored::Other)?;
+        let is_right = |(chunk, bytes): (&Chunk, &Bytes)| self.cluster.hash(CHUNK_PLACE, bytes) == chunk.hash;
+        if !chunks.iter().zip(received).all(is_right) {
+            return Err(NotStored::Other);
         }
+        self.write_together(&*file, chunks, received)?;
         file.sync()?;
         Ok(std::iter::once(first..first + received.len() as u32).collect())
+    }
+
+    /// Writes adjoining chunks with one call. A peer is asked for more only once its last reply is stored, so with a call for each, a busy
+    /// disk's queue set the pace of the whole transfer (journal/what-a-vote-waits-for.md).
+    fn write_together(&self, file: &dyn File, chunks: &[Chunk], contents: &[Bytes]) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        for (number, (chunk, bytes)) in chunks.iter().zip(contents).enumerate() {
+            let before = buffer.len() as u64;
+            buffer.extend(self.padded(bytes));
+            let joins = |next: &Chunk| {
+                next.offset == chunk.offset + self.extent(bytes.len())
+                    && buffer.len() as u64 + self.extent(next.length as usize) <= LOAD_BYTES
+            };
+            if !chunks.get(number + 1).is_some_and(joins) {
+                file.write(chunk.offset - before, &buffer)?;
+                buffer.clear();
+            }
+        }
+        Ok(())
     }
 
     fn begin(

@@ -122,6 +122,12 @@ pub async fn see<'a>(asker: &Asker, lock: &'a Lock, name: &'a String) -> Seen<'a
     see_without(asker, lock, name, None).await
 }
 
+/// A process runs beside its directory, where only another lock would put it. One in another folder has a `--data-dir` of its own.
+pub fn is_beside(member: &Member, dir: impl AsRef<Path>) -> bool {
+    let (own, dir) = (Path::new(&member.dir), dir.as_ref());
+    dir != own && dir.parent() == own.parent()
+}
+
 /// The status of one process of the cluster `name`.
 pub async fn ask(asker: &Asker, lock: &Lock, name: &str, member: &Member) -> Result<Status, String> {
     // A process that was started from an older lock may still hold the port.
@@ -252,9 +258,8 @@ impl<'a> Seen<'a> {
         dirs.filter(|(member, dir)| dir.is_absolute() && *dir != Path::new(&member.dir))
     }
 
-    /// A process runs beside its directory, where only another lock would put it. One in another folder has a `--data-dir` of its own.
     pub fn is_of_another_lock(&self) -> bool {
-        self.elsewhere().any(|(member, dir)| dir.parent() == Path::new(&member.dir).parent())
+        self.elsewhere().any(|(member, dir)| is_beside(member, dir))
     }
 
     /// See [`Lock::stranded`].

@@ -63,7 +63,8 @@ impl KeeperTrouble {
             KeeperTrouble::Link { cause } => format!("cannot be reached: {cause}. Give it the voters' settings, and after a restore an empty directory."),
             KeeperTrouble::NotCounted => "does not count yet. That takes a few seconds after its start.".into(),
             KeeperTrouble::Leaving => "is being removed, which ends once every voter answers. Let it run until then.".into(),
-            KeeperTrouble::Disk => "has a disk that is full or fails. Make room, or start it on another disk.".into(),
+            KeeperTrouble::Disk => "is full, or has a disk that is full or fails. It empties itself once the leader has its whole log again. \
+                 Otherwise make room, or start it on another disk while every voter is ready.".into(),
             KeeperTrouble::LostStanding => "was declared power-safe, but its disk has dropped synced writes, so it counts as an ordinary keeper. \
                  Drop --power-safe-disk on every disk of that kind, until it has passed a power cut.".into(),
             KeeperTrouble::NotYetPowerSafe => "runs with --power-safe-disk, which does nothing until `caulk finalize`.".into(),

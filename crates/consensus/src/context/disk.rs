@@ -47,6 +47,7 @@ impl Context {
             self.schedule.save_soon(self.now);
         }
         write.batches().iter().for_each(|batch| self.log.fill(batch.range));
+        self.last_fill = self.out.next_write();
         self.out.write(write);
     }
 

@@ -128,6 +128,10 @@ impl Fetcher {
         peers.filter(|peer| self.sources[peer].refusals.iter().any(says_so))
     }
 
+    pub fn has_lacked_part_of(&self, peer: Member, request: &FetchRequest) -> bool {
+        self.sources[peer].refusals.iter().any(|it| it.is_lacking && it.request.overlaps(request))
+    }
+
     /// Chooses `peer` for `request`, which waits for the machine's budget before it is sent.
     pub fn reserve(&mut self, peer: Member, request: FetchRequest) {
         self.sources[peer].request = Some(Request { request, due: None });

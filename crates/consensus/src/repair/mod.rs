@@ -216,7 +216,7 @@ impl Repair {
             let willing = self.fetcher.willing(sources, &request);
             let likely = willing.filter(|peer| awake.contains(peer));
             let is_last_resort = likely.is_empty() && !self.fetcher.is_asked_for(peers, &request);
-            let candidates = if is_last_resort { willing } else { self.best_of(likely, leader) };
+            let candidates = if is_last_resort { willing } else { self.best_of(likely, &request, leader) };
             let idle = candidates.filter(|peer| !self.fetcher.is_busy(peer));
             if let Some(peer) = idle.iter().max_by_key(|&peer| (cx.heard_lately(peer), leader != Some(peer)))
             {
@@ -259,9 +259,11 @@ impl Repair {
 
     /// While there is no leader, a request waits for a witness, unless they have all refused it. The other peers are
     /// probably recovering from the same outage. Then they lack the same newest entries, and need their disks themselves.
-    fn best_of(&self, sources: Members, leader: Option<Member>) -> Members {
+    /// With no witness, those who have just lacked a part of it are asked last (H2260).
+    fn best_of(&self, sources: Members, request: &FetchRequest, leader: Option<Member>) -> Members {
         let witnesses = sources.filter(|peer| self.witnesses.contains(peer));
-        if leader.is_some() || witnesses.is_empty() { sources } else { witnesses }
+        let hopeful = sources.filter(|peer| !self.fetcher.has_lacked_part_of(peer, request));
+        [witnesses, hopeful].into_iter().find(|best| leader.is_none() && !best.is_empty()).unwrap_or(sources)
     }
 
     /// The machine's budget allows the request that is reserved for `peer`.

@@ -92,6 +92,34 @@ fn leading() -> (Consensus, Message) {
     (n1, append)
 }
 
+/// Raft's figure 8.
+#[test]
+fn copies_of_an_earlier_leaders_entry_commit_nothing() {
+    let mut n1 = opened_after(0);
+    n1.advance(NOW);
+    settle(&mut n1);
+    let (append, own) = (to_n2(&mut n1).pop().expect("it sends an append"), n1.log().end());
+    let commits = [e(3), own].map(|upto| {
+        acknowledge(&mut n1, &append, upto);
+        settle(&mut n1);
+        n1.log().commit()
+    });
+    assert_eq!(commits, [e(0), own]);
+}
+
+#[test]
+fn a_read_is_confirmed_only_by_replies_to_a_later_append() {
+    let (mut n1, earlier) = leading();
+    let (asked, end) = (n1.request_confirmation().unwrap(), n1.log().end());
+    n1.advance(NOW);
+    let heartbeat = to_n2(&mut n1).remove(0);
+    let is_confirmed = [earlier, heartbeat].map(|append| {
+        acknowledge(&mut n1, &append, end);
+        n1.confirmed() >= asked
+    });
+    assert_eq!(is_confirmed, [false, true]);
+}
+
 #[test]
 fn entries_leave_with_their_own_write_and_a_heartbeat_passes_them() {
     let (mut n1, _) = leading();

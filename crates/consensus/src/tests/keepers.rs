@@ -4,15 +4,16 @@ use super::forced::{plan, report};
 use super::quorums::every_subset;
 use super::rosters::{Node, of};
 use super::survey::{answers, asker, by_everyone, by_witnesses, lost, serving, whole};
-use super::{chain, config, e, logged, members, n, node};
+use super::{chain, config, e, founded, holdings, logged, members, n, node};
 use crate::answer::Answer;
+use crate::context::Context;
 use crate::health::survey::{Verdict, decide};
 use crate::keeping::Tail;
 use crate::quorum::Voters;
 use crate::records::{Conditions, Mark, Rosters};
 use crate::{
-    Config, Configuration, Configurations, EntryRange, Grounds, Introduction, LossCause, Members, Records,
-    Roster, Run, RunId, Runs, Time, Unchained, Version,
+    Config, Configuration, Configurations, EntryRange, Grounds, HardState, Introduction, Log, LossCause,
+    Members, Records, Rng, Roster, Run, RunId, Runs, Time, Unchained, Version,
 };
 
 const FIRST: RunId = RunId(1);
@@ -365,4 +366,48 @@ fn recover_has_no_doubt_of_a_keeper_that_has_run_all_along() {
     };
     assert_eq!([doubts(&[6, 7], 4), doubts(&[7], 4), doubts(&[], 4), doubts(&[7], 5)], [0, 1, 2, 2]);
     assert_eq!(plan([fenced(&[7], 4), fenced(&[7], 4)], Default::default()).keepers_relied_on.len(), 2);
+}
+
+/// Its log ends at entry 3, and it holds these.
+fn context(records: Records, held: &[u64]) -> Context {
+    let mut log = Log::new(chain(3), holdings(held), Default::default(), e(0), e(3), Vec::new(), founded(3));
+    log.adopt(chain(3), e(0), &founded(3));
+    Context::new(config(), Time::ZERO, Rng::new(0), HardState { records, ..HardState::default() }, log)
+}
+
+#[test]
+fn a_voter_acts_with_no_keeper_while_its_disk_may_show_a_stop_on_keepers() {
+    let keepers_after = |mark, is_on_keepers| {
+        let mut cx = context(Records { mark, is_on_keepers, ..of(both()) }, &[1, 2, 3]);
+        cx.hard.edit_records(|records| {
+            records.list.timers().for_each(|timer| timer.sync(Time::from_secs(2)));
+            false
+        });
+        cx.now = Time::from_secs(5);
+        cx.own_conditions().roster.keepers
+    };
+    assert_eq!([keepers_after(Mark::Stopped, false), keepers_after(Mark::None, true)], [both().keepers; 2]);
+    assert_eq!([Mark::Stopped, Mark::Withdrawn].map(|mark| keepers_after(mark, true)), [Runs::default(); 2]);
+}
+
+/// L2261.
+#[test]
+fn keepers_release_nothing_until_the_leaders_last_hole_has_been_filled_for_good() {
+    assert!(context(Records::default(), &[1, 2, 3]).is_mended_for_good());
+    let mut cx = context(Records::default(), &[1, 3]);
+    let is_mended_at = |cx: &mut Context, second| {
+        cx.now = Time::from_secs(second);
+        cx.watch_holes();
+        cx.is_mended_for_good()
+    };
+    assert!(!is_mended_at(&mut cx, 10));
+    let range = EntryRange { after: e(1), last: e(2) };
+    cx.fill(crate::Write::Put(crate::Batch {
+        range,
+        bytes: vec![0; 100].into(),
+        configurations: Vec::new(),
+    }));
+    assert_eq!([11, 19].map(|second| is_mended_at(&mut cx, second)), [false, false], "its sync is slow");
+    super::saves::sync(&mut cx);
+    assert_eq!([20, 22, 24].map(|second| is_mended_at(&mut cx, second)), [false, false, true]);
 }

@@ -251,3 +251,23 @@ fn a_leader_that_was_frozen_with_a_batch_in_hand_does_not_date_it() {
     };
     assert_eq!([1, 60].map(in_use_after), [6, 5].map(Time::from_secs));
 }
+
+/// R4. A scrubber can find many faults in a second, and each new nonce ends the leader's round.
+#[test]
+fn only_damage_beyond_the_known_commit_changes_the_nonce() {
+    let mut found = disk();
+    found.metadata.iter_mut().for_each(|metadata| metadata.commit = e(2));
+    let mut n1 = boot(found, Some(memo(3)));
+    let nonce = |n1: &mut Consensus| {
+        let request = Request::Learn(Box::new(Learn { leader_id: e(1).leader_id, aged: None }));
+        let body = Body::Request { round: Default::default(), receiver: Default::default(), request };
+        let nonce = |body| if let Body::Stale(nonce) = body { Some(nonce) } else { None };
+        tell(n1, Time::ZERO, 2, body).into_iter().find_map(nonce).expect("it tells its nonce")
+    };
+    let first = nonce(&mut n1);
+    let is_kept = [2, 3].map(|index| {
+        n1.handle_damage(Time::ZERO, EntryRange { after: e(index - 1), last: e(index) });
+        nonce(&mut n1) == first
+    });
+    assert_eq!(is_kept, [true, false]);
+}

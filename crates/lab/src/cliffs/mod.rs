@@ -67,7 +67,7 @@ enum Case {
     Renewals,
     /// 50 percent of the processors are kept busy by another program, beside 300 puts a second
     BusyMachine,
-    /// 80 ms lie between three members, there and back, and 400 clients put 100 kB each
+    /// 80 ms lie between three members, there and back, and 400 clients put 100 kB each. Not for etcd
     FarMembers,
     /// 500 puts a second beside a follower's serializable reads, after a lone client's puts. Set TMPDIR to try another disk
     LightLoad,
@@ -98,8 +98,9 @@ struct Stage {
 
 #[tokio::main(worker_threads = 8)]
 pub async fn run(args: Args) -> Result<Report> {
-    let all =
-        Case::value_variants().iter().filter(|&&case| case != Case::Tails || !args.under_test.is_etcd());
+    let can_run = |case: &Case| !args.under_test.is_etcd() || !matches!(case, Case::Tails | Case::FarMembers);
+    ensure!(args.cases.iter().all(can_run), "etcd has no Tails, and its links cannot be made longer");
+    let all = Case::value_variants().iter().filter(|case| can_run(case));
     let mut rows = Vec::new();
     for case in if args.cases.is_empty() { all.copied().collect() } else { args.cases } {
         let (nodes, links) = (args.nodes.unwrap_or(case.usual_nodes()), case == Case::FarMembers);

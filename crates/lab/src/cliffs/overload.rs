@@ -53,13 +53,18 @@ pub async fn deadlines(stage: &Stage, times_the_peak: u32) -> Result<Figures> {
     let hasty = Arc::new(Puts::new(stage.spread(Some(DEADLINE)).await, 256));
     let peak = in_turn(&patient, 1000, Duration::from_secs(3)).await?;
     let outcomes = at_rate(&hasty, (peak * f64::from(times_the_peak)) as u32, LASTS).await?;
-    let answered = outcomes.answered.len() as f64;
+    let sent_for = outcomes.sent_for.max(LASTS).as_secs_f64();
+    let percent = 100.0 * outcomes.answered.len() as f64 / sent_for / peak;
     // The last of those calls began up to a deadline ago.
-    let afterwards = at_rate(&patient, 100, Duration::from_secs(2)).await?.all_answered()?;
+    let afterwards = at_rate(&patient, 100, Duration::from_secs(2)).await?.all_answered();
+    let afterwards =
+        afterwards.with_context(|| format!("after {percent:.1}% of the peak had been answered"))?;
     let mut figures = quantiles(["afterwards_p50_ms", "afterwards_p99_ms"], afterwards);
     figures.extend([
         ("peak_per_s", peak),
-        ("answered_percent_of_peak", 100.0 * answered / LASTS.as_secs_f64() / peak),
+        ("answered_percent_of_peak", percent),
+        // A client that is short of CPU sends less than it should.
+        ("sent_times_the_peak", f64::from(times_the_peak) * LASTS.as_secs_f64() / sent_for),
         ("refused_calls", outcomes.refused as f64),
         ("late_calls", outcomes.late as f64),
     ]);

@@ -30,6 +30,8 @@ pub struct Outcomes {
     pub answered: Vec<Duration>,
     pub refused: usize,
     pub late: usize,
+    /// Until the last call began. Its task may have waited for a processor.
+    pub sent_for: Duration,
 }
 
 impl Puts {
@@ -93,10 +95,12 @@ pub async fn at_rate(puts: &Arc<Puts>, rate: u32, time: Duration) -> Result<Outc
             sleep_until(began + due).await;
         }
         let puts = puts.clone();
-        calls.push(tokio::spawn(async move { puts.put().await }));
+        calls.push(tokio::spawn(async move { (began.elapsed(), puts.put().await) }));
     }
     for call in calls {
-        match call.await? {
+        let (sent_at, outcome) = call.await?;
+        outcomes.sent_for = outcomes.sent_for.max(sent_at);
+        match outcome {
             Ok(took) => outcomes.answered.push(took),
             Err(failure) if failure.code() == Some(Code::ResourceExhausted) => outcomes.refused += 1,
             Err(Failure::Garbled) => return Err(Failure::Garbled.into()),

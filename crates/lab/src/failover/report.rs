@@ -88,14 +88,21 @@ impl Row {
         let worst = |ms: fn(&Run) -> f64| self.runs.iter().map(ms).fold(0.0, f64::max);
         let (before, later) =
             (worst(|run| run.calm_p99_ms), worst(|run| run.later_p99_ms.unwrap_or_default()));
+        let allowed =
+            self.runs.iter().filter(|_| self.goal.guards_may_be_overtaken).map(Run::overtaken_guards);
         self.met = self.worst_ms <= self.goal.required_ms
-            && (self.goal.calls_may_fail || self.failed_calls == 0)
+            && (self.goal.calls_may_fail || self.failed_calls == allowed.sum::<u64>())
             && self.goal.p99_factor.is_none_or(|factor| later <= factor * before);
     }
 
-    fn cells(&self) -> [String; 9] {
+    fn cells(&self) -> [String; 10] {
         let each = |cell: &dyn Fn(&Run) -> String| self.runs.iter().map(cell).collect::<Vec<_>>().join(", ");
-        let Goal { figure, required_ms, aim_ms, calls_may_fail, .. } = self.goal;
+        let Goal { figure, required_ms, aim_ms, calls_may_fail, guards_may_be_overtaken, .. } = self.goal;
+        let failures = match (calls_may_fail, guards_may_be_overtaken) {
+            (true, _) => "",
+            (false, true) => ", no other failed call",
+            (false, false) => ", no failed call",
+        };
         let p99 = |run: &Run| {
             let later = run.later_p99_ms.map(|ms| format!(" to {}", rounded(ms)));
             format!("{}{}", rounded(run.calm_p99_ms), later.unwrap_or_default())
@@ -106,8 +113,9 @@ impl Row {
             each(&|run| rounded(run.figure_ms(figure)).to_string()),
             each(&p99),
             each(&|run| run.failed_calls.to_string()),
+            each(&|run| run.overtaken_guards().to_string()),
             each(&|run| run.checks.wrong_answers.to_string()),
-            format!("{required_ms}{}", if calls_may_fail { "" } else { ", no failed call" }),
+            format!("{required_ms}{failures}"),
             aim_ms.map(|ms| ms.to_string()).unwrap_or_default(),
             verdict(self.met),
         ]
@@ -186,6 +194,7 @@ impl fmt::Display for Report {
                 "each run, ms",
                 "p99 before and after, ms",
                 "failed calls",
+                "of those, overtaken guards",
                 "wrong answers",
                 "required, ms",
                 "aim",

@@ -6,7 +6,7 @@ use super::partition::Partition;
 use super::testbed::{LEADER, Testbed};
 use crate::cluster::{Cluster, Link, Options, PROMISED_RECOVERY, poll};
 use crate::disk::damage::{Files, Harm};
-use crate::load::{Checks, Load, State, Threads, Window};
+use crate::load::{Checks, Load, OVERTAKEN, State, Threads, Window};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -90,6 +90,8 @@ pub struct Goal {
     pub required_ms: f64,
     pub aim_ms: Option<f64>,
     pub calls_may_fail: bool,
+    /// The leader vanishes with writes under way, so some guarded ones must end as [`OVERTAKEN`].
+    pub guards_may_be_overtaken: bool,
     /// How many times the healthy p99 the later one may be.
     pub p99_factor: Option<f64>,
 }
@@ -153,6 +155,7 @@ impl Case {
             required_ms,
             aim_ms,
             calls_may_fail: figure == Figure::FirstWrite,
+            guards_may_be_overtaken: false,
             p99_factor: None,
         };
         let gap = |required_ms, aim_ms| goal(Figure::LongestGap, required_ms, Some(aim_ms));
@@ -185,6 +188,9 @@ impl Case {
         };
         let leader =
             (!matches!(scenario, Scenario::OneReturnsDamaged | Scenario::ChosenRackSilent)).then_some(LEADER);
+        let leader_vanishes =
+            matches!(failure, Failure::Killed([LEADER]) | Failure::Silent([LEADER | ALONE, ..]));
+        let goal = Goal { guards_may_be_overtaken: leader_vanishes, ..goal };
         let ageing_ms = match scenario {
             Scenario::LeaderAndFollowerSilent => FSYNC_WINDOW_MS,
             // A fourth is back before anything has aged.
@@ -224,6 +230,7 @@ impl Case {
                 required_ms: 4000.0,
                 aim_ms: Some(3100.0),
                 calls_may_fail: true,
+                guards_may_be_overtaken: true,
                 p99_factor: None,
             },
             racks: &[],
@@ -431,6 +438,11 @@ impl Run {
         for (kind, count) in &window.failures {
             *self.failures.entry(kind.clone()).or_default() += count;
         }
+    }
+
+    /// They are among the failed calls.
+    pub fn overtaken_guards(&self) -> u64 {
+        self.failures.get(OVERTAKEN).copied().unwrap_or(0)
     }
 
     pub fn figure_ms(&self, figure: Figure) -> f64 {

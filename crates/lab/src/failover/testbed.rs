@@ -36,7 +36,8 @@ impl Testbed {
     /// Its clients call only these `nodes`.
     pub async fn start_load(&self, nodes: &[usize], rate: u32, threads: &Threads) -> Load {
         let endpoints: Vec<_> = nodes.iter().map(|&node| self.endpoints[node].clone()).collect();
-        Load::start(&endpoints, &self.keys, Plan::new(Pace::Open { rate }), threads).await
+        let plan = Plan { traces_guards: true, ..Plan::new(Pace::Open { rate }) };
+        Load::start(&endpoints, &self.keys, plan, threads).await
     }
 
     /// Opens every link, and has every node run.

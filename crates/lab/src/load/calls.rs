@@ -3,6 +3,7 @@
 use super::keys::{Keys, Outcome, Write};
 use super::meter::{GapMeter, Tally};
 use super::mix::Operation;
+use super::overtaken::{OVERTAKEN, was_overtaken};
 use crate::grpc::{Failure, Pool};
 use bytes::Bytes;
 use caulk_server::proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
@@ -22,11 +23,16 @@ pub(super) struct Client {
     pub pool: Pool,
     pub keys: Arc<Keys>,
     pub gaps: Arc<GapMeter>,
+    pub traces_guards: bool,
     pub tally: Mutex<Tally>,
 }
 
 pub fn revision_of(header: &Option<pb::ResponseHeader>) -> i64 {
     header.as_ref().map_or(0, |header| header.revision)
+}
+
+fn term_of(header: &Option<pb::ResponseHeader>) -> u64 {
+    header.as_ref().map_or(0, |header| header.raft_term)
 }
 
 pub(super) fn put_request(write: &Write) -> pb::PutRequest {
@@ -114,6 +120,7 @@ impl Client {
         let answer = answer.inspect_err(|failure| self.keys.end_write(&write, outcome_of(failure)))?;
         let revision = revision_of(&answer.header);
         self.keys.end_write(&write, Outcome::Acknowledged { revision, guarded: false });
+        self.keys.note_term_of_write(term_of(&answer.header));
         self.wrote(request.key.len() + request.value.len(), due);
         Ok(())
     }
@@ -134,10 +141,19 @@ impl Client {
             failure: vec![operation(request_op::Request::RequestRange(get_request(name)))],
         };
         let answer = self.pool.call(&request).await;
+        if let Err(failure) = &answer
+            && self.traces_guards
+            && Box::pin(was_overtaken(&self.pool, &write, failure)).await
+        {
+            self.keys.end_write(&write, Outcome::DidNotHappen);
+            self.tally.lock().count_failures(OVERTAKEN.into(), 1);
+            return Ok(());
+        }
         let answer = answer.inspect_err(|failure| self.keys.end_write(&write, outcome_of(failure)))?;
         if answer.succeeded {
             let revision = revision_of(&answer.header);
             self.keys.end_write(&write, Outcome::Acknowledged { revision, guarded: true });
+            self.keys.note_term_of_write(term_of(&answer.header));
             self.wrote(payload_bytes, due);
         } else {
             self.check_conflict(&write, &answer);

@@ -31,6 +31,8 @@ pub struct Keys {
     keys: Vec<Mutex<Key>>,
     /// The highest revision that any answer has shown.
     revision: AtomicI64,
+    /// The highest term in which a write has been acknowledged.
+    term: AtomicU64,
     epoch: Instant,
     wrong_answers: AtomicU64,
     examples: Mutex<Vec<String>>,
@@ -65,6 +67,8 @@ pub(super) struct Write {
     pub key: u32,
     pub value: Bytes,
     pub known: KnownRevisions,
+    /// When it was sent, no write had been acknowledged in a later term.
+    pub term: u64,
     digest: u64,
 }
 
@@ -105,6 +109,7 @@ impl Keys {
             values: Values::Random,
             keys: (0..shape.keys).map(|_| Mutex::default()).collect(),
             revision: AtomicI64::new(0),
+            term: AtomicU64::new(0),
             epoch: Instant::now(),
             wrong_answers: AtomicU64::new(0),
             examples: Mutex::default(),
@@ -177,7 +182,15 @@ impl Keys {
             key,
             value: value.into(),
             known: KnownRevisions { store: self.revision(), key: state.revision() },
+            term: self.term.load(Relaxed),
             digest,
+        }
+    }
+
+    pub(super) fn note_term_of_write(&self, term: u64) {
+        // Nearly always it is known, and the threads then share its cache line.
+        if term > self.term.load(Relaxed) {
+            self.term.fetch_max(term, Relaxed);
         }
     }
 

@@ -9,6 +9,7 @@ mod checks;
 mod keys;
 mod meter;
 mod mix;
+mod overtaken;
 mod threads;
 mod users;
 mod values;
@@ -22,6 +23,7 @@ pub use checks::Checks;
 pub use keys::{Keys, Shape};
 pub use meter::{Gap, Latencies, NOTABLE_GAP, Stretch, Window};
 pub use mix::{Mix, State, Workload};
+pub use overtaken::OVERTAKEN;
 pub use threads::Threads;
 pub use users::{log_in, require_user};
 pub use values::Values;
@@ -66,11 +68,19 @@ pub struct Plan {
     /// Raised, if need be, until each thread has the same number to every endpoint.
     pub connections: usize,
     pub timeout: Duration,
+    /// Whether failures of the kind [`OVERTAKEN`] are told from others. That takes a read and a watch for each.
+    pub traces_guards: bool,
 }
 
 impl Plan {
     pub fn new(pace: Pace) -> Plan {
-        Plan { pace, workload: Workload::default(), connections: 40, timeout: CALL_TIMEOUT }
+        Plan {
+            pace,
+            workload: Workload::default(),
+            connections: 40,
+            timeout: CALL_TIMEOUT,
+            traces_guards: false,
+        }
     }
 
     fn threads_wanted(&self) -> usize {
@@ -106,8 +116,15 @@ impl Load {
             let thread = threads.next().clone();
             let endpoints = endpoints.iter().cloned().cycle().skip(number).take(links);
             let pool = Pool::new(endpoints, plan.timeout, &thread);
-            let (keys, gaps) = (keys.clone(), gaps.clone());
-            clients.push(Arc::new(Client { thread, pool, keys, gaps, tally: Default::default() }));
+            let (keys, gaps, traces_guards) = (keys.clone(), gaps.clone(), plan.traces_guards);
+            clients.push(Arc::new(Client {
+                thread,
+                pool,
+                keys,
+                gaps,
+                traces_guards,
+                tally: Default::default(),
+            }));
         }
         futures_util::future::join_all(clients.iter().map(|client| client.pool.settle())).await;
 

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 const METADATA_COPIES: usize = 4;
-/// How far back from the log's end a doomed entry is looked for.
+/// How much further back the rest of a doomed entry is looked for, once a part of it has been found.
 const SEARCH_BYTES: u64 = 64 << 20;
 
 pub struct Damager<'a> {
@@ -101,7 +101,8 @@ impl Damager<'_> {
     }
 }
 
-/// Flips a bit in a value that was written lately, without reading the whole log to find it.
+/// Flips a bit in a value that was written lately, without reading the whole log to find it. Any number of empty segments may lie
+/// ready beyond it.
 pub fn ruin_recent(disk: &Folder, files: Files, value: &[u8]) -> Result<Vec<String>> {
     let (mut searched, mut dealt) = (0, Vec::new());
     for (file, length) in files.on(disk)?.into_iter().rev() {
@@ -114,7 +115,7 @@ pub fn ruin_recent(disk: &Folder, files: Files, value: &[u8]) -> Result<Vec<Stri
             Harm::Flip(0).apply(disk, &spot)?;
             dealt.push(format!("ruined the doomed entry at {}", brief(&spot)));
         }
-        searched += length;
+        searched += if dealt.is_empty() { 0 } else { length };
         if searched >= SEARCH_BYTES {
             break;
         }

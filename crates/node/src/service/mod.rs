@@ -358,8 +358,8 @@ impl Service {
         self.applier.state().map(|state| state.store.revision().max(self.out.shown)).unwrap_or_default()
     }
 
-    pub fn has_caught_up(&self) -> bool {
-        self.calls.has_caught_up(&self.applier)
+    pub fn has_caught_up(&self, replica: &Replica) -> bool {
+        self.calls.has_caught_up(&self.applier) && visible_state(&self.applier, replica).is_some()
     }
 
     pub fn ageing(&self) -> Duration {
@@ -469,13 +469,16 @@ impl<'a> Context<'a> {
             || self.applier.state().is_some_and(|state| state.bulky_entry_end > self.replica.trim().end)
     }
 
-    /// The state, if clients may see it. After a forced recovery its revision is lower than some clients have
-    /// seen, so it is hidden until the new era's first entry has raised that. The same holds while a gap is due.
     fn visible_state(&self) -> Option<&'a State> {
-        let must_jump =
-            |it: &State| self.replica.era().is_news_to(&it.store) || it.store.leaps_in_doubt() > 0;
-        self.applier.state().filter(|state| !must_jump(state))
+        visible_state(self.applier, self.replica)
     }
+}
+
+/// The state, if clients may see it. After a forced recovery its revision is lower than some clients have
+/// seen, so it is hidden until the new era's first entry has raised that. The same holds while a gap is due.
+fn visible_state<'a>(applier: &'a Applier, replica: &Replica) -> Option<&'a State> {
+    let must_jump = |it: &State| replica.era().is_news_to(&it.store) || it.store.leaps_in_doubt() > 0;
+    applier.state().filter(|state| !must_jump(state))
 }
 
 impl Handlers<'_> {

@@ -1,6 +1,7 @@
 //! Compressed messages and clients' deadlines, in front of a node that never answers.
 
 use super::tests::{framed, grpc, port, put, refusal};
+use super::transport::grpc::Brief;
 use super::{Service, Settings};
 use crate::admission::Resource;
 use crate::handle::Input;
@@ -138,4 +139,21 @@ async fn a_call_that_would_miss_its_deadline_in_a_slow_line_is_refused_at_once()
     // By now a place takes about 13 ms, so there is room for about 400.
     calls.extend((0..160).map(|_| begin()));
     assert_eq!(calls.pop().unwrap().await.unwrap(), Code::ResourceExhausted);
+
+    // In HTTP/2 it gets the same answer from its head alone, and is counted. One without a deadline goes on.
+    let from_its_head =
+        |timeout: Option<&'static str>| {
+            let mut request = grpc("KV/Put", put(1));
+            request.headers_mut().extend(timeout.map(|it| {
+                (http::HeaderName::from_static("grpc-timeout"), http::HeaderValue::from_static(it))
+            }));
+            let refusal = Brief::asked_for(&service.0, &request).unwrap().begin(request).0.refusal()?;
+            let status = tonic::Status::from_header_map(refusal.headers())?;
+            Some((status.code(), status.message().to_owned()))
+        };
+    let puts = service.0.calls.iter().find(|call| call.name.ends_with("KV/Put")).unwrap();
+    let refused = || puts.metrics.handled[Code::ResourceExhausted as usize].get();
+    let (before, shed) = (refused(), (Code::ResourceExhausted, "etcdserver: too many requests".to_owned()));
+    assert_eq!([Some("10S"), None].map(from_its_head), [Some(shed), None]);
+    assert_eq!(refused(), before + 1);
 }

@@ -429,6 +429,12 @@ impl Listener {
             && self.browsers.check(&request, connection.tls) == Ok(None)
         {
             let (call, function) = call.begin(request);
+            if let Some(refusal) = call.refusal() {
+                // It counts as begun, so that a flood of them is read a little at a time like any other.
+                drop(connection.client.account.slicer.begin_call());
+                responder.refuse(connection.client.carry_head(refusal));
+                return Duty::Nothing;
+            }
             return Duty::Run(async move {
                 let response = pin!(call.unary(function).map(|it| connection.client.carry_head(it)));
                 responder.send(response).await

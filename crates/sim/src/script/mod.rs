@@ -112,12 +112,18 @@ impl Story {
             "status" => return Ok(self.status()),
             "leader" => return Ok(self.leader(args)),
             "stream" => return self.stream(args),
+            "backlog" => return self.backlog(args),
             "busy-processors" => world.setup.timing.has_busy_processors = true,
             "time-put" => return self.time_put(args, nodes),
             "rosters" => return Ok(self.rosters(nodes)),
             "leads" => return Ok(format!("somebody leads: {}", world.leader().is_some())),
             "terms" => return self.terms(args, nodes),
             "ready" => return Ok(format!("ready: {:?}", world.those(|status| status.counts))),
+            "caught-up" => {
+                let shows =
+                    |node| world[node].process.as_ref().is_some_and(|it| it.node.headline().has_caught_up);
+                return Ok(format!("caught up: {:?}", nodes.filter(shows)));
+            }
             "full" => return Ok(format!("full: {:?}", world.those(|status| status.disk_full))),
             "known-to-drop" => {
                 return Ok(format!("known to drop syncs: {:?}", world.those(|it| it.drops_syncs)));

@@ -43,6 +43,25 @@ impl Story {
         Ok(if is_within { "within bounds".into() } else { found })
     }
 
+    /// `backlog`: the leader gets a `count` of puts, one `every` so often, and nobody waits for them. Says whether its uncommitted log
+    /// stayed `under` so many bytes.
+    pub fn backlog(&mut self, args: &Args) -> Result {
+        let (count, every) =
+            args.number("count")?.zip(args.time("every")?).ok_or("how many, and how often?")?;
+        let (leader, mut most) = (self.world.leader().ok_or("no leader")?, 0);
+        for _ in 0..count {
+            self.stream_one(leader);
+            self.world.run_for(every)?;
+            let node = &self.world[leader].process.as_ref().ok_or("the leader does not run")?.node;
+            most = most.max(node.end().end - node.commit().end);
+        }
+        let limit = args.number("under")?.ok_or("under how many bytes?")?;
+        Ok(format!(
+            "the backlog {}",
+            if most < limit { "stayed short".into() } else { format!("reached {most}") }
+        ))
+    }
+
     pub fn leaders_end(&self) -> Result<u64> {
         let leader = self.world.leader().and_then(|leader| self.world[leader].process.as_ref());
         Ok(leader.ok_or("no leader")?.node.end().index.0)

@@ -1,5 +1,6 @@
 //! Repairs and cuts rewrite blocks that hold other entries, and must never cost them.
 
+use super::disk::Call;
 use super::{BLOCK, CLUSTER, LEADER, Node, SEGMENT, configuration, each, reopen};
 use crate::envelope::{self, Purpose};
 use crate::reserve::SEGMENT_RESERVE;
@@ -245,6 +246,31 @@ fn a_checkpoint_from_a_peer_reuses_chunks_refuses_wrong_ones_and_ends_up_the_sam
     assert!(store(2, &chunks[2]).is_ok());
     let name = checkpoint::name(new);
     assert_eq!(node.disk.state().files[&name], source.disk.state().files[&name]);
+}
+
+#[test]
+fn a_reply_of_many_chunks_is_stored_with_few_writes_or_not_at_all() {
+    let (mut source, node) = (Node::new(), Node::new());
+    let at = source.append(&[]).range.last;
+    let contents = Vec::from_iter((0..30).map(|number| format!("{number:02}").repeat(30_000 + number)));
+    source.checkpoint(at, &Vec::from_iter(contents.iter().map(String::as_str)));
+    let mut chunks: Vec<Bytes> = source.storage.checkpoints().read(at, 0..31).map(Result::unwrap).collect();
+    let store = |first, chunks: &[Bytes]| {
+        node.disk.state().calls = Some(Vec::new());
+        let stored = node.storage.checkpoints().store(at, first, chunks, &[], &mut |_| {});
+        let calls = node.disk.state().calls.take().unwrap();
+        (stored.is_ok(), calls.iter().filter(|(_, call)| matches!(call, Call::Write(..))).count())
+    };
+    node.storage.checkpoints().reserve(at);
+    assert!(store(0, &chunks[..1]).0);
+
+    chunks.swap(29, 30);
+    assert_eq!(store(4, &chunks[4..]), (false, 0));
+    chunks.swap(29, 30);
+    assert_eq!(store(4, &chunks[4..]), (true, 2));
+    assert_eq!(store(1, &chunks[1..4]), (true, 1));
+    let name = checkpoint::name(at);
+    assert!(node.disk.state().files[&name] == source.disk.state().files[&name]);
 }
 
 #[test]

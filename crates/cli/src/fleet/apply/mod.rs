@@ -55,7 +55,17 @@ impl Apply {
             true => change_lock(&scope.lock, |lock| healed = rolls.enter_in(lock, true).len())?,
             false => first.clone(),
         };
-        let all = census(&work.asker, &current, scope).await;
+        // Members that are still starting are waited for. Those that stay silent are reported by the founding.
+        let is_starting = |seen: &Seen| {
+            let is_new = seen.identity() == Identity::Unfounded && seen.cluster.restored.is_none();
+            self.found && is_new && seen.silent().next().is_some() && check_lock(seen, &foundings).is_ok()
+        };
+        let mut all = Vec::new();
+        let look = async || {
+            all = census(&work.asker, &current, scope).await;
+            if all.iter().any(is_starting) { Err(Hindrance::for_now("starting")) } else { Ok(()) }
+        };
+        _ = work.patiently(look).await;
         let clusters = Vec::from_iter(
             all.iter().filter(|seen| work.note(seen.name, check_lock(seen, &foundings)).is_some()),
         );

@@ -101,6 +101,12 @@ impl<'a> Survey<'a> {
         self.contact(name, member).filter(|it| !it.answers).map(|it| it.for_ms)
     }
 
+    /// The machines whose member or keeper of this cluster does not answer, for however short a time.
+    pub fn silent_machines(&self, name: &str) -> impl Iterator<Item = &'a String> {
+        let everyone = self.lock.clusters[name].everyone();
+        everyone.filter(move |it| self.silent_ms(name, it).is_some()).map(|it| &it.machine)
+    }
+
     fn is_overdue(&self, name: &str, member: &Member) -> bool {
         self.silent_ms(name, member) >= Some(self.after_ms())
     }

@@ -109,6 +109,15 @@ impl HealArgs {
         let examined = join_all(founded(lock).map(|(name, _)| examine(name))).await;
         let examined = BTreeMap::from_iter(examined.into_iter().flatten());
         let turns = turns::Turns::new(&survey, examined.values().flatten().map(|(case, _)| case));
+        // A person who asks must not be told that all is done. A watch would log every restart.
+        for (name, _) in
+            founded(lock).filter(|(name, _)| self.watch.is_none() && !examined.contains_key(name))
+        {
+            let is_meant = |it: &&String| is_selected(name) && scope.selection().takes_member(lock, name, it);
+            for machine in survey.silent_machines(name).filter(is_meant) {
+                work.note::<()>(name, Err(turns::not_due(machine)));
+            }
+        }
         let mut due = Vec::new();
         for (name, outcome) in examined.into_iter().filter(|(name, _)| is_selected(name)) {
             round.unhealed.extend(survey.has_one_overdue(name).then(|| name.clone()));

@@ -9,6 +9,10 @@ use crate::fleet::holds::founded;
 use crate::fleet::work::Hindrance;
 use std::collections::BTreeSet;
 
+pub fn not_due(machine: &str) -> Hindrance {
+    Hindrance::for_now(format!("{machine} has not been silent for long enough: see `after` under `heal`"))
+}
+
 pub struct Turns<'a> {
     limit: usize,
     /// Machines: those that are claimed, then those that may be, and then those that wait.
@@ -43,7 +47,7 @@ impl<'a> Turns<'a> {
         let waits = || Err(Hindrance::for_now(format!("{machine} waits for its turn")));
         match case.step {
             Step::Finish | Step::Withdraw => Ok(Some(case.step)),
-            _ if !case.is_due => Err(Hindrance::for_now(format!("{machine} has not been silent for long"))),
+            _ if !case.is_due => Err(not_due(machine)),
             Step::Begin if place < self.limit => Ok(Some(Step::Begin)),
             Step::Begin => waits(),
             _ if (self.limit..self.claimed).contains(&place) => Ok(Some(Step::Withdraw)),

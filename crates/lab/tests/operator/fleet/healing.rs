@@ -240,6 +240,29 @@ fn a_dead_voter_and_keeper_are_replaced_and_the_next_rack_outage_stops_nothing()
 }
 
 #[test]
+fn a_heal_that_is_not_yet_due_is_not_called_done() -> Result<()> {
+    let trial = Trial::found(&file("c: {keepers: 0}").replace(&format!("{AFTER_MS}ms"), "1h"))?;
+    let fleet = &Fleet { lock: trial.lock()?, trial };
+    let (trial, dead) = (&fleet.trial, fleet.victim("c", "")?);
+    trial.order(&format!("power-off {dead}"))?;
+    trial.comes_to_say(1, "fleet heal --wait 0s", &format!("{dead} has not been silent for long"))?;
+    trial.order(&format!("power-on {dead}"))?;
+    trial.says(0, &format!("fleet heal {WAIT}"), "Took 0 steps")
+}
+
+#[test]
+fn a_process_on_another_directory_is_not_taken_for_the_spare() -> Result<()> {
+    let Fleet { trial, mut lock } = Fleet::found("c: {keepers: 0}")?;
+    let has_a_spare = |screen: &String| screen.contains("All is well") && !screen.contains("no spare");
+    poll(PATIENCE, || trial.outcome("fleet status").ok().map(|it| it.1).filter(has_a_spare))
+        .context("no spare")?;
+    let dir = &mut lock["clusters"]["c"]["spares"][0]["dir"];
+    *dir = format!("{}0", dir.as_str().context("no directory")?).into();
+    fs::write(trial.path("later.lock"), lock.to_string())?;
+    trial.comes_to_say(0, "fleet status --lock later.lock", "1 with no spare").map(drop)
+}
+
+#[test]
 fn healers_and_a_person_that_are_killed_paused_and_cut_off_make_one_move_for_each_death() -> Result<()> {
     let fleet = &Fleet::found("c[1-2]: {keepers: 0}")?;
     let (trial, load) = (&fleet.trial, Load::start(&fleet.trial)?);

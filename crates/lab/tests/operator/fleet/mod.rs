@@ -195,6 +195,20 @@ fn two_operators_found_once_and_never_both_take_the_last_spare() -> Result<()> {
 }
 
 #[test]
+fn a_founding_waits_for_a_member_that_starts_late() -> Result<()> {
+    let trial = &Trial::start(&five_machines("cell"))?;
+    trial.order("power-off m1")?;
+    trial.comes_to_say(1, "fleet apply --found --wait 0s", "waiting for m1")?;
+    thread::scope(|scope| {
+        let apply =
+            scope.spawn(|| trial.says(0, &format!("fleet apply --found {WAIT}"), "Founded 1 cluster"));
+        thread::sleep(Duration::from_secs(3));
+        trial.order("power-on m1")?;
+        apply.join().expect("it does not panic")
+    })
+}
+
+#[test]
 fn apply_can_be_killed_at_any_point_and_run_again() -> Result<()> {
     let trial = &Trial::start(FILE)?;
     let line = &format!("fleet apply --found --timeout 30s {WAIT}");

@@ -155,7 +155,9 @@ fn a_lost_site_comes_back_from_what_was_shipped_and_its_return_harms_nothing() -
 
 #[test]
 fn a_cluster_is_restored_to_a_moment_beside_its_old_directories_and_only_with_consent() -> Result<()> {
-    let file = format!("{FILE}backups: {{to: /mnt/backups}}\n");
+    // Placement goes by the machines' names, which other.yaml changes. With one machine in a rack, it comes out the same.
+    let racks = FILE.replace("[1-2]", "[1-1]").replace("[3-4]", "[2-2]").replace("[5-6]", "[3-3]");
+    let file = format!("{racks}backups: {{to: /mnt/backups}}\n");
     let trial = &Trial::found(&file)?;
     let (before, old_url) = (trial.lock()?, url(trial, "b")?);
     put(&old_url, 1)?;
@@ -169,7 +171,7 @@ fn a_cluster_is_restored_to_a_moment_beside_its_old_directories_and_only_with_co
     fs::write(trial.path("other.yaml"), trial.by_address(&file.replace("'m[", "' m["))?.replace("' ", "'"))?;
     let without_a_lock = "fleet restore --accept-loss --file other.yaml --lock other.lock";
     trial.says(3, without_a_lock, "a, b: members answer")?;
-    trial.order("power-off m[1-6]")?;
+    trial.order("power-off m[1-3]")?;
     trial.says(3, "fleet restore --accept-loss", "has no backup for that moment")?;
     trial.says(2, "fleet restore --at 2", "a revision is one cluster's")?;
     trial.says(2, "fleet restore --only cluster=c", "no cluster c")?;
@@ -193,7 +195,7 @@ fn a_cluster_is_restored_to_a_moment_beside_its_old_directories_and_only_with_co
     let ordered = trial.lock()?;
     trial.says(0, &line, "b: 1 key as of")?;
     ensure!(trial.lock()? == ordered && ordered["clusters"]["a"] == before["clusters"]["a"]);
-    trial.order("power-on m[1-6]")?;
+    trial.order("power-on m[1-3]")?;
     trial.comes_to_say(3, "fleet status", "being restored")?;
     let endpoints =
         trial.members()?["b"].iter().map(|it| it.1.replace("https", "http")).collect::<Vec<_>>().join(",");

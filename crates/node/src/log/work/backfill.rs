@@ -39,3 +39,17 @@ fn a_backfill_pauses_for_up_to_a_minute_each_time_that_its_node_falls_behind() {
     let pauses = looks.map(|(second, is_behind)| backfill.pauses(is_behind, Time::from_secs(second)));
     assert_eq!(pauses, [true, true, false, false, true]);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// H251.
+    #[test]
+    fn a_backfill_yields_to_checkpoints_only_at_first() {
+        let mut backfill = Backfill::default();
+        let priorities =
+            [100, 109, 110].map(|second| backfill.next_priority(Loaded::Whole, Time::from_secs(second)));
+        assert_eq!(priorities, [Priority::Checkpoint, Priority::Checkpoint, Priority::Room]);
+    }
+}

@@ -40,6 +40,8 @@ pub(super) enum Duty<F> {
     Run(F),
     /// The call has a task of its own.
     Fill(Filling),
+    /// The call has been refused.
+    Nothing,
 }
 
 /// Until the client leaves, or `orders` end it.
@@ -79,6 +81,7 @@ pub(super) async fn serve<F: Future<Output = ()>>(
                         match begin(request, responder) {
                             Duty::Run(call) => calls.add(call),
                             Duty::Fill(inbox) => inboxes.push(inbox),
+                            Duty::Nothing => {}
                         }
                     };
                     // How a client leaves is its own business.

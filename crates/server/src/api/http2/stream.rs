@@ -69,6 +69,11 @@ impl Responder {
         }
     }
 
+    /// For a response that has no body.
+    pub fn refuse(mut self, response: Response<Body>) {
+        self.send_what_is_ready(response);
+    }
+
     /// A whole body is queued whatever the client's window. It is charged to the client until it has left.
     fn send_what_is_ready(&mut self, response: Response<Body>) -> Option<Rest> {
         let (mut head, body) = response.into_parts();

@@ -5,15 +5,15 @@ use super::call::{Dialect, Function, Messages, PREFIX_BYTES, StreamFn, UnaryFn};
 use super::compression::{Encoding, expand};
 use super::outgoing::Framing;
 use super::reader::Reader;
-use super::{Body, Call, Client, Head, Transports};
-use crate::admission::{Account, Claim, Resource};
+use super::{Body, Call, Client, Head, Transports, too_many_requests};
+use crate::admission::{Account, Claim, Hurried, Resource};
 use crate::api::services::Answer;
 use bytes::{Buf, Bytes};
 use futures_util::{StreamExt, future, stream};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, Request, Response, StatusCode};
 use http_body::Frame;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use tonic::Status;
 
 const GRPC: &str = "application/grpc";
@@ -84,6 +84,21 @@ impl<'a, B: http_body::Body<Data = Bytes> + Send + Unpin + 'static> Begun<'a, B>
         let head = transports.head(call, request.headers(), &HAS_LEADER);
         let form = Form { limit: transports.max_message_bytes(), encoding: Encoding::of(request.headers()) };
         Begun { transports, call, head, form, body: request.into_body() }
+    }
+
+    /// The whole answer, if the call is bound to miss its deadline. Under overload most calls end here, so this must cost little.
+    pub fn refusal(&self) -> Option<Response<Body>> {
+        static STATUS: LazyLock<Status> = LazyLock::new(too_many_requests);
+        static HEADERS: LazyLock<HeaderMap> =
+            LazyLock::new(|| STATUS.clone().into_http::<()>().into_parts().0.headers);
+        let head = self.head.as_ref().ok()?;
+        let call = Hurried { method: self.call.name, allowed: head.deadline?.allowed };
+        self.transports.would_be_late(call, head.came_at?).then(|| {
+            self.transports.record(self.call).fail(&STATUS);
+            let mut response = Response::default();
+            *response.headers_mut() = HEADERS.clone();
+            response
+        })
     }
 
     pub async fn unary(self, function: &UnaryFn) -> Response<Body> {

@@ -187,7 +187,7 @@ impl Transports {
             .map(|it| Hurried { method: call.name, allowed: it.allowed })
             .filter(|_| !call.waits_for_others);
         let answer = async {
-            // Before its body is read. Under overload most calls end here, so this must cost little.
+            // Before its body is read. The line may have grown since `Begun::refusal`, by the calls that were read with this one.
             if hurried.zip(came_at).is_some_and(|(call, came_at)| self.would_be_late(call, came_at)) {
                 return Err(too_many_requests());
             }

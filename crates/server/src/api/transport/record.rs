@@ -69,11 +69,18 @@ impl CallRecord {
     }
 
     pub fn finish(mut self, last: &Result<Bytes, Status>) {
-        self.code =
-            last.as_ref().inspect(|response| self.sent(response)).map_or_else(Status::code, |_| Code::Ok);
-        if let Err(error) = last
-            && REFUSALS.contains(&self.code)
-        {
+        match last {
+            Ok(response) => {
+                self.sent(response);
+                self.code = Code::Ok;
+            }
+            Err(error) => self.fail(error),
+        }
+    }
+
+    pub fn fail(mut self, error: &Status) {
+        self.code = error.code();
+        if REFUSALS.contains(&self.code) {
             // The message may quote the request, so it is cut short, and cannot begin a line of its own.
             let (name, client) = (self.metrics.name, &self.client);
             let reason = &error.message()[..error.message().floor_char_boundary(300)];
