@@ -60,14 +60,14 @@ spec:
       initContainers:
         # fsGroup does not apply to a folder of the host's.
         - name: run-dir
-          image: caulk:0.4.0
+          image: caulk:0.5.0
           command: [install, -d, -m, "0700", -o, "2379", -g, "2379", /run/caulk]
           securityContext: { runAsUser: 0 }
           volumeMounts:
             - { name: run, mountPath: /run/caulk }
       containers:
         - name: caulk
-          image: caulk:0.4.0
+          image: caulk:0.5.0
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: NAMESPACE, valueFrom: { fieldRef: { fieldPath: metadata.namespace } } }

@@ -46,7 +46,7 @@ enum Task {
     BugTests(bug_tests::Args),
     /// Build target/release/caulk-next, the second program of the test of upgrades
     NextVersion,
-    /// Build target/release/caulk-0.3, the last release, from the repository's history
+    /// Build target/release/caulk-0.3 and caulk-0.4, the last releases, from the repository's history
     Released,
     /// Write the fixtures of the unreleased version of the formats afresh
     Fixtures,

@@ -25,7 +25,7 @@ fn a_cluster_is_migrated_whole_and_then_finalized(release: &str) -> Result<()> {
     scene.cluster.wait_for(&[LEARNER], "the whole log", PROMISED_RECOVERY, has_caught_up)?;
 
     scene.run(&VOTERS, "finalize", true)?;
-    scene.expect_version(&everyone, Version::FOURTH)?;
+    scene.expect_version(&everyone, Version::FIFTH)?;
     scene.cluster.stop_and_inspect()?;
     scene.start_all("")?;
     scene.expect_whole(&VOTERS)

@@ -1,5 +1,5 @@
-//! Upgrades and rollbacks, with real programs. Each story runs from the last release to this tree, and from this
-//! tree to a made-up later release. `cargo xtask released` and `cargo xtask next-version` build those two.
+//! Upgrades and rollbacks, with real programs. Each story runs from the last two releases to this tree, and from
+//! this tree to a made-up later release. `cargo xtask released` and `cargo xtask next-version` build those.
 
 mod entries;
 mod keepsakes;
@@ -41,6 +41,7 @@ macro_rules! stories {
 }
 
 stories!(from_release_0_3, Step::FROM_0_3);
+stories!(from_release_0_4, Step::FROM_0_4);
 stories!(to_the_next_release, Step::TO_NEXT_RELEASE);
 
 #[test]
@@ -49,6 +50,16 @@ fn keepers_are_added_half_way_through_the_upgrade_from_release_0_3() -> anyhow::
 }
 
 #[test]
+fn keepers_are_added_half_way_through_the_upgrade_from_release_0_4() -> anyhow::Result<()> {
+    stories::add_keepers_half_way(step::Step::FROM_0_4)
+}
+
+#[test]
 fn a_cluster_with_keepers_is_upgraded_from_release_0_3_rolled_back_and_finalized() -> anyhow::Result<()> {
     rolling::upgrade_with_keepers(step::Step::FROM_0_3)
+}
+
+#[test]
+fn a_cluster_with_keepers_is_upgraded_from_release_0_4_rolled_back_and_finalized() -> anyhow::Result<()> {
+    rolling::upgrade_with_keepers(step::Step::FROM_0_4)
 }

@@ -19,9 +19,11 @@ pub struct Step {
 
 impl Step {
     pub const FROM_0_3: Step =
-        Step { old: "caulk-0.3", new: "caulk", from: Version::THIRD, to: Version::FOURTH };
+        Step { old: "caulk-0.3", new: "caulk", from: Version::THIRD, to: Version::FIFTH };
+    pub const FROM_0_4: Step =
+        Step { old: "caulk-0.4", new: "caulk", from: Version::FOURTH, to: Version::FIFTH };
     pub const TO_NEXT_RELEASE: Step =
-        Step { old: "caulk", new: "caulk-next", from: Version::FOURTH, to: Version::MADE_UP };
+        Step { old: "caulk", new: "caulk-next", from: Version::FIFTH, to: Version::MADE_UP };
 
     /// What the old program says of the new version.
     pub fn refusal(self) -> String {
