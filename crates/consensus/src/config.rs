@@ -1,7 +1,7 @@
 //! The settings that the protocol depends on. Who the members are is not among them: that is in the log.
 
 use crate::rules::{Assumptions, Rules};
-use crate::{Introduction, Member, Outage, Secret};
+use crate::{AfterBlackout, Introduction, Member, Outage, Secret};
 use std::time::Duration;
 
 /// One node's settings.
@@ -21,6 +21,8 @@ pub struct Config {
     // Off by default, since it gives up resuming on three nodes. For its unmeasured gain, and when to turn it on, see
     // the flag in crates/server/src/settings/args.rs, and journal/bugs/k05-an-image-looks-like-a-power-loss.md.
     pub strict_recovery: bool,
+    /// R5: whether this voter demands proof that a blackout has cost no commit.
+    pub after_blackout: AfterBlackout,
     /// While this node leads, the voters may change from one to two, or from two to one (R11).
     // Off by default, since a lone voter's image can fork the history. For its unmeasured gain, and when to turn it on,
     // see the flag in crates/server/src/settings/args.rs, and journal/bugs/l06-an-old-copy-forks-the-history.md.

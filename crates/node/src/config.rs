@@ -1,6 +1,6 @@
 //! What a node is told at start: its settings, and the machine that it runs on.
 
-use caulk_consensus::{DirectoryId, Introduction, Member, Outage, Secret, Time, Versions};
+use caulk_consensus::{AfterBlackout, DirectoryId, Introduction, Member, Outage, Secret, Time, Versions};
 use caulk_storage::{Compression, Disk, Effort, Memory, Owner};
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub struct Config {
     // Off by default, since it gives up resuming on three nodes. For its unmeasured gain, and when to turn it on, see
     // the flag in crates/server/src/settings/args.rs, and journal/bugs/k05-an-image-looks-like-a-power-loss.md.
     pub strict_recovery: bool,
+    /// `--after-blackout`: whether the cluster goes on without proof that a blackout has cost no write.
+    pub after_blackout: AfterBlackout,
     /// `--allow-lone-voter-changes`: while this node leads, the voters may change from one to two, or from two to one.
     // Off by default, since a lone voter's image can fork the history. For its unmeasured gain, and when to turn it on,
     // see the flag in crates/server/src/settings/args.rs, and journal/bugs/l06-an-old-copy-forks-the-history.md.
@@ -193,6 +195,7 @@ impl Config {
             fsync_window: Duration::from_secs(2),
             survives: Outage::Three,
             strict_recovery: false,
+            after_blackout: AfterBlackout::Report,
             allows_lone_voter_changes: false,
             draw_secret: None,
             heartbeat_interval: Duration::from_millis(100),
@@ -249,6 +252,7 @@ impl Config {
             fsync_window: self.fsync_window,
             survives: self.survives,
             strict_recovery: self.strict_recovery,
+            after_blackout: self.after_blackout,
             allows_lone_voter_changes: self.allows_lone_voter_changes,
             draw_secret: self.draw_secret,
             heartbeat_interval: self.heartbeat_interval,

@@ -25,8 +25,8 @@ mod veil;
 
 pub use api::*;
 pub use caulk_consensus::{
-    Change, ChangeError, Configuration, DirectoryId, DiskRecord, EntryId, Exposure, Hash, Index,
-    Introduction, KeeperHeard, KeeperInfo, LONG_REVISION, Link, MAX_KEEPERS, MAX_MEMBERS, MAX_PEERS,
+    AfterBlackout, Change, ChangeError, Configuration, DirectoryId, DiskRecord, EntryId, Exposure, Hash,
+    Index, Introduction, KeeperHeard, KeeperInfo, LONG_REVISION, Link, MAX_KEEPERS, MAX_MEMBERS, MAX_PEERS,
     MAX_VOTERS, MOST_HELD_BYTES, Member, MemberInfo, Members, MovedKeepers, Outage, PerMember, RunId, Secret,
     Step, Tail, Tenure, Time, Version, Versions, clock_above,
 };

@@ -76,6 +76,7 @@ impl ServeArgs {
     pub fn shared_settings(&self) -> BTreeMap<String, String> {
         let ServeArgs { storage, tuning, .. } = self;
         let mut settings = named([
+            ("after-blackout", storage.after_blackout.to_string()),
             ("auto-compaction-mode", storage.auto_compaction_mode.clone()),
             ("auto-compaction-retention", storage.auto_compaction_retention.clone()),
             ("compression", format!("{:?}", storage.compression).to_lowercase()),

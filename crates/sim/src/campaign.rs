@@ -1,6 +1,7 @@
 //! `caulk-lab sim`: many seeds on all cores, and what they came to.
 
 use super::{Climate, Detail, Run, Stop, WithKeepers, run_seed};
+use caulk_node::AfterBlackout;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -26,6 +27,9 @@ pub struct Args {
     /// In which seeds the cluster has keepers
     #[arg(long, value_enum, default_value_t)]
     pub keepers: WithKeepers,
+    /// Every node's --after-blackout
+    #[arg(long, default_value_t)]
+    pub after_blackout: AfterBlackout,
     /// Stop early, once this many crashes have been simulated
     #[arg(long)]
     pub crashes: Option<u64>,
@@ -49,6 +53,7 @@ pub struct Report {
     pub first_seed: u64,
     pub climate: Climate,
     pub keepers: WithKeepers,
+    pub after_blackout: AfterBlackout,
     pub seeds: u64,
     pub crashes: u64,
     pub violations: u64,
@@ -89,6 +94,7 @@ pub fn run(args: &Args) -> Report {
         first_seed: args.first_seed,
         climate: args.climate,
         keepers: args.keepers,
+        after_blackout: args.after_blackout,
         ..Report::default()
     };
     std::thread::scope(|scope| {
@@ -100,15 +106,9 @@ pub fn run(args: &Args) -> Report {
                 for number in
                     numbers.take_while(|&number| number < args.seeds && !done.load(Ordering::Relaxed))
                 {
-                    _ = sender.send((
-                        number,
-                        run_seed(
-                            args.first_seed.wrapping_add(number),
-                            args.climate,
-                            args.keepers,
-                            args.trace,
-                        ),
-                    ));
+                    let Args { first_seed, climate, keepers, after_blackout, trace, .. } = *args;
+                    let seed = first_seed.wrapping_add(number);
+                    _ = sender.send((number, run_seed(seed, climate, keepers, after_blackout, trace)));
                 }
             });
         }

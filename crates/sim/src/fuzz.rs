@@ -83,6 +83,7 @@ fn in_world(input: &[u8], forge: impl FnOnce(&mut World, usize, &[u8]) -> Check)
             u16::from_le_bytes([low, high]).into(),
             Climate::Usual,
             WithKeepers::default(),
+            Default::default(),
             Detail::Off,
         );
         world.found()?;

@@ -1,6 +1,7 @@
 //! The share of the simulator that every test run makes. `docs/internals/testing.md` has the long runs.
 
 use super::{Args, Climate, Detail, WithKeepers, ceilings, run, run_seed};
+use caulk_node::AfterBlackout::Resume;
 use std::io::Write;
 
 fn simulate(climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
@@ -10,6 +11,7 @@ fn simulate(climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
 fn simulate_with(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
     let report = run(&Args {
         keepers,
+        after_blackout: Resume,
         climate,
         seeds,
         first_seed,
@@ -252,12 +254,15 @@ fn fresh_seeds_keep_the_promises() {
 #[test]
 fn a_seed_replays_exactly_and_tracing_changes_nothing() {
     for seed in 0..8 {
-        let traced = run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Detail::All);
+        let traced = run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Resume, Detail::All);
         assert!(
-            traced == run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Detail::All),
+            traced == run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Resume, Detail::All),
             "seed {seed} went another way"
         );
-        assert_eq!(traced.tally, run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Detail::Off).tally);
+        assert_eq!(
+            traced.tally,
+            run_seed(seed, Climate::Usual, WithKeepers::Sometimes, Resume, Detail::Off).tally
+        );
     }
 }
 
@@ -265,7 +270,7 @@ fn a_seed_replays_exactly_and_tracing_changes_nothing() {
 fn nothing_is_promised_before_a_deferred_write_has_ended() {
     for (climate, seeds) in [(Climate::Usual, 0..16), (Climate::Blackout, 0..4)] {
         for seed in seeds {
-            let stop = run_seed(seed, climate, WithKeepers::Sometimes, Detail::Off).stop;
+            let stop = run_seed(seed, climate, WithKeepers::Sometimes, Resume, Detail::Off).stop;
             assert!(!stop.as_ref().is_some_and(crate::Stop::is_failure), "{climate:?} seed {seed}: {stop:?}");
         }
     }

@@ -10,9 +10,12 @@ use std::time::Duration;
 use tokio::process::{Child, Command};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const AFTER_BLACKOUT: &str = "CAULK_AFTER_BLACKOUT";
 
 pub fn start(mut command: Command, log: &Path) -> io::Result<Child> {
     let log = File::options().create(true).append(true).open(log)?;
+    // A trial should need no `caulk recover` after a reset. A flag or a fleet's setting overrides the variable.
+    command.env(AFTER_BLACKOUT, std::env::var_os(AFTER_BLACKOUT).unwrap_or("resume".into()));
     // In a group of its own, Ctrl-C reaches a node only through this process, and so only once.
     command
         .stdin(Stdio::null())

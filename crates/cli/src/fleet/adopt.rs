@@ -101,7 +101,8 @@ fn check_settings(member: &Status, settings: &Settings, program: &ThisProgram) -
     );
     let planned = if member.role == Role::Keeper { args.agreed_settings() } else { args.shared_settings() };
     let differences = Vec::from_iter(planned.into_iter().filter_map(|(setting, planned)| {
-        let running = member.settings.get(&setting).map_or("unknown", String::as_str);
+        // An older release lacks the newer settings.
+        let running = if member.settings.is_empty() { "unknown" } else { member.settings.get(&setting)? };
         (running != planned)
             .then(|| format!("{setting} is {running} on {who}, and {planned} in the fleet file"))
     }));

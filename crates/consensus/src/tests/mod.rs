@@ -35,6 +35,7 @@ pub fn config() -> Config {
         fsync_window: Duration::from_secs(2),
         survives: Default::default(),
         strict_recovery: false,
+        after_blackout: crate::AfterBlackout::Resume,
         allows_lone_voter_changes: false,
         draw_secret: None,
         heartbeat_interval: Duration::from_millis(100),

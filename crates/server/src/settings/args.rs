@@ -152,6 +152,13 @@ pub struct StorageArgs {
     // lose power together. See journal/bugs/l01-three-disks-drop-a-write.md and journal/racks.md.
     #[arg(long, value_name = "WHO", default_value = "three")]
     pub survive_power_loss_of: caulk_node::Outage,
+    /// If so many machines lose power that every copy of the last writes may be gone: `report` that and wait for `caulk recover`,
+    /// or `resume` unless a disk shows a loss. The cluster resumes only if every voter says so
+    // `resume` spares a person after a blackout, and a member is ready 2 s sooner after a clean restart. It is not the default
+    // because the writes of the last --fsync-window can then vanish with no report. Choose it if the disks are trusted to keep
+    // their syncs. See journal/proof-after-a-blackout.md.
+    #[arg(long, value_name = "WHAT", default_value = "report")]
+    pub after_blackout: caulk_node::AfterBlackout,
     /// Recover only with the help of three serving members, or of all five
     // A recovery then survives a disk that forgets more than --fsync-window, such as an old image of one of three that
     // had run alone. Off because two survivors and one returning node then no longer resume, which is the outage that

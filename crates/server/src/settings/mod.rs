@@ -141,6 +141,7 @@ impl ServeArgs {
             fsync_window: storage.fsync_window,
             survives: storage.survive_power_loss_of,
             strict_recovery: storage.strict_recovery,
+            after_blackout: storage.after_blackout,
             allows_lone_voter_changes: storage.allow_lone_voter_changes,
             draw_secret: roster.address.tls.then_some(draw_secret),
             heartbeat_interval: tuning.heartbeat_interval,

@@ -9,8 +9,8 @@ use crate::setup::{OLD_PROGRAM, Setup};
 use crate::trace::Detail;
 use crate::world::World;
 use bytes::Bytes;
-use caulk_node::VerifyOnStart;
 use caulk_node::kv::LeaseId;
+use caulk_node::{AfterBlackout, VerifyOnStart};
 use caulk_storage::Compression;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,7 +42,7 @@ pub struct Story {
 
 impl Story {
     /// Founds a cluster that n1 leads, unless it is `left-alone`, and waits until no disk can forget that. `racks` and `keepers` have a
-    /// letter for the rack of each. The keepers may be `power-safe`, or `falsely-power-safe`.
+    /// letter for the rack of each. The keepers may be `power-safe`, or `falsely-power-safe`. `resume` is `--after-blackout resume`.
     pub fn begin(args: &Args) -> Result<Story> {
         let mut setup = Setup::plain(args.words().next().ok_or("of how many?")?.parse()?);
         setup.racks = args.get("racks").unwrap_or_default().into();
@@ -58,6 +58,7 @@ impl Story {
         setup.timing.link_hints &= !args.has("no-link-hints");
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
+        config.after_blackout = after_blackout(args).unwrap_or(config.after_blackout);
         if args.has("verify-tail") {
             config.verify_on_start = VerifyOnStart::Tail;
         } else if args.has("verify-full") {
@@ -113,6 +114,7 @@ impl Story {
     pub fn change_settings(&mut self, args: &Args) -> Result<()> {
         let config = &mut self.world.setup.config;
         config.strict_recovery = args.has("strict");
+        config.after_blackout = after_blackout(args).unwrap_or(config.after_blackout);
         config.survives = args.get("survives").map_or(Ok(config.survives), str::parse)?;
         config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
         if let Some(bytes) = args.number("index")? {
@@ -176,4 +178,8 @@ impl Story {
 /// What `member` has told its operator, in this part of the trace.
 pub fn notices(trace: &str, member: NodeId) -> impl DoubleEndedIterator<Item = &str> {
     trace.lines().filter_map(move |line| Some(line.split_once(&format!(" {member:?} says: "))?.1))
+}
+
+fn after_blackout(args: &Args) -> Option<AfterBlackout> {
+    [AfterBlackout::Report, AfterBlackout::Resume].into_iter().find(|it| args.has(&it.to_string()))
 }

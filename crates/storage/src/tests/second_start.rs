@@ -22,6 +22,7 @@ fn config(storage: &Storage) -> Config {
         fsync_window: Duration::from_secs(2),
         survives: Default::default(),
         strict_recovery: false,
+        after_blackout: Default::default(),
         allows_lone_voter_changes: false,
         draw_secret: None,
         heartbeat_interval: Duration::from_millis(100),

@@ -30,7 +30,12 @@ fn settings(clusters: &[Seen]) -> Option<Cause> {
     for seen in clusters {
         // A newer program may have planned settings that this one cannot read.
         let planned = planned.entry(&seen.cluster.settings).or_insert_with_key(|settings| {
-            program.parse(settings).map(|args| args.shared_settings()).unwrap_or_default()
+            let mut planned = program.parse(settings).map(|args| args.shared_settings()).unwrap_or_default();
+            // `caulk dev` has another default for it.
+            planned.retain(|name, _| {
+                name != "after-blackout" || seen.lock.trial.is_none() || settings.contains_key(name)
+            });
+            planned
         });
         for (member, status) in seen.heard() {
             let differing = status
