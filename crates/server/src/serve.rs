@@ -177,7 +177,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
         runtime.spawn(remembering);
         runtime.spawn(hardware.keep_noted(until_proven(node_thread.handle.clone())));
     }
-    all_tls.into_iter().for_each(|tls| drop(runtime.spawn(tls.follow_revocations())));
+    all_tls.into_iter().for_each(|tls| drop(runtime.spawn(tls.follow_files())));
     if let Some(settings) = auto_compaction {
         runtime.spawn(crate::auto_compaction::run(node_thread.handle.clone(), settings));
     }

@@ -22,7 +22,7 @@ mod time;
 mod watched_memo;
 
 pub(crate) use budget::Budget;
-pub(crate) use cache_file::RENEW_EVERY;
+pub(crate) use cache_file::{CacheFile, RENEW_EVERY};
 pub(crate) use crowding::Crowding;
 pub(crate) use disk_record::DiskRecorder;
 pub(crate) use hardware::Hardware;

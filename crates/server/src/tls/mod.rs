@@ -6,17 +6,20 @@ mod chain;
 mod ecdsa;
 mod fitness;
 mod hosts;
+mod monitors;
 mod revocation;
 #[cfg(test)]
 mod tests;
 mod trust;
 
+use crate::host::RENEW_EVERY;
 use crate::logging::Throttle;
 use crate::net::Stream;
 use crate::reissue;
 use crate::settings::{SecurityArgs, Url};
 use anyhow::{Context, Result, bail, ensure};
 use chain::Bounded;
+use monitors::{Memory, Monitors};
 use parking_lot::Mutex;
 use revocation::Revocations;
 use rustls::client::WebPkiServerVerifier;
@@ -40,6 +43,8 @@ use x509_parser::x509::AttributeTypeAndValue;
 /// How often the list of revoked certificates is read for the sake of open connections.
 const REVOCATIONS_EVERY: Duration = Duration::from_secs(1);
 
+const PLAIN_PEM: &str = "Save the file as ASCII, with no byte-order mark, and with each -----BEGIN at the start of a line of its own";
+
 /// One party's files.
 #[derive(Clone, Default)]
 pub(crate) struct Files {
@@ -62,6 +67,8 @@ pub(crate) struct Tls {
     /// The peer port knows the monitors' authorities only to refuse them, since they may lie below its own.
     refuses_monitors: bool,
     loaded: Mutex<Arc<Loaded>>,
+    /// Only a port has one.
+    memory: Option<Memory>,
     revocations: Option<Revocations>,
     complaints: Throttle,
     /// Only the peer port's files are tried on others.
@@ -74,20 +81,7 @@ struct Loaded {
     trust: Option<Trust>,
     server: Option<Arc<ServerConfig>>,
     client: Option<Dialling>,
-    /// If there are monitors: what accepts only a client, and what only a monitor.
-    sorters: Option<[Arc<dyn ClientCertVerifier>; 2]>,
-}
-
-impl Loaded {
-    fn is_only_a_monitors(&self, chain: &[CertificateDer]) -> bool {
-        let Some(sorters) = &self.sorters else { return false };
-        let [is_client, is_monitor] = sorters.each_ref().map(|sorter| {
-            let verify = |(own, rest)| sorter.verify_client_cert(own, rest, UnixTime::now()).is_ok();
-            chain.split_first().is_some_and(verify)
-        });
-        // One authority may lie below the other. In doubt it gets the lesser right.
-        is_monitor || !is_client
-    }
+    monitors: Monitors,
 }
 
 type Dialling = (Arc<ClientConfig>, Arc<dyn ServerCertVerifier>);
@@ -148,7 +142,7 @@ impl Tls {
         let wanted = files.certificate.is_some();
         wanted
             .then(|| {
-                Tls::new(files, provider(args)?, &["h2", "http/1.1"])?
+                Tls::for_port(files, provider(args)?, &["h2", "http/1.1"])?
                     .allowing(&args.client_cert_allowed_hostname)
             })
             .transpose()
@@ -168,30 +162,41 @@ impl Tls {
             revoked: args.peer_crl_file.clone(),
         };
         let new = || {
-            let tls = Tls { refuses_monitors: true, ..Tls::new(files, provider(args)?, &[])? };
+            let tls = Tls { refuses_monitors: true, ..Tls::for_port(files, provider(args)?, &[])? };
             tls.allowing(&args.peer_cert_allowed_hostname)
         };
         wanted.then(new).transpose()
     }
 
     pub fn for_dialling(files: Files, protocols: &[&str]) -> Result<Tls> {
-        Tls::new(files, ring(), protocols)
+        Tls::new(files, ring(), protocols, None)
     }
 
     /// It does not offer P-384 for the key exchange. A node would choose that, and it takes most of a handshake's time.
     pub fn for_dialling_many(files: Files) -> Result<Tls> {
         let mut provider = ring();
         provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
-        Tls::new(files, provider, &[])
+        Tls::new(files, provider, &[], None)
     }
 
-    fn new(files: Files, provider: CryptoProvider, protocols: &[&str]) -> Result<Tls> {
+    fn for_port(files: Files, provider: CryptoProvider, protocols: &[&str]) -> Result<Tls> {
+        let memory = files.authorities.as_deref().map(Memory::beside);
+        Tls::new(files, provider, protocols, memory)
+    }
+
+    fn new(
+        files: Files,
+        provider: CryptoProvider,
+        protocols: &[&str],
+        memory: Option<Memory>,
+    ) -> Result<Tls> {
+        let monitors = memory.as_ref().map(Memory::read).transpose()?.unwrap_or_default();
         let nothing =
-            Loaded { contents: Contents::default(), trust: None, server: None, client: None, sorters: None };
-        let algorithms = provider.signature_verification_algorithms.all;
+            Loaded { contents: Contents::default(), trust: None, server: None, client: None, monitors };
         let tls = Tls {
-            revocations: files.revoked.clone().map(|path| Revocations::new(path, algorithms)),
+            revocations: files.revoked.clone().map(Revocations::new),
             files,
+            memory,
             provider: Arc::new(provider),
             protocols: protocols.iter().map(|name| name.as_bytes().into()).collect(),
             allowed_hosts: Vec::new(),
@@ -228,7 +233,7 @@ impl Tls {
     }
 
     fn admit(&self, loaded: &Loaded, chain: &[CertificateDer<'static>]) -> io::Result<Credentials> {
-        let shown = Credentials { chain: chain.into(), only_monitors: loaded.is_only_a_monitors(chain) };
+        let shown = Credentials { chain: chain.into(), only_monitors: loaded.monitors.vouch_for(chain) };
         if shown.only_monitors && self.refuses_monitors {
             let reason = "its certificate is only for monitoring, by --monitoring-trusted-ca-file";
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
@@ -258,13 +263,20 @@ impl Tls {
         revocations.guard(stream, &shown.chain, authorities).map_err(refusal)
     }
 
-    /// Keeps reading the list of revoked certificates, if there is one, so that their connections are closed.
-    pub async fn follow_revocations(self: Arc<Self>) {
-        while self.revocations.is_some() {
+    /// Keeps reading the list of revoked certificates, if there is one, so that their connections are closed. It also keeps the
+    /// memory of monitoring's authorities from being deleted as unused.
+    pub async fn follow_files(self: Arc<Self>) {
+        let every = async |period, work: fn(&Tls)| loop {
             let tls = self.clone();
-            let _ = tokio::task::spawn_blocking(move || tls.refresh_revocations()).await;
-            tokio::time::sleep(REVOCATIONS_EVERY).await;
-        }
+            let _ = tokio::task::spawn_blocking(move || work(&tls)).await;
+            tokio::time::sleep(period).await;
+        };
+        let revocations = async {
+            if self.revocations.is_some() {
+                every(REVOCATIONS_EVERY, Tls::refresh_revocations).await;
+            }
+        };
+        tokio::join!(revocations, every(RENEW_EVERY, Tls::remember_monitors));
     }
 
     fn refresh_revocations(&self) {
@@ -358,9 +370,21 @@ impl Tls {
             let names = [certificate, key, authorities, monitors].into_iter().flatten();
             let names: Vec<_> = names.map(|path| path.display().to_string()).collect();
             let loaded = self.load(contents).with_context(|| format!("cannot use {}", names.join(", ")))?;
+            let has_other_monitors = loaded.monitors.all() != last.monitors.all();
             *self.loaded.lock() = Arc::new(loaded);
+            if has_other_monitors {
+                self.remember_monitors();
+            }
         }
         Ok(())
+    }
+
+    fn remember_monitors(&self) {
+        let loaded = self.loaded.lock().clone();
+        if let Some(Err(error)) = self.memory.as_ref().map(|memory| memory.write(&loaded.monitors)) {
+            let line = "this machine cannot remember monitoring's authorities in /var/tmp or CACHE_DIRECTORY";
+            self.complaints.warn("monitors", format_args!("{line}: {error:#}"));
+        }
     }
 
     fn load(&self, contents: Contents) -> Result<Loaded> {
@@ -368,7 +392,7 @@ impl Tls {
         let identity = match (certificate, key) {
             (Some(certificate), Some(key)) => Some((
                 certificates(certificate)?,
-                PrivateKeyDer::from_pem_slice(key).context("no private key")?,
+                PrivateKeyDer::from_pem_slice(key).with_context(|| format!("no private key. {PLAIN_PEM}"))?,
             )),
             _ => None,
         };
@@ -379,18 +403,10 @@ impl Tls {
         let server =
             identity.as_ref().map(|identity| self.server_config(identity, trust.as_ref())).transpose()?;
         let client = trust.as_ref().map(|trust| self.client_config(identity, trust)).transpose()?;
-        let sorters = match (authorities, monitors) {
-            (Some(all), Some(pem)) => {
-                let (clients, of_monitors) = (clients_part(all, monitors), certificates(pem)?);
-                ensure!(
-                    certificates(clients)?.iter().all(|it| !of_monitors.contains(it)),
-                    "an authority is listed both for monitoring and for clients or peers"
-                );
-                Some([self.client_verifier(&Trust::new(clients)?)?, self.client_verifier(&Trust::new(pem)?)?])
-            }
-            _ => None,
-        };
-        Ok(Loaded { contents, trust, server, client, sorters })
+        let listed = |pem: Option<&[u8]>| pem.map(certificates).transpose().map(Option::unwrap_or_default);
+        let clients = listed(authorities.as_deref().map(|all| clients_part(all, monitors)))?;
+        let monitors = self.loaded.lock().monitors.after(&listed(monitors.as_deref())?, &clients)?;
+        Ok(Loaded { contents, trust, server, client, monitors })
     }
 
     fn client_verifier(&self, trust: &Trust) -> Result<Arc<dyn ClientCertVerifier>> {
@@ -440,6 +456,9 @@ fn clients_part<'a>(all: &'a [u8], monitors: &Option<Vec<u8>>) -> &'a [u8] {
 
 fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
     let found = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
+    // The library passes over whatever it does not recognise, and an authority would then be missing with no word of why.
+    let begun = memchr::memmem::find_iter(pem, "BEGIN CERTIFICATE-").count();
+    ensure!(found.len() == begun && !pem.contains(&0), "one of the certificates cannot be read. {PLAIN_PEM}");
     ensure!(!found.is_empty(), "no certificate in PEM form");
     Ok(found)
 }

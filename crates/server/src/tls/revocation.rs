@@ -5,11 +5,12 @@
 //! Whatever is wrong with the file, the answer is a refusal: the file may be the very one that revokes the caller.
 
 use super::chain::Fields;
+use super::trust::is_signed_by;
 use crate::net::Stream;
 use anyhow::{Context as _, Result, ensure};
 use futures_util::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, SignatureVerificationAlgorithm};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
@@ -22,7 +23,6 @@ use x509_parser::prelude::{X509Certificate, X509Name};
 
 pub(super) struct Revocations {
     path: PathBuf,
-    algorithms: &'static [&'static dyn SignatureVerificationAlgorithm],
     /// As the file last was when it could be used.
     lists: watch::Sender<Arc<Lists>>,
     /// Of the last reading.
@@ -58,8 +58,8 @@ impl Signed {
 }
 
 impl Revocations {
-    pub fn new(path: PathBuf, algorithms: &'static [&dyn SignatureVerificationAlgorithm]) -> Revocations {
-        Revocations { path, algorithms, lists: watch::Sender::default(), failure: Default::default() }
+    pub fn new(path: PathBuf) -> Revocations {
+        Revocations { path, lists: watch::Sender::default(), failure: Default::default() }
     }
 
     /// Reads the file, and breaks the streams of those whom it has come to list.
@@ -109,7 +109,7 @@ impl Revocations {
                 lists.serials.extend(list.iter_revoked_certificates().map(|it| number(it.raw_serial())));
                 let list = Signed::new(list.issuer(), &list.tbs_cert_list, &list.signature_value.data);
                 lists.issuers.insert(list.issuer.clone());
-                if trusted.iter().any(|authority| self.has_signed(authority, &list)) {
+                if trusted.iter().any(|authority| has_signed(authority, &list)) {
                     lists.has_trusted = true;
                 } else {
                     let issuer = &list.issuer;
@@ -123,11 +123,6 @@ impl Revocations {
             }
         }
         Ok(lists)
-    }
-
-    fn has_signed(&self, authority: &X509Certificate, signed: &Signed) -> bool {
-        let key = &authority.public_key().subject_public_key.data;
-        self.algorithms.iter().any(|it| it.verify_signature(key, &signed.bytes, &signed.signature).is_ok())
     }
 
     /// Some list must be from an authority of the caller's. Where lists bear the name of one, it must have signed one of them.
@@ -144,12 +139,11 @@ impl Revocations {
             );
             let named = Vec::from_iter(lists.others.iter().filter(|list| list.issuer == own.issuer));
             let issuers =
-                chain.iter().filter(|it| it.subject().to_string() == own.issuer && self.has_signed(it, &own));
+                chain.iter().filter(|it| it.subject().to_string() == own.issuer && has_signed(it, &own));
             // A chain need not have the authorities above the trusted one.
             let issuers = Vec::from_iter(issuers.take_while(|_| !named.is_empty()));
             ensure!(
-                issuers.is_empty()
-                    || issuers.iter().any(|it| named.iter().any(|list| self.has_signed(it, list))),
+                issuers.is_empty() || issuers.iter().any(|it| named.iter().any(|list| has_signed(it, list))),
                 "it lacks the signature of the authority {:?}",
                 own.issuer
             );
@@ -177,6 +171,10 @@ impl Revocations {
         let revoked = async move { _ = changes.wait_for(is_listed).await };
         Ok(Box::new(UntilRevoked { stream, revoked: maybe_done(revoked.boxed()) }))
     }
+}
+
+fn has_signed(authority: &X509Certificate, signed: &Signed) -> bool {
+    is_signed_by(&authority.public_key().subject_public_key.data, &signed.bytes, &signed.signature)
 }
 
 /// It is in the first and the last line of each list in PEM.

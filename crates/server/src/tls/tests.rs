@@ -74,6 +74,23 @@ impl Party {
         Party { tls: Arc::new(Tls::for_dialling(files, &[]).unwrap()), dir }
     }
 
+    /// The flags of a member that has these files for both ports, and the file `monitors`.
+    fn flags(&self) -> SecurityArgs {
+        let flags = [
+            ("cert", "own"),
+            ("key", "key"),
+            ("trusted-ca", "root"),
+            ("peer-cert", "own"),
+            ("peer-key", "key"),
+            ("peer-trusted-ca", "root"),
+            ("monitoring-trusted-ca", "monitors"),
+        ];
+        let flags =
+            flags.map(|(flag, file)| format!("--{flag}-file={}", self.dir.path().join(file).display()));
+        let command = <SecurityArgs as clap::Args>::augment_args(clap::Command::new("").no_binary_name(true));
+        clap::FromArgMatches::from_arg_matches(&command.get_matches_from(flags)).unwrap()
+    }
+
     fn write(&self, file: &str, contents: &[u8]) {
         std::fs::write(self.dir.path().join(file), contents).unwrap();
     }
@@ -300,7 +317,7 @@ async fn a_revocation_breaks_that_certificates_open_connections_and_no_other() {
     let [node, revoked, other] = [1, 2, 3].map(|serial| Party::new(&root, &[&root], serial));
     let [_caller, mut broken] = call(&revoked, &node).await.map(Result::unwrap);
     let [mut near, mut far] = call(&other, &node).await.map(Result::unwrap);
-    tokio::spawn(node.tls.clone().follow_revocations());
+    tokio::spawn(node.tls.clone().follow_files());
     node.write("revoked", &root.revoking(&[2]));
     let read = crate::net::within(Duration::from_secs(60), broken.read_u8()).await;
     assert_eq!(read.unwrap_err().to_string(), "its certificate has been revoked");
@@ -316,18 +333,7 @@ async fn a_monitor_is_no_member_even_if_its_authority_lies_below_the_peers() {
     let monitors = Authority::new("monitors", Some(&root));
     let (mut member, peer) = (Party::new(&root, &[&root], 1), Party::new(&root, &[&root], 2));
     member.write("monitors", monitors.pem.as_bytes());
-    let flags = [
-        ("cert", "own"),
-        ("key", "key"),
-        ("trusted-ca", "root"),
-        ("peer-cert", "own"),
-        ("peer-key", "key"),
-        ("peer-trusted-ca", "root"),
-        ("monitoring-trusted-ca", "monitors"),
-    ];
-    let flags = flags.map(|(flag, file)| format!("--{flag}-file={}", member.dir.path().join(file).display()));
-    let command = <SecurityArgs as clap::Args>::augment_args(clap::Command::new("").no_binary_name(true));
-    let args = clap::FromArgMatches::from_arg_matches(&command.get_matches_from(flags)).unwrap();
+    let args = member.flags();
     member.tls = Arc::new(Tls::for_peer_port(&args).unwrap().unwrap());
 
     let monitor = Party::new(&root, &[&monitors], 3);
@@ -338,4 +344,54 @@ async fn a_monitor_is_no_member_even_if_its_authority_lies_below_the_peers() {
     // Nor does the monitors' authority stand in for one that ends before it.
     let ends = crate::about::needed_certificates(&Tls::for_client_port(&args).unwrap().unwrap());
     assert_eq!(ends[1].end, rcgen::date_time_ymd(3000, 1, 1).unix_timestamp());
+}
+
+/// S2611.
+#[tokio::test]
+async fn a_monitor_gains_no_right_when_its_authority_expires_or_is_replaced() {
+    let root = Authority::new("root", None);
+    let [old, new, of_clients] = ["old", "new", "clients"].map(|name| Authority::new(name, Some(&root)));
+    let mut expired = CertificateParams::default();
+    (expired.not_after, expired.is_ca) =
+        (rcgen::date_time_ymd(2001, 1, 1), IsCa::Ca(BasicConstraints::Unconstrained));
+    expired.distinguished_name.push(DnType::CommonName, "old");
+    let expired = expired.signed_by(old.issuer.key(), &root.issuer).unwrap().pem();
+
+    let member = Party::new(&root, &[&root], 1);
+    let [monitor, client] = [&old, &of_clients].map(|issuer| Party::new(&root, &[issuer], 2));
+    let start = || Tls::for_client_port(&member.flags()).unwrap().unwrap();
+    let who_only_monitors = |port: &Tls| {
+        let chain = |party: &Party| certificates(party.tls.current().contents[0].as_ref().unwrap()).unwrap();
+        [&monitor, &client].map(|party| port.admit(&port.current(), &chain(party)).unwrap().only_monitors)
+    };
+    member.write("monitors", expired.as_bytes());
+    let port = start();
+    assert_eq!(who_only_monitors(&port), [true, false]);
+    member.write("monitors", new.pem.as_bytes());
+    assert_eq!([&port, &start()].map(who_only_monitors), [[true, false]; 2]);
+
+    // Only an operator who lists that authority for clients gives it their rights.
+    member.write("root", (root.pem.clone() + &old.pem).as_bytes());
+    assert_eq!([&port, &start()].map(who_only_monitors), [[false, false]; 2]);
+}
+
+/// H2615.
+#[test]
+fn no_authority_of_a_file_is_passed_over_in_silence() {
+    let [old, new] = ["old", "new"].map(|name| Authority::new(name, None).pem);
+    let in_utf_16 = String::from_iter(new.chars().flat_map(|it| [it, '\0']));
+    for garbled in [
+        format!("\u{feff}{old}{new}"),
+        format!("{old}\u{feff}{new}"),
+        format!("{}{new}", old.trim_end()),
+        format!("{old}  {new}"),
+        format!("{old}{in_utf_16}"),
+    ] {
+        assert!(
+            certificates(garbled.as_bytes()).unwrap_err().to_string().contains("byte-order mark"),
+            "{garbled}"
+        );
+    }
+    let commented = format!("# Our authorities\n{old}\nsubject=CN = new\n{new}").replace('\n', "\r\n");
+    assert_eq!(certificates(commented.as_bytes()).unwrap().len(), 2);
 }

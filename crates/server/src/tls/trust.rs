@@ -98,6 +98,12 @@ pub(super) fn check_alone(own: &CertificateDer, role: Role, now: UnixTime) -> Re
     check_use(&parse(own)?, role, now)
 }
 
+/// Whether the holder of this public `key` has signed `bytes`, whatever any dates or uses say.
+pub(super) fn is_signed_by(key: &[u8], bytes: &[u8], signature: &[u8]) -> bool {
+    let algorithms = super::ring().signature_verification_algorithms.all;
+    algorithms.iter().any(|it| it.verify_signature(key, bytes, signature).is_ok())
+}
+
 fn parse(certificate: &[u8]) -> Result<X509Certificate<'_>> {
     Ok(x509_parser::parse_x509_certificate(certificate)?.1)
 }
