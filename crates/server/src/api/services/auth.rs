@@ -55,12 +55,12 @@ pub async fn authenticate(
         return Ok(answer);
     }
     // In a task of its own, so that the next caller has this token even if this one does not wait for it.
-    let mut issue = tokio::spawn(issue_token(node.clone(), user.clone(), hash));
+    let mut issue = tokio::spawn(issue_token(node.clone(), user.clone(), hash.clone()));
     let shared = async {
         if node.handle.ageing().get().is_zero() {
             tokio::time::sleep(PATIENCE_FOR_A_TOKEN).await;
         }
-        give_token_again(&node, &user, node.caller.tokens.issued_to(&user)).await
+        give_token_again(&node, &user, node.caller.tokens.issued_to(&user, &hash)).await
     };
     tokio::select! {
         biased;
@@ -71,12 +71,12 @@ pub async fn authenticate(
 
 async fn issue_token(node: Backend, user: Name, verified: PasswordHash) -> Answer<pb::AuthenticateResponse> {
     let (token, ttl) = (tokens::generate(), node.caller.tokens.logged_ttl());
-    let issue =
-        AuthUpdate::IssueToken { token: tokens::digest(token.as_bytes()), user: user.clone(), verified, ttl };
+    let digest = tokens::digest(token.as_bytes());
+    let issue = AuthUpdate::IssueToken { token: digest, user: user.clone(), verified: verified.clone(), ttl };
     // It may outlast its call.
     let _open = node.account.charge(crate::admission::Resource::Calls, 1);
     let header = update(&node, issue).await?;
-    node.caller.tokens.note_issued(user, &token);
+    node.caller.tokens.note_issued(user, &verified, &token);
     Ok(pb::AuthenticateResponse { header, token })
 }
 

@@ -8,7 +8,7 @@
 
 use crate::Handle;
 use crate::admission::{Account, Claim, Resource};
-use caulk_node::kv::{AuthUpdate, Command, Credential, Name, TokenDigest};
+use caulk_node::kv::{AuthUpdate, Command, Credential, Name, PasswordHash, TokenDigest};
 use caulk_node::{Error, Request};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -46,8 +46,8 @@ pub type TokenUse = Arc<AtomicBool>;
 pub struct TokensInUse {
     ttl: Duration,
     in_use: Mutex<HashMap<TokenDigest, TokenUse>>,
-    /// The last that this process issued to each user, by a digest of the name.
-    newest: Mutex<HashMap<TokenDigest, Text>>,
+    /// The last that this process issued to each user, by a digest of the name, and the password for which it did.
+    newest: Mutex<HashMap<TokenDigest, (PasswordHash, Text)>>,
     /// Of the tokens that this process has issued lately, for the log.
     owners: Mutex<HashMap<TokenDigest, String>>,
 }
@@ -61,7 +61,7 @@ impl TokensInUse {
         self.owners.lock().get(token).cloned()
     }
 
-    pub fn note_issued(&self, user: Name, token: &str) {
+    pub fn note_issued(&self, user: Name, verified: &PasswordHash, token: &str) {
         let mut owners = self.owners.lock();
         if owners.len() > MOST_REMEMBERED {
             owners.clear();
@@ -71,12 +71,17 @@ impl TokensInUse {
         if newest.len() > MOST_REMEMBERED {
             newest.clear();
         }
-        newest.insert(digest(user.as_bytes()), token.as_bytes().try_into().expect("it was generated here"));
+        let text = token.as_bytes().try_into().expect("it was generated here");
+        newest.insert(digest(user.as_bytes()), (verified.clone(), text));
     }
 
-    /// It may have ended since.
-    pub fn issued_to(&self, user: &Name) -> Option<Text> {
-        self.newest.lock().get(&digest(user.as_bytes())).copied()
+    /// Only to a caller who has shown the same password, since that may have been changed while it was `verified`. It may have ended since.
+    pub fn issued_to(&self, user: &Name, verified: &PasswordHash) -> Option<Text> {
+        self.newest
+            .lock()
+            .get(&digest(user.as_bytes()))
+            .filter(|(hash, _)| hash == verified)
+            .map(|&(_, text)| text)
     }
 
     /// A token must end no sooner than `ttl` after its last use, which may be logged only with the next renewal.
@@ -175,6 +180,17 @@ mod tests {
         assert_eq!(unanswered.len(), 1024);
         show(&other);
         assert_eq!(renewals(&handle).await.len(), 1);
+    }
+
+    /// S2614.
+    #[test]
+    fn a_token_is_shared_only_with_those_who_showed_the_password_for_which_it_was_issued() {
+        let (tokens, user, token) =
+            (TokensInUse::new(Duration::from_secs(300)), Name::from("app"), generate());
+        let [old, new] = ["old", "new"].map(|hash| PasswordHash(hash.into()));
+        tokens.note_issued(user.clone(), &new, &token);
+        assert_eq!(tokens.issued_to(&user, &old), None);
+        assert_eq!(tokens.issued_to(&user, &new).unwrap(), token.as_bytes());
     }
 
     /// S910.
