@@ -17,6 +17,7 @@ mod names;
 mod old_certificates;
 mod other_clusters;
 mod other_paths;
+mod refusals;
 mod scrubbing;
 mod starting;
 mod tls;

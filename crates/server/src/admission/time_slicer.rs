@@ -89,8 +89,13 @@ impl TimeSlicer {
 
     /// Begins a call that has a task of its own.
     pub fn execute(&self, task: impl Future + Send + 'static) {
+        self.spawn(self.begun(task));
+    }
+
+    /// Counts `call` as begun until it first runs.
+    pub fn begun<F: Future>(&self, call: F) -> impl Future<Output = F::Output> + use<F> {
         let unstarted = self.begin_call();
-        self.spawn(lazy(move |_| drop(unstarted)).then(|()| task));
+        lazy(move |_| drop(unstarted)).then(|()| call)
     }
 
     pub fn begin_call(&self) -> Unstarted {

@@ -52,6 +52,9 @@ pub(super) struct BrowserPolicy {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Rejection {
     pub status: StatusCode,
+    /// For the log, which gets none of a caller's bytes.
+    pub rule: &'static str,
+    /// For the caller.
     pub reason: String,
 }
 
@@ -76,13 +79,14 @@ impl BrowserPolicy {
             self.check_hosts(request)?;
         }
         let Some(origin) = request.headers().get(header::ORIGIN) else { return Ok(None) };
-        let refuse = |reason| Err(Rejection { status: StatusCode::FORBIDDEN, reason });
+        let refuse = |rule, reason| Err(Rejection { status: StatusCode::FORBIDDEN, rule, reason });
         if request.uri().path().starts_with(crate::admin::PREFIX) {
-            refuse("no web page may administer a node".into())
+            let rule = "no web page may administer a node";
+            refuse(rule, rule.into())
         } else if self.origins.iter().any(|allowed| allowed == "*" || origin == allowed) {
             Ok(Some(origin.clone()))
         } else {
-            refuse(format!("the origin {origin:?} is not in --cors"))
+            refuse("its origin is not in --cors", format!("the origin {origin:?} is not in --cors"))
         }
     }
 
@@ -118,7 +122,11 @@ impl BrowserPolicy {
         let reason = format!(
             "the host {host:?} is not in --host-whitelist, and may be an attempt at DNS rebinding; list it, or use TLS"
         );
-        Err(Rejection { status: StatusCode::MISDIRECTED_REQUEST, reason })
+        Err(Rejection {
+            status: StatusCode::MISDIRECTED_REQUEST,
+            rule: "its host is not in --host-whitelist",
+            reason,
+        })
     }
 }
 

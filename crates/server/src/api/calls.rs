@@ -21,9 +21,9 @@ pub fn all() -> Vec<Call> {
 
         Call::duplex("etcdserverpb.Watch/Watch", &["watch"], watch::watch).outlined(outline::Outline::OneOf),
 
-        Call::unary("etcdserverpb.Lease/LeaseGrant", &["lease/grant"], lease::grant),
+        Call::unary("etcdserverpb.Lease/LeaseGrant", &["lease/grant"], lease::grant).promising(),
         Call::unary("etcdserverpb.Lease/LeaseRevoke", &["lease/revoke", "kv/lease/revoke"], lease::revoke),
-        Call::duplex("etcdserverpb.Lease/LeaseKeepAlive", &["lease/keepalive"], lease::keep_alive).urgent(),
+        Call::duplex("etcdserverpb.Lease/LeaseKeepAlive", &["lease/keepalive"], lease::keep_alive).urgent().promising(),
         Call::read("etcdserverpb.Lease/LeaseTimeToLive", &["lease/timetolive", "kv/lease/timetolive"], lease::time_to_live),
         Call::read("etcdserverpb.Lease/LeaseLeases", &["lease/leases", "kv/lease/leases"], lease::list),
 

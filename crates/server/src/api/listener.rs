@@ -54,7 +54,7 @@ pub(crate) enum Routes {
 pub(crate) struct Listener {
     handle: Handle,
     settings: Arc<Settings>,
-    calls: Arc<[Call]>,
+    pub(super) calls: Arc<[Call]>,
     /// By [`Routes`]. They share nothing, so that clients cannot crowd out probes, nor strangers clients.
     ports: [PortLimits; 2],
     tls: Option<Arc<Tls>>,
@@ -428,6 +428,7 @@ impl Listener {
             && !connection.only_monitors
             && self.browsers.check(&request, connection.tls) == Ok(None)
         {
+            let promises_time = call.promises_time();
             let (call, function) = call.begin(request);
             if let Some(refusal) = call.refusal() {
                 // It counts as begun, so that a flood of them is read a little at a time like any other.
@@ -435,17 +436,24 @@ impl Listener {
                 responder.refuse(connection.client.carry_head(refusal));
                 return Duty::Nothing;
             }
-            return Duty::Run(async move {
+            let call = async move {
                 let response = pin!(call.unary(function).map(|it| connection.client.carry_head(it)));
                 responder.send(response).await
-            });
+            };
+            return Duty::Run { call, promises_time };
         }
-        let is_urgent = connection.service.0.is_urgent(&request);
+        let (is_urgent, promises_time) =
+            (connection.service.0.is_urgent(&request), connection.service.0.promises_time(&request));
         let (head, body) = request.into_parts();
         let (inbox, filling) = body.into_inbox(&connection.client.account, is_urgent);
         // Fused, or a stream's task would keep the room of this future for as long as the stream lasts.
         let response = self.answer_apart(connection, Request::from_parts(head, inbox)).fuse();
-        connection.client.account.slicer.execute(async move { responder.send(pin!(response)).await });
+        let (call, slicer) =
+            (async move { responder.send(pin!(response)).await }, &connection.client.account.slicer);
+        if promises_time {
+            return Duty::Promise(filling, slicer.begun(call).boxed());
+        }
+        slicer.execute(call);
         Duty::Fill(filling)
     }
 
@@ -476,7 +484,7 @@ impl Listener {
         };
         let origin = match self.browsers.check(&request, *tls) {
             Ok(origin) => origin,
-            Err(Rejection { status, reason }) => return self.reject(client, status, &reason),
+            Err(rejection) => return self.reject_with(client, rejection),
         };
         let mut response = match origin.is_some() && request.method() == Method::OPTIONS {
             true => Response::default(),
@@ -518,9 +526,17 @@ impl Listener {
         }
     }
 
-    fn reject(&self, client: &Arc<Client>, status: StatusCode, reason: &str) -> Response<Body> {
+    fn reject(&self, client: &Arc<Client>, status: StatusCode, rule: &'static str) -> Response<Body> {
+        self.reject_with(client, Rejection { status, rule, reason: rule.into() })
+    }
+
+    fn reject_with(
+        &self,
+        client: &Arc<Client>,
+        Rejection { status, rule, reason }: Rejection,
+    ) -> Response<Body> {
         let kind = status.canonical_reason().unwrap_or_default();
-        self.handle.refusals().log(kind, format_args!("refused a request from {client}: {reason:.300}"));
+        self.handle.refusals().log(kind, format_args!("refused a request from {client}: {rule}"));
         text(status, client.carry(format!("{reason:.300}").into()))
     }
 }

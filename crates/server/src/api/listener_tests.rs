@@ -27,6 +27,11 @@ fn listen_for(routes: Routes, flags: &str, deadlines: Deadlines) -> Url {
 }
 
 fn listen_with_handle(routes: Routes, flags: &str, deadlines: Deadlines) -> (Url, Handle) {
+    let (listener, handle) = listener(flags, deadlines);
+    (serve(listener, routes), handle)
+}
+
+fn listener(flags: &str, deadlines: Deadlines) -> (Listener, Handle) {
     let args = crate::settings::tests::parse(flags);
     let (limits, handle) =
         (ConnectionLimits::within(1024, 10).unwrap(), Handle::new(&args.roster().unwrap()));
@@ -38,10 +43,14 @@ fn listen_with_handle(routes: Routes, flags: &str, deadlines: Deadlines) -> (Url
         handle.clone(),
     );
     listener.deadlines = deadlines;
+    (listener, handle)
+}
+
+fn serve(listener: Listener, routes: Routes) -> Url {
     let port = Port::bind(&Url::loopback(0), false).unwrap();
     let url = port.url();
     tokio::spawn(Arc::new(listener).listen(port, routes));
-    (url, handle)
+    url
 }
 
 async fn in_time<T>(work: impl Future<Output = T>) -> T {
@@ -322,4 +331,63 @@ async fn a_removed_member_sends_grpc_clients_away_and_still_has_its_pages() {
     assert_eq!(exchange(&url, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await, "");
     assert!(has_a_page(&connect_in_http2(&url).await.0, &url).await);
     assert!(exchange(&url, "GET /status HTTP/1.1\r\nConnection: close\r\n\r\n").await.contains("200 OK"));
+}
+
+/// W2613. This test runs between any two turns of the node's tasks, and so stands for the thousands that could.
+#[tokio::test]
+async fn a_time_to_live_is_on_the_socket_in_the_turn_in_which_it_is_judged() {
+    use caulk_node::kv::{LeaseId, Outcome, Response};
+    const LEASE: i64 = 0x5a;
+    for (name, outcome) in [
+        ("etcdserverpb.Lease/LeaseKeepAlive", Outcome::Renewed { ttl_seconds: 5 }),
+        ("etcdserverpb.Lease/LeaseGrant", Outcome::Granted { lease: LeaseId(LEASE), ttl_seconds: 5 }),
+    ] {
+        let (listener, handle) = listener("", Deadlines { greeting: NEVER, ..LENIENT });
+        handle.publish_step(Default::default(), std::time::Instant::now() + NEVER);
+        let metrics = listener.calls.iter().find(|call| call.name == name).unwrap().metrics.clone();
+        let url = serve(listener, Routes::Everything);
+        let socket = net::connect(&url).await.unwrap();
+        let unread = std::net::TcpStream::from(socket2::SockRef::from(&socket).try_clone().unwrap());
+        let (mut sender, mut connection) = h2::client::handshake(socket).await.unwrap();
+        let request = http::Request::post(format!("{url}/{name}")).header("content-type", "application/grpc");
+        let (_answer, mut body) = sender.send_request(request.body(()).unwrap(), false).unwrap();
+        let message = crate::proto::etcdserverpb::LeaseKeepAliveRequest { id: LEASE };
+        body.send_data(super::tests::framed(message).into(), true).unwrap();
+
+        let mut inputs = Vec::new();
+        let arrival = async {
+            while inputs.is_empty() {
+                tokio::task::yield_now().await;
+                handle.0.inbox.collect(&mut inputs);
+            }
+        };
+        tokio::select! {
+            () = in_time(arrival) => {}
+            end = &mut connection => panic!("{end:?}"),
+        }
+        let Some(crate::handle::Input::Request(.., reply_to, _)) = inputs.pop() else { panic!() };
+        reply_to.send(Ok(caulk_node::Reply::Kv(Response { revision: Default::default(), outcome }))).unwrap();
+        let judged = std::future::poll_fn(move |context| {
+            if metrics.sent_bytes.get() == 0 {
+                context.waker().wake_by_ref();
+                return std::task::Poll::Pending;
+            }
+            // This blocks the thread, so only the kernel can still deliver anything.
+            let (mut bytes, began) = ([0; 1000], std::time::Instant::now());
+            let mut has_left = || {
+                unread.peek(&mut bytes).is_ok_and(|length| {
+                    bytes[..length].windows(4).any(|it| it == [0x10, LEASE as u8, 0x18, 5])
+                })
+            };
+            while !has_left() {
+                assert!(
+                    began.elapsed() < Duration::from_secs(10),
+                    "the answer to {name} waits for another turn"
+                );
+                std::thread::yield_now();
+            }
+            std::task::Poll::Ready(())
+        });
+        in_time(tokio::spawn(judged)).await.unwrap();
+    }
 }

@@ -17,6 +17,7 @@ pub(super) enum Item {
     Socket,
     Orders,
     Inboxes,
+    Promises,
     /// By its place in the set.
     Call(u32),
 }

@@ -22,6 +22,7 @@ struct Place<F> {
     call: Pin<Box<Option<F>>>,
     bell: Bell,
     unstarted: Option<Unstarted>,
+    promises_time: bool,
 }
 
 impl<'a, F: Future<Output = ()>> CallSet<'a, F> {
@@ -30,21 +31,24 @@ impl<'a, F: Future<Output = ()>> CallSet<'a, F> {
     }
 
     /// It first runs after all that is on the agenda now.
-    pub fn add(&mut self, call: F) {
+    pub fn add(&mut self, call: F, promises_time: bool) {
         let number = self.empty.pop().unwrap_or_else(|| {
             let bell = self.agenda.bell(Item::Call(self.places.vacant_key() as u32));
-            self.places.insert(Place { call: Box::pin(None), bell, unstarted: None })
+            self.places.insert(Place { call: Box::pin(None), bell, unstarted: None, promises_time })
         });
         let place = &mut self.places[number];
         place.call.set(Some(call));
-        place.unstarted = Some(self.slicer.begin_call());
+        (place.unstarted, place.promises_time) = (Some(self.slicer.begin_call()), promises_time);
         place.bell.ring();
     }
 
-    /// A bell may ring after its call has ended. That does no harm.
-    pub fn run(&mut self, number: u32) {
-        let Some(Place { call, bell, unstarted }) = self.places.get_mut(number as usize) else { return };
-        let context = &mut bell.answer();
+    /// A bell may ring after its call has ended. That does no harm. Returns whether the call promises time.
+    pub fn run(&mut self, number: u32) -> bool {
+        let Some(Place { call, bell, unstarted, promises_time }) = self.places.get_mut(number as usize)
+        else {
+            return false;
+        };
+        let (context, promises_time) = (&mut bell.answer(), *promises_time);
         *unstarted = None;
         if call.as_mut().as_pin_mut().is_some_and(|call| call.poll(context).is_ready()) {
             call.set(None);
@@ -53,6 +57,7 @@ impl<'a, F: Future<Output = ()>> CallSet<'a, F> {
                 self.places.remove(self.empty.swap_remove(0));
             }
         }
+        promises_time
     }
 }
 
@@ -60,7 +65,7 @@ impl<'a, F: Future<Output = ()>> CallSet<'a, F> {
 async fn the_places_of_a_burst_are_given_up_once_it_has_been_answered() {
     let ([account, _], agenda) = (crate::admission::two_sources(), Agenda::new());
     let mut calls = CallSet::new(&agenda, &account.slicer);
-    (0..2000).for_each(|_| calls.add(std::future::ready(())));
+    (0..2000).for_each(|_| calls.add(std::future::ready(()), false));
     assert!(account.slicer.has_backlog());
     while let Some(Item::Call(place)) = agenda.next_or_sleep(std::task::Waker::noop()) {
         calls.run(place);

@@ -52,7 +52,7 @@ impl<S: Stream> Wire<S> {
         self.0.lock().stage = Stage::Reading;
     }
 
-    /// For when `h2` has gone on until the socket made it wait, so that the socket is sure to wake it.
+    /// For when `h2` has gone on until the socket made it wait, so that the socket is sure to wake it. Otherwise another exchange must follow.
     pub fn stop_reading(&self) {
         self.0.lock().stage = Stage::HandingOver;
     }

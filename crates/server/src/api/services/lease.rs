@@ -59,9 +59,10 @@ fn promise_in(reply: Reply) -> Answer<Promise> {
     }
 }
 
-/// The last step before the client is answered. The node may have synced since it judged the answer, or been paused.
+/// The last step before the client is answered. The node may have synced since it judged the answer, or been paused. The
+/// connection writes the answer in this same turn, and a fifth of the grace is left for the rest of that.
 async fn freshen(backend: &Backend, lease: LeaseId, mut answer: Promise) -> Answer<Response> {
-    while let Some(margin) = answer.1.and_then(|freshness| freshness.margin_if_stale(Monotonic.now())) {
+    while let Some(margin) = answer.1.and_then(|it| it.margin_if_stale(Monotonic.now() + it.grace / 5)) {
         answer = renew(backend, lease, margin, Instant::now()).await?;
     }
     Ok(answer.0)

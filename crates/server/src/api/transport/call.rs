@@ -71,6 +71,7 @@ pub struct Call {
     /// The pool that a stream's unread messages are charged to.
     pub(super) streams_from: Resource,
     pub(super) is_urgent: bool,
+    pub(super) promises_time: bool,
     pub(super) keeps_a_state: bool,
     pub(super) outline: Outline,
     pub metrics: Arc<CallMetrics>,
@@ -93,6 +94,7 @@ impl Call {
             waits_for_others,
             streams_from: Resource::StreamedBytes,
             is_urgent: false,
+            promises_time: false,
             keeps_a_state: false,
             outline: Outline::Flat,
             metrics,
@@ -206,6 +208,11 @@ impl Call {
     /// refused for their writes.
     pub fn urgent(self) -> Call {
         Call { streams_from: Resource::Calls, is_urgent: true, ..self }
+    }
+
+    /// For a call whose answer tells a time to live. That runs down while the answer waits, so it must leave as soon as it is made.
+    pub fn promising(self) -> Call {
+        Call { promises_time: true, ..self }
     }
 
     /// For a stream that keeps an old state in memory for as long as it is unread.

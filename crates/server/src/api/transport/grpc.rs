@@ -51,6 +51,10 @@ impl<'a> Brief<'a> {
         }
     }
 
+    pub fn promises_time(&self) -> bool {
+        self.1.promises_time
+    }
+
     /// Reads the request's head, and keeps nothing of it.
     pub fn begin<B>(self, request: Request<B>) -> (Begun<'a, B>, &'a UnaryFn)
     where

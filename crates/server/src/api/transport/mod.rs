@@ -114,12 +114,20 @@ fn hexadecimal(name: &HeaderName, value: &http::HeaderValue, what: &str) -> Answ
 impl Transports {
     /// Whether it asks for a call that is [urgent](Call::urgent).
     pub fn is_urgent<B>(&self, request: &http::Request<B>) -> bool {
-        let call = if grpc::is_grpc(request) {
+        self.asked_for(request).is_some_and(|call| call.is_urgent)
+    }
+
+    /// Whether it asks for one that is [promising](Call::promising).
+    pub fn promises_time<B>(&self, request: &http::Request<B>) -> bool {
+        self.asked_for(request).is_some_and(|call| call.promises_time)
+    }
+
+    fn asked_for<B>(&self, request: &http::Request<B>) -> Option<&Call> {
+        if grpc::is_grpc(request) {
             grpc::find(self, request)
         } else {
             gateway::route(&self.calls, request).ok()
-        };
-        call.is_some_and(|call| call.is_urgent)
+        }
     }
 
     /// gRPC and the gateway have different names for the header that demands a leader.

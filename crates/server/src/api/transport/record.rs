@@ -81,9 +81,7 @@ impl CallRecord {
     pub fn fail(mut self, error: &Status) {
         self.code = error.code();
         if REFUSALS.contains(&self.code) {
-            // The message may quote the request, so it is cut short, and cannot begin a line of its own.
-            let (name, client) = (self.metrics.name, &self.client);
-            let reason = &error.message()[..error.message().floor_char_boundary(300)];
+            let (name, client, reason) = (self.metrics.name, &self.client, reason_to_log(error));
             self.log(self.code.description(), format_args!("refused {name} from {client}: {reason:?}"));
         }
     }
@@ -91,6 +89,13 @@ impl CallRecord {
     fn log(&self, kind: &'static str, line: std::fmt::Arguments) {
         self.client.account.refusals().log(kind, line);
     }
+}
+
+/// What is wrong with a request is told by quoting it, and it may have a password anywhere. So only its caller is told that, unless the
+/// words are etcd's, which are fixed. The other refusals are about the node, and not about the request.
+fn reason_to_log(error: &Status) -> &str {
+    let may_quote = error.code() == Code::InvalidArgument && !error.message().starts_with("etcdserver: ");
+    if may_quote { "it is malformed, and the answer says how" } else { error.message() }
 }
 
 impl Drop for CallRecord {
