@@ -207,7 +207,9 @@ impl Pool {
     pub fn of_one_with(dial: &DialArgs, url: &str, timeout: Duration, thread: &Handle) -> Result<Pool> {
         let endpoint =
             Endpoint::all(&DialArgs { endpoints: plain(&[url.into()])?.endpoints, ..dial.clone() })?;
-        Ok(Pool { dials_on_demand: true, ..Pool::dialling(endpoint, DIAL_TIMEOUT, timeout, thread) })
+        // A handshake waits for the node, as a call does, and not just for its kernel.
+        let patience = if endpoint[0].url.tls { timeout.max(DIAL_TIMEOUT) } else { DIAL_TIMEOUT };
+        Ok(Pool { dials_on_demand: true, ..Pool::dialling(endpoint, patience, timeout, thread) })
     }
 
     /// As [`Pool::of_one`], but it is an error if the node does not accept a connection now.

@@ -136,9 +136,7 @@ fn a_script_reads_the_plan_and_accepts_it_by_name() -> Result<()> {
     (0..3).try_for_each(|node| story[node].wipe())?;
     story.power_loss(&[3, 4])?;
     story.start(&[0, 1, 2, 3, 4])?;
-    story.wait_for(&[3, 4], "a refusal", PROMISED_RECOVERY, |it| {
-        matches!(it.state, State::Lost | State::Waiting)
-    })?;
+    wait_for_state(&story, &story.all(), State::Lost)?;
     let plan = run(&[], true, "planned")?["plan"].take();
     ensure!(plan["gives_up_writes"] == false && plan["may_give_up_writes"] == true, "{plan}");
     Ok(())
