@@ -84,7 +84,7 @@ impl Checker {
         owed.remove(0..log.trim().end);
         let is_known =
             log.is_anchored() && log.chain().allows(*upto) && owed.bytes_in(upto.end..Offset::MAX) == 0;
-        (is_known && log.holes().iter().all(|hole| owed.bytes_in(hole.span()) == 0))
+        (is_known && owed.iter().all(|span| log.holes().touching(span).next().is_none()))
             .then(|| owed.without(&self.intact))
     }
 }

@@ -171,6 +171,11 @@ impl EntryRange {
         EntryRange::between(after, last).filter(|_| self.leader_id() == other.leader_id())
     }
 
+    /// Those that follow `entry`, which must be of the same history.
+    pub fn starting_at(&self, entry: EntryId) -> Option<EntryRange> {
+        EntryRange::between(if entry.end > self.after.end { entry } else { self.after }, self.last)
+    }
+
     /// The entries that are not in `other`, as up to two ranges.
     pub fn without(&self, other: &EntryRange) -> impl Iterator<Item = EntryRange> + use<> {
         let parts = match self.overlap(other) {

@@ -129,7 +129,7 @@ fn most_bytes(cx: &Context) -> u64 {
 fn held_part(request: &FetchRequest, cx: &Context) -> Option<FetchRequest> {
     match request {
         FetchRequest::Entries { leader_id, span } => {
-            cx.log.intact_of(*leader_id).ranges().iter().find_map(|range| {
+            cx.log.intact_of(*leader_id, span.clone()).ranges().find_map(|range| {
                 let start = span.start.max(range.after.end);
                 let span = start..span.end.min(range.last.end).min(start.saturating_add(most_bytes(cx)));
                 (!span.is_empty()).then_some(FetchRequest::Entries { leader_id: *leader_id, span })

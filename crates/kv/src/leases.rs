@@ -46,6 +46,8 @@ pub(crate) struct Leases {
     pub by_id: Tree<Lease>,
     /// One item for each lease.
     by_deadline: Tree<(u64, LeaseId)>,
+    /// Those that are [fresh](Lease::fresh). A replay may have thousands of changes of leader, and each must cost only these.
+    fresh: Tree<LeaseId>,
 }
 
 impl Leases {
@@ -61,6 +63,9 @@ impl Leases {
     pub fn insert(&mut self, lease: Lease) {
         self.revoke(lease.id);
         self.by_deadline.insert((lease.deadline, lease.id));
+        if lease.fresh.is_some() {
+            self.fresh.insert(lease.id);
+        }
         self.by_id.insert(lease);
     }
 
@@ -70,7 +75,11 @@ impl Leases {
 
     pub fn renew(&mut self, id: LeaseId, margin: Margin, clock: u64) {
         if let Some(lease) = self.restart(id, margin, clock) {
+            let was_fresh = lease.fresh.is_some();
             lease.fresh = lease.fresh.max(Some(margin));
+            if !was_fresh {
+                self.fresh.insert(id);
+            }
         }
     }
 
@@ -78,9 +87,9 @@ impl Leases {
     /// in etcd that happens only once for each renewal, or a string of elections would keep a dead holder's
     /// lease alive.
     pub fn change_leader(&mut self, clock: u64) {
-        let fresh = Vec::from_iter(self.by_id.iter().filter_map(|lease| Some((lease.id, lease.fresh?))));
-        for (id, margin) in fresh {
-            self.restart(id, margin, clock).expect("it was just listed").fresh = None;
+        for &id in std::mem::take(&mut self.fresh).iter() {
+            let margin = self.by_id.get_mut(&id).and_then(|lease| lease.fresh.take());
+            self.restart(id, margin.expect("only fresh leases are listed"), clock);
         }
     }
 
@@ -96,6 +105,7 @@ impl Leases {
     pub fn revoke(&mut self, id: LeaseId) {
         if let Some(lease) = self.by_id.remove(&id) {
             self.by_deadline.remove(&(lease.deadline, id));
+            self.fresh.remove(&id);
         }
     }
 
@@ -131,6 +141,19 @@ impl Item for Lease {
     }
 }
 
+impl Item for LeaseId {
+    type Key = Self;
+    type Separator = Self;
+
+    fn key(&self) -> &Self {
+        self
+    }
+
+    fn separator(&self) -> Self {
+        *self
+    }
+}
+
 impl Item for (u64, LeaseId) {
     type Key = Self;
     type Separator = Self;
@@ -158,5 +181,26 @@ impl Item for Arc<[u8]> {
 
     fn sort_bytes(key: &[u8]) -> &[u8] {
         key
+    }
+}
+
+/// A change of leader looks only at the listed leases, so its work does not grow with the others.
+#[test]
+fn h2601_just_the_fresh_leases_are_listed() {
+    let (mut leases, mut rng) = (Leases::default(), fastrand::Rng::with_seed(1));
+    for clock in 0..10_000 {
+        let id = LeaseId(rng.i64(1..6));
+        match rng.u8(..5) {
+            0 => leases.grant(id, 5, clock),
+            1 => leases.renew(id, Margin(7), clock),
+            2 => leases.revoke(id),
+            3 => leases.insert(Lease::new(id, 5, clock, None)),
+            _ => {
+                leases.change_leader(clock);
+                assert_eq!(leases.fresh.len(), 0);
+            }
+        }
+        let fresh = leases.by_id.iter().filter(|lease| lease.fresh.is_some()).map(|lease| &lease.id);
+        assert!(fresh.eq(leases.fresh.iter()));
     }
 }

@@ -313,7 +313,7 @@ impl World {
         let (forced, mut gaps) = (&plan.recovery.forced_recovery, plan.recovery.unreadable());
         gaps.retain(|&(_, last)| last > forced.trim.index);
         self.tally.add("forced recoveries that left a gap", (!gaps.is_empty()).into());
-        let trimmed = forced.gaps.ranges().iter().filter(|gap| gap.last.end <= forced.trim.end);
+        let trimmed = forced.gaps.ranges().filter(|gap| gap.last.end <= forced.trim.end);
         gaps.extend(trimmed.map(|gap| (caulk_consensus::Index(gap.after.index.0 + 1), gap.last.index)));
         self.eras().gaps.insert(forced.era, gaps);
         if self.eras().kept.len() == 1 {

@@ -162,34 +162,85 @@ impl<'a> Cursor<'a> {
         (blank, self.bytes(part.start..part.end + beyond))
     }
 
-    /// The places in `span` where an entry could begin, passing over missing segments.
-    pub fn starts(&self, span: Range<Offset>) -> impl DoubleEndedIterator<Item = Offset> + use<'a> {
-        const STEP: u64 = WORD as u64;
+    /// Whether `words`, which lie in one block, are one byte over and over, as when they are zeroed or cut off. A header's first
+    /// word is made of hashes, so none begins there.
+    pub fn is_void(&mut self, words: Range<Offset>) -> bool {
+        let bytes = self.bytes(words);
+        bytes[1..] == bytes[..bytes.len() - 1]
+    }
+
+    /// The words of each block that begin in `span`, passing over missing segments.
+    fn words_by_block(
+        &self,
+        span: Range<Offset>,
+    ) -> impl DoubleEndedIterator<Item = Range<Offset>> + use<'a> {
+        let (block, word) = (self.segments.block_bytes(), WORD as u64);
         self.segments.within(span.clone()).flat_map(move |segment| {
-            let (start, end) = (span.start.max(segment.start), span.end.min(segment.end));
-            (start.div_ceil(STEP)..end.div_ceil(STEP)).map(|word| word * STEP)
+            let start = span.start.max(segment.start).next_multiple_of(word);
+            let end = span.end.min(segment.end).next_multiple_of(word);
+            let parts = (start / block..end.div_ceil(block))
+                .map(move |n| start.max(n * block)..end.min((n + 1) * block));
+            parts.filter(|part| !part.is_empty())
         })
+    }
+
+    /// The first thing that `find` sees at a place in `span` where an entry could begin.
+    pub fn first_in<T>(
+        &mut self,
+        span: Range<Offset>,
+        find: impl Fn(&mut Self, Offset) -> Option<T>,
+    ) -> Option<T> {
+        self.words_by_block(span).find_map(|words| self.find_among(words.clone(), starts(words), &find))
+    }
+
+    /// The same, from the end of `span` backwards.
+    pub fn last_in<T>(
+        &mut self,
+        span: Range<Offset>,
+        find: impl Fn(&mut Self, Offset) -> Option<T>,
+    ) -> Option<T> {
+        self.words_by_block(span)
+            .rev()
+            .find_map(|words| self.find_among(words.clone(), starts(words).rev(), &find))
+    }
+
+    /// The first try loads the block, in the direction of the search.
+    fn find_among<T>(
+        &mut self,
+        words: Range<Offset>,
+        mut starts: impl Iterator<Item = Offset>,
+        find: &impl Fn(&mut Self, Offset) -> Option<T>,
+    ) -> Option<T> {
+        match find(self, starts.next()?) {
+            None if !self.is_void(words) => starts.find_map(|start| find(self, start)),
+            first => first,
+        }
+    }
+
+    fn intact_in(&mut self, range: &EntryRange, start: Offset) -> Option<Intact> {
+        self.intact(start, range.last.end).filter(|entry| entry.is_in(range))
     }
 
     /// The first intact entry of `range` that begins at or after `offset`.
     pub fn next_in(&mut self, range: &EntryRange, offset: Offset) -> Option<Intact> {
-        let mut starts = self.starts(offset..range.last.end);
-        starts.find_map(|start| self.intact(start, range.last.end).filter(|entry| entry.is_in(range)))
+        self.first_in(offset..range.last.end, |cursor, start| cursor.intact_in(range, start))
     }
 
     /// The first intact entry of `range` that begins in `span`, and those that follow it there without a break, up to
     /// about `bytes`.
     pub fn batch_in(&mut self, range: &EntryRange, span: Range<Offset>, bytes: u64) -> Option<Batch> {
         let span = span.start.max(range.after.end)..span.end.min(range.last.end);
-        let intact =
-            |cursor: &mut Cursor, at| cursor.intact(at, range.last.end).filter(|entry| entry.is_in(range));
-        let mut entry = self.starts(span.clone()).find_map(|at| intact(self, at))?;
+        let mut entry = self.first_in(span.clone(), |cursor, start| cursor.intact_in(range, start))?;
         let (after, mut batch) = (entry.parent, Vec::new());
         loop {
             self.copy_entry(&entry.header, &mut batch);
             let last = entry.header.id;
             let wants_more = last.end < span.end && (batch.len() as u64) < bytes;
-            match wants_more.then(|| intact(self, last.end)).flatten().filter(|next| next.parent == last) {
+            match wants_more
+                .then(|| self.intact_in(range, last.end))
+                .flatten()
+                .filter(|next| next.parent == last)
+            {
                 Some(next) => entry = next,
                 None => {
                     return Some(Batch {
@@ -221,7 +272,11 @@ impl<'a> Cursor<'a> {
 
     /// The last intact entry of `range` that begins at or before `offset`.
     pub fn previous_in(&mut self, range: &EntryRange, offset: Offset) -> Option<Intact> {
-        let mut starts = self.starts(range.after.end..offset + 1).rev();
-        starts.find_map(|start| self.intact(start, range.last.end).filter(|entry| entry.is_in(range)))
+        self.last_in(range.after.end..offset + 1, |cursor, start| cursor.intact_in(range, start))
     }
+}
+
+fn starts(words: Range<Offset>) -> impl DoubleEndedIterator<Item = Offset> {
+    const STEP: u64 = WORD as u64;
+    (words.start / STEP..words.end / STEP).map(|word| word * STEP)
 }

@@ -183,12 +183,7 @@ impl Summary {
         // A boot reads on from `synced_to` to learn where the log ended, unless the node is open-ended anyway. A learner
         // always is, and its `synced_to` never moves.
         let log_start = if metadata.acked_at_most == Some(AckBound::OPEN_ENDED) {
-            metadata
-                .holdings
-                .ranges()
-                .iter()
-                .map(|range| range.after.end)
-                .fold(metadata.trim.end, Offset::min)
+            metadata.holdings.ranges().map(|range| range.after.end).fold(metadata.trim.end, Offset::min)
         } else {
             metadata.synced_to.start().end
         };

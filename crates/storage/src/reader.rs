@@ -150,8 +150,7 @@ impl Reader {
     pub fn verify(&self, span: Range<Offset>) -> Result<Range<Offset>, Vec<EntryRange>> {
         let mut findings = Findings::default();
         self.holdings
-            .ranges()
-            .iter()
+            .touching(span.clone())
             .for_each(|range| scan::check(&self.segments, range, span.clone(), &mut findings));
         let intact = findings.intact.clone().unwrap_or(span.clone());
         if findings.is_empty() {

@@ -49,7 +49,7 @@ impl BadPadding {
     /// has only padding, or when a torn append leaves the entries that it replaced showing through its own padding.
     /// Either entry may be the last copy of a commit, so both must be found, and the padding must not be zeroed.
     fn hides_an_entry(&self, cursor: &mut Cursor) -> bool {
-        cursor.starts(self.padding.clone()).any(|start| cursor.header(start).is_some())
+        cursor.first_in(self.padding.clone(), Cursor::header).is_some()
     }
 }
 
@@ -156,7 +156,7 @@ pub fn scan(
 ) -> Scan {
     let short = short_parts(segments, files);
     let holdings = metadata.map(|metadata| metadata.holdings.clone()).unwrap_or_default();
-    let listed_to = holdings.ranges().last().map_or(0, |range| range.last.end);
+    let listed_to = holdings.last().map_or(0, |range| range.last.end);
     let mut scan = Scan::new(holdings, short.iter().map(|span| span.end).fold(listed_to, Offset::max));
     let owed_from = metadata.map_or(0, |metadata| metadata.trim.end);
     scan.search(segments, listed_to.max(owed_from)..segments.end(), depth);
@@ -172,8 +172,7 @@ pub fn scan(
     for span in short.iter().cloned().chain(missing).chain(std::iter::once(newest..listed_to)) {
         let known = scan.findings.holes.len();
         scan.holdings
-            .ranges()
-            .iter()
+            .touching(span.clone())
             .for_each(|range| check(segments, range, span.clone(), &mut scan.findings));
         scan.findings.holes[known..].iter().for_each(|hole| scan.holdings.remove(hole));
     }
@@ -181,7 +180,7 @@ pub fn scan(
     let cursor = &mut Cursor::new(segments);
     let is_built_over = |bad: &mut BadPadding| bad.entry.after.end >= owed_from && bad.hides_an_entry(cursor);
     scan.findings.bad_padding.extract_if(.., is_built_over).for_each(|bad| scan.holdings.remove(&bad.entry));
-    for gap in gaps(scan.holdings.ranges().iter().map(EntryRange::span), owed_from..listed_to) {
+    for gap in gaps(scan.holdings.ranges().map(EntryRange::span), owed_from..listed_to) {
         scan.search(segments, gap, depth);
     }
     scan.unlisted.iter().for_each(|&range| scan.holdings.insert(range));
@@ -199,7 +198,7 @@ fn last_write_past_a_jump(segments: &Segments, start: Offset) -> Option<Offset> 
 /// Every intact entry that begins in `span`, where none is `held`.
 pub fn unlisted_in(segments: &Segments, held: &Holdings, span: Range<Offset>) -> Unchained {
     let mut scan = Scan::new(Holdings::default(), 0);
-    for gap in gaps(held.ranges().iter().map(EntryRange::span), span) {
+    for gap in gaps(held.ranges().map(EntryRange::span), span) {
         scan.search(segments, gap, Depth::FULL);
     }
     scan.unlisted.into_iter().for_each(|range| scan.unchained.insert(range));
@@ -246,9 +245,8 @@ impl Scan {
     fn read_tail(&self, segments: &Segments, metadata: Option<&Metadata>, term: Option<Term>) -> Tail {
         // Metadata that may not have the term may not have a jump either, whose hole would pass for the end of the log.
         let may_have_jumped = term.is_none() && !self.shows_a_lone_voter(metadata);
-        let mut lasts = Vec::from_iter(
-            self.holdings.ranges().iter().chain(self.unchained.ranges()).map(|range| range.last),
-        );
+        let mut lasts =
+            Vec::from_iter(self.holdings.ranges().chain(self.unchained.ranges()).map(|range| range.last));
         lasts.sort_by_key(|last| last.end);
         let known: Vec<EntryId> = match metadata {
             // The saved bound is infinite already. Reading on could not raise it, and might mean reading a whole
@@ -286,7 +284,7 @@ impl Scan {
     /// See [`caulk_consensus::Found::ruined_next`].
     pub fn ruined_next(&self, segments: &Segments) -> Option<EntryRange> {
         let cursor = &mut Cursor::new(segments);
-        let ends = self.holdings.ranges().iter().map(|range| range.last);
+        let ends = self.holdings.ranges().map(|range| range.last);
         let named = ends.filter(|&end| self.holdings.after(end).is_none()).filter_map(|after| {
             let header = cursor.header(after.end).filter(|header| header.parent_hash == after.hash)?;
             Some(EntryRange { after, last: header.id }).filter(EntryRange::is_well_formed)
@@ -312,8 +310,13 @@ impl Scan {
                     at += WORD as u64;
                     continue;
                 }
+                let rest_of_block =
+                    at..(at + 1).next_multiple_of(block).min(span.end.next_multiple_of(WORD as u64));
                 at = match cursor.intact(at, segments.end()) {
                     Some(entry) => self.collect(cursor, &entry),
+                    None if at.is_multiple_of(block) && cursor.is_void(rest_of_block.clone()) => {
+                        rest_of_block.end
+                    }
                     None => {
                         let corrupt = cursor.header(at).filter(|header| tail::is_corrupt(cursor, header));
                         self.corrupt =

@@ -134,16 +134,14 @@ fn classify_entry(cursor: &mut Cursor, header: &Header) -> Case {
 /// Also returns where the gap ends.
 fn classify_gap(cursor: &mut Cursor, start: Offset) -> (Case, Offset) {
     let block = cursor.segments.block_bytes();
-    for at in cursor.starts(start..Offset::MAX) {
+    let end = cursor.first_in(start..cursor.segments.end(), |cursor, at| {
         if cursor.shows_blank(at..at + WORD as u64) {
             // This block was not finished, but whole blocks before it may have been.
             let unfinished_from = at / block * block;
             let here = unfinished_from <= start || at < start + HEADER_BYTES as u64;
-            return if here { (Case::Unwritten, start) } else { (Case::Garbled, unfinished_from) };
+            return Some(if here { (Case::Unwritten, start) } else { (Case::Garbled, unfinished_from) });
         }
-        if cursor.header(at).is_some() {
-            return (Case::Garbled, at);
-        }
-    }
-    (Case::Endless, Offset::MAX)
+        cursor.header(at).map(|_| (Case::Garbled, at))
+    });
+    end.unwrap_or((Case::Endless, Offset::MAX))
 }

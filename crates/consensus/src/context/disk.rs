@@ -37,15 +37,20 @@ impl Context {
         }
     }
 
-    /// Puts the entries of `write` into holes. R9: the metadata first ceases to call them skipped, or damage to them could pass for
-    /// that after a crash.
-    pub fn fill(&mut self, write: Write) {
-        let spans = || write.batches().iter().map(|batch| batch.range.span());
+    /// R9: the metadata must cease to call holes skipped before they are filled, or damage to them could pass for that after a crash.
+    /// A save takes as long as there are holes, so all that arrive together share one.
+    pub fn prepare_to_fill(&mut self, holes: Vec<EntryRange>) {
+        let spans = || holes.iter().map(EntryRange::span);
         if spans().any(|span| self.log.skipped().bytes_in(span) > 0) {
             spans().for_each(|span| self.log.demand(span));
             self.save_one_copy(false);
             self.schedule.save_soon(self.now);
         }
+    }
+
+    /// Puts the entries of `write` into holes.
+    pub fn fill(&mut self, write: Write) {
+        self.prepare_to_fill(write.batches().iter().map(|batch| batch.range).collect());
         write.batches().iter().for_each(|batch| self.log.fill(batch.range));
         self.last_fill = self.out.next_write();
         self.out.write(write);

@@ -47,8 +47,7 @@ impl Consensus {
 
     /// Whether an entry that is yet to come begins or ends at `edge`.
     pub fn expects_entry_at(&self, edge: Offset) -> bool {
-        let holes = self.cx.log.yet_to_come(self.cx.log.holes().to_vec());
-        holes.iter().any(|hole| hole.after.end == edge || hole.last.end == edge)
+        self.cx.log.expects_entry_at(edge)
     }
 
     /// The node keeps these entries of a hole in memory, out of a message that it is about to hand over.
@@ -67,7 +66,7 @@ impl Consensus {
     /// A block that is about to be rewritten cannot be read, and its entries have been reported as damage.
     pub fn handle_unreadable(&mut self, block: Range<Offset>) {
         // If one of them is still held, the error has passed.
-        if !self.cx.log.intact().any(|range| range.touches(&block)) {
+        if !self.cx.log.has_intact_in(&block) {
             self.cx.log.unreadable_mut().insert(block);
             self.repair.give_up_blocks(&mut self.cx);
             self.review_health();

@@ -491,9 +491,9 @@ impl<'a> Remains<'a> {
         };
         let mut held = Holdings::default();
         self.ranges.iter().filter_map(|range| named.overlap(range)).for_each(|range| held.insert(range));
-        if let Some(first) = held.ranges().first() {
+        if let Some(first) = held.first() {
             let mut earlier = named.starting_at(first.after);
-            held.lacking(&earlier).into_iter().for_each(|gap| gaps.insert(gap));
+            held.lacking(&earlier).for_each(|gap| gaps.insert(gap));
             chain.ranges().for_each(|range| earlier.push(range));
             chain = earlier;
         }

@@ -54,8 +54,8 @@ pub fn best_chain(root: EntryId, answers: &Answers) -> Chain {
 }
 
 /// All who answer are of one era, and so have the same. Keepers do not tell of them.
-fn gaps(answers: &Answers) -> &[EntryRange] {
-    all(answers).find(|answer| answer.run.is_none()).map_or(&[], |answer| answer.gaps.ranges())
+fn gaps(answers: &Answers) -> impl Iterator<Item = &EntryRange> {
+    all(answers).find(|answer| answer.run.is_none()).into_iter().flat_map(|answer| answer.gaps.ranges())
 }
 
 /// R9. A wiped node may have been the only one to hear that a trim was committed, and have deleted the last copy of an

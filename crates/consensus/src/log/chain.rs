@@ -79,13 +79,18 @@ impl Chain {
         self.0.push(range.last);
     }
 
-    /// Starts the chain earlier, with the part of `range` that leads to its start.
-    pub fn push_front(&mut self, range: EntryRange) {
-        assert!(range.contains(self.start()));
-        if self.0.len() > 1 && self.0[1].leader_id == range.leader_id() {
-            self.0.remove(0);
+    /// Starts the chain earlier, for as long as `before` gives a range that leads to its start.
+    pub fn extend_back(&mut self, mut before: impl FnMut(EntryId) -> Option<EntryRange>) {
+        let corners = &mut self.0;
+        corners.reverse();
+        while let Some(range) = corners.last().copied().and_then(&mut before) {
+            assert!(range.contains(corners[corners.len() - 1]));
+            if corners.iter().nth_back(1).is_some_and(|next| next.leader_id == range.leader_id()) {
+                corners.pop();
+            }
+            corners.push(range.after);
         }
-        self.0.insert(0, range.after);
+        corners.reverse();
     }
 
     /// The part that ends at `end`, which it must contain.

@@ -1,7 +1,7 @@
 //! R10: what a forced recovery keeps of a log. `crate::forced` works that out.
 
 use super::{Chain, Holdings};
-use crate::{Configuration, EntryId, EntryRange, LeaderId, Member, Members, Secret};
+use crate::{Configuration, EntryId, EntryRange, LeaderId, Member, Members, Offset, Secret};
 use serde::{Deserialize, Serialize};
 
 /// What `caulk recover` decided. It begins a new *era*, and every member of that era keeps it in its metadata.
@@ -52,14 +52,13 @@ impl ForcedRecovery {
     }
 
     /// The gaps after `trim`.
-    pub fn retained_gaps(&self) -> &[EntryRange] {
-        let gaps = self.gaps.ranges();
-        &gaps[gaps.partition_point(|gap| gap.last.end <= self.trim.end)..]
+    pub fn retained_gaps(&self) -> Vec<EntryRange> {
+        self.gaps.touching(self.trim.end..Offset::MAX).copied().collect()
     }
 
     /// The entry of `chain` after which it has no gap.
     pub fn unbroken_from(&self) -> EntryId {
-        self.gaps.ranges().last().map_or(self.chain.start(), |gap| gap.last)
+        self.gaps.last().map_or(self.chain.start(), |gap| gap.last)
     }
 
     /// Whether this has the higher era, although `other` was made after it. That happens if `other`'s members had

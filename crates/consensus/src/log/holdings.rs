@@ -1,31 +1,74 @@
 //! Which entries a disk holds intact.
+//!
+//! Heavy damage or many elections make tens of thousands of ranges. So each operation looks only at the ranges that it touches.
 
-use super::Chain;
+use super::{Chain, stored};
 use crate::{EntryId, EntryRange, Offset};
-use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
+use std::sync::Arc;
 
-/// The entries that a disk has intact, as ranges in the order of their offsets. The ranges never overlap. They need not
-/// join up, nor be of one history.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<EntryRange>")]
-pub struct Holdings(Vec<EntryRange>);
+/// A set of entries, as ranges by where they end. The ranges never overlap. They need not join up, nor be of one history. Every
+/// reader of the log takes a clone, so that shares them.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Holdings(Arc<BTreeMap<Offset, EntryRange>>);
 
 impl Holdings {
     /// In the order of their offsets.
-    pub fn ranges(&self) -> &[EntryRange] {
-        &self.0
+    pub fn ranges(&self) -> impl DoubleEndedIterator<Item = &EntryRange> + ExactSizeIterator + Clone {
+        self.0.values().inspect(|_| super::visits::count())
+    }
+
+    /// Whether it has no entry.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The range with the lowest offsets.
+    pub fn first(&self) -> Option<&EntryRange> {
+        self.ranges().next()
+    }
+
+    /// The range with the highest offsets.
+    pub fn last(&self) -> Option<&EntryRange> {
+        self.ranges().next_back()
+    }
+
+    /// The whole ranges that have any byte in `span`, in order.
+    pub fn touching(&self, span: Range<Offset>) -> impl Iterator<Item = &EntryRange> + Clone {
+        let later = self.0.range((Excluded(span.start), Unbounded)).map(|(_, range)| range);
+        later.inspect(|_| super::visits::count()).take_while(move |range| range.after.end < span.end)
+    }
+
+    /// The held parts of `wanted`, in order.
+    pub fn within(&self, wanted: EntryRange) -> impl Iterator<Item = EntryRange> {
+        self.touching(wanted.span()).filter_map(move |range| range.overlap(&wanted))
+    }
+
+    /// The other parts of `wanted`, in order.
+    pub fn lacking_in(&self, wanted: EntryRange) -> impl Iterator<Item = EntryRange> {
+        let (mut after, end) = (wanted.after, EntryRange { after: wanted.last, last: wanted.last });
+        let before =
+            move |held: EntryRange| EntryRange::between(std::mem::replace(&mut after, held.last), held.after);
+        self.within(wanted).chain([end]).filter_map(before)
+    }
+
+    /// The entries of `chain` that are not held, in order.
+    pub fn lacking(&self, chain: &Chain) -> impl Iterator<Item = EntryRange> {
+        chain.ranges().flat_map(|wanted| self.lacking_in(wanted))
     }
 
     /// How many bytes of the log they take.
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(EntryRange::bytes).sum()
+        self.ranges().map(EntryRange::bytes).sum()
     }
 
     /// The range that has an entry at `offset`.
     pub fn at(&self, offset: Offset) -> Option<EntryRange> {
-        let first = self.0.partition_point(|range| range.last.end <= offset);
-        self.0.get(first).copied().filter(|range| range.after.end <= offset)
+        self.touching(offset..offset.saturating_add(1)).next().copied()
     }
 
     /// The held entries that follow `entry`, as far as they are unbroken and of one leadership.
@@ -36,62 +79,54 @@ impl Holdings {
 
     /// Adds `new`. A range of another leadership that shares any bytes with it is forgotten.
     pub fn insert(&mut self, mut new: EntryRange) {
-        let first = self.0.partition_point(|range| range.last.end < new.after.end);
-        let past = self.0.partition_point(|range| range.after.end <= new.last.end);
-        let (mut before, mut behind) = (None, None);
-        for old in &self.0[first..past] {
-            if old.leader_id() == new.leader_id() {
+        let (leader_id, span) = (new.leader_id(), new.span());
+        let near = self.touching(span.start.saturating_sub(1)..span.end.saturating_add(1));
+        let replaced = near.filter(|old| old.leader_id() == leader_id || old.touches(&span));
+        for old in Vec::from_iter(replaced.copied()) {
+            Arc::make_mut(&mut self.0).remove(&old.last.end);
+            if old.leader_id() == leader_id {
                 new.after = if old.after.end < new.after.end { old.after } else { new.after };
                 new.last = if old.last.end > new.last.end { old.last } else { new.last };
-            } else if old.last.end == new.after.end {
-                before = Some(*old);
-            } else if old.after.end == new.last.end {
-                behind = Some(*old);
             }
         }
-        self.0.splice(first..past, [before, Some(new), behind].into_iter().flatten());
+        Arc::make_mut(&mut self.0).insert(new.last.end, new);
     }
 
     /// Takes out the entries that are `gone`.
     pub fn remove(&mut self, gone: &EntryRange) {
-        self.0 = self.0.iter().flat_map(|range| range.without(gone)).collect();
+        let cut = self.touching(gone.span()).filter(|old| old.leader_id() == gone.leader_id());
+        for old in Vec::from_iter(cut.copied()) {
+            let ranges = Arc::make_mut(&mut self.0);
+            ranges.remove(&old.last.end);
+            ranges.extend(old.without(gone).map(|rest| (rest.last.end, rest)));
+        }
     }
 
     /// Keeps only a `part` of each range. Returns the rest.
     pub fn keep(&mut self, part: impl Fn(&EntryRange) -> Option<EntryRange>) -> Vec<EntryRange> {
         let mut rest = Vec::new();
-        for range in std::mem::take(&mut self.0) {
-            let kept = part(&range);
-            self.0.extend(kept);
+        *self = Holdings::of(self.ranges().filter_map(|range| {
+            let kept = part(range);
             match kept {
                 Some(kept) => rest.extend(range.without(&kept)),
-                None => rest.push(range),
+                None => rest.push(*range),
             }
-        }
+            kept
+        }));
         rest
     }
 
-    /// These and the `others`.
-    pub fn with(&self, others: &Holdings) -> Cow<'_, Holdings> {
-        let mut all = Cow::Borrowed(self);
-        others.0.iter().for_each(|&range| all.to_mut().insert(range));
-        all
+    /// These ranges, which must be apart.
+    fn of(ranges: impl IntoIterator<Item = EntryRange>) -> Holdings {
+        Holdings(Arc::new(ranges.into_iter().map(|range| (range.last.end, range)).collect()))
     }
+}
 
-    /// The entries of `chain` that are not held, in order.
-    pub fn lacking(&self, chain: &Chain) -> Vec<EntryRange> {
-        let mut holes = Vec::new();
-        for wanted in chain.ranges() {
-            let first = self.0.partition_point(|range| range.last.end <= wanted.after.end);
-            let near = self.0[first..].iter().take_while(|range| range.after.end < wanted.last.end);
-            let mut after = wanted.after;
-            for held in near.filter_map(|range| range.overlap(&wanted)) {
-                holes.extend(EntryRange::between(after, held.after));
-                after = held.last;
-            }
-            holes.extend(EntryRange::between(after, wanted.last));
-        }
-        holes
+impl FromIterator<EntryRange> for Holdings {
+    fn from_iter<I: IntoIterator<Item = EntryRange>>(ranges: I) -> Holdings {
+        let mut all = Holdings::default();
+        ranges.into_iter().for_each(|range| all.insert(range));
+        all
     }
 }
 
@@ -99,9 +134,24 @@ impl TryFrom<Vec<EntryRange>> for Holdings {
     type Error = &'static str;
 
     fn try_from(ranges: Vec<EntryRange>) -> Result<Holdings, Self::Error> {
-        let apart = ranges.windows(2).all(|pair| pair[0].last.end <= pair[1].after.end);
-        (apart && ranges.iter().all(EntryRange::is_well_formed))
-            .then_some(Holdings(ranges))
-            .ok_or("ranges out of order")
+        stored::Holdings::try_from(ranges).map(|stored| Holdings::of(stored.0))
+    }
+}
+
+impl Serialize for Holdings {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        stored::Holdings(self.ranges().copied().collect()).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Holdings {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Holdings, D::Error> {
+        stored::Holdings::deserialize(from).map(|stored| Holdings::of(stored.0))
+    }
+}
+
+impl fmt::Debug for Holdings {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_list().entries(self.ranges()).finish()
     }
 }

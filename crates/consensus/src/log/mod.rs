@@ -9,12 +9,15 @@ mod checkpoint;
 mod configurations;
 mod forced_recovery;
 mod holdings;
+mod holes;
 mod left_behind;
 mod recent;
 mod skipped;
 mod spans;
+mod stored;
 mod unchained;
 mod unreadable;
+mod visits;
 
 pub use chain::Chain;
 pub use checkpoint::{Checkpoint, ChunkSet, Manifest, Stage};
@@ -30,10 +33,11 @@ use crate::quorum::Voters;
 use crate::{
     Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset, TermIndex,
 };
+use holes::Holes;
 use left_behind::LeftBehind;
 use std::ops::Range;
 use std::sync::Arc;
-use unreadable::{Unreadable, without};
+use unreadable::Unreadable;
 
 /// What is known of the log. The entries themselves are on disk, apart from the newest.
 #[derive(Debug)]
@@ -71,8 +75,8 @@ pub struct Log {
     /// Oldest first.
     checkpoints: Vec<Checkpoint>,
     recent: Recent,
-    /// Derived from the rest by `refresh`, since they are asked for at every turn.
-    holes: Vec<EntryRange>,
+    /// Derived from the rest, since they are asked for at every turn.
+    holes: Holes,
     rebuild_from: Option<EntryId>,
 }
 
@@ -121,6 +125,7 @@ impl Log {
     pub(crate) fn with_skipped(mut self, mut skipped: Skipped) -> Log {
         self.intact().for_each(|range| skipped.spans.remove(range.span()));
         self.skipped = skipped;
+        self.find_holes();
         self
     }
 
@@ -131,7 +136,7 @@ impl Log {
 
     pub(crate) fn set_unread(&mut self, unread: Option<Range<Offset>>) {
         self.unread = unread;
-        self.refresh();
+        self.refresh_base();
     }
 
     /// The history that this node answers for, if the log [is anchored](Self::is_anchored).
@@ -199,29 +204,28 @@ impl Log {
 
     /// No state from before this offset is of any use, since the chain does not lead on from there without a gap.
     pub(crate) fn unbroken_from(&self) -> Offset {
-        self.gaps.ranges().last().map_or(0, |gap| gap.last.end).max(self.chain.start().end)
+        self.gaps.last().map_or(0, |gap| gap.last.end).max(self.chain.start().end)
     }
 
     /// All that is on the disk and can be handed out.
     pub(crate) fn intact(&self) -> impl Iterator<Item = EntryRange> + '_ {
-        self.holdings.ranges().iter().chain(self.unchained.ranges()).copied()
+        self.holdings.ranges().chain(self.unchained.ranges()).copied()
     }
 
-    /// The entries of one leadership that are on the disk and can be handed out.
-    pub fn intact_of(&self, leader_id: LeaderId) -> Holdings {
-        let mut holdings = Holdings::default();
-        self.intact().filter(|range| range.leader_id() == leader_id).for_each(|range| holdings.insert(range));
-        holdings
+    /// Whether any of that lies in `span`.
+    pub(crate) fn has_intact_in(&self, span: &Range<Offset>) -> bool {
+        self.holdings.touching(span.clone()).chain(self.unchained.ranges()).any(|range| range.touches(span))
+    }
+
+    /// The ranges of one leadership that touch `span`, are on the disk and can be handed out.
+    pub fn intact_of(&self, leader_id: LeaderId, span: Range<Offset>) -> Holdings {
+        let near = self.holdings.touching(span).chain(self.unchained.ranges());
+        near.filter(|range| range.leader_id() == leader_id).copied().collect()
     }
 
     /// Whole or not, oldest first.
     pub fn checkpoints(&self) -> &[Checkpoint] {
         &self.checkpoints
-    }
-
-    /// The entries after the trim point that are not held, apart from the gaps.
-    pub fn holes(&self) -> &[EntryRange] {
-        &self.holes
     }
 
     /// The newest whole checkpoint, or the empty state, from which held entries lead to the trim point.
@@ -231,13 +235,6 @@ impl Log {
 
     pub(crate) fn skipped(&self) -> &Skipped {
         &self.skipped
-    }
-
-    /// The holes that keep this node from serving. R9: those that it has never held do not, once a checkpoint of its own
-    /// stands for them.
-    pub fn damage(&self) -> impl Iterator<Item = &EntryRange> {
-        let base = self.rebuild_from.unwrap_or_default();
-        self.holes.iter().filter(move |hole| hole.last.end > base.end || !self.skipped.covers(&hole.span()))
     }
 
     /// Whether a vote may be waiting for the checkpoint `at` this entry: no other can rebuild the state, or this one stands
@@ -258,7 +255,7 @@ impl Log {
 
     /// Whether it is whole, and has no log left to fetch either.
     pub fn is_complete(&self) -> bool {
-        self.holes.is_empty() && self.is_whole()
+        self.holes().is_empty() && self.is_whole()
     }
 
     /// Whether there is no known [damage](Self::damage), no bad chunk, nothing [unread](Self::unread), and a way to rebuild the state.
@@ -276,9 +273,8 @@ impl Log {
 
     /// R9: whether the checkpoint `at` this entry would only save time. The disk has never had it, and the log leads there from another.
     pub(crate) fn is_optional(&self, at: EntryId) -> bool {
-        let is_reached = |base: EntryId| {
-            base.end < at.end && self.holes.iter().all(|hole| !hole.touches(&(base.end..at.end)))
-        };
+        let is_reached =
+            |base: EntryId| base.end < at.end && self.holes().touching(base.end..at.end).next().is_none();
         self.skipped.checkpoints_after.is_some_and(|had| had < at.end)
             && self.rebuild_from.is_some_and(is_reached)
     }
@@ -299,21 +295,7 @@ impl Log {
         else {
             return false;
         };
-        self.holes.iter().all(|hole| self.is_skipped_commit(hole)) && self.unfinished().all(|at| at.end > had)
-    }
-
-    fn is_skipped_commit(&self, hole: &EntryRange) -> bool {
-        hole.last.end <= self.commit.end && self.skipped.covers(&hole.span())
-    }
-
-    /// The holes that must be filled before the log can be [excused](Self::excuse), if it can be at all.
-    pub(crate) fn inexcusable(&self) -> Vec<EntryRange> {
-        let holes = self.holes.iter().filter(|_| self.skipped.checkpoints_after.is_some());
-        let parts = holes.flat_map(|hole| {
-            let split = if hole.contains(self.commit) { self.commit } else { hole.last };
-            [EntryRange::between(hole.after, split), EntryRange::between(split, hole.last)]
-        });
-        parts.flatten().filter(|part| !self.is_skipped_commit(part)).collect()
+        self.lacks_only_skipped_commits() && self.unfinished().all(|at| at.end > had)
     }
 
     /// R9: lets a node that is only behind serve before it can rebuild the state. Returns whether that is news.
@@ -358,24 +340,6 @@ impl Log {
         &mut self.gathered
     }
 
-    /// The parts of `holes` that have not arrived. The others wait for a block to be given up, or for the rest of their segment.
-    pub(crate) fn yet_to_come(&self, holes: Vec<EntryRange>) -> Vec<EntryRange> {
-        without(self.unreadable.yet_to_come(holes), self.gathered.ranges())
-    }
-
-    /// The entries of `range` that are in the chain, and are [yet to come](Self::yet_to_come).
-    pub(crate) fn holes_in(&self, range: &EntryRange) -> Vec<EntryRange> {
-        let known = self.chain.overlap(range).filter(|_| self.anchored && !self.is_complete());
-        let Some(known) = known else { return Vec::new() };
-        let holes = self.yet_to_come(self.lacking_after(self.chain.start()));
-        holes.iter().filter_map(|hole| hole.overlap(&known)).collect()
-    }
-
-    /// The entries after `entry` that are not held, apart from the gaps.
-    pub(crate) fn lacking_after(&self, entry: EntryId) -> Vec<EntryRange> {
-        self.holdings.with(&self.gaps).lacking(&self.chain.starting_at(entry))
-    }
-
     /// The entries that are still in memory.
     pub fn recent(&self) -> &Recent {
         &self.recent
@@ -402,16 +366,18 @@ impl Log {
 
     pub(crate) fn fill(&mut self, range: EntryRange) {
         self.holdings.insert(range);
-        self.refresh();
+        self.review_holes_in(&range);
+        self.refresh_base();
     }
 
     /// This disk has never held what it lacks from `start` on.
     pub(crate) fn skip_from(&mut self, start: Offset) {
         self.skipped.spans.remove(start..Offset::MAX);
         self.skipped.checkpoints_after.get_or_insert(start);
-        for hole in self.lacking_after(self.chain.start()) {
+        for hole in Vec::from_iter(self.lacking_after(self.chain.start())) {
             self.skipped.spans.insert(hole.after.end.max(start)..hole.last.end);
         }
+        self.find_holes();
     }
 
     /// Whether nothing shows that this disk has ever had an entry or a checkpoint.
@@ -431,16 +397,12 @@ impl Log {
         self.skipped.checkpoints_after.is_none() && !self.skipped.spans.is_empty() && !self.is_whole()
     }
 
-    /// The holes in `span` are damage from now on.
-    pub(crate) fn demand(&mut self, span: Range<Offset>) {
-        self.skipped.spans.remove(span);
-    }
-
     pub(crate) fn lose(&mut self, range: &EntryRange) {
         self.holdings.remove(range);
         self.unchained.remove(range);
         self.left_behind.entries.remove(range);
-        self.refresh();
+        self.review_holes_in(range);
+        self.refresh_base();
     }
 
     /// Answers for `chain` from now on, which must allow `commit`. Intact entries that are not in it become unchained.
@@ -454,13 +416,12 @@ impl Log {
         assert!(chain.allows(self.commit), "R7: a commit is never given up");
         // What this node knows or holds before the chain's start may link an older checkpoint to it.
         if self.anchored && self.chain.contains(chain.start()) {
-            self.chain.up_to(chain.start()).ranges().rev().for_each(|range| chain.push_front(range));
+            let known = self.chain.up_to(chain.start());
+            let mut earlier = known.ranges().rev();
+            chain.extend_back(|_| earlier.next());
         }
-        while let Some(last_byte) = chain.start().end.checked_sub(1)
-            && let Some(range) = self.holdings.at(last_byte).filter(|range| range.contains(chain.start()))
-        {
-            chain.push_front(range);
-        }
+        chain
+            .extend_back(|start| self.holdings.at(start.end.checked_sub(1)?).filter(|it| it.contains(start)));
         let known = [self.trim, trim].into_iter().filter(|&trim| chain.contains(trim));
         self.trim = known.max_by_key(|trim| trim.end).unwrap_or(chain.start());
         if self.commit.end < self.trim.end {
@@ -471,9 +432,13 @@ impl Log {
         let claimed: Vec<EntryRange> = unchained.iter().filter_map(|range| chain.overlap(range)).collect();
         outside.extend(unchained);
         outside.retain(|range| range.last.end > chain.start().end);
-        outside.into_iter().for_each(|range| self.unchained.insert(range));
+        for range in outside {
+            match chain.overlap(&range) {
+                Some(claimed) => range.without(&claimed).for_each(|rest| self.unchained.insert(rest)),
+                None => self.unchained.insert(range),
+            }
+        }
         for &range in &claimed {
-            self.unchained.remove(&range);
             self.holdings.insert(range);
             self.skipped.spans.remove(range.span());
         }
@@ -515,13 +480,10 @@ impl Log {
         admitted.for_each(|range| self.unchained.insert(range));
         discarded.extend(self.take_back_left_behind(forced_recovery));
         self.gaps = forced_recovery.gaps.clone();
-        for gap in self.gaps.ranges() {
-            discarded.extend(
-                self.holdings.ranges().iter().chain(self.unchained.ranges()).filter_map(|it| it.overlap(gap)),
-            );
-            self.holdings.remove(gap);
-            self.unchained.remove(gap);
-        }
+        discarded.extend(self.intact().flat_map(|range| self.gaps.within(range)));
+        self.gaps.ranges().for_each(|gap| self.holdings.remove(gap));
+        let kept = self.unchained.take().into_iter().flat_map(|range| self.gaps.lacking_in(range));
+        kept.for_each(|range| self.unchained.insert(range));
         let given_up = self.checkpoints.extract_if(.., |checkpoint| !forced_recovery.admits(checkpoint.at));
         let given_up = given_up.map(|checkpoint| checkpoint.at).collect();
         if !forced_recovery.admits(self.trim) || self.trim.end < forced_recovery.trim.end {
@@ -589,7 +551,7 @@ impl Log {
         self.checkpoints.retain(|checkpoint| checkpoint.at != at);
         self.checkpoints.extend(stage.map(|stage| Checkpoint { at, stage }));
         self.checkpoints.sort_by_key(|checkpoint| checkpoint.at.end);
-        self.refresh();
+        self.refresh_base();
     }
 
     /// Whether the state at `entry` and the held log together give the state at the trim point or later.
@@ -597,7 +559,7 @@ impl Log {
         self.chain.contains(entry)
             && entry.end >= self.unbroken_from()
             && (entry.end >= self.trim.end
-                || self.lacking_after(entry).first().is_none_or(|hole| hole.after.end >= self.trim.end))
+                || self.lacking_after(entry).next().is_none_or(|hole| hole.after.end >= self.trim.end))
     }
 
     /// Whether the state `at` this entry, or a later one, follows from the held log and a checkpoint that `counts`.
@@ -625,10 +587,13 @@ impl Log {
     }
 
     fn refresh(&mut self) {
+        self.find_holes();
+        self.refresh_base();
+    }
+
+    fn refresh_base(&mut self) {
         assert!(self.trim.end <= self.commit.end, "only committed entries are trimmed");
         assert!(!self.anchored || self.chain.contains(self.trim) && self.chain.contains(self.commit));
-        let owed_after = if self.chain.contains(self.trim) { self.trim } else { self.chain.end() };
-        self.holes = self.lacking_after(owed_after);
         let whole = self.checkpoints.iter().rev().filter(|checkpoint| checkpoint.is_whole());
         let mut bases = whole.map(|checkpoint| checkpoint.at).chain([EntryId::GENESIS]);
         self.rebuild_from = bases.find(|&base| self.leads_on_from(base));

@@ -26,7 +26,7 @@ impl Skipped {
 
     /// Where the first place from `start` on lies that is not in the set.
     pub(crate) fn reach_from(&self, start: Offset) -> Offset {
-        self.spans.iter().find(|span| span.contains(&start)).map_or(start, |span| span.end)
+        self.spans.reach_from(start)
     }
 
     /// How much of `span` is in the set.

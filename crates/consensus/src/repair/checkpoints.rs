@@ -165,7 +165,7 @@ impl Repair {
                 // A late reply counts as a refusal, and is no reason to begin again.
                 _ if is_optional => !is_replaying(cx),
                 Some(base) => {
-                    let is_reached = cx.log.holes().iter().all(|hole| hole.after.end >= at.end);
+                    let is_reached = cx.log.holes().first().is_none_or(|hole| hole.after.end >= at.end);
                     let is_hopeless = is_reached && self.hopeless.contains(&at);
                     at.end < base.end || is_hopeless || !cx.log.chain().contains(at)
                 }

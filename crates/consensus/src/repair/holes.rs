@@ -5,9 +5,20 @@ use crate::context::Context;
 use crate::{Batch, Write};
 
 impl Repair {
-    /// Takes from `batch` the entries that are in this node's chain and not on its disk. An entry's id covers its bytes
+    /// Takes from `batches` the entries that are in this node's chain and not on its disk. An entry's id covers its bytes
     /// and all that came before it, so it does not matter who sent them.
-    pub fn fill_holes(&mut self, batch: &Batch, cx: &mut Context) {
+    pub fn fill_holes(&mut self, batches: &[Batch], cx: &mut Context) {
+        self.put_all(batches, cx);
+        self.give_up_blocks(cx);
+    }
+
+    fn put_all(&mut self, batches: &[Batch], cx: &mut Context) {
+        let holes = batches.iter().flat_map(|batch| cx.log.holes_in(&batch.range));
+        cx.prepare_to_fill(holes.filter(|hole| !cx.log.unreadable().bars(hole)).collect());
+        batches.iter().for_each(|batch| self.put_or_hold_back(batch, cx));
+    }
+
+    fn put_or_hold_back(&mut self, batch: &Batch, cx: &mut Context) {
         for part in cx.log.holes_in(&batch.range).iter().filter_map(|hole| batch.within(hole)) {
             if cx.log.unreadable().bars(&part.range) {
                 cx.log.unreadable_mut().hold_back(part);
@@ -16,7 +27,6 @@ impl Repair {
                 cx.fill(Write::Put(part));
             }
         }
-        self.give_up_blocks(cx);
     }
 
     /// Overwrites each unreadable block of which every wanted entry has come from a peer.
@@ -24,9 +34,8 @@ impl Repair {
         if cx.log.unreadable().is_empty() || !cx.log.is_anchored() || cx.is_halted() {
             return;
         }
-        let wanted = self.wanted_holes(&cx.log);
-        let (blocks, in_hand) = cx.log.unreadable_mut().release(wanted);
+        let (blocks, in_hand) = cx.log.release_blocks(self.wants_after(&cx.log));
         blocks.into_iter().for_each(|block| cx.out.write(Write::GiveUp(block)));
-        in_hand.iter().for_each(|entries| self.fill_holes(entries, cx));
+        self.put_all(&in_hand, cx);
     }
 }

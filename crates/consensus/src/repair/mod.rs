@@ -246,8 +246,8 @@ impl Repair {
             FetchRequest::Chunks { .. } => return true,
         };
         let wanted = |hole: &EntryRange| hole.after.end.max(span.start)..hole.last.end.min(span.end);
-        let mut holes = cx.log.holes().iter().filter(|hole| hole.touches(span));
-        let is_skipped = holes.all(|hole| cx.log.skipped().covers(&wanted(hole)));
+        let is_skipped =
+            cx.log.holes().touching(span.clone()).all(|hole| cx.log.skipped().covers(&wanted(hole)));
         let lacking = self.fetcher.lacking(sources, request);
         let is_gone = lacking == sources && cx.has_majority_with(lacking);
         if is_gone && cx.log.skipped().bytes_in(span.clone()) > 0 {
@@ -297,12 +297,12 @@ impl Repair {
                 if cx.log.holes_in(&batch.range).is_empty() {
                     self.fetcher.on_needless_reply(from, &batch.range);
                 }
-                self.fill_holes(&batch, cx);
+                self.fill_holes(&[batch], cx);
                 if was_asked {
                     self.on_progress(from, cx);
                 }
             }
-            FetchResponse::Sequel(batch) => self.fill_holes(&batch, cx),
+            FetchResponse::Sequel(batch) => self.fill_holes(&[batch], cx),
             FetchResponse::Chunks { at, first, chunks } => {
                 // Only the manifest can check the other chunks, so it must come first.
                 let wants =

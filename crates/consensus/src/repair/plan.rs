@@ -35,14 +35,14 @@ impl Repair {
         if self.puts_off_commits {
             let holes = log.yet_to_come(log.lacking_after(log.commit()));
             return entry_requests(
-                holes.iter().map(wanted),
+                holes.map(wanted),
                 units * config.io_unit_bytes,
                 Some(MAX_GAP_BYTES.min(config.io_unit_bytes)).filter(|_| self.fetcher.may_span_gaps()),
             );
         }
         if self.awaited.is_some() {
             let holes = log.yet_to_come(log.inexcusable());
-            requests.extend(entry_requests(holes.iter().map(wanted), units * config.io_unit_bytes, None));
+            requests.extend(entry_requests(holes.map(wanted), units * config.io_unit_bytes, None));
         }
         let in_chain = log.checkpoints().iter().rev().filter(|held| log.chain().contains(held.at));
         let mut unfinished = Vec::from_iter(in_chain.filter_map(|held| Some((held.at, held.lacking()?))));
@@ -55,11 +55,11 @@ impl Repair {
         for (at, lacking) in unfinished.into_iter().take(MAX_UNFINISHED) {
             requests.extend(chunk_requests(at, lacking, units * u64::from(config.io_unit_chunks)));
         }
-        let holes = log.yet_to_come(self.wanted_holes(log));
+        let holes = log.yet_to_come(log.lacking_after(self.wants_after(log)));
         let (mut below_trim, mut owed, mut skipped) = (Vec::new(), Vec::new(), Vec::new());
         for hole in holes {
             // A learner's history goes on from what it has skipped, so one hole may be of both kinds.
-            let (leader_id, Range { start, end }) = wanted(&hole);
+            let (leader_id, Range { start, end }) = wanted(hole);
             let split = log.skipped().reach_from(start).min(base.end).clamp(start, end);
             skipped.extend((start < split && !is_intent).then_some((leader_id, start..split)));
             let rest = if end <= log.trim().end { &mut below_trim } else { &mut owed };
@@ -77,9 +77,7 @@ impl Repair {
         let size = units * config.io_unit_bytes;
         // The newest first, since trimming takes the oldest away meanwhile.
         if skipped.iter().map(|(_, span)| span.end - span.start).sum::<u64>() > size * LOOKAHEAD as u64 {
-            let parts =
-                skipped.iter().flat_map(|(id, span)| split(span.clone(), size).map(|part| (*id, part)));
-            skipped = Vec::from_iter(parts.rev().take(LOOKAHEAD));
+            skipped = newest_first(&skipped, size);
         }
         for holes in [below_trim, owed, doubted, skipped] {
             let are_many = holes.len() >= MANY_HOLES;
@@ -103,14 +101,11 @@ impl Repair {
         requests
     }
 
-    /// The holes, and whatever else is lacking between the likeliest base and the trim point.
-    pub(super) fn wanted_holes(&self, log: &Log) -> Vec<EntryRange> {
-        match self.likeliest_base(log).or(bases(log).next()) {
-            Some(base) if log.rebuild_from().is_none() && base.end < log.trim().end => {
-                log.lacking_after(base)
-            }
-            _ => log.holes().to_vec(),
-        }
+    /// All that is lacking after this entry is wanted: the holes, and what lies between the likeliest base and the trim point.
+    pub(super) fn wants_after(&self, log: &Log) -> EntryId {
+        let base = self.likeliest_base(log).or(bases(log).next());
+        base.filter(|base| log.rebuild_from().is_none() && base.end < log.trim().end)
+            .unwrap_or(log.owed_after())
     }
 
     /// Whether a vote waits for this repair: there is no leader, this is a new directory, or no base stands for all that it has skipped.
@@ -166,13 +161,13 @@ impl Repair {
 /// About how much repair has yet to fetch.
 pub fn lacking_bytes(Context { config, log, .. }: &Context) -> u64 {
     let chunks = log.checkpoints().iter().filter_map(|checkpoint| checkpoint.lacking()).map(ChunkSet::count);
-    log.holes().iter().map(EntryRange::bytes).sum::<u64>() + chunks.sum::<u64>() * config.chunk_bytes()
+    log.holes().bytes() + chunks.sum::<u64>() * config.chunk_bytes()
 }
 
 /// R9: what this node could not do without, if its sources trimmed it now.
 pub(super) fn pin(log: &Log) -> Pin {
     let newest = bases(log).last().unwrap_or(log.trim());
-    let log_after = log.lacking_after(newest).first().map_or(log.end(), |hole| hole.after);
+    let log_after = log.lacking_after(newest).next().map_or(log.end(), |hole| hole.after);
     let is_unfinished = matches!(log.stage(newest), Some(Stage::Lacking(_)));
     Pin { log_after, checkpoint: is_unfinished.then_some(newest) }
 }
@@ -212,8 +207,22 @@ fn chunk_requests(at: EntryId, lacking: &ChunkSet, size: u64) -> Vec<FetchReques
 /// Part of a hole, and whose entries belong there.
 type Wanted = (LeaderId, Range<Offset>);
 
-fn wanted(hole: &EntryRange) -> Wanted {
+fn wanted(hole: EntryRange) -> Wanted {
     (hole.leader_id(), hole.span())
+}
+
+/// The parts of `holes` in the newest stretches of this `size`. Within a stretch they stay in order, so that they can share a request.
+fn newest_first(holes: &[Wanted], size: u64) -> Vec<Wanted> {
+    let mut stretches = Vec::<Vec<Wanted>>::new();
+    for part in holes.iter().flat_map(|(id, span)| split(span.clone(), size).map(|part| (*id, part))).rev() {
+        let is_full = stretches.len() == LOOKAHEAD;
+        match stretches.last_mut() {
+            Some(parts) if parts[0].1.start / size == part.1.start / size => parts.push(part),
+            _ if is_full => break,
+            _ => stretches.push(vec![part]),
+        }
+    }
+    stretches.into_iter().flat_map(|parts| parts.into_iter().rev()).collect()
 }
 
 /// The first requests for `holes`. Those within `max_gap` of each other share one, under the first one's leader id,

@@ -29,7 +29,7 @@ impl Repair {
             hole.last.end.min(segment.end).saturating_sub(hole.after.end.max(segment.start))
         };
         let bytes = segment.end - segment.start;
-        log.holes().iter().map(in_segment).sum::<u64>() == bytes
+        log.holes().touching(segment.clone()).map(in_segment).sum::<u64>() == bytes
             && [0, bytes].contains(&log.skipped().bytes_in(segment.clone()))
             && !borders.any(|end| segment.start < end && end < segment.end)
     }
@@ -41,7 +41,7 @@ impl Repair {
 
     /// These gathered entries wait no longer. If they are a whole segment, a `file` may hold them already. Returns whether that is
     /// taken into the log.
-    pub fn on_released(&mut self, batches: Vec<Batch>, file: Option<u64>, cx: &mut Context) -> bool {
+    pub fn on_released(&mut self, mut batches: Vec<Batch>, file: Option<u64>, cx: &mut Context) -> bool {
         batches.iter().for_each(|batch| cx.log.gathered_mut().remove(&batch.range));
         let is_lacking = |batch: &Batch| cx.log.holes_in(&batch.range) == [batch.range];
         if let Some(file) = file.filter(|_| batches.iter().all(is_lacking)) {
@@ -49,10 +49,8 @@ impl Repair {
             return true;
         }
         let needless_to = if cx.log.is_whole() { cx.log.trim().end } else { 0 };
-        batches
-            .iter()
-            .filter(|batch| batch.range.last.end > needless_to)
-            .for_each(|it| self.fill_holes(it, cx));
+        batches.retain(|batch| batch.range.last.end > needless_to);
+        self.fill_holes(&batches, cx);
         false
     }
 }

@@ -229,3 +229,42 @@ fn a_checkpoint_of_its_own_does_not_turn_an_optional_one_into_damage() {
     repair.on_checkpoint_whole(e(4), &mut cx);
     assert!(cx.log.is_whole());
 }
+
+/// H2600. Each request costs a round trip, a save and a look at every hole.
+#[test]
+fn the_small_holes_of_a_long_backfill_share_requests() {
+    let held = holdings(&Vec::from_iter((2..=40_000).step_by(2)));
+    let mut log = Log::new(chain(40_000), held, Default::default(), e(0), e(40_000), Vec::new(), founded(3));
+    log.adopt(chain(40_000), e(0), &founded(3));
+    log.skip_from(0);
+    log.set_stage(e(40_000), Some(Stage::Aged));
+    let cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+    let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
+    repair.on_target(Members::default(), cx.now);
+    let (requests, size) = (repair.requests(&cx), repair.fetcher.window(1024) * 1024);
+    let spans = Vec::from_iter(requests.iter().map(|request| match request {
+        FetchRequest::Entries { span, .. } => span.clone(),
+        _ => panic!("{request:?}"),
+    }));
+    assert!(spans[0].end == e(39_999).end && spans.is_sorted_by(|a, b| a.start >= b.end), "{spans:?}");
+    assert!(
+        spans.len() == 16 && spans[1..].iter().all(|span| span.end - span.start >= size - 200),
+        "{spans:?}"
+    );
+}
+
+/// H2600.
+#[test]
+fn the_skipped_holes_that_one_reply_fills_share_one_save() {
+    let held = holdings(&Vec::from_iter((2..=100).step_by(2)));
+    let mut log = Log::new(chain(100), held, Default::default(), e(0), e(100), Vec::new(), founded(3));
+    log.adopt(chain(100), e(0), &founded(3));
+    log.skip_from(0);
+    let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+    let range = EntryRange { after: e(0), last: e(100) };
+    let batch = Batch { range, bytes: vec![0; range.bytes() as usize].into(), configurations: Vec::new() };
+    let first = cx.out.next_write();
+    Repair::new(&cx.config, cx.now, Vec::new()).fill_holes(&[batch], &mut cx);
+    let writes = cx.out.next_write().0 - first.0;
+    assert!(cx.log.holes().is_empty() && (51..=52).contains(&writes), "{writes} writes for 50 holes");
+}

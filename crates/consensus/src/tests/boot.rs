@@ -100,7 +100,7 @@ fn a_crash_keeps_a_node_proven_and_a_power_loss_does_not() {
 #[test]
 fn what_the_disk_lacks_against_the_memo_is_a_hole() {
     let node = boot(disk(), Some(memo(5)));
-    assert_eq!((node.condition(), node.log().holes()), (Condition::Repairing, holdings(&[4, 5]).ranges()));
+    assert_eq!((node.condition(), node.log().holes()), (Condition::Repairing, &holdings(&[4, 5])));
 }
 
 #[test]

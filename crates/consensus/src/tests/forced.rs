@@ -188,7 +188,7 @@ fn a_known_commit_counts_though_a_later_one_is_lost() {
             commit: e(2),
             ..whole(2)
         };
-        reports[0] = report(deposed, Chain::piece_together(e(0), dead.ranges().iter().copied()));
+        reports[0] = report(deposed, Chain::piece_together(e(0), dead.ranges().copied()));
         reports[1] = report(Answer { commit: e(4), ..whole(4) }, chain(4));
         reports[2] = report(Answer { acked_at_most: AckBound::of(lost), commit: lost, ..whole(0) }, named);
         let plan = plan(reports, LeaderId::default());

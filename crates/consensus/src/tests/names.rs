@@ -49,7 +49,8 @@ proptest! {
     fn a_chain_grown_backwards_is_the_same_chain(history in histories(), ends: (Pick, Pick)) {
         let stretch = history.stretch(ends);
         let mut chain = Chain::at(stretch[stretch.len() - 1]);
-        stretch.windows(2).rev().for_each(|pair| chain.push_front(EntryRange { after: pair[0], last: pair[1] }));
+        let mut earlier = stretch.windows(2).rev().map(|pair| EntryRange { after: pair[0], last: pair[1] });
+        chain.extend_back(|_| earlier.next());
         assert_eq!(chain, chain_of(&stretch));
     }
 
@@ -104,7 +105,7 @@ proptest! {
             }
         }
         held.sort_by_key(|entry| entry.end);
-        assert_eq!(history.spell(holdings.ranges().iter().copied()), held);
+        assert_eq!(history.spell(holdings.ranges().copied()), held);
 
         let (kept, holes): (Vec<_>, Vec<_>) = wanted[1..].iter().copied().partition(|e| held.contains(e));
         assert_eq!(history.spell(holdings.lacking(&chain_of(&wanted))), holes);
@@ -113,7 +114,7 @@ proptest! {
         }
         let rest = holdings.keep(|range| chain_of(&wanted).overlap(range));
         held.retain(|entry| !kept.contains(entry));
-        assert_eq!((history.spell(holdings.ranges().iter().copied()), history.spell(rest)), (kept, held));
+        assert_eq!((history.spell(holdings.ranges().copied()), history.spell(rest)), (kept, held));
     }
 
     #[test]
@@ -127,10 +128,10 @@ proptest! {
             on_disk.retain(|&old| !written.iter().any(|&new| history.collide(old, new)));
             on_disk.extend(&written);
             holdings.insert(range);
-            let claimed = history.spell(holdings.ranges().iter().copied());
+            let claimed = history.spell(holdings.ranges().copied());
             assert!(claimed.iter().all(|entry| on_disk.contains(entry)));
             assert!(written.iter().all(|entry| claimed.contains(entry)));
-            assert!(Holdings::try_from(holdings.ranges().to_vec()).is_ok());
+            assert!(Holdings::try_from(Vec::from_iter(holdings.ranges().copied())).is_ok());
         }
     }
 

@@ -464,7 +464,7 @@ fn row_4_an_entry_past_a_gap_counts_unless_it_may_be_its_leaders_torn_write() {
     };
     assert_eq!(verdict([gapped(), gapped(), whole(2), whole(2), whole(2)]), lost(&[1, 2]));
     let mut follower = gapped();
-    follower.unchained.insert(holdings(&[4]).ranges()[0]);
+    follower.unchained.insert(*holdings(&[4]).first().unwrap());
     assert_eq!(verdict([follower, whole(2), whole(2), whole(2), serving(2)]), lost(&[1]));
 }
 

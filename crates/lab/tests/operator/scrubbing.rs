@@ -5,6 +5,8 @@ use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use caulk_lab::disk::Faults;
 use caulk_server::proto::etcdserverpb::PutRequest;
+use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 const MEGABYTE: usize = 1 << 20;
@@ -71,5 +73,37 @@ fn with_a_slow_disk_and_a_small_budget_a_node_says_how_far_it_has_loaded_and_tha
     cluster.start(&[0])?;
     cluster.wait_for(&[0], "a pass", Duration::from_secs(60), |status| status.verified)?;
     ensure!(metric(&cluster[0], "caulk_scrub_overdue")? == 0.0);
+    Ok(())
+}
+
+/// A lone member has no peer to mend it, so all that it reads is spent on finding the damage.
+#[test]
+fn h2602_a_zeroed_stretch_is_not_read_again_for_each_unit_of_it() -> Result<()> {
+    let mut cluster = stopped_with(&[MEGABYTE / 2; 200])?;
+    cluster[0].args.push("--scrub-interval=2s".into());
+    cluster.start(&[0])?;
+    cluster.wait_for(&[0], "a pass", PROMISED_RECOVERY, |it| it.loaded && it.counters.scrub_passes >= 1)?;
+    cluster[0].pause();
+    let mut segments = Vec::from_iter(fs::read_dir(&cluster[0].data_dir)?.flatten().map(|file| file.path()));
+    segments.retain(|path| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"log-")));
+    segments.sort();
+    let mut zeroed = 0;
+    for path in &segments[1..segments.len() / 2] {
+        let file = fs::File::options().write(true).open(path)?;
+        let zeros = vec![0; file.metadata()?.len() as usize];
+        file.write_all_at(&zeros, 0).and_then(|()| file.sync_all())?;
+        zeroed += zeros.len();
+    }
+    ensure!(zeroed > 30 * MEGABYTE, "only {zeroed} bytes were zeroed");
+    cluster[0].resume();
+    let unpaid = || -> Result<f64> {
+        let [read, paid] =
+            cluster[0].metrics(["caulk_disk_read_bytes_total", "caulk_scrubbed_bytes_total"])?;
+        Ok(read - paid)
+    };
+    let before = unpaid()?;
+    cluster.wait_for(&[0], "damage", PROMISED_RECOVERY, |it| !it.damage.is_empty())?;
+    let times = (unpaid()? - before) / zeroed as f64;
+    ensure!(times < 6.0, "it read the stretch {times:.1} times more than it paid for");
     Ok(())
 }

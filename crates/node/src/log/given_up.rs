@@ -56,7 +56,7 @@ impl Open {
     /// Changes nothing. Entries that cannot be read are passed over.
     pub(super) fn preview(&self, context: &Context, recovery: &ForcedRecovery, from: Offset) -> Preview {
         let log = self.consensus.log();
-        let held = log.holdings().ranges().iter().chain(log.unchained().ranges());
+        let held = log.holdings().ranges().chain(log.unchained().ranges());
         let ranges = left_out(held.chain(log.left_behind_for(recovery)), recovery);
         // The effects of earlier entries are in the checkpoint that the kept history starts from.
         let page = self.page_of(context, &ranges, from.max(recovery.unbroken_from().end));
@@ -77,14 +77,14 @@ impl Open {
     /// The same, of the entries of `chain`.
     pub(super) fn keys_of(&self, context: &Context, chain: &Chain, from: Offset) -> Preview {
         let log = self.consensus.log();
-        let held = log.holdings().ranges().iter().chain(log.unchained().ranges()).chain(log.left_behind());
+        let held = log.holdings().ranges().chain(log.unchained().ranges()).chain(log.left_behind());
         self.page_of(context, &Vec::from_iter(held.filter_map(|range| chain.overlap(range))), from)
     }
 
     /// The same, of the newest entries that it holds.
     pub(super) fn last_page(&self, context: &Context) -> Preview {
         let log = self.consensus.log();
-        let held = [log.holdings().ranges(), log.unchained().ranges()].concat();
+        let held = Vec::from_iter(log.holdings().ranges().chain(log.unchained().ranges()).copied());
         let end = held.iter().map(|range| range.last.end).max().unwrap_or_default();
         self.page_of(context, &held, end.saturating_sub(UNITS_PER_PAGE * context.config.io_unit_bytes))
     }

@@ -134,8 +134,8 @@ impl Replica {
     }
 
     /// The entries that a forced recovery has gone on without, though it kept their effects. Some may have been trimmed since.
-    pub fn gaps(&self) -> &[EntryRange] {
-        self.log().map_or(&[], |log| log.gaps().ranges())
+    pub fn gaps(&self) -> Vec<EntryRange> {
+        self.log().into_iter().flat_map(|log| log.gaps().ranges()).copied().collect()
     }
 
     /// The entry after which the disk has no hole.
@@ -145,7 +145,7 @@ impl Replica {
 
     /// Whether the disk lacks older log that the node serves without. That is fetched at leisure, and may be trimmed first.
     pub fn lacks_history(&self) -> bool {
-        self.log().is_some_and(|log| log.holes().len() > log.damage().count())
+        self.log().is_some_and(|log| log.has_harmless_holes())
     }
 
     /// The entries that follow `after`, if they are still in memory. They may go past `commit`.

@@ -13,7 +13,7 @@ impl Open {
         context.report_boot(&boot);
         let (config, now) =
             (context.config.for_consensus(boot.storage.directory(), &context.sponsors), context.now());
-        let last = boot.found.holdings.ranges().last().map(|range| range.last);
+        let last = boot.found.holdings.last().map(|range| range.last);
         let damaged_after = last
             .filter(|&last| boot.found.tail.max(boot.found.corrupt) > AckBound::of(last))
             .map(|last| last.index.0);

@@ -31,7 +31,7 @@ impl Replica {
         }
         let agreeing = foreign.count(peers, peer, cluster);
         let log = open.consensus.log();
-        let has_no_log = log.holdings().ranges().is_empty() && log.unchained().ranges().is_empty();
+        let has_no_log = log.holdings().is_empty() && log.unchained().ranges().is_empty();
         if 2 * agreeing <= peers.len() || !has_no_log {
             return;
         }

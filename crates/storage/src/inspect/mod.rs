@@ -181,13 +181,12 @@ impl Inspection {
         metadata: Option<&Metadata>,
         scan: &Scan,
     ) {
-        let ranges = scan.holdings.ranges();
-        let first = ranges.first().map_or(EntryId::GENESIS, |range| range.after);
+        let first = scan.holdings.first().map_or(EntryId::GENESIS, |range| range.after);
         let (synced_to, trim) =
             metadata.map_or((first, first), |metadata| (metadata.synced_to.end(), metadata.trim));
         // A learner's `synced_to` never moves, so a trim leaves it behind.
         let from = if synced_to.end < trim.end { trim } else { synced_to };
-        let end = Chain::piece_together(from, ranges.iter().copied()).end();
+        let end = Chain::piece_together(from, scan.holdings.ranges().copied()).end();
         (self.first_index, self.last_index) = (first.index.0 + 1, end.index.0);
         self.segments = segments.all().count();
         self.bytes_verified += segments.all().map(|segment| segment.end - segment.start).sum::<u64>();
@@ -197,7 +196,8 @@ impl Inspection {
             .map(|r| r.synced_to.starting_at(trim));
         let forced_recovery = metadata.and_then(|metadata| metadata.hard_state.forced_recovery.as_ref());
         let gaps = forced_recovery.map(|it| it.gaps.clone()).unwrap_or_default();
-        let mut holes = owed.map(|chain| scan.holdings.with(&gaps).lacking(&chain)).unwrap_or_default();
+        let unheld = owed.iter().flat_map(|chain| scan.holdings.lacking(chain));
+        let mut holes = Vec::from_iter(unheld.flat_map(|range| gaps.lacking_in(range)));
         let is_skipped = |hole: &mut EntryRange| metadata.is_some_and(|it| it.skipped.covers(&hole.span()));
         for hole in holes.extract_if(.., is_skipped) {
             let (first, last) = (hole.after.index.0 + 1, hole.last.index.0);

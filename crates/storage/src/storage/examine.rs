@@ -18,7 +18,7 @@ impl Storage {
         span: Range<Offset>,
     ) -> Result<(Vec<EntryRange>, bool), Failure> {
         self.log.relist()?;
-        let findings = self.check(holdings.ranges(), span);
+        let findings = self.check(holdings.touching(span.clone()), span);
         if self.settings.only_reads {
             return Ok((findings.holes, false));
         }
@@ -34,9 +34,15 @@ impl Storage {
         self.check(unchained.ranges(), span).holes
     }
 
-    pub(super) fn check(&self, ranges: &[EntryRange], span: Range<Offset>) -> Findings {
+    pub(super) fn check<'a>(
+        &self,
+        ranges: impl IntoIterator<Item = &'a EntryRange>,
+        span: Range<Offset>,
+    ) -> Findings {
         let mut findings = Findings::default();
-        ranges.iter().for_each(|range| scan::check(&self.log.segments, range, span.clone(), &mut findings));
+        ranges
+            .into_iter()
+            .for_each(|range| scan::check(&self.log.segments, range, span.clone(), &mut findings));
         findings
     }
 

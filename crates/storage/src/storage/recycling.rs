@@ -20,7 +20,7 @@ impl Storage {
     /// The scrubber has verified what is `held`, and is about to check the blank space. A segment that was trimmed before its turn is in
     /// neither, and may have been damaged while the node was down. So a map of an earlier run no longer vouches for it.
     pub fn distrust_adopted_maps(&mut self, held: &Holdings) {
-        self.log.distrust_adopted_maps(held.ranges().first().map_or(u64::MAX, |range| range.after.end));
+        self.log.distrust_adopted_maps(held.first().map_or(u64::MAX, |range| range.after.end));
     }
 
     /// How much of the log a restart would have to read before recycling it, unless the maps are saved again.

@@ -45,16 +45,16 @@ impl Storage {
 
 fn only_in(other: &Segments, files: &[(String, u64)], used: &Scan) -> Vec<EntryRange> {
     let mut held = scan::scan(other, None, None, files, Depth::FULL).holdings;
-    used.holdings.ranges().iter().for_each(|range| held.remove(range));
-    held.ranges().to_vec()
+    used.holdings.ranges().for_each(|range| held.remove(range));
+    held.ranges().copied().collect()
 }
 
 /// The chain may be out of date. If a later leader's entry has taken the place, even its ruins are evidence.
 fn has_room_for(range: &EntryRange, used: &Segments, scan: &Scan) -> bool {
     let (span, cursor) = (range.span(), &mut Cursor::new(used));
-    let mut intact = scan.holdings.ranges().iter().chain(scan.unchained.ranges());
-    let mut starts = cursor.starts(span.clone());
+    let mut intact = scan.holdings.touching(span.clone()).chain(scan.unchained.ranges());
+    let stranger = |cursor: &mut Cursor, at| cursor.header(at).filter(|header| !range.contains(header.id));
     used.unbroken_to(span.start) >= span.end
         && !intact.any(|other| other.touches(&span))
-        && !starts.any(|at| cursor.header(at).is_some_and(|header| !range.contains(header.id)))
+        && cursor.first_in(span.clone(), stranger).is_none()
 }

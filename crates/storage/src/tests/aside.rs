@@ -27,7 +27,7 @@ fn read(node: &Node, name: &str) -> (Vec<EntryRange>, usize) {
 fn every_intact_entry_that_is_given_up_is_kept_and_routine_cuts_do_not_push_it_out() {
     let (mut node, mut entries) = long_log();
     node.flip(entries.remove(51).after.end + 70);
-    let ranges = node.metadata.holdings.ranges().to_vec();
+    let ranges = Vec::from_iter(node.metadata.holdings.ranges().copied());
     assert_eq!(node.storage.give_up(&ranges).unwrap(), entries.iter().map(EntryRange::bytes).sum::<u64>());
     (0..20).for_each(|_| node.write(Write::SetAside(ranges.clone())).unwrap());
     assert_eq!(node.disk.state().files.keys().filter(|name| name.starts_with(ASIDE_PREFIX)).count(), 1 + 8);
@@ -37,7 +37,7 @@ fn every_intact_entry_that_is_given_up_is_kept_and_routine_cuts_do_not_push_it_o
 #[test]
 fn damage_to_the_copy_costs_only_the_entries_near_it() {
     let (mut node, entries) = long_log();
-    node.storage.give_up(node.metadata.holdings.ranges()).unwrap();
+    node.storage.give_up(&Vec::from_iter(node.metadata.holdings.ranges().copied())).unwrap();
     node.disk.change(GIVEN_UP, |file| file[5000] ^= 1);
     let (left, damaged) = read(&node, GIVEN_UP);
     assert!(damaged > 0 && (entries.len() - 4..entries.len()).contains(&left.len()));
@@ -49,7 +49,7 @@ fn a_disk_that_is_short_of_room_keeps_the_first_entries_and_room_for_the_log() {
     let free = 6 * super::SEGMENT;
     node.disk.state().free_bytes = Some(free);
     let room = node.storage.view().room_to_set_aside().unwrap();
-    let kept = node.storage.give_up(node.metadata.holdings.ranges()).unwrap();
+    let kept = node.storage.give_up(&Vec::from_iter(node.metadata.holdings.ranges().copied())).unwrap();
     assert!(room < free && (room..room + 4 * BLOCK).contains(&kept));
     assert!(entries.starts_with(&read(&node, GIVEN_UP).0));
 }

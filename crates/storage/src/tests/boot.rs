@@ -149,7 +149,7 @@ fn no_copy_of_a_moved_disks_metadata_keeps_the_run_id_that_its_old_machine_knows
 #[test]
 fn a_failed_sync_of_entries_that_are_set_aside_is_a_failed_sync() {
     let mut node = filled(1);
-    let discarded = node.metadata.holdings.ranges().to_vec();
+    let discarded = Vec::from_iter(node.metadata.holdings.ranges().copied());
     node.disk.state().syncs_fail = true;
     assert!(matches!(node.write(Write::SetAside(discarded)), Err(crate::Failure::Sync(_))));
 }

@@ -1,10 +1,12 @@
-//! Repairs that share one use of the repair journal, with the power cut after every call to the disk.
+//! Heavy damage. Repairs share one use of the repair journal, with the power cut after every call to the disk.
 
 use super::disk::{Call, TestDisk};
 use super::{BLOCK, Node, SEGMENT, each, open, reopen, settings};
 use crate::Disk;
+use crate::cursor::Cursor;
 use crate::writer::REPAIR_JOURNAL;
 use caulk_consensus::{EntryRange, Rng, Write};
+use std::cell::Cell;
 
 /// `disk` after these calls and a power loss. Each block that awaited a sync is old, new or garbage.
 fn after_power_loss(disk: &TestDisk, calls: &[(String, Call)], rng: &mut Rng) -> TestDisk {
@@ -120,5 +122,27 @@ fn bad_padding_in_many_places_is_repaired_together_and_costs_no_entry() {
     for made in (0..=calls.len()).flat_map(|made| [made; 4]) {
         let disk = after_power_loss(&before, &calls[..made], &mut rng);
         assert_eq!(reopen(&disk).found.holdings, node.metadata.holdings);
+    }
+}
+
+/// A start may search gigabytes that are cut off or zeroed, before it fetches anything.
+#[test]
+fn h2603_a_search_tries_each_block_once_where_the_log_is_cut_off_or_zeroed() {
+    for is_cut in [true, false] {
+        let mut node = Node::new();
+        (0..40).for_each(|_| _ = node.append(&[BLOCK as usize]));
+        let (span, files) = (0..2 * SEGMENT, [0, SEGMENT].map(|at| node.segment(at)));
+        for name in &files {
+            let bytes = vec![0; if is_cut { 0 } else { SEGMENT as usize }];
+            node.disk.state().files.insert(name.clone(), bytes);
+        }
+        let (reader, tries) = (node.storage.view().reader(&node.metadata.holdings), Cell::new(0));
+        let look = |cursor: &mut Cursor, at| {
+            tries.set(tries.get() + 1);
+            cursor.header(at)
+        };
+        assert!(Cursor::new(&reader.segments).first_in(span.clone(), look).is_none());
+        assert!(Cursor::new(&reader.segments).last_in(span.clone(), look).is_none());
+        assert_eq!(tries.get(), 2 * span.end / BLOCK);
     }
 }

@@ -301,9 +301,9 @@ fn a_cut_erases_an_entry_that_shares_its_block_with_an_old_header() {
     let start = node.end();
     let batch = node.append_torn(&[0, 0], |_| start..start + HEADER_BYTES as u64);
     node.storage = reopen(&node.disk).storage;
-    assert_eq!(reopen(&node.disk.copy()).found.holdings.ranges().last(), each(&batch).last());
+    assert_eq!(reopen(&node.disk.copy()).found.holdings.last(), each(&batch).last());
     node.write(Write::Cut(start)).unwrap();
-    assert_eq!(reopen(&node.disk).found.holdings.ranges().last().unwrap().last.end, start);
+    assert_eq!(reopen(&node.disk).found.holdings.last().unwrap().last.end, start);
 }
 
 #[test]

@@ -51,10 +51,10 @@ fn an_entry_that_is_intact_though_its_last_byte_is_cut_off_stays_intact() {
     node.save();
     let name = node.segment(cut.last.end);
     node.disk.change(&name, |file| file.truncate(cut.last.end as usize - 1));
-    assert!(reopen(&node.disk).found.holdings.ranges()[0].contains(cut.last));
+    assert!(reopen(&node.disk).found.holdings.first().unwrap().contains(cut.last));
     // As a write further on does.
     node.disk.change(&name, |file| file.resize(file.len() + 2 * BLOCK as usize, 0));
-    assert!(reopen(&node.disk).found.holdings.ranges()[0].contains(cut.last));
+    assert!(reopen(&node.disk).found.holdings.first().unwrap().contains(cut.last));
 }
 
 #[test]
@@ -187,7 +187,7 @@ fn an_append_and_what_shows_through_its_padding_are_both_found() {
     node.write(Write::Put(older.within(&each(&older)[2]).unwrap())).unwrap();
     let both_are_found = |node: &Node| {
         let found = reopen(&node.disk).found;
-        assert_eq!(found.holdings.ranges(), [each(&newer)[0], each(&older)[2]]);
+        assert_eq!(Vec::from_iter(found.holdings.ranges().copied()), [each(&newer)[0], each(&older)[2]]);
         assert_eq!(found.unchained.ranges(), [each(&newer)[1]]);
     };
     both_are_found(&node);
@@ -196,7 +196,7 @@ fn an_append_and_what_shows_through_its_padding_are_both_found() {
     both_are_found(&node);
 
     node.write(Write::Claim(vec![each(&newer)[1]])).unwrap();
-    assert_eq!(reopen(&node.disk).found.holdings.ranges(), [newer.range]);
+    assert_eq!(Vec::from_iter(reopen(&node.disk).found.holdings.ranges().copied()), [newer.range]);
 }
 
 #[test]
@@ -225,7 +225,7 @@ fn the_padding_of_a_discarded_entry_is_not_restored_over_what_a_repair_put_there
     node.write(Write::Put(target.within(&later).unwrap())).unwrap();
     node.metadata.holdings.insert(later);
     node.save();
-    assert_eq!(reopen(&node.disk).found.holdings.ranges().last(), Some(&later));
+    assert_eq!(reopen(&node.disk).found.holdings.last(), Some(&later));
 }
 
 #[test]
@@ -328,8 +328,12 @@ fn the_rest_of_a_short_segment_gets_the_reserve() {
     for length in (0..SEGMENT).step_by(7) {
         let (mut node, batch, intact) = cut_short_on_a_full_disk(length);
         let found = reopen(&node.disk.copy()).found.holdings;
-        assert_eq!(*found.with(&intact), found, "cut to {length}");
-        for hole in intact.lacking(&node.metadata.synced_to) {
+        assert_eq!(
+            Holdings::from_iter(found.ranges().chain(intact.ranges()).copied()),
+            found,
+            "cut to {length}"
+        );
+        for hole in Vec::from_iter(intact.lacking(&node.metadata.synced_to)) {
             node.write(Write::Put(batch.within(&hole).unwrap())).unwrap();
         }
         node.append(&[100]);

@@ -55,7 +55,7 @@ fn case_d_fill_for_a_header_ends_the_log_though_later_blocks_landed() {
     let (node, [first, last]) = log();
     node.unwrite(first.after.end..first.after.end + BLOCK);
     assert_tail(&node, first.after.end, &[Unwritten], AckBound::of(first.after));
-    assert_eq!(reopen(&node.disk).found.holdings.ranges().last(), Some(&last), "it is still a copy");
+    assert_eq!(reopen(&node.disk).found.holdings.last(), Some(&last), "it is still a copy");
 }
 
 #[test]

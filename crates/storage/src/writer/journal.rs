@@ -83,11 +83,10 @@ impl Writer {
     /// `image`.
     fn keeping_intact_entries(&self, start: Offset, mut image: Vec<u8>) -> Vec<u8> {
         let (mut cursor, end) = (Cursor::new(&self.segments), start + image.len() as u64);
-        let first = cursor
-            .starts(0..start)
-            .rev()
-            .find(|&at| cursor.shows_blank(at..at + WORD as u64) || cursor.header(at).is_some());
-        for at in first.into_iter().chain(cursor.starts(start..end)) {
+        let first = cursor.last_in(0..start, |cursor, at| {
+            (cursor.shows_blank(at..at + WORD as u64) || cursor.header(at).is_some()).then_some(at)
+        });
+        for at in first.into_iter().chain((start..end).step_by(WORD)) {
             let Some(entry) = cursor.intact(at, self.segments.end()) else { continue };
             let kept = at.max(start)..(at + entry.header.padding_from() as u64).min(end);
             if !kept.is_empty() {

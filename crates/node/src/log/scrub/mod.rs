@@ -184,7 +184,7 @@ impl Open {
         };
         let bytes = match &self.scrubber.place {
             Place::Log(rest) => {
-                let ranges = log.holdings().ranges().iter();
+                let ranges = log.holdings().ranges();
                 let unread =
                     ranges.map(|it| it.last.end.min(rest.end).saturating_sub(it.after.end.max(rest.start)));
                 unread.sum::<u64>() + checkpoints(Offset::MAX)
@@ -246,11 +246,10 @@ impl Open {
         loop {
             self.scrubber.place = match self.scrubber.place.clone() {
                 Place::Log(rest) => {
-                    let ranges = log.holdings().ranges().iter();
-                    let mut held = ranges.filter(|range| !rest.is_empty() && range.touches(&rest));
+                    let mut held = log.holdings().touching(rest.clone()).filter(|_| !rest.is_empty());
                     match held.next() {
                         Some(first) => {
-                            let end = held.next_back().unwrap_or(first).last.end;
+                            let end = held.last().unwrap_or(first).last.end;
                             let rest = rest.start.max(first.after.end)..rest.end.min(end);
                             return Some(self.log_job(rest, units, size));
                         }
@@ -323,15 +322,19 @@ impl Open {
                     found.iter().for_each(|&range| suspects.insert(range));
                     // Each report costs a save, so it takes in the rest of the bout. If the node could not vote anyway, that may
                     // be as much as its thread can read again.
-                    let cost = suspects.ranges().iter().map(|it| it.bytes().max(most / SUSPECTS_PER_REPORT));
+                    let cost = suspects.ranges().map(|it| it.bytes().max(most / SUSPECTS_PER_REPORT));
                     if !is_barred {
                         limit = limit.min(bytes + UNITS_PER_BOUT * size);
                     } else if cost.sum::<u64>() >= most {
                         limit = bytes;
                     }
                 }
-                let done = verified.unwrap_or(unit);
-                // What a large entry had beyond the unit.
+                // A hole has been followed to both its ends.
+                let widen = |all: Range<Offset>, it: &EntryRange| {
+                    all.start.min(it.after.end)..all.end.max(it.last.end)
+                };
+                let done = verified.unwrap_or_else(|found| found.iter().fold(unit, widen));
+                // What a large entry or a hole had beyond the unit.
                 (0..(done.end - done.start - length) / size).for_each(|_| pace.spend(size));
                 bytes += done.end - done.start;
                 rest = if goes_forwards { done.end..rest.end } else { rest.start..done.start };
@@ -472,14 +475,13 @@ impl Open {
 
     /// Reads only these entries again, as far as they are still held.
     fn examine_suspects(&mut self, context: &mut Context, suspects: Holdings) -> Result<(), Failure> {
-        let Some((first, last)) = suspects.ranges().first().zip(suspects.ranges().last()) else {
+        let Some((first, last)) = suspects.first().zip(suspects.last()) else {
             return Ok(());
         };
         self.flush(context)?;
         let mut held = Holdings::default();
         for suspect in suspects.ranges() {
-            let ranges = self.consensus.log().holdings().ranges().iter();
-            ranges.filter_map(|range| range.overlap(suspect)).for_each(|range| held.insert(range));
+            self.consensus.log().holdings().within(*suspect).for_each(|range| held.insert(range));
         }
         self.report_damage_among(context, &held, first.after.end..last.last.end)?;
         self.flush(context)

@@ -56,9 +56,7 @@ impl Open {
     pub(in crate::log) fn owes_newest_log(&self) -> bool {
         let Place::Log(rest) = &self.scrubber.place else { return false };
         let log = self.consensus.log();
-        let is_ahead = |from| {
-            log.holdings().ranges().iter().any(|held| from < rest.end && held.touches(&(from..rest.end)))
-        };
+        let is_ahead = |from| from < rest.end && log.holdings().touching(from..rest.end).next().is_some();
         !self.scrubber.has_seen_everything() && log.unread().is_some_and(|unread| is_ahead(unread.start))
     }
 

@@ -91,8 +91,9 @@ impl Open {
     ) {
         let (log, io_unit) = (self.reader(), context.config.io_unit_bytes);
         let reader = match request {
-            FetchRequest::Entries { leader_id, .. } => {
-                self.storage.reader(&self.consensus.synced_part(&self.consensus.log().intact_of(leader_id)))
+            FetchRequest::Entries { leader_id, ref span } => {
+                let intact = self.consensus.log().intact_of(leader_id, span.clone());
+                self.storage.reader(&self.consensus.synced_part(&intact))
             }
             _ => self.reader(),
         };
