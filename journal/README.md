@@ -62,6 +62,7 @@ The entries assume that you know Raft and etcd, and these six things.
 ## Repair, and the way out of a refusal
 
 - [Repairing a log that is being trimmed](checkpoints-and-pins.md)
+- [Sets of ranges that stay cheap under heavy damage](sets-of-ranges.md)
 - [Keeping a transfer ahead of the writes](slow-transfers.md)
 - [`caulk recover`: the way out of a refusal](forced-recovery.md)
 - [What a cluster may conclude after a blackout](after-a-blackout.md)

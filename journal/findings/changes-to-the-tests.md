@@ -1143,3 +1143,17 @@ Placement goes by the machines' names, and the test's second file names them by 
 
 The test now has one machine in each rack, where any names give the same places. Its assertions are unchanged, but its cluster `a` no longer has room for keepers. It passed 32 of 32.
 The limit is real for users too: with no lock file and renamed machines, the command may not find a cluster that still runs. It always says that a person must keep the old site off.
+
+## Tests that assumed a timing
+
+Each of these failed only on a starved machine, by its staging. None demands less than before.
+
+| Test | What it assumed | What it does now |
+|---|---|---|
+| `a_flag_that_was_left_founds_nothing_more…` | It waited for the machine's note, which hid [W2610](../bugs/w2610-init-if-blank-founded-twice.md) | It does not wait, which is stricter |
+| `a_busy_clusters_catches…`, `the_record_outlasts_a_wipe…` | That ten puts take less than the window, that one of their stamps names the machine, and that no election comes before its return | It stages the drop until all three hold, and waits until every voter counts before the blackout |
+| `a_page_at_an_old_revision_reads_little_of_the_log` | That the first write is answered within 2.5 s, and that the lone node is never stuck for 3 s | It counts the age of a revision in writes, and sends a call again that was refused with `no leader` |
+| `a_large_put_over_slow_links_deposes_nobody` | That the proxy wakes on time. It never made up lost time, so the link was slower than stated | The proxy goes by deadlines |
+| Every story that begins with a landmark | That a node which serves has a leader | It waits for one |
+| `binary_values_on_new_connections_are_kept_under_tls` | That a handshake takes under a second | The lab's client allows it the call's own limit |
+| `a_script_reads_the_plan_and_accepts_it_by_name` | That the survey is over once two members are waiting | It waits until all five report the loss |

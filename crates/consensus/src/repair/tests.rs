@@ -263,8 +263,8 @@ fn the_skipped_holes_that_one_reply_fills_share_one_save() {
     let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
     let range = EntryRange { after: e(0), last: e(100) };
     let batch = Batch { range, bytes: vec![0; range.bytes() as usize].into(), configurations: Vec::new() };
-    let first = cx.out.next_write();
     Repair::new(&cx.config, cx.now, Vec::new()).fill_holes(&[batch], &mut cx);
-    let writes = cx.out.next_write().0 - first.0;
-    assert!(cx.log.holes().is_empty() && (51..=52).contains(&writes), "{writes} writes for 50 holes");
+    let writes = std::iter::from_fn(|| cx.poll_write());
+    let saves = writes.filter(|write| matches!(write, crate::Write::SaveOneCopy { .. })).count();
+    assert_eq!((cx.log.holes().is_empty(), saves), (true, 1));
 }
