@@ -94,6 +94,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Numbering the writes](numbered-writes.md)
 - [The log is the same bytes on every node](one-layout-for-every-node.md)
 - [Four copies of the metadata, one of them at rest](metadata-copies.md)
+- [Deleting goes on through restarts](deleting-through-restarts.md)
 - [Verify the newest log at a start, and the rest later](lazy-verification.md)
 - [Scrub to a deadline, and read each entry once](scrub-pacing.md)
 - [File systems that copy on write](copy-on-write.md)

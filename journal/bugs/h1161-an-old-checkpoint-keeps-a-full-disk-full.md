@@ -1,20 +1,19 @@
 # H1161: an old checkpoint keeps a full disk full
 
-**Status: open.** A test of [H1041](h1041-new-log-crowds-out-a-fetched-checkpoint.md)'s fix on five real nodes found it. Two had the stated disk and three far more,
+**Status: fixed.** A test of [H1041](h1041-new-log-crowds-out-a-fetched-checkpoint.md)'s fix on five real nodes found it. Two had the stated disk and three far more,
 with 2 MiB of retained log and a budget of 3 MB/s. It showed in five runs of five, and in three of three before that fix.
 
 **How it shows.** A member's own checkpoint finds no room, and it falls behind. Its disk stays full, and it never catches up. Nothing is lost.
 
-**For an operator.** A member that has no room for its next checkpoint keeps its old log, and may never catch up. So can one that restarts several times within seconds on a nearly full disk.
-What helps: Enlarge its disk.
-
 **Cause.** It can still rebuild the state from an old checkpoint and the log after it. So it fetches no checkpoint and makes no way, and it has no room to write one.
 Why the checkpoint's claim did not keep that room was not traced.
 
-**Lead.** Let a full node whose base is below the trim point fetch a checkpoint, and make way for it. It would give up a whole copy of the state to do so. That was not tried.
+**Fix.** A node that has no room for a segment or for its checkpoint is *exhausted.* If its own checkpoints would free nothing, it gives up the log before the trim point, provided that this frees enough,
+and that it has a live leader or a witness. It then writes or fetches a checkpoint.
 
-**Test.** Expected to fail: [`h1161_an_old_checkpoint_keeps_a_full_disk_full`](../../crates/sim/open-bugs/h1161_an_old_checkpoint_keeps_a_full_disk_full).
-It takes the room away by shrinking the disk.
+**Cost.** Until then it is damaged, and the cluster has one copy of the state less. A majority have aged a checkpoint at the trim point, so only a minority can come to this.
+
+**Tests.** `trimming/h1161_an_old_checkpoint_keeps_a_full_disk_full`, which takes the room away by shrinking the disk, and `a_full_node_gives_up_its_base_only_beside_a_peer_that_has_the_state`.
 
 ## No room for a target
 
@@ -30,6 +29,7 @@ until it has a target, and taking one needs a segment at the target's end. If it
 | Fetches wait for the deletion, which is H1292's fix | 0 | 17 |
 | That, and new entries leave four segments free meanwhile | Not run | 17 |
 
-**Lead.** Let a node take a target without a segment for its end. That segment's fill is what proves where the log ends, so this bears on every boot.
+**Fix.** A target still gets a segment for its end, since that segment's fill is what proves where the log ends. But an exhausted node first takes what it can do without out of its metadata. If the segment then
+finds no room, the next opening of the disk deletes that log although it has no target, and tries again. A jump does the same. [H2561](h2561-short-runs-fill-an-ample-disk.md)'s fix keeps most nodes from getting here.
 
-**Test.** Expected to fail: [`h1161_restarts_use_up_the_room_for_a_target`](../../crates/sim/open-bugs/h1161_restarts_use_up_the_room_for_a_target).
+**Tests.** `trimming/h1161_restarts_use_up_the_room_for_a_target`, and the tests in `crates/sim/src/script/churn.rs`, which try eight ways to fill each of four disks.

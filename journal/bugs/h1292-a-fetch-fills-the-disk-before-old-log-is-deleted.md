@@ -14,6 +14,6 @@ so the wait ends after five W and an election timeout. With 20 sizes of disk and
 **Cost.** On a nearly full disk, a repair that would have fitted can begin up to 11 s later by default. In the second script it takes 11 s, and took 2.7.
 Why that one waits to the end was not traced.
 
-Restarts during the wait can still use up the room, which is part of [H1161](h1161-an-old-checkpoint-keeps-a-full-disk-full.md).
+Restarts during the wait could still use up the room, which was part of [H1161](h1161-an-old-checkpoint-keeps-a-full-disk-full.md).
 
 **Tests.** `catching_up/h1292_a_fetch_waits_for_trimmed_log_to_be_deleted` and `catching_up/h1292_a_fetch_does_not_wait_for_a_deletion_for_ever`.

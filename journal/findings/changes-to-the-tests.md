@@ -1131,6 +1131,11 @@ still recovering. No write is taken then, as before, and the same loss is report
 with a log of 300 MB the drill found nothing, left the entry intact, and called the cluster's recovery a violation. It now searches until it has found the entry. No verdict has changed.
 Two such clusters on one machine went on before this change, and report the loss after it.
 
+## A copy of the metadata from before a jump
+
+`regressions/old_metadata_hides_no_write_after_a_jump` leaves a node with only the copy that rested through its jump, a little over W later. Since [H2560](../bugs/h2560-no-log-is-deleted-while-terms-change.md)'s fix, that copy has
+been rewritten by then, and the old log deleted. The script now puts the old copy back, and keeps the old segment by a rename that fails. Its expected output is unchanged.
+
 ## The audit's orders for a faulty disk
 
 Since 47b0e6e3 the orders had one more field than the audit sent, so a node ended as soon as a scenario steered its disk. None of those scenarios is in CI.

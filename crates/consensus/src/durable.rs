@@ -6,6 +6,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::time::Duration;
 
 /// All that a node keeps on disk besides its entries and checkpoints. It is written as one record, in several copies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +55,18 @@ pub struct Metadata {
     /// record brings no write back, so it must hide no loss. From version 3, this follows `outlived`.
     #[serde(skip)]
     pub is_blamed: bool,
+    /// R9: how much longer things must age before anything is deleted on their strength. From version 5, this comes last.
+    #[serde(skip)]
+    pub waits: Waits,
+}
+
+/// R9: what was left of the waits before a deletion when the metadata was saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    /// Where the entry of each checkpoint ends that had been read back, and how long that had yet to age.
+    pub checkpoints: Vec<(Offset, Duration)>,
+    /// Where the log began that a full save listed, and how long that save had yet to age. Oldest first.
+    pub saves: Vec<(Offset, Duration)>,
 }
 
 impl Metadata {
@@ -77,6 +90,7 @@ impl Metadata {
             reported: TermIndex::default(),
             outlived: TermIndex::default(),
             is_blamed: false,
+            waits: Waits::default(),
         }
     }
 
@@ -275,6 +289,8 @@ pub enum Write {
     },
     /// Entries that end at or before this offset may be deleted, once no copy of the metadata names them.
     DeleteLog(Offset),
+    /// Those up to this offset can wait no longer. So write each copy that still names them, whether or not it rests.
+    DeleteLogNow(Offset),
     /// Delete the checkpoint at this index.
     DeleteCheckpoint(Index),
     /// Record that this disk drops syncs, until a person says otherwise.

@@ -1,15 +1,39 @@
 //! R8 and R9: ageing checkpoints, and deleting old log and checkpoints without pulling them from under a repair.
 //!
 //! A disk can forget a checkpoint that it has just synced. So a checkpoint justifies deleting nothing until it has aged.
+//!
+//! Storage deletes log once no copy of the metadata names it. Those are refreshed in turn, but each full save lets the same one rest
+//! again. So W after a full save, whatever that gave up is deleted, and a node that is short of room makes such a save at once.
 
 use crate::context::Context;
 use crate::message::{Offer, Pin};
-use crate::{EntryId, Log, Stage, Write};
+use crate::{AckBound, EntryId, Log, Offset, Stage, Time, Write};
+
+/// On a disk that is short of room, what is left of the waits is saved so many times in W. It may take no entries, and so save nothing else.
+const SAVES_PER_WINDOW: u32 = 8;
+
+/// How pressing it is to delete.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Space {
+    /// It is not.
+    #[default]
+    Ample,
+    /// The disk could fill up before every copy of the metadata has had its turn.
+    Short,
+    /// The node cannot go on unless it frees more than its own checkpoints let it.
+    Exhausted {
+        /// To free less than this would not help.
+        lacking_bytes: u64,
+    },
+}
 
 #[derive(Default)]
 pub struct Retention {
     /// The log up to here has been handed over for deletion. It is at or before the trim point.
-    deleted: EntryId,
+    deleted: Offset,
+    /// Up to here, storage has been told to wait no longer.
+    deleted_now: Offset,
+    pub space: Space,
     /// How much of the disk is free, if it can tell.
     pub free_bytes: Option<u64>,
     /// About how much a checkpoint takes up.
@@ -18,19 +42,78 @@ pub struct Retention {
 
 impl Retention {
     /// `pins` are what peers still need of this node. Returns whether a resting copy of the metadata was refreshed.
-    pub fn do_chores(&mut self, pins: &[Pin], cx: &mut Context) -> bool {
+    pub fn do_chores(&mut self, pins: &[Pin], has_a_whole_peer: bool, cx: &mut Context) -> bool {
         age_checkpoints(cx);
-        let aged = cx.log.aged_checkpoint();
-        if cx.log.is_anchored() && !cx.is_halted() {
-            let is_log_pinned = self.delete_log(aged, pins, cx);
-            let is_checkpoint_pinned = delete_checkpoints(aged, pins, cx);
-            if is_log_pinned || is_checkpoint_pinned {
-                cx.schedule.look_at(cx.now + cx.config.election_timeout);
-            }
+        if !cx.is_halted() {
+            self.give_up(pins, has_a_whole_peer, cx);
+            self.see_deletion_through(cx);
         }
         let Some(refresh) = cx.schedule.take_save(cx.now, &cx.config) else { return false };
         cx.save_one_copy(refresh);
         refresh
+    }
+
+    /// A new chain has been saved, and its end is about to need a segment. If that finds no room, the node opens its disk again, and
+    /// has no chain. So what it can do without must be out of the metadata by then.
+    pub fn before_a_cut(&mut self, has_a_whole_peer: bool, cx: &mut Context) {
+        if self.is_exhausted() {
+            self.give_up(&[], has_a_whole_peer, cx);
+            cx.save_now();
+        }
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        matches!(self.space, Space::Exhausted { .. })
+    }
+
+    fn give_up(&mut self, pins: &[Pin], has_a_whole_peer: bool, cx: &mut Context) {
+        if !cx.log.is_anchored() {
+            // All that it lists may be evidence. The rest is what an earlier opening gave up, or what a jump has left behind.
+            let has_had_a_target = cx.evidence.bounds().is_some_and(|it| it.refilling != AckBound::default());
+            if has_had_a_target && self.is_exhausted() {
+                self.hand_over(cx.unlisted_before(), cx);
+            }
+            return;
+        }
+        let aged = cx.log.aged_checkpoint();
+        let is_log_pinned = self.delete_log(aged, pins, cx);
+        let is_checkpoint_pinned = delete_checkpoints(aged, pins, cx);
+        let is_stuck = self.is_stuck(cx);
+        if is_stuck && has_a_whole_peer {
+            self.give_up_before(cx.log.trim(), cx);
+        }
+        if is_log_pinned || is_checkpoint_pinned || is_stuck {
+            cx.schedule.look_at(cx.now + cx.config.election_timeout);
+        }
+    }
+
+    /// Whether waiting will free nothing, and the trimmed log that leads on from this node's checkpoint would free enough.
+    fn is_stuck(&self, cx: &Context) -> bool {
+        let Space::Exhausted { lacking_bytes } = self.space else { return false };
+        let will_free =
+            self.soon_deleted(&cx.log).is_some_and(|to| cx.countdowns.first_segment_end <= to.end);
+        let (start, trim) = (cx.log.chain().start().end, cx.log.trim().end);
+        !will_free && trim > start && trim - start >= lacking_bytes
+    }
+
+    fn see_deletion_through(&mut self, cx: &mut Context) {
+        let end = cx.countdowns.aged_start(cx.now).min(self.deleted);
+        if end > self.deleted_now && cx.countdowns.first_segment_end <= end {
+            self.deleted_now = end;
+            cx.delete_log_now(end);
+        }
+        let deadline = cx.countdowns.deadline(cx.now);
+        cx.schedule.look_at(deadline);
+        if self.space == Space::Ample {
+            return;
+        }
+        if cx.countdowns.would_time(self.deleted.min(cx.unlisted_before())) {
+            cx.out.save();
+        }
+        let is_ageing = cx.log.checkpoints().iter().any(|held| matches!(held.stage, Stage::Verified { .. }));
+        if is_ageing || deadline < Time::MAX {
+            cx.schedule.save_within(cx.now, cx.config.fsync_window / SAVES_PER_WINDOW);
+        }
     }
 
     /// How far the log may be deleted once this node's `own` checkpoint has aged, pins apart.
@@ -82,11 +165,15 @@ impl Retention {
         let Some(fetched) = offer.checkpoints.iter().copied().rfind(is_fetched) else { return };
         let limits = [fetched, log.trim(), offer.history.trim];
         let start = limits.into_iter().min_by_key(|entry| entry.end).unwrap_or(fetched);
-        if !log.chain().contains(start) {
-            return;
+        if log.chain().contains(start) {
+            self.give_up_before(start, cx);
         }
+    }
+
+    /// Deletes the log and the checkpoints before `start`, although this node has no checkpoint that stands for them.
+    fn give_up_before(&mut self, start: EntryId, cx: &mut Context) {
         // The newest whole one stays. It has chunks to give, and `caulk recover` could go back to it.
-        let older = log.checkpoints().iter().filter(|held| held.at.end < start.end);
+        let older = cx.log.checkpoints().iter().filter(|held| held.at.end < start.end);
         // One that has yet to be read back may turn out to be a base.
         if older.clone().any(|held| held.stage == Stage::Written) {
             return;
@@ -98,11 +185,17 @@ impl Retention {
     }
 
     fn delete_up_to(&mut self, start: EntryId, cx: &mut Context) {
-        if start.end > self.deleted.end {
+        if start.end > self.deleted {
             cx.log.forget_up_to(start);
-            self.deleted = start;
             cx.schedule.save_soon(cx.now);
-            cx.out.write(Write::DeleteLog(start.end));
+            self.hand_over(start.end, cx);
+        }
+    }
+
+    fn hand_over(&mut self, end: Offset, cx: &mut Context) {
+        if end > self.deleted {
+            self.deleted = end;
+            cx.out.write(Write::DeleteLog(end));
         }
     }
 }

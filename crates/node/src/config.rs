@@ -143,6 +143,15 @@ impl Config {
         parts.into_iter().fold(17 * self.segment_bytes, u64::saturating_add)
     }
 
+    /// What it needs besides, if the log grows by so many bytes a second. That can be twice what clients write.
+    ///
+    /// Old log waits for a checkpoint to age, and then for each resting copy of the metadata. The checkpoints that are ageing take up
+    /// the rest. With the defaults it comes to 15 s of the log.
+    pub fn disk_bytes_for_writes(&self, log_bytes_per_second: u64) -> u64 {
+        let time = 6 * self.fsync_window + 2 * self.election_timeout + Duration::from_secs(1);
+        (log_bytes_per_second as f64 * time.as_secs_f64()) as u64
+    }
+
     /// `retain_bytes`, or what `retain_time` may keep if that is more.
     pub fn most_retained_bytes(&self) -> u64 {
         if self.retain_time.is_zero() {

@@ -143,8 +143,9 @@ pub fn read_file(disk: &dyn Disk, file: &dyn File, copy: usize) -> io::Result<Op
     let (reported, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     let (outlived, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     (stored.metadata.reported, stored.metadata.outlived) = (reported, outlived);
-    (stored.metadata.is_blamed, stored.metadata.hard_state.incarnations) =
-        postcard::from_bytes(rest).unwrap_or_default();
+    let (later, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+    (stored.metadata.is_blamed, stored.metadata.hard_state.incarnations) = later;
+    stored.metadata.waits = postcard::from_bytes(rest).unwrap_or_default();
     let copied = !file.origin()?.may_be(stored.origin) || subvolume::is_elsewhere(disk, stored.directory)?;
     Ok(Some(Copy { number: copy, version, stored, copied, overlong: false, length: bytes.len() as u64 }))
 }
@@ -182,8 +183,13 @@ impl Summary {
         let MetadataFile { sequence, metadata, .. } = stored;
         // A boot reads on from `synced_to` to learn where the log ended, unless the node is open-ended anyway. A learner
         // always is, and its `synced_to` never moves.
+        let starts = metadata.holdings.ranges().map(|range| range.after.end);
+        let listed_from = starts.fold(metadata.trim.end, Offset::min);
         let log_start = if metadata.acked_at_most == Some(AckBound::OPEN_ENDED) {
-            metadata.holdings.ranges().map(|range| range.after.end).fold(metadata.trim.end, Offset::min)
+            listed_from
+        } else if metadata.refilling != AckBound::default() {
+            // Nor does that of a node which never finishes its recovery. But its target has saved what the old end showed.
+            listed_from.max(metadata.synced_to.start().end)
         } else {
             metadata.synced_to.start().end
         };
@@ -203,6 +209,15 @@ impl Summary {
     /// R11: a node that is left with this copy would lead alone, and ask nobody.
     fn is_outgrown_by(&self, metadata: &Metadata) -> bool {
         self.is_lone && !is_lone(metadata)
+    }
+}
+
+/// A last field, which takes no bytes unless it is wanted.
+struct OnlyIf<T>(bool, T);
+
+impl<T: Serialize> Serialize for OnlyIf<T> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.0 { self.1.serialize(serializer) } else { serializer.serialize_unit() }
     }
 }
 
@@ -329,6 +344,15 @@ impl Writer {
         self.copies.iter().flatten().map(|copy| copy.log_start).min().unwrap_or(0)
     }
 
+    /// Brings every copy up to date that would keep `log_start` below `end`.
+    pub fn refresh_below(&mut self, disk: &dyn Disk, end: Offset) -> Result<(), Failure> {
+        assert!(self.has_saved, "there is nothing to write yet");
+        let end = end.min(self.next_log_start());
+        let is_behind = |&copy: &usize| self.copies[copy].as_ref().is_some_and(|it| it.log_start < end);
+        let behind = Vec::from_iter(self.oldest_first().into_iter().filter(is_behind));
+        behind.into_iter().try_for_each(|copy| self.write(disk, copy))
+    }
+
     /// What `log_start` will be once every copy is up to date.
     pub fn next_log_start(&self) -> Offset {
         Summary::of(&self.stored, 0).log_start
@@ -387,7 +411,8 @@ impl Writer {
     fn content(&self) -> impl Serialize {
         let Metadata { hard_state, passed_on, reported, outlived, is_blamed, .. } = &self.stored.metadata;
         let later = (outlived, is_blamed, &hard_state.incarnations);
-        (&self.stored, &hard_state.aged_logs, passed_on, reported, later)
+        let waits = OnlyIf(self.version >= Version::FIFTH, &self.stored.metadata.waits);
+        (&self.stored, &hard_state.aged_logs, passed_on, reported, later, waits)
     }
 
     fn write(&mut self, disk: &dyn Disk, copy: usize) -> Result<(), Failure> {

@@ -171,6 +171,18 @@ impl Context {
         }
     }
 
+    /// R9: no entry before this is listed in the metadata, or owed to anybody.
+    pub fn unlisted_before(&self) -> Offset {
+        self.log.intact().map(|range| range.after.end).fold(self.log.trim().end, Offset::min)
+    }
+
+    /// That may write the copy which was resting, so the others must now rest in its place.
+    pub fn delete_log_now(&mut self, end: Offset) {
+        self.save_one_copy(false);
+        self.out.write(Write::DeleteLogNow(end));
+        self.schedule.on_saved(self.now, &self.config);
+    }
+
     /// The metadata forgets the checkpoint first, or a crash would leave it looking damaged.
     pub fn delete_checkpoint(&mut self, at: EntryId) {
         self.log.set_stage(at, None);
@@ -192,6 +204,7 @@ impl Context {
         self.write_memo();
         let metadata = self.metadata_to_save();
         self.out.write(Write::Save(metadata));
+        self.countdowns.on_save_queued(self.unlisted_before());
         self.schedule.on_saved(self.now, &self.config);
     }
 
@@ -212,7 +225,7 @@ impl Context {
     }
 
     pub fn restart_schedule(&mut self) {
-        self.schedule = SaveSchedule::new(self.now);
+        (self.schedule, self.countdowns) = (SaveSchedule::new(self.now), Default::default());
     }
 
     /// The most that an unproven node may have acknowledged, for its next boot.
@@ -231,7 +244,8 @@ impl Context {
     }
 
     fn metadata_to_save(&mut self) -> Box<Metadata> {
-        let metadata = self.metadata();
+        let mut metadata = self.metadata();
+        metadata.waits = self.countdowns.for_saving(&self.log, self.now);
         self.ageing.named = Some(metadata.synced_to.end()).filter(|&end| end == self.log.end());
         metadata
     }
@@ -270,6 +284,7 @@ impl Context {
             reported: if_unnamed(self.evidence.owed(era)),
             outlived: self.evidence.outlived(),
             is_blamed: self.evidence.is_blamed(),
+            waits: Default::default(),
         })
     }
 
@@ -314,6 +329,7 @@ impl Context {
     pub fn begin_sync(&mut self) -> WriteNumber {
         let write = self.out.begin_sync(self.now, (self.hard.era(), self.term()));
         self.schedule.on_sync_begun(write);
+        self.countdowns.on_sync_begun(write);
         // R13: a trio's logs may have to deny a commit (R5), and one that was misplaced shows only if `synced_to` names it.
         let named = self.ageing.named.take();
         let end = if self.hard.records().names_a_trio() { named } else { Some(self.log.end()) };
@@ -338,6 +354,8 @@ impl Context {
             self.schedule.note_sync_time(took);
         }
         self.schedule.on_synced(write, now);
+        self.countdowns.on_synced(write, now + window);
+        self.schedule.look_at(self.countdowns.deadline(now));
         let Carried { end, entries, metadata } = std::mem::take(&mut self.ageing.in_flight);
         if let Some(end) = entries {
             self.ageing.entries.on_synced(end, now, window);

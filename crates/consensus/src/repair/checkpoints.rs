@@ -9,7 +9,7 @@ use std::ops::Range;
 
 /// Unfinished checkpoints that are repaired at a time. As many hopeless ones may be kept besides, for their chunks.
 pub(super) const MAX_UNFINISHED: usize = 3;
-/// Log is deleted within so many W, unless another checkpoint is taken on, whose save makes the wait begin again.
+/// Log is deleted within so many W.
 const WINDOWS_TO_DELETE: u32 = 5;
 
 impl Repair {
@@ -20,7 +20,10 @@ impl Repair {
             let is_passed = |old: &EntryId| old.end < at.end && cx.log.is_optional(*old);
             let passed = Vec::from_iter(cx.log.unfinished().filter(is_passed));
             passed.into_iter().for_each(|old| cx.delete_checkpoint(old));
-            cx.log.set_stage(at, Some(Stage::Verified { aged_at: cx.now + cx.config.fsync_window }));
+            let resumed =
+                cx.countdowns.take_checkpoint(at).filter(|_| cx.log.stage(at) == Some(&Stage::Written));
+            let aged_at = resumed.unwrap_or(cx.now + cx.config.fsync_window);
+            cx.log.set_stage(at, Some(Stage::Verified { aged_at }));
             (self.wants_rebuild, self.progress_at) = (false, cx.now);
             cx.schedule.look_at(cx.now);
             cx.schedule.save_soon(cx.now);

@@ -118,6 +118,10 @@ impl Repair {
         self.fetcher.widen();
     }
 
+    pub fn has_witnesses(&self) -> bool {
+        !self.witnesses.is_empty()
+    }
+
     /// R5: while this holds, only entries that are not known to be committed are fetched. Writes may be waiting for those alone.
     pub fn put_off_commits(&mut self, holds: bool) {
         self.puts_off_commits = holds;

@@ -144,6 +144,7 @@ struct Context {
     ran_out: Option<RanOut>,
     /// When that first happened, since the node was last proven and whole.
     full_since: Option<Time>,
+    has_warned_of_disk_size: bool,
     unsaved_damage: UnsavedDamage,
     /// Since the disk was last opened only to be read.
     has_failed_to_read: Arc<AtomicBool>,
@@ -234,6 +235,7 @@ impl Replica {
             lacks_memo: false,
             ran_out: None,
             full_since: None,
+            has_warned_of_disk_size: false,
             unsaved_damage: UnsavedDamage::default(),
             has_failed_to_read: Arc::default(),
             capacities: Capacities::default(),

@@ -231,10 +231,16 @@ impl Story {
     }
 
     pub fn fill_key(&mut self, key: u64, bytes: u64) -> Result<()> {
+        let member = self.server(NodeSet::default())?;
+        let id = self.send_fill(member, key, bytes);
+        self.await_answer(member, id)?;
+        Ok(self.world.run_for(millis(100))?)
+    }
+
+    pub fn send_fill(&mut self, member: NodeId, key: u64, bytes: u64) -> RequestId {
         let value = signed(self.world.clients.next_id(), &vec![b'.'; bytes as usize]);
         let put = Put { key: format!("fill{key}").into(), value, ..Put::default() };
-        self.call(self.server(NodeSet::default())?, linearizable(Op::Put(put)))?;
-        Ok(self.world.run_for(millis(100))?)
+        self.send(member, linearizable(Op::Put(put)))
     }
 
     /// Opens a watch on each node. Nobody reads it, or opens it again once it has ended. It begins now, or `from` a revision.

@@ -7,6 +7,7 @@
 
 mod args;
 mod calls;
+mod churn;
 mod commands;
 mod crowds;
 mod fetching;
@@ -193,6 +194,7 @@ impl Story {
                 args.number("bytes")?.unwrap_or(284),
                 args.number("keys")?.unwrap_or(8),
             )?,
+            "churn" => return self.churn(args, nodes),
             "follow-log" => return self.follow_log(args),
             "links-accept" => world.network.most_bytes = args.number("bytes")?.map(|bytes| bytes as usize),
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,

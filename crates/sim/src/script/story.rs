@@ -97,6 +97,7 @@ impl Story {
             receipts: BTreeMap::new(),
         };
         story.world.clients.wind_down(false);
+        story.world.disk_use.grace = None;
         story.world.found()?;
         story.world.run_for(millis(1000))?;
         if !args.has("left-alone") {

@@ -1,5 +1,6 @@
 //! The event loop: it feeds real nodes, carries out what they ask, and shows each step to the oracle.
 
+mod disk_use;
 mod eras;
 mod indexes;
 mod lease_clock;
@@ -63,6 +64,7 @@ pub struct World {
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
     leaders: Leaders,
+    pub disk_use: disk_use::DiskUse,
 }
 
 /// A member's machine, and its process if one runs.
@@ -153,6 +155,7 @@ impl World {
             scheduled: 0,
             old_indexes: Vec::new(),
             leaders: Leaders::default(),
+            disk_use: Default::default(),
             steps: 0,
             open_bugs: Default::default(),
             slowest_recovery: Duration::ZERO,
@@ -289,6 +292,7 @@ impl World {
             },
             Event::Input { .. } | Event::Job { .. } => {}
             Event::Clients => {
+                self.check_disk_use()?;
                 let awake = self.running().filter(|m| self[m].process.as_ref().is_some_and(|p| !p.paused));
                 let leaders = self.those(|status| status.role == Role::Leader).filter(|m| awake.contains(m));
                 for (member, input) in self.clients.act(self.now, awake, leaders) {

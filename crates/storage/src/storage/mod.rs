@@ -299,6 +299,10 @@ impl Storage {
             }
             Write::MarkDropsSyncs => drops_syncs::mark(&*disk)?,
             Write::DeleteLog(end) => self.deletable_to = end,
+            Write::DeleteLogNow(end) => {
+                self.metadata.refresh_below(&*disk, end.min(self.deletable_to))?;
+                self.delete_log()?;
+            }
             Write::DeleteCheckpoint(at) => self.delete_checkpoint(&checkpoint::name_at(at))?,
         }
         Ok(())
@@ -384,7 +388,9 @@ impl Storage {
     /// what it names must not look lost.
     fn delete_log(&mut self) -> Result<(), Failure> {
         let recyclable_bytes = if self.may_recycle() { self.settings.recyclable_bytes } else { 0 };
-        let end = self.deletable_to.min(self.metadata.log_start());
+        // The last segment stays even if the log is to end beyond it, since a boot needs blank space to find an end.
+        let end =
+            self.deletable_to.min(self.metadata.log_start()).min(self.log.segments.end().saturating_sub(1));
         self.retired.extend(self.log.retire_up_to(end, recyclable_bytes)?);
         Ok(())
     }

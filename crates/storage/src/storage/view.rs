@@ -223,7 +223,23 @@ impl View {
 
     /// Whether deleting the log up to `end` would free a segment.
     pub fn has_segment_before(&self, end: Offset) -> bool {
-        self.segments.all().next().is_some_and(|first| first.end <= end)
+        self.first_segment_end() <= end
+    }
+
+    /// It is [`Offset::MAX`] unless another segment follows, since the last is never deleted.
+    pub fn first_segment_end(&self) -> Offset {
+        let first = self.segments.all().next().filter(|first| first.end < self.segments.end());
+        first.map_or(Offset::MAX, |first| first.end)
+    }
+
+    /// How much of the disk will be free again once the resting copies of the metadata allow.
+    pub fn deletable_bytes(&self) -> u64 {
+        self.bytes_before(self.deletable_to)
+    }
+
+    /// The size of the segments that end by `end`.
+    pub fn bytes_before(&self, end: Offset) -> u64 {
+        self.segments.all().take_while(|segment| segment.end <= end).map(|it| it.end - it.start).sum()
     }
 
     /// How many bytes of entries can be set aside, if the disk can tell. The rest is left for the node to run on.

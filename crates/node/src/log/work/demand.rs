@@ -37,16 +37,26 @@ pub(super) struct Want {
 }
 
 impl Demand {
-    pub fn measure(&mut self, now: Time, end: Offset, config: &Config, free_bytes: Option<u64>) {
+    /// Now and then this returns how many bytes a second the log has grown by.
+    pub fn measure(
+        &mut self,
+        now: Time,
+        end: Offset,
+        config: &Config,
+        free_bytes: Option<u64>,
+    ) -> Option<u64> {
+        let mut rate = None;
         let (at, old_end) = *self.measured.get_or_insert((now, end));
         if now >= at + STOCK_LASTS {
             let grown = end.saturating_sub(old_end) as f64 * STOCK_LASTS.div_duration_f64(now - at);
             self.stock_bytes = (grown as u64).min(config.segments_in_stock * config.segment_bytes);
             self.measured = Some((now, end));
+            rate = Some(grown as u64 / STOCK_LASTS.as_secs());
         }
         if free_bytes.is_some_and(|free| free < FREE_SEGMENTS_FOR_STOCK * config.segment_bytes) {
             self.stock_bytes = 0;
         }
+        rate
     }
 
     /// Call it in each step, with the `room` that the log has left. A node `is_behind` until it has all the log and its state.

@@ -11,6 +11,7 @@ mod late_spare;
 mod maps;
 mod room;
 mod slices;
+mod space;
 mod tasks;
 
 pub use backfill::Backfill;

@@ -11,7 +11,7 @@ use crate::api::Level;
 use crate::job::Priority;
 use crate::log::{Context, Open};
 use crate::packet::Packet;
-use caulk_consensus::{Member, Offset, RoleName, Task, Time};
+use caulk_consensus::{Member, Offset, RoleName, Space, Task, Time};
 use caulk_storage::{Failure, HEADER_BYTES, Spare};
 use std::ops::Range;
 use std::sync::Arc;
@@ -52,6 +52,7 @@ pub struct Room {
     deletion: Deletion,
     /// A job is finding out the disk's capacity.
     is_measuring: bool,
+    space: Space,
     /// The stock has been given up because an earlier opening ran out of room.
     has_shed_stock: bool,
 }
@@ -193,11 +194,13 @@ impl Open {
             // Trimmed segments take up no more for being put in stock early.
             let early = self.storage.room().saturating_sub(context.config.usual_room_bytes());
             let recyclable = context.config.recyclable_bytes().saturating_add(context.scaled_trim_bytes);
-            self.storage.set_recyclable_bytes(recyclable.saturating_sub(early));
+            let recyclable = if context.full_since.is_some() { 0 } else { recyclable.saturating_sub(early) };
+            self.storage.set_recyclable_bytes(recyclable);
             self.room.lacks_for_checkpoint &= !self.consensus.log().is_whole();
             let (now, segment) = (context.now(), context.config.segment_bytes);
             context.ran_out.take_if(|it| it.may_be_over(now, self.storage.free_bytes(), segment));
             context.full_since.take_if(|_| self.consensus.is_proven() && self.consensus.log().is_whole());
+            self.room.space = self.space(context, self.room.free_bytes);
             if self.is_pressed(context) {
                 self.release_space(context);
             } else if !self.can_spare(context, 0) {
@@ -208,10 +211,13 @@ impl Open {
             }
             if self.room.is_left() && self.consensus.is_serving() {
                 let (end, free) = (self.consensus.log().end().end, self.storage.free_bytes());
-                self.room.demand.measure(now, end, &context.config, free);
+                if let Some(rate) = self.room.demand.measure(now, end, &context.config, free) {
+                    self.compare_with_stated_size(context, rate);
+                }
                 self.storage.renew_reserve();
             }
         }
+        self.consensus.set_space(self.room.space, self.storage.first_segment_end());
         Ok(())
     }
 
