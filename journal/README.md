@@ -43,6 +43,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [The moving gate: keepers on power-safe disks](the-moving-gate.md)
 - [A note of each commit for the keepers](commit-notes.md)
 - [Backstops, which close K1 beside one power-safe disk](backstops.md)
+- [A backstop is proof only if it is whole](a-whole-backstop.md)
 - [A keeper's disk, and how a leader feeds it](a-keepers-disk-and-feed.md)
 - [The consensus core, in parts that own their state](core-in-parts.md)
 - [The replica in parts](replica-in-parts.md)

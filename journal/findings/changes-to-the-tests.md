@@ -1125,6 +1125,17 @@ took it for new, since an empty one had been mounted in between. It now asks whe
 With the fix of [H2260](../bugs/h2260-voters-asked-each-other-for-what-only-a-keeper-had.md), three members of `a_member_that_skipped_an_entry_is_no_witness_for_it` are waiting at its second look, where they were
 still recovering. No write is taken then, as before, and the same loss is reported.
 
+## Both backstops are waited for, and their shelves have heads
+
+Since [L2440](../bugs/l2440-one-of-two-backstops-had-no-writes.md), a commit waits for the slower of two backstops. `one_adds_no_round_trip` had two, and its mean rose from 3.8 to 4.08 ms, against a bound of 4 ms.
+That is the fix's cost. The script now has one backstop and the same bounds. `two_add_only_the_slower_of_their_syncs` has two, with **a looser bound** of 4.25 ms, which a second round trip (5.4 ms) would still break.
+
+`l2261_a_keeper_releases_nothing_that_every_voter_has_skipped` no longer reached its fault. Its link took longer than a fetch may, so a millisecond decided whether the voters skipped the gap or surveyed again, and the
+heads moved that millisecond. The link is now half as slow, and the gap four times as long. Its demands are unchanged, and it still catches `skipped-entries-are-released`.
+
+The unit test `what_a_forced_recovery_gave_up_shows_no_loss_in_the_next_era` demanded that a keeper say nothing to an earlier era, which was [L2441](../bugs/l2441-a-keeper-was-deaf-to-voters-that-dropped-an-era.md).
+It now demands that the keeper's only reply tells of its era. The oracle took a commit for backed if any keeper had heard of it. It now looks for the entry's bytes on the disk of a backstop.
+
 ## The drill did not find the entry that it was to ruin
 
 `rack-outage` ruins every copy of one entry in its doomed clusters, which must then refuse. It looked for that entry in the newest 64 MiB of segments. A node now keeps up to ten empty segments ready beyond its log, so

@@ -1,6 +1,8 @@
 //! What voters and keepers say to each other. It carries R4's nonces.
 
-use crate::{Batch, Configurations, EntryId, Introduction, LeaderId, RunId, TermIndex, Unchained};
+use crate::{
+    Batch, Configurations, DirectoryId, EntryId, Introduction, LeaderId, RunId, TermIndex, Unchained,
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -66,6 +68,9 @@ pub struct Tail {
     /// So is this: `end` covers every commit that any run of this keeper was counted for.
     #[serde(skip)]
     pub covers_all_runs: bool,
+    /// And from version 5, this. See [`crate::KeeperState::directory`].
+    #[serde(skip)]
+    pub directory: Option<DirectoryId>,
     /// The highest entry that it knows of. This run has acknowledged none beyond.
     pub end: EntryId,
     /// The highest that it knows to be committed. It names none if its directory is blank, or is not wholly read. A survey has then not
@@ -108,6 +113,13 @@ impl PastRuns {
     pub(crate) fn note_move(&mut self, run: RunId, to: TermIndex) {
         self.erase_gate(run);
         remember(&mut self.moving, (run, to));
+    }
+
+    /// The last run before the `present` one has moved its gate at least to `end`, if it had one that moved.
+    pub(crate) fn note_last_move(&mut self, present: RunId, end: TermIndex) {
+        if let Some((_, at)) = self.moving.iter_mut().find(|(run, _)| *run != present) {
+            *at = end.max(*at);
+        }
     }
 
     pub(crate) fn note_stop(&mut self, run: RunId) {

@@ -186,6 +186,8 @@ pub enum Reply {
     KeptOnSafeDisk(Box<Kept>, TermIndex),
     /// Since version 4: as `TailWithRuns`, and its [`crate::PastRuns::moving`].
     TailOnSafeDisk(Box<Tail>, crate::PastRuns, bool, crate::MovingGates),
+    /// Since version 5: as `TailOnSafeDisk`, and its [`Tail::directory`].
+    TailOfDirectory(Box<Tail>, crate::PastRuns, bool, crate::MovingGates, DirectoryId),
 }
 
 impl Body {
@@ -204,6 +206,10 @@ impl Body {
 impl From<Tail> for Reply {
     fn from(mut tail: Tail) -> Reply {
         match (std::mem::take(&mut tail.past), tail.covers_all_runs) {
+            (mut past, covers_all_runs) if let Some(directory) = tail.directory => {
+                let moving = std::mem::take(&mut past.moving);
+                Reply::TailOfDirectory(Box::new(tail), past, covers_all_runs, moving, directory)
+            }
             (past, false) if past == Default::default() => Reply::Tail(Box::new(tail)),
             (mut past, covers_all_runs) if !past.moving.is_empty() => {
                 let moving = std::mem::take(&mut past.moving);
@@ -500,7 +506,8 @@ impl Message {
                     | Reply::AnswerWithStamps(..)
                     | Reply::Tail(_)
                     | Reply::TailWithRuns(..)
-                    | Reply::TailOnSafeDisk(..),
+                    | Reply::TailOnSafeDisk(..)
+                    | Reply::TailOfDirectory(..),
                 ..
             } | Body::Stale(_)
                 | Body::Note(Note::Fetched(_) | Note::Refused { .. })

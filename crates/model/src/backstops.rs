@@ -2,6 +2,7 @@
 //!
 //! This search is exhaustive. The leader appends writes and changes of the keepers' duties, and may be replaced by one with a shorter log.
 //! After each step every voter may lose power and drop all that has not aged, and any keeper may stay away from the survey.
+//! If the survey takes the keepers' word for proof that nothing is missing, no write at all may be lost.
 
 use std::collections::BTreeSet;
 
@@ -28,6 +29,10 @@ enum Rule {
     WaitsOnlyForSettled,
     /// It waits for none.
     WaitsForNone,
+    /// One backstop's disk is proof, though the other keeper is on duty too.
+    OneOfTwoIsProof,
+    /// So is that of a keeper whose duty is changing.
+    ChangingIsProof,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -157,10 +162,22 @@ impl State {
         KEEPERS.into_iter().all(|keeper| !is_awaited(keeper) || self.shown[keeper] <= best)
     }
 
+    /// Whether the keepers would pass for proof that nothing beyond `best` was committed.
+    fn is_proof(&self, best: usize, stray: Option<Duties>, rule: Rule) -> bool {
+        let at_end = stray.unwrap_or(self.log[best]);
+        let denies = |keeper: usize| at_end[keeper] == Duty::Backstop && self.shown[keeper] <= best;
+        let has_one = at_end.contains(&Duty::Backstop)
+            || rule == Rule::ChangingIsProof && at_end.contains(&Duty::Changing);
+        has_one && self.may_lose_in_silence(best, stray, rule)
+            || rule == Rule::OneOfTwoIsProof && KEEPERS.into_iter().any(denies)
+    }
+
     fn is_safe(&self, rule: Rule) -> bool {
-        (self.aged..self.promised).all(|best| {
+        (self.aged..self.revealed).all(|best| {
             let stray = self.fork.filter(|&(first, _)| first == best + 1).and_then(|(_, stray)| stray);
-            !self.may_lose_in_silence(best, None, rule) && !self.may_lose_in_silence(best, stray, rule)
+            let breaks_the_promise =
+                |stray| best < self.promised && self.may_lose_in_silence(best, stray, rule);
+            ![None, stray].into_iter().any(|it| breaks_the_promise(it) || self.is_proof(best, it, rule))
         })
     }
 }
@@ -201,4 +218,9 @@ fn each_rule_for_changing_backstops_is_needed() {
         Rule::WaitsForNone,
     ];
     assert_eq!(weakened.map(is_safe), [false; 6]);
+}
+
+#[test]
+fn only_all_the_keepers_on_duty_are_proof_and_only_if_one_is_settled() {
+    assert_eq!([Rule::OneOfTwoIsProof, Rule::ChangingIsProof].map(is_safe), [false; 2]);
 }

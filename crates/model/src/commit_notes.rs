@@ -14,6 +14,8 @@ enum Rule {
     NotesReplaceSaves,
     /// A keeper that knows a commit counts as heard, though its directory is not mounted.
     MemoryStandsForTheDisk,
+    /// L2443: it shows a later leader only what it was asked to save.
+    ShowsOnlyWhatWasSaved,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +63,10 @@ impl State {
         if self.is_acknowledged && !self.is_unmounted && self.goes_on(self.in_memory.max(self.noted), rule) {
             return Err("a keeper that kept its power knew nothing");
         }
+        let shown = if rule == Rule::ShowsOnlyWhatWasSaved { self.on_disk } else { self.in_memory };
+        if self.in_memory == LAST && shown < LAST {
+            return Err("a keeper that returned late hid what it knew");
+        }
         Ok(())
     }
 }
@@ -78,6 +84,7 @@ fn search(rule: Rule) -> Result<(), &'static str> {
 fn a_note_of_the_commit_adds_evidence_and_replaces_none() {
     assert_eq!(search(Rule::Whole), Ok(()));
     assert_eq!(search(Rule::RepliesFirst), Err("a keeper that kept its power knew nothing"));
+    assert_eq!(search(Rule::ShowsOnlyWhatWasSaved), Err("a keeper that returned late hid what it knew"));
     assert_eq!(search(Rule::NotesReplaceSaves), Err("a saved commit was lost in silence"));
     assert_eq!(search(Rule::MemoryStandsForTheDisk), Err("a saved commit was lost in silence"));
 }

@@ -45,21 +45,36 @@ pub fn set_aside(
     unit: u64,
     max_bytes: u64,
 ) -> Result<u64, Failure> {
-    let disk = &*segments.disk;
-    let name = next_name(disk, reason)?;
-    let write = || {
-        let (file, mut length, mut kept) = (disk.create(&name)?, 0, 0);
+    write_file(&*segments.disk, reason, |add| {
+        let mut kept = 0;
         for range in ranges {
             let (mut cursor, mut at) = (Cursor::towards(segments, range.last.end), range.after.end);
             while kept < max_bytes
                 && let Some(batch) = cursor.batch_in(range, at..range.last.end, unit.min(max_bytes - kept))
             {
-                let sealed = envelope::seal(Purpose::Aside, &batch, disk.block_bytes());
-                file.write(length, &sealed)?;
-                (at, length, kept) =
-                    (batch.range.last.end, length + sealed.len() as u64, kept + batch.range.bytes());
+                add(&batch)?;
+                (at, kept) = (batch.range.last.end, kept + batch.range.bytes());
             }
         }
+        Ok(kept)
+    })
+}
+
+/// Makes a new file of the batches that `fill` adds. If a write fails, no file is left.
+pub fn write_file<T>(
+    disk: &dyn Disk,
+    reason: Reason,
+    fill: impl FnOnce(&mut dyn FnMut(&Batch) -> Result<(), Failure>) -> Result<T, Failure>,
+) -> Result<T, Failure> {
+    let name = next_name(disk, reason)?;
+    let write = || {
+        let (file, mut length) = (disk.create(&name)?, 0);
+        let kept = fill(&mut |batch| {
+            let sealed = envelope::seal(Purpose::Aside, batch, disk.block_bytes());
+            file.write(length, &sealed)?;
+            length += sealed.len() as u64;
+            Ok(())
+        })?;
         sync_file(&*file)?;
         sync_names(disk).map(|()| kept)
     };

@@ -39,6 +39,7 @@ pub enum Purpose {
     KeeperState(ClusterId),
     KeeperShelf(ClusterId),
     KeeperCommit(ClusterId),
+    KeeperHead(ClusterId),
     HeaderMaps(ClusterId),
 }
 
@@ -56,6 +57,7 @@ impl Purpose {
             Purpose::KeeperShelf(cluster) => (cluster, 11),
             Purpose::KeeperCommit(cluster) => (cluster, 13),
             Purpose::HeaderMaps(cluster) => (cluster, 14),
+            Purpose::KeeperHead(cluster) => (cluster, 15),
         };
         cluster.hash(place, bytes).0
     }

@@ -2,7 +2,7 @@
 
 use super::{Duty, EraRecord, KeeperInfo, Leap, MemberInfo, Retired, Succession, Tenure};
 use crate::secrets::Secrets;
-use crate::{Member, Members, Version};
+use crate::{DirectoryId, Member, Members, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +51,15 @@ enum Step {
         Vec<EraRecord>,
         Vec<Leap>,
     ),
+    WithKeepersDirectories(
+        super::Step,
+        Vec<(KeeperInfo, Duty, Option<DirectoryId>)>,
+        Option<Succession>,
+        Vec<Retired>,
+        Vec<(Member, Tenure)>,
+        Vec<EraRecord>,
+        Vec<Leap>,
+    ),
 }
 
 impl Serialize for super::Configuration {
@@ -71,6 +80,11 @@ impl Serialize for super::Configuration {
             leaps,
         } = self.clone();
         let step = match step {
+            _ if keepers.iter().any(|info| info.directory.is_some()) => {
+                let spread = |info @ KeeperInfo { duty, directory, .. }| (info, duty, directory);
+                let keepers = keepers.into_iter().map(spread).collect();
+                Step::WithKeepersDirectories(step, keepers, succession, retired, tenures, eras, leaps)
+            }
             _ if keepers.iter().any(|info| info.duty != Duty::None) => {
                 let keepers = keepers.into_iter().map(|info @ KeeperInfo { duty, .. }| (info, duty));
                 Step::WithDuties(step, keepers.collect(), succession, retired, tenures, eras, leaps)
@@ -119,6 +133,11 @@ impl<'de> Deserialize<'de> for super::Configuration {
                 leaps = recorded;
                 let keepers = keepers.into_iter().map(|(info, duty)| KeeperInfo { duty, ..info });
                 (step, keepers.collect(), (succession, retired, tenures, eras))
+            }
+            Step::WithKeepersDirectories(step, keepers, succession, retired, tenures, eras, recorded) => {
+                leaps = recorded;
+                let joined = |(info, duty, directory)| KeeperInfo { duty, directory, ..info };
+                (step, keepers.into_iter().map(joined).collect(), (succession, retired, tenures, eras))
             }
         };
         keepers.iter_mut().for_each(|info| info.member = Member::at(&info.address));

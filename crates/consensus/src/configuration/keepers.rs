@@ -1,7 +1,7 @@
 //! The keepers of a configuration. They are a list of their own, so that no rule for voters or learners can take one for either.
 
 use super::{ChangeError, Configuration, are_short};
-use crate::{Member, Members};
+use crate::{DirectoryId, Member, Members};
 use serde::{Deserialize, Serialize};
 
 /// The most keepers that a cluster can have.
@@ -43,6 +43,9 @@ pub struct KeeperInfo {
     /// It is written after the rest of the configuration.
     #[serde(skip)]
     pub duty: Duty,
+    /// Since version 5: while it is on duty, the only directory whose word counts. It is written with the duty.
+    #[serde(skip)]
+    pub directory: Option<DirectoryId>,
     /// Follows from `address`. A leader asks for it many times in each step.
     #[serde(skip)]
     pub(super) member: Member,
@@ -52,6 +55,11 @@ impl KeeperInfo {
     /// The keeper that this is of.
     pub fn member(&self) -> Member {
         self.member
+    }
+
+    /// Whether `directory` is another than the one that is on duty.
+    pub(crate) fn expects_other_than(&self, directory: DirectoryId) -> bool {
+        self.directory.is_some_and(|named| named != directory)
     }
 }
 
@@ -81,9 +89,12 @@ impl Configuration {
         self.keepers_with(Duty::Backstop).union(self.keepers_with(Duty::Changing))
     }
 
-    pub(crate) fn with_duties(&self, duty: impl Fn(&KeeperInfo) -> Duty) -> Configuration {
+    pub(crate) fn with_duties(
+        &self,
+        duty: impl Fn(&KeeperInfo) -> (Duty, Option<DirectoryId>),
+    ) -> Configuration {
         let mut next = self.clone();
-        next.keepers.iter_mut().for_each(|info| info.duty = duty(info));
+        next.keepers.iter_mut().for_each(|info| (info.duty, info.directory) = duty(info));
         next
     }
 
@@ -112,6 +123,7 @@ impl Configuration {
             rack: None,
             is_leaving: false,
             duty: Duty::None,
+            directory: None,
         });
         match next.checked() {
             Ok(_) | Err(ChangeError::TooManyKeepers) if is_taken => Err(ChangeError::NameTaken),

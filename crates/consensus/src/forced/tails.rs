@@ -18,7 +18,7 @@ const FIRST_SURVEY: Time = Time::from_secs(15);
 pub enum KeeperHeard {
     /// It does not answer them.
     Silent,
-    /// No leader has reached it on its present directory. Its own may only lack a mount.
+    /// No leader has reached it on its present directory, or that is not the one on duty. Its own may only lack a mount.
     Blank,
     /// It has files that it cannot read.
     PartlyUnread,
@@ -28,8 +28,11 @@ pub enum KeeperHeard {
 
 impl KeeperHeard {
     /// See [`Tail::commit`].
-    fn of(tail: &Tail) -> KeeperHeard {
+    fn of(tail: &Tail, on_record: Option<&KeeperInfo>) -> KeeperHeard {
+        let is_another =
+            on_record.is_some_and(|it| it.expects_other_than(tail.directory.unwrap_or_default()));
         match (tail.commit, tail.end) {
+            _ if is_another => KeeperHeard::Blank,
             (EntryId::GENESIS, EntryId::GENESIS) => KeeperHeard::Blank,
             (EntryId::GENESIS, _) => KeeperHeard::PartlyUnread,
             _ => KeeperHeard::Whole,
@@ -103,7 +106,8 @@ impl Tails {
 
     /// The keepers that have lately answered.
     pub fn heard(&self, cx: &Context) -> Vec<(Member, KeeperHeard)> {
-        self.fresh(cx).map(|(keeper, tail)| (keeper, KeeperHeard::of(tail))).collect()
+        let info = |keeper| on_record(cx).iter().find(|info| info.member() == keeper);
+        self.fresh(cx).map(|(keeper, tail)| (keeper, KeeperHeard::of(tail, info(keeper)))).collect()
     }
 
     fn fresh(&self, cx: &Context) -> impl Iterator<Item = (Member, &Tail)> + Clone {

@@ -8,7 +8,7 @@ use super::answers::{Answers, all, on_named_directories, who};
 use crate::answer::Answer;
 use crate::quorum::Voters;
 use crate::rules::Rules;
-use crate::{Configuration, EntryId, Members, Run, Runs, TermIndex};
+use crate::{Configuration, Duty, EntryId, KeeperInfo, Member, Members, Run, Runs, TermIndex};
 
 /// Whether one of these `runs` is answered for, and has acknowledged nothing beyond `end`.
 pub fn has_voucher(runs: Runs, end: EntryId, answers: &Answers) -> bool {
@@ -41,6 +41,46 @@ pub fn missed(configuration: &Configuration, answers: &Answers) -> Members {
     let has_survivor = all(answers).filter(names_a_survivor).count() >= configuration.voters().majority();
     let started = configuration.keepers().iter().filter(|info| info.rack.is_some()).map(|info| info.member());
     started.filter(|&keeper| !has_survivor && answers[keeper].is_none()).collect()
+}
+
+/// Whether the backstops show that nothing beyond `end` was committed, whatever the voters have dropped.
+///
+/// The last is given up only once that has aged, so one that `configuration` has settled would have any later commit. Or else the other
+/// keeper on duty has it, and so each must deny it, from the directory on record. One that has lost its end is not that directory.
+#[cfg(test)]
+pub fn backstop_proves(configuration: &Configuration, end: EntryId, answers: &Answers) -> bool {
+    let denies = |info: &KeeperInfo| {
+        answers[info.member()].as_ref().is_some_and(|it| {
+            let is_whole =
+                info.directory.is_some() && is_heard(info, answers) && !is_old(info.member(), answers);
+            is_whole && !it.past_runs.moving.is_empty() && it.written_at_least <= end.term_index()
+        })
+    };
+    let mut on_duty =
+        configuration.keepers_on_duty().iter().filter_map(|keeper| configuration.keeper(keeper));
+    !configuration.keepers_with(Duty::Backstop).is_empty() && on_duty.all(denies)
+}
+
+/// Whether a keeper has answered from its own directory, which is neither blank nor partly unread. See [`crate::Tail::commit`].
+fn is_heard(info: &KeeperInfo, answers: &Answers) -> bool {
+    let Some(answer) = answers[info.member()].as_ref() else { return false };
+    // With no directory on record, another is known only by being old, and by lacking a run that the voters know of.
+    let is_another = || {
+        let mut gates = all(answers).filter_map(|it| it.aged_logs.gate_of(info.member()));
+        gates.any(|(run, end)| answer.past_runs.moved_to(run).is_none() && answer.written_at_least < end)
+    };
+    let is_unnamed = matches!(info.duty, Duty::Changing | Duty::Backstop) && info.directory.is_none();
+    answer.commit != EntryId::GENESIS
+        && !info.expects_other_than(answer.directory)
+        && !(is_unnamed && is_another())
+}
+
+/// Whether a keeper's disk ends before where a voter knows that it saved its gate. It is an old image, or has dropped syncs.
+fn is_old(keeper: Member, answers: &Answers) -> bool {
+    // A deposed leader may have raised its end since, but not the record of an earlier run.
+    let shown =
+        |run| answers[keeper].as_ref().map(|it| it.past_runs.moved_to(run).unwrap_or(it.written_at_least));
+    all(answers).filter_map(|it| it.aged_logs.gate_of(keeper)).any(|(run, end)| shown(run) < Some(end))
 }
 
 /// What is owed to a majority that may have committed something with keepers. The later outweighs the earlier.
@@ -179,20 +219,13 @@ impl<'a> KeptMajorities<'a> {
         !self.is_strict && runs.iter().any(denies)
     }
 
-    /// Whether a keeper's disk ends before where a voter knows that it saved its gate. It is an old image, or has dropped syncs. The
-    /// other may be no better, so no gate is then believed.
+    /// If one disk is old, the other may be no better, so no gate is then believed.
     fn has_an_old_keeper(&self) -> bool {
-        self.configuration.keeper_set().except(self.unheard()).iter().any(|keeper| {
-            // A deposed leader may have raised its end since, but not the record of an earlier run.
-            let shown = |run| {
-                self.answers[keeper]
-                    .as_ref()
-                    .map(|it| it.past_runs.moved_to(run).unwrap_or(it.written_at_least))
-            };
-            all(self.answers)
-                .filter_map(|it| it.aged_logs.gate_of(keeper))
-                .any(|(run, end)| shown(run) < Some(end))
-        })
+        self.configuration
+            .keeper_set()
+            .except(self.unheard())
+            .iter()
+            .any(|keeper| is_old(keeper, self.answers))
     }
 
     /// This needs no records. It needs every keeper, since the majority may have struck any off.
@@ -217,10 +250,9 @@ impl<'a> KeptMajorities<'a> {
             && self.did_without(majority, self.unheard())
     }
 
-    /// Those that are silent, or whose directories are blank or not wholly read. See [`crate::Tail::commit`].
     fn unheard(&self) -> Members {
-        let heard = who(self.answers, |it| it.commit != EntryId::GENESIS);
-        self.configuration.keeper_set().except(heard)
+        let keepers = self.configuration.keepers().iter();
+        keepers.filter(|info| !is_heard(info, self.answers)).map(KeeperInfo::member).collect()
     }
 
     /// Whether `majority` is known to have used none of these `keepers`. Void records may have named any.

@@ -49,9 +49,9 @@ impl Keeper {
         }
     }
 
-    /// Whether the disk has taken back a save of which `run` had told a leader.
+    /// Whether the disk has taken back a save of which `run` had told a leader. A shelf that is unread may still have it.
     pub(super) fn has_gone_back(&self, run: RunId, told: TermIndex) -> bool {
-        self.state.past.moved_to(run).is_some_and(|shown| shown < told)
+        !self.is_partly_unread && self.state.past.moved_to(run).is_some_and(|shown| shown < told)
     }
 
     pub(super) fn passage(&self, now: Time) -> Passage {

@@ -16,8 +16,9 @@ use crate::keeping::{Keep, Kept, LONGEST_QUIET, Passage, Tail};
 use crate::message::{Body, Note, Reply, Request};
 use crate::nonces::{Nonces, ReceiverNonce};
 use crate::{
-    Batch, Card, Config, Configurations, EntryId, EntryRange, FetchRequest, FetchResponse, LeaderId, Link,
-    Member, Message, Rng, RunId, Standing, Term, TermIndex, Time, Unchained, WriteNumber,
+    Batch, Card, Config, Configurations, DirectoryId, EntryId, EntryRange, FetchRequest, FetchResponse,
+    Introduction, LeaderId, Link, Member, Message, Rng, RunId, Standing, Term, TermIndex, Time, Unchained,
+    Version, WriteNumber,
 };
 use gate::Gate;
 use succession::Succession;
@@ -34,10 +35,13 @@ pub struct Keeper {
     book: AddressBook,
     /// This run has every entry of that leader's log, from a commit up to here.
     stream: Option<(LeaderId, EntryId)>,
+    /// The newest commit that a note has told of. It is not worth a save while its leader will soon ask for one.
+    noted: EntryId,
     leader: Option<Following>,
     disk: KeeperDisk,
     is_partly_unread: bool,
     is_power_safe: bool,
+    version: Version,
     /// Replies and entries, which rest on the disk.
     held: Held<(Member, Message)>,
     outbox: Vec<(Member, Message)>,
@@ -88,16 +92,19 @@ impl Keeper {
             nonces,
             book,
             stream,
+            noted: EntryId::GENESIS,
             leader,
             disk,
             is_partly_unread,
             is_power_safe: false,
+            version: Version::SECOND,
             outbox,
             held: Held::default(),
             begun: WriteNumber::default(),
             ended: WriteNumber::default(),
         };
         keeper.begin_run();
+        keeper.state.directory.get_or_insert(DirectoryId(keeper.rng.draw()));
         keeper.update_book();
         keeper
     }
@@ -105,12 +112,25 @@ impl Keeper {
     /// The disk has lost something, or may have. So what this run has yet to send is void, and the next vouches for nothing of it.
     pub fn begin_run(&mut self) {
         (self.run, self.succession) = (RunId(self.rng.draw()), Succession::Unheard);
+        self.state.past.note_last_move(self.run, self.state.end.term_index());
         self.shut_gate(TermIndex::default());
         self.void_replies();
     }
 
+    /// Damage hides how far the disk had synced. So it passes for another, which no survey takes for a backstop's until a leader has appointed it.
+    pub fn handle_lost_end(&mut self) {
+        self.state.directory = Some(DirectoryId(self.rng.draw()));
+        self.begin_run();
+    }
+
+    /// The cluster's. Call it whenever that changes.
+    pub fn set_version(&mut self, version: Version) {
+        self.version = version;
+    }
+
     /// Ends this run in good order, so that later ones can vouch for it once the state is saved.
     pub fn stop(&mut self) {
+        self.keep_noted_commit();
         self.state.past.note_stop(self.run);
         self.leader = None;
         self.begin_run();
@@ -140,6 +160,7 @@ impl Keeper {
     /// A batch that a leader of `term` sent has turned out to be readable after all.
     pub fn handle_found(&mut self, term: Term, range: &EntryRange) {
         self.state.on_found(term, range);
+        self.state.past.note_last_move(self.run, self.state.end.term_index());
     }
 
     /// News of the connection to `peer`.
@@ -148,8 +169,8 @@ impl Keeper {
             // The leader may be one that joined while this keeper was away.
             let [_, newest] = self.state.configurations.ranks();
             self.send(peer, Body::Note(Note::KnowsMembersAt(newest)));
-        } else {
-            self.leader.take_if(|following| following.leader == peer);
+        } else if self.leader.take_if(|following| following.leader == peer).is_some() {
+            self.keep_noted_commit();
         }
     }
 
@@ -192,9 +213,10 @@ impl Keeper {
             Body::Note(Note::GateWasAt(run, end)) if self.has_gone_back(run, end) => {
                 return Some(KeeperWork::Blame);
             }
-            // It only moves the end, which can show a loss. The commit says that the disk has been heard, and so is never ahead of that.
+            // The commit says that the disk has been heard. So a note counts only once its leader has reached this run.
             Body::Note(Note::Commit(commit)) if self.stream.is_some_and(|(id, _)| id == commit.leader_id) => {
                 self.state.raise_end(commit.leader_id.term, commit);
+                self.noted = std::cmp::max_by_key(commit, self.noted, EntryId::term_index);
             }
             Body::Note(Note::Members(theirs)) => self.hear_of_members(theirs),
             Body::Note(Note::Resigned) => _ = self.leader.take_if(|following| following.leader == from),
@@ -280,6 +302,9 @@ impl Keeper {
         self.leader =
             Some(Following { leader: from, heard_at: now, counts: counts && known_run == Some(self.run) });
         self.state.raise_term(leader_id.term);
+        if self.noted.leader_id != leader_id {
+            self.keep_noted_commit();
+        }
         // R7: an earlier leader's commit may be all that is left of a write. It stays until this leader has seen it, and names the run.
         let is_news = ![leader_id, EntryId::GENESIS.leader_id].contains(&self.state.commit.leader_id);
         let unchecked = Some(self.state.commit).filter(|_| is_news && known_run != Some(self.run));
@@ -299,28 +324,45 @@ impl Keeper {
         (kept, taken)
     }
 
+    /// R7: its leader may be gone, and the voters may have dropped it.
+    fn keep_noted_commit(&mut self) {
+        self.state.learn_commit(std::mem::take(&mut self.noted), self.state.released);
+    }
+
     fn kept(&self, known_run: Option<RunId>) -> Kept {
+        let directory = self.state.directory.unwrap_or_default();
         Kept {
             run: self.run,
             upto: None,
             gap: None,
             takes_entries: self.disk == KeeperDisk::Works,
-            labels: (known_run != Some(self.run)).then(|| self.config.own.clone()),
+            labels: (known_run != Some(self.run))
+                .then(|| Introduction { directory, ..self.config.own.clone() }),
             knows_members_at: self.state.configurations.ranks(),
         }
     }
 
-    /// R10: a keeper follows the voters into a higher era. It tells of none itself, since it cannot judge one.
+    /// R10: a keeper follows the voters into a higher era. Until a leader shows that the era has lasted, they may all drop it, and so the
+    /// keeper reminds them.
     fn is_of_this_era(&mut self, from: Member, message: &Message) -> bool {
         match message.forced_recovery() {
             Some((forced, _)) if forced.era > self.state.era() => {
                 self.state.enter_era(forced.clone());
+                self.noted = EntryId::GENESIS;
                 self.book.forget_hearsay();
                 self.update_book();
                 self.begin_run();
             }
             _ if message.era > self.state.era() => self.send(from, Body::Note(Note::ForcedRecovery(None))),
-            _ => return message.era == self.state.era(),
+            _ if message.era == self.state.era() => return true,
+            _ => {
+                if let Some(forced) = self.state.unconfirmed_era() {
+                    self.send(
+                        from,
+                        Body::Note(Note::ForcedRecovery(Some(Box::new(forced.as_told_to(from))))),
+                    );
+                }
+            }
         }
         false
     }
@@ -375,6 +417,7 @@ impl Keeper {
             run: self.run,
             past,
             covers_all_runs,
+            directory: self.state.directory.filter(|_| self.version >= Version::FIFTH),
             end,
             commit,
             entries: Unchained::joining(ranges),
@@ -396,6 +439,15 @@ impl Keeper {
     pub fn leader(&self, now: Time) -> Option<(Member, Time)> {
         let longest = LONGEST_QUIET + self.config.election_timeout * 2;
         self.leader.filter(|it| now < it.heard_at + longest).map(|it| (it.leader, it.heard_at))
+    }
+
+    /// Whether it has heard that this directory is a backstop, by a decision that is committed and not yet taken back.
+    pub fn is_backstop(&self) -> bool {
+        let (known, directory) = (&self.state.configurations, self.state.directory.unwrap_or_default());
+        [known.committed(), known.newest()].into_iter().all(|logged| {
+            let own = logged.and_then(|it| it.configuration.keeper(self.config.me));
+            own.is_some_and(|it| it.duty == crate::Duty::Backstop && !it.expects_other_than(directory))
+        })
     }
 
     /// Whether its leader has said that a majority could commit together with this run.

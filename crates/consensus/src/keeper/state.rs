@@ -2,7 +2,8 @@
 
 use crate::keeping::PastRuns;
 use crate::{
-    Configurations, EntryId, EntryRange, ForcedRecovery, LeaderId, LoggedConfiguration, Term, TermIndex,
+    Configurations, DirectoryId, EntryId, EntryRange, ForcedRecovery, LeaderId, LoggedConfiguration, Term,
+    TermIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,12 +33,30 @@ pub struct KeeperState {
     /// It is saved after the rest.
     #[serde(skip)]
     pub past: PastRuns,
+    /// Tells this directory from any other of the same keeper, and from what it was before it lost its end. It is saved from version 5.
+    #[serde(skip)]
+    pub directory: Option<DirectoryId>,
 }
 
 impl KeeperState {
     /// Names the history that it is in (R10).
     pub fn era(&self) -> LeaderId {
         self.forced_recovery.as_ref().map(|forced| forced.era).unwrap_or_default()
+    }
+
+    /// The forced recovery that began this era, unless something that was committed since is known to have aged on the voters.
+    pub(super) fn unconfirmed_era(&self) -> Option<&ForcedRecovery> {
+        self.forced_recovery.as_ref().filter(|forced| self.released.term < forced.era.term)
+    }
+
+    /// What the last forced recovery has given up of a stored batch. Entries before the chain that it kept had been trimmed.
+    pub fn given_up_parts(&self, range: &EntryRange) -> Vec<EntryRange> {
+        match self.forced_recovery.as_ref().filter(|forced| !forced.chain.allows(range.last)) {
+            Some(forced) => {
+                forced.admitted_part(range).map_or(vec![*range], |kept| range.without(&kept).collect())
+            }
+            None => Vec::new(),
+        }
     }
 
     /// Whether this must be synced before any reply leaves, if the disk has `saved`. The rest may wait: a heartbeat is promised

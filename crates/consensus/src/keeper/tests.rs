@@ -195,7 +195,8 @@ fn what_a_forced_recovery_gave_up_shows_no_loss_in_the_next_era() {
     rig.send(1, Body::Note(Note::ForcedRecovery(Some(Box::new(forced)))));
     assert_eq!(rig.tail(), (0, vec![(2, 4)]));
     rig.era = LeaderId::default();
-    assert!(rig.ask(1, Request::KeepTerm).is_none());
+    let reminder = rig.ask(1, Request::KeepTerm).unwrap();
+    assert_eq!(reminder.forced_recovery().map(|(forced, _)| forced.chain.end()), Some(e(4)));
 }
 
 #[test]

@@ -116,6 +116,7 @@ fn tail(run: RunId, end: u64) -> Option<Tail> {
         run,
         past: Default::default(),
         covers_all_runs: false,
+        directory: None,
         end: e(end),
         commit: e(1),
         entries,
@@ -410,4 +411,31 @@ fn keepers_release_nothing_until_the_leaders_last_hole_has_been_filled_for_good(
     assert_eq!([11, 19].map(|second| is_mended_at(&mut cx, second)), [false, false], "its sync is slow");
     super::saves::sync(&mut cx);
     assert_eq!([20, 22, 24].map(|second| is_mended_at(&mut cx, second)), [false, false, true]);
+}
+
+#[test]
+fn backstops_are_proof_only_if_one_is_settled_and_each_on_duty_is_whole() {
+    use crate::{DirectoryId, Duty};
+    let own = Some(DirectoryId(7));
+    let proves = |duties: [Duty; 2], named: Option<DirectoryId>, tails: [Option<Tail>; 2]| {
+        let duty = |info: &crate::KeeperInfo| (duties[usize::from(info.member() == n(7))], named);
+        let mut answers = crate::PerMember::default();
+        for (number, tail) in (6..).zip(tails) {
+            answers[n(number)] = tail.map(Answer::from);
+        }
+        crate::health::keepers::backstop_proves(&placed("aabbc", "de").with_duties(duty), e(2), &answers)
+    };
+    let past = crate::PastRuns { moving: vec![(FIRST, e(1).term_index())], ..Default::default() };
+    let whole = || tail(SECOND, 2).map(|tail| Tail { past: past.clone(), directory: own, ..tail });
+    let (lone, two) = ([Duty::Backstop, Duty::Lapsed], [Duty::Backstop, Duty::Changing]);
+    assert!(proves(lone, own, [whole(), None]) && proves(two, own, [whole(), whole()]));
+    assert!(!proves(two, own, [whole(), None]) && !proves([Duty::Changing; 2], own, [whole(), whole()]));
+    assert!(!proves(lone, None, [whole(), None]));
+    let flaws: [fn(Tail) -> Tail; 4] = [
+        |tail| Tail { directory: Some(DirectoryId(8)), ..tail },
+        |tail| Tail { commit: e(0), ..tail },
+        |tail| Tail { end: e(3), ..tail },
+        |tail| Tail { past: Default::default(), ..tail },
+    ];
+    assert_eq!(flaws.map(|flaw| proves(lone, own, [whole().map(flaw), None])), [false; 4]);
 }

@@ -21,6 +21,10 @@ const MOST_RETRY_TIMEOUTS: u32 = 8;
 const BLAME: &str = "this disk was declared power-safe, and has dropped a write that it had synced, or an old image of it was put back. \
     It now counts as any other. The file `drops-syncs` records that; delete it once the disk's write cache is safe";
 
+const LOST_END: &str = "damage hides where its entries ended, so its disk cannot show that a blackout lost no write. \
+    A leader will make it a backstop afresh. If the voters wait for it instead, run `caulk recover`";
+const GIVEN_UP: &str = "which a forced recovery gave up. Some may have been acknowledged, and have no other copy. `caulk aside` prints them";
+
 pub struct Joined {
     pub keeper: Keeper,
     pub store: KeeperStore,
@@ -82,13 +86,18 @@ impl Joined {
     }
 
     pub fn on_message(&mut self, context: &mut Context, from: Member, mut message: Message) {
+        self.keeper.set_version(self.store.version());
         if let Some(batch) = message.batch_mut() {
             if !storage::verify(self.store.cluster(), batch) {
                 return;
             }
             batch.configurations = storage::configurations(batch);
         }
+        let era = self.keeper.state().era();
         let work = self.keeper.handle_message(context.now(), from, message, self.store.held());
+        if self.keeper.state().era() != era {
+            self.store.give_up(self.keeper.state());
+        }
         self.store.release(self.keeper.state());
         match work {
             Some(KeeperWork::Put(term, batch)) => match self.store.put(term, batch) {
@@ -145,10 +154,15 @@ impl Joined {
         if self.save_at <= now {
             self.keeper.move_gate();
         }
-        let is_urgent = opens_gate || self.keeper.state().must_replace(&self.saved);
+        let needs_every_copy = opens_gate || self.store.must_describe(self.keeper.state());
+        let is_urgent = needs_every_copy || self.keeper.state().must_replace(&self.saved);
         if self.save_at <= now || self.failure.is_none() && is_urgent {
+            if let Some(entries) = self.store.set_aside(self.keeper.state())? {
+                let (first, last) = (entries.start().0, entries.end().0);
+                context.notice(Level::Warning, format!("sets aside entries {first} to {last}, {GIVEN_UP}"));
+            }
             // A quiet keeper may not save again, and damage to one copy must not make it forget a shut gate or a clean stop.
-            if opens_gate || self.keeper.state().past != self.saved.past {
+            if needs_every_copy || self.keeper.state().past != self.saved.past {
                 self.keeper.handle_saving_every_copy(write);
                 self.store.save_every_copy(self.keeper.state())?;
                 self.keeper.handle_every_copy_saved(context.now(), write);
@@ -243,7 +257,12 @@ impl Joined {
             context.now() + context.config.election_timeout * self.failures.min(MOST_RETRY_TIMEOUTS);
     }
 
-    pub fn review_disk(&mut self, context: &Context) {
+    pub fn review_disk(&mut self, context: &mut Context) {
+        if self.store.take_lost_end() {
+            context.counters.damage_found += 1;
+            context.notice(Level::Warning, LOST_END.into());
+            self.keeper.handle_lost_end();
+        }
         if self.store.drops_syncs {
             self.keeper.distrust_disk();
         } else {
@@ -251,6 +270,7 @@ impl Joined {
                 context.config.has_power_safe_disk && self.store.version() >= Version::FOURTH,
             );
         }
+        self.store.is_power_safe = self.keeper.is_power_safe();
         self.keeper.set_partly_unread(self.store.is_partly_unread());
         self.keeper.set_disk(match self.failure {
             Some(_) => KeeperDisk::Failed,

@@ -104,7 +104,7 @@ impl KeeperNode {
     pub fn handle_disk_record(&mut self, record: DiskRecord) {
         if let Life::Joined(joined) = &mut self.life {
             joined.store.drops_syncs = record != DiskRecord::Clear;
-            joined.review_disk(&self.context);
+            joined.review_disk(&mut self.context);
         }
     }
 

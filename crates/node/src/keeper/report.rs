@@ -55,6 +55,9 @@ impl KeeperNode {
             status.leader_silent_ms = now.saturating_sub(heard_at).as_millis() as u64;
         }
         (status.counts, status.power_safe) = (keeper.counts(now), keeper.is_power_safe());
+        for own in status.keepers.iter_mut().filter(|it| it.address == self.context.config.address) {
+            own.backstop = keeper.is_power_safe().then(|| keeper.is_backstop());
+        }
         (status.last_index, status.last_term) = (state.end.index.0, state.end.leader_id.term.0);
         (status.commit_index, status.commit_term) = (state.commit.index.0, state.commit.leader_id.term.0);
         status.first_index = store.held().next().map_or(state.end, |oldest| oldest.range.after).index.0 + 1;
@@ -72,6 +75,7 @@ impl KeeperNode {
             () if status.leader.is_none() && status.last_index == 0 => (State::Serving, EMPTY),
             () if status.leader.is_none() => (State::Serving, "healthy, but it hears no leader"),
             () if !status.counts => (State::Serving, "the voters do not count on it yet"),
+            () if status.has_backstop() == Some(false) => (State::Serving, "in service, but no backstop yet"),
             () if status.power_safe => (State::Serving, "in service, on a power-safe disk"),
             () => (State::Serving, "in service"),
         };

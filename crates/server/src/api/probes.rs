@@ -111,6 +111,10 @@ impl Check {
                 status if status.state != State::Serving || !status.counts => {
                     Err(format!("it does not count in quorums yet: {}", status.detail))
                 }
+                // Or a rolling restart would go on to the other keeper, and leave the cluster with none.
+                status if status.role == Role::Keeper && status.has_backstop() == Some(false) => {
+                    Err("it is power-safe, and is no backstop yet".to_owned())
+                }
                 status if !status.loaded && status.role != Role::Keeper => {
                     Err("it is loading its keys".to_owned())
                 }

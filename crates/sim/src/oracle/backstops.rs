@@ -1,6 +1,6 @@
 //! What a cluster owes while its leader says that it has a backstop, and that keeper's disk is what it was declared.
 //!
-//! It goes by what the operator was told and what the keepers were sent, and knows nothing of duties or surveys.
+//! It goes by what the operator was told and what the keepers' disks hold, and knows nothing of duties or surveys.
 
 use super::{Oracle, Written};
 use crate::nodes::NodeSet;
@@ -37,9 +37,13 @@ impl Oracle {
         let Some(((_, keepers), entry)) = claim.zip(new.last()) else { return Ok(()) };
         backing.newest = Some((entry.id, self.now, keepers));
         self.tally.add("entries committed with a backstop", new.len() as u64);
+        // A fault may have taken it from one that had synced it.
+        let harmed =
+            self.keepers_that(|it| it.harmed_at.is_some()).filter(|it| self.has_reached(it, entry.id));
+        let holders = self.keepers_with(entry).union(harmed);
         require!(
-            !self.keepers_that_reached(entry.id).is_empty(),
-            "{:?} is committed, and no backstop has been sent it",
+            keepers.except(holders) != keepers,
+            "{:?} is committed, and is on no backstop's disk",
             entry.id
         );
         Ok(())

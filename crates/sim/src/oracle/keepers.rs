@@ -183,8 +183,8 @@ impl Oracle {
         })
     }
 
-    pub(super) fn keepers_that_reached(&self, entry: EntryId) -> NodeSet {
-        self.keepers_that(|known| known.reached.0 >= entry.term_index())
+    pub(super) fn has_reached(&self, keeper: NodeId, entry: EntryId) -> bool {
+        self.keepers[&keeper].reached.0 >= entry.term_index()
     }
 
     pub(super) fn keepers_that_heard_of(&self, term: u32) -> NodeSet {

@@ -26,6 +26,11 @@ impl Story {
                     .map(|spot| DiskDamage::At(Harm::Flip(0), spot))
                     .collect()
             }
+            "zero-shelf" => {
+                let (entry, _) = self.entry(args)?;
+                let spots = find(&*self.world[member].host.disk, Files::Any, &entry.bytes)?.into_iter();
+                spots.map(|spot| DiskDamage::At(Harm::Zero, spot)).collect()
+            }
             "zero" => at_each(Harm::Zero)?,
             "truncate" => at_each(Harm::Truncate)?,
             "unreadable" => self.aim(member, args)?.into_iter().map(DiskDamage::Unreadable).collect(),

@@ -83,6 +83,12 @@ impl Story {
         Ok(format!("backstops {:?}, and {:?} should be", those(true), those(false)))
     }
 
+    /// Those that say so of themselves, as their probes do.
+    pub fn ready_backstops(&self) -> String {
+        let is_one = |keeper| self.world.status(keeper).is_some_and(|it| it.has_backstop() == Some(true));
+        format!("{:?} say that they are backstops", self.world.setup.keepers.filter(is_one))
+    }
+
     /// As the leader sees them.
     pub fn keepers(&self) -> Result {
         let leader = self.world.leader().and_then(|leader| self.world.status(leader)).ok_or("no leader")?;

@@ -183,6 +183,7 @@ impl Story {
                 return Ok(format!("keepers on record: {caught:?}"));
             }
             "backstops" => return self.backstops(),
+            "ready-backstops" => return Ok(self.ready_backstops()),
             "on-keepers" => return Ok(format!("{:?} are on keepers", world.those(|it| it.on_keepers))),
             "upgrade" => self.restart_with(NEW_PROGRAM, nodes)?,
             "roll-back" => self.restart_with(self.world.setup.program, nodes)?,

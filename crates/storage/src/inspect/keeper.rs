@@ -1,6 +1,7 @@
 //! `caulk inspect` on a keeper's directory.
 
 use super::Inspection;
+use crate::keeper::head::Head;
 use crate::keeper::{commit, read_state, shelf};
 use crate::keeper_names::{self as names, Name, STATE_COPIES};
 use crate::{Disk, Unsupported, version};
@@ -35,19 +36,19 @@ pub fn inspect(disk: &dyn Disk, files: &[(String, u64)], supported: Versions) ->
     let mut first = None;
     for (shelf, length) in names::shelves(files, cluster) {
         let mut places = Vec::new();
-        let is_whole = shelf::scan(
-            &*open(&Name::Shelf(shelf).of(cluster))?,
-            length,
-            disk.block_bytes(),
-            cluster,
-            |place, record| {
-                report.bytes_verified += place.end - place.start;
-                state.on_found(record.term, &record.batch.range);
-                let needed = state.needed_part(&record.batch.range).map(|range| range.after.index.0 + 1);
-                first = first.into_iter().chain(needed).min();
-                places.push((record.round, place));
-            },
-        );
+        let (file, block) = (open(&Name::Shelf(shelf).of(cluster))?, disk.block_bytes());
+        let heads = Head::read(&*file, length, cluster, block).unwrap_or_default();
+        for head in &heads {
+            head.newest.iter().for_each(|(term, range)| state.on_found(*term, range));
+        }
+        places.extend(heads.first().map(|head| (head.round, 0..Head::bytes(block))));
+        let is_whole = shelf::scan(&*file, length, block, cluster, |place, record| {
+            report.bytes_verified += place.end - place.start;
+            state.on_found(record.term, &record.batch.range);
+            let needed = state.needed_part(&record.batch.range).map(|range| range.after.index.0 + 1);
+            first = first.into_iter().chain(needed).min();
+            places.push((record.round, place));
+        });
         let newest = places.iter().map(|(round, _)| *round).max();
         places.retain(|(round, _)| Some(*round) == newest);
         let intact: u64 = places.iter().map(|(_, place)| place.end - place.start).sum();

@@ -2,6 +2,7 @@
 //!
 //! A record is padded to whole blocks, so a torn write harms none that was synced before.
 
+use super::head::Head;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file};
 use crate::{ClusterId, File};
@@ -39,11 +40,21 @@ pub struct Filling {
     written: u64,
     /// Small records share one write.
     unwritten: Vec<u8>,
+    pub head: Option<Head>,
+    cluster: ClusterId,
+    block: u64,
 }
 
 impl Filling {
-    pub fn new(shelf: u32, file: Box<dyn File>) -> Filling {
-        Filling { shelf, file, synced: 0, written: 0, unwritten: Vec::new() }
+    pub fn new(
+        shelf: u32,
+        file: Box<dyn File>,
+        head: Option<Head>,
+        cluster: ClusterId,
+        block: u64,
+    ) -> Filling {
+        let start = head.map_or(0, |_| Head::bytes(block));
+        Filling { shelf, file, synced: start, written: start, unwritten: Vec::new(), head, cluster, block }
     }
 
     pub fn length(&self) -> u64 {
@@ -64,13 +75,18 @@ impl Filling {
         Ok(start..self.length())
     }
 
-    pub fn sync(&mut self) -> Result<(), Failure> {
+    /// Returns whether there was anything to sync.
+    pub fn sync(&mut self) -> Result<bool, Failure> {
         self.write()?;
-        if self.synced < self.written {
+        let is_due = self.synced < self.written;
+        if is_due {
+            if let Some(head) = self.head {
+                self.file.write(0, &head.seal(self.cluster, self.block))?;
+            }
             sync_file(&*self.file)?;
             self.synced = self.written;
         }
-        Ok(())
+        Ok(is_due)
     }
 
     fn write(&mut self) -> Result<(), Failure> {

@@ -168,3 +168,62 @@ fn neither_a_keeper_nor_a_voter_touches_the_others_directory() {
     assert!(matches!(as_voter, Err(OpenError::Refused(Refusal::AKeepers))));
     assert_eq!(files(), before);
 }
+
+/// A power-safe keeper at version 5, which saves its state only when it must.
+fn backing(disk: &TestDisk, batches: &[Batch]) -> (KeeperStore, KeeperState) {
+    let (mut store, mut state) = open_store(disk).unwrap();
+    store.raise_version(Version::FIFTH);
+    store.is_power_safe = true;
+    for batch in batches {
+        state.released = batch.range.after.term_index();
+        store.release(&state);
+        store.put(LEADER.term, batch.clone()).and_then(|()| store.sync()).unwrap();
+        state.end = batch.range.last;
+        if store.must_describe(&state) {
+            store.save_every_copy(&state).unwrap();
+        }
+    }
+    (store, state)
+}
+
+#[test]
+fn whatever_one_file_loses_a_power_safe_disk_shows_its_end_or_says_that_it_cannot() {
+    let (batches, whole) = (batches(70), TestDisk::default());
+    backing(&whole, &batches);
+    assert!(inspect(Arc::new(whole.copy()), Versions::SUPPORTED).unwrap().damage.is_empty());
+    let mut doubts = 0;
+    type Harm<'a> = &'a dyn Fn(&mut Vec<u8>);
+    for (name, length) in whole.list().unwrap() {
+        for at in (0..length as usize).step_by(BLOCK as usize / 2) {
+            let harms: [Harm; 4] =
+                [&|file| file[at] ^= 1, &|file| file[at..].fill(0), &|file| file[..at].fill(0), &|file| {
+                    file.truncate(at)
+                }];
+            for (number, harm) in harms.into_iter().enumerate() {
+                let disk = whole.copy();
+                disk.change(&name, harm);
+                let (mut store, state) = open_store(&disk).unwrap();
+                let is_lost = store.take_lost_end();
+                assert!(is_lost || state.end == batches[69].range.last, "{name}+{at}, harm {number}");
+                assert!(!is_lost || number > 0, "a flip at {name}+{at} hides the end");
+                doubts += u32::from(is_lost);
+            }
+        }
+    }
+    assert!(doubts > 0);
+}
+
+#[test]
+fn a_power_safe_disk_that_gives_its_shelves_back_has_not_lost_its_end() {
+    let (batches, disk) = (batches(3), TestDisk::default());
+    let (mut store, mut state) = backing(&disk, &batches);
+    state.released = state.end.term_index();
+    store.release(&state);
+    while store.has_only_spare_shelves() {
+        store.remove_a_spare_shelf();
+        let (mut restarted, found) = open_store(&disk.copy()).unwrap();
+        assert!(!restarted.take_lost_end() && found.end == state.end);
+        store.save_every_copy(&state).unwrap();
+    }
+    assert_eq!(disk.list().unwrap().len(), 3);
+}

@@ -4,9 +4,9 @@
 
 use super::Leader;
 use crate::context::Context;
-use crate::keeping::LONGEST_QUIET;
+use crate::keeping::{Kept, LONGEST_QUIET};
 use crate::message::Note;
-use crate::{Member, Members, PerMember, RunId, Time};
+use crate::{Member, Members, PerMember, Time};
 use std::time::Duration;
 
 /// For how long a hold keeps the gates open while its member goes on running.
@@ -82,10 +82,12 @@ impl Leader {
         }
     }
 
-    /// `keeper` has answered in `run`. If that is new, it can tell from the last one's word whether its disk has dropped a sync.
-    pub(super) fn remind_new_run(&self, keeper: Member, run: RunId, cx: &mut Context) {
+    /// `keeper` has answered. If its run is new, it can tell from the last one's word whether its disk has dropped a sync.
+    pub(super) fn remind_new_run(&self, keeper: Member, kept: &Kept, cx: &mut Context) {
+        let (run, directory) = (kept.run, kept.labels.as_ref().map(|own| own.directory).unwrap_or_default());
         if self.feed.run(keeper) != Some(run)
-            && let Some((old, end)) = self.feed.moving_gate(keeper).or(cx.hard.aged_logs().gate_of(keeper))
+            && let Some((old, end)) =
+                self.feed.owed_by(keeper, directory, cx).or(cx.hard.aged_logs().gate_of(keeper))
             && old != run
         {
             cx.note(keeper, Note::GateWasAt(old, end));

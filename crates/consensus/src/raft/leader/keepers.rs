@@ -6,7 +6,7 @@ use super::Leader;
 use crate::configuration::Leap;
 use crate::context::Context;
 use crate::records::Conditions;
-use crate::{EntryId, Member, Members, Run, Runs, Time, Version};
+use crate::{Duty, EntryId, Member, Members, Run, Runs, Time, Version};
 use std::time::Duration;
 
 /// For how many election timeouts a keeper that has kept commits waiting must answer promptly, before they depend on it again.
@@ -104,7 +104,13 @@ impl Leader {
             run.filter(|_| !is_gone && laggard != Some(keeper) && !self.feed.is_unfit(keeper, cx))
         };
         let runs = Runs::of(voters.well_placed_keepers().iter().filter_map(choose));
-        if cx.rules.uses_keepers() && voters.are_enough_keepers(runs.keepers()) {
+        // A power-safe keeper spares a blackout the person, which an ordinary one would undo if it stood in alone.
+        let configuration = cx.log.configuration();
+        let ordinary = configuration.keepers_with(Duty::None);
+        let stands_alone = self.shortage.is_some()
+            && ordinary != configuration.keeper_set()
+            && runs.iter().all(|run| ordinary.contains(run.keeper) && !self.feed.is_power_safe(run.keeper));
+        if cx.rules.uses_keepers() && voters.are_enough_keepers(runs.keepers()) && !stands_alone {
             runs
         } else {
             Runs::default()

@@ -1,0 +1,15 @@
+# W2449: a slow backstop caused a false report of a certain loss
+
+**Status: fixed.** [The audit of 0.4](../findings/checking-0-4-from-outside.md#a-slow-keeper-causes-a-false-report) found it.
+
+**How it showed.** Only the backstops had the last writes, and their disks were slow. The voters said that no intact copy was left, and `caulk recover` then gave three writes up.
+
+**Cause.** A survey reported a known commit as gone without waiting for any keeper.
+
+**Fix.** It reports no loss while a keeper on duty is silent, as for a silent voter. The voters say that they wait for it.
+
+**Cost.** Beside a backstop that never returns, a real loss shows as that wait until `caulk recover` names it.
+
+**What is left.** An ordinary keeper that stood in, and is as slow, can still cause such a report.
+
+**Test.** The script `w2449_no_loss_is_reported_while_one_has_yet_to_answer`.
