@@ -28,6 +28,9 @@ pub(crate) struct Piece {
     pub offset: u64,
     /// In base64. The last piece has none.
     pub bytes: String,
+    /// The answer is to say how much the member has. Release 0.4 neither asks nor says.
+    #[serde(default)]
+    pub resumes: bool,
 }
 
 pub(crate) struct Arrival {
@@ -43,17 +46,18 @@ impl Arrival {
         Arrival { backup, data_dir, is_whole: Mutex::new(false), finished: Notify::new() }
     }
 
-    /// Blocks on the disk.
-    pub fn take(&self, Piece { backup, offset, bytes }: Piece) -> Result<()> {
+    /// Blocks on the disk. It may return the offset at which to go on.
+    pub fn take(&self, Piece { backup, offset, bytes, resumes }: Piece) -> Result<Option<u64>> {
         ensure!(backup == self.backup, "it awaits another backup. Give it the newest lock, and restart it");
         let (mut is_whole, path) = (self.is_whole.lock(), self.data_dir.join(ARRIVING));
         if *is_whole {
-            return Ok(());
+            return Ok(None);
         }
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
         ensure!(offset <= file.metadata()?.len(), "it has lost the pieces before this one");
         if !bytes.is_empty() {
-            return Ok(file.write_all_at(&BASE64_STANDARD.decode(bytes)?, offset)?);
+            file.write_all_at(&BASE64_STANDARD.decode(bytes)?, offset)?;
+            return Ok(resumes.then_some(file.metadata()?.len()));
         }
         file.set_len(offset).and_then(|()| file.sync_all())?;
         if backup::hash_of(&path).ok() != Some(backup) {
@@ -63,7 +67,7 @@ impl Arrival {
         fs::rename(path, self.data_dir.join(ARRIVED))?;
         *is_whole = true;
         self.finished.notify_one();
-        Ok(())
+        Ok(None)
     }
 }
 
@@ -106,6 +110,7 @@ mod tests {
             backup: hash.clone(),
             offset: offset as u64,
             bytes: BASE64_STANDARD.encode(bytes),
+            resumes: false,
         };
         for (name, is_restored) in [("notes", true), ("log-1", false)] {
             let dir = folder.path().join(name);
@@ -114,7 +119,11 @@ mod tests {
             assert!(arrival.take(piece(1, &whole)).is_err());
             arrival.take(piece(0, &whole[1..]))?;
             assert!(arrival.take(piece(whole.len() - 1, &[])).is_err());
-            arrival.take(piece(0, &whole))?;
+            assert_eq!(arrival.take(piece(0, &whole))?, None);
+            assert_eq!(
+                arrival.take(Piece { resumes: true, ..piece(0, &whole[..1]) })?,
+                Some(whole.len() as u64)
+            );
             arrival.take(piece(whole.len(), &[]))?;
 
             fs::write(dir.join(name), "precious")?;

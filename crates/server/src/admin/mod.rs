@@ -94,7 +94,7 @@ async fn route(
             let arrival = arrival.ok_or_else(|| conflict("it is not blank, or awaits no backup".into()))?;
             let taken = tokio::task::spawn_blocking(move || arrival.take(piece)).await;
             let taken = taken.unwrap_or_else(|error| Err(error.into()));
-            taken.map(|()| encode(&())).map_err(|error| conflict(format!("{error:#}")))
+            taken.map(|offset| encode(&offset)).map_err(|error| conflict(format!("{error:#}")))
         }
         (&Method::POST, FOUNDING) if arrival.is_some() => Err((
             StatusCode::FORBIDDEN,
