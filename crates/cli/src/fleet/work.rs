@@ -47,7 +47,7 @@ pub struct Work<'a> {
     pub asker: Asker,
     pub turns: Semaphore,
     reach: &'a Reach,
-    patience: Duration,
+    pub patience: Duration,
     hindrances: RefCell<BTreeMap<Hindrance, BTreeSet<String>>>,
 }
 

@@ -13,18 +13,23 @@ mod restoring;
 pub use destination::check_free;
 
 use super::backup::objection_to_founding;
-use super::census::{Identity, Seen, census};
+use super::census::{Identity, Seen, census, see};
 use super::foundings::Foundings;
 use super::leading;
 use super::rolls::Rolls;
 use super::scope::{Exit, Scope, count};
-use super::work::{Hindrance, WorkArgs};
+use super::work::{Hindrance, Work, WorkArgs};
 use super::writer::change_lock;
 use anyhow::Result;
+use caulk_fleet::Lock;
 use futures_util::future::join_all;
 use serde_json::json;
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
+
+/// Between two looks at members that are starting.
+const PAUSE: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub struct Apply {
@@ -45,6 +50,18 @@ pub struct Apply {
     work: WorkArgs,
 }
 
+/// How many clusters, members, keepers and leaders.
+#[derive(Default)]
+struct Done {
+    founded: usize,
+    moved: usize,
+    changed: usize,
+    finalized: usize,
+    led: usize,
+    /// No cluster has contradicted the lock.
+    fits_all: bool,
+}
+
 impl Apply {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let foundings = Foundings::beside(&scope.lock)?;
@@ -55,63 +72,28 @@ impl Apply {
             true => change_lock(&scope.lock, |lock| healed = rolls.enter_in(lock, true).len())?,
             false => first.clone(),
         };
-        // Members that are still starting are waited for. Those that stay silent are reported by the founding.
+        let (mut left, began) = (census(&work.asker, &current, scope).await, Instant::now());
+        let mut done = Done { fits_all: true, ..Done::default() };
+        // New members may still be starting. Their clusters are waited for, and hold up no other.
         let is_starting = |seen: &Seen| {
             let is_new = seen.identity() == Identity::Unfounded && seen.cluster.restored.is_none();
             self.found && is_new && seen.silent().next().is_some() && check_lock(seen, &foundings).is_ok()
         };
-        let mut all = Vec::new();
-        let look = async || {
-            all = census(&work.asker, &current, scope).await;
-            if all.iter().any(is_starting) { Err(Hindrance::for_now("starting")) } else { Ok(()) }
+        let lock = loop {
+            let is_late = began.elapsed() >= work.patience;
+            let (starting, ready): (Vec<_>, Vec<_>) =
+                left.into_iter().partition(|it| !is_late && is_starting(it));
+            if starting.is_empty() || !ready.is_empty() {
+                let lock = self.advance(&work, &ready, &foundings, scope, &mut done).await?;
+                if starting.is_empty() {
+                    break lock;
+                }
+            }
+            tokio::time::sleep(PAUSE).await;
+            left = join_all(starting.iter().map(|it| see(&work.asker, &current, it.name))).await;
         };
-        _ = work.patiently(look).await;
-        let clusters = Vec::from_iter(
-            all.iter().filter(|seen| work.note(seen.name, check_lock(seen, &foundings)).is_some()),
-        );
-        let (founded, lock) = founding::found_and_record(&work, &clusters, self.found, &scope.lock).await?;
 
-        let (outgrown, clusters): (Vec<_>, Vec<_>) =
-            clusters.into_iter().partition(|seen| seen.has_outgrown_the_lock());
-        let fits_all = clusters.len() == all.len();
-        for seen in &outgrown {
-            work.note::<()>(seen.name, Err(Hindrance::strangers(seen)));
-        }
-        let names = Vec::from_iter(
-            clusters.iter().map(|seen| seen.name).filter(|it| lock.clusters.contains_key(*it)),
-        );
-        let room =
-            BTreeMap::from_iter(lock.machines.keys().map(|it| (it, Semaphore::new(self.per_machine.into()))));
-        let moved = join_all(names.iter().map(|name| moving::move_members(&work, &lock, name, &room))).await;
-        let lock = change_lock(&scope.lock, |lock| {
-            for (name, arrived) in names.iter().zip(&moved) {
-                let Some(cluster) = lock.clusters.get_mut(*name) else { continue };
-                arrived.iter().for_each(|member| cluster.finish_move(&member.machine));
-            }
-        })?;
-
-        let names = names.into_iter().filter(|it| lock.clusters.contains_key(*it));
-        let finalize =
-            async |name: &String| work.note(name, finalizing::raise_version(&work, &lock, name).await);
-        let finalized = changes(join_all(names.clone().filter(|_| self.finalize).map(finalize)).await);
-        let changed = join_all(names.clone().map(|name| keepers::change_keepers(&work, &lock, name))).await;
-        let lock = change_lock(&scope.lock, |lock| {
-            for (name, done) in names.clone().zip(&changed) {
-                let Some(cluster) = lock.clusters.get_mut(name) else { continue };
-                done.iter().for_each(|keeper| cluster.finish_change(keeper));
-            }
-        })?;
-
-        let names = names.filter(|it| lock.clusters.contains_key(*it));
-        let led = join_all(
-            names.map(async |name| work.note(name, leading::follow_ranks(&work, &lock, name).await)),
-        );
-        let (moved, changed, led) = (moved.concat().len(), changed.concat().len(), changes(led.await));
-
-        for seen in all.iter().filter(|seen| seen.stranded().next().is_some()) {
-            work.note::<()>(seen.name, Err(Hindrance::stranded()));
-        }
-
+        let Done { founded, moved, changed, finalized, led, fits_all } = done;
         let [clusters, members, leaders] =
             [(founded, "cluster"), (moved, "member"), (led, "leader")].map(|(n, it)| count(n, it));
         let mut text = format!("Founded {clusters}, and moved {members} and {leaders}.");
@@ -142,6 +124,65 @@ impl Apply {
                 "healed": healed, "serial": lock.serial,
             }),
         )
+    }
+
+    /// Takes `all` as far as they can go. Returns the lock.
+    async fn advance(
+        &self,
+        work: &Work<'_>,
+        all: &[Seen<'_>],
+        foundings: &Foundings,
+        scope: &Scope,
+        done: &mut Done,
+    ) -> Result<Lock> {
+        let clusters = Vec::from_iter(
+            all.iter().filter(|seen| work.note(seen.name, check_lock(seen, foundings)).is_some()),
+        );
+        let (founded, lock) = founding::found_and_record(work, &clusters, self.found, &scope.lock).await?;
+        done.founded += founded;
+
+        let (outgrown, clusters): (Vec<_>, Vec<_>) =
+            clusters.into_iter().partition(|seen| seen.has_outgrown_the_lock());
+        done.fits_all &= clusters.len() == all.len();
+        for seen in &outgrown {
+            work.note::<()>(seen.name, Err(Hindrance::strangers(seen)));
+        }
+        let names = Vec::from_iter(
+            clusters.iter().map(|seen| seen.name).filter(|it| lock.clusters.contains_key(*it)),
+        );
+        let room =
+            BTreeMap::from_iter(lock.machines.keys().map(|it| (it, Semaphore::new(self.per_machine.into()))));
+        let moved = join_all(names.iter().map(|name| moving::move_members(work, &lock, name, &room))).await;
+        let lock = change_lock(&scope.lock, |lock| {
+            for (name, arrived) in names.iter().zip(&moved) {
+                let Some(cluster) = lock.clusters.get_mut(*name) else { continue };
+                arrived.iter().for_each(|member| cluster.finish_move(&member.machine));
+            }
+        })?;
+
+        let names = names.into_iter().filter(|it| lock.clusters.contains_key(*it));
+        let finalize =
+            async |name: &String| work.note(name, finalizing::raise_version(work, &lock, name).await);
+        done.finalized += changes(join_all(names.clone().filter(|_| self.finalize).map(finalize)).await);
+        let changed = join_all(names.clone().map(|name| keepers::change_keepers(work, &lock, name))).await;
+        let lock = change_lock(&scope.lock, |lock| {
+            for (name, done) in names.clone().zip(&changed) {
+                let Some(cluster) = lock.clusters.get_mut(name) else { continue };
+                done.iter().for_each(|keeper| cluster.finish_change(keeper));
+            }
+        })?;
+
+        let names = names.filter(|it| lock.clusters.contains_key(*it));
+        let led =
+            join_all(names.map(async |name| work.note(name, leading::follow_ranks(work, &lock, name).await)));
+        done.led += changes(led.await);
+        done.moved += moved.concat().len();
+        done.changed += changed.concat().len();
+
+        for seen in all.iter().filter(|seen| seen.stranded().next().is_some()) {
+            work.note::<()>(seen.name, Err(Hindrance::stranded()));
+        }
+        Ok(lock)
     }
 }
 

@@ -14,7 +14,7 @@ mod wrong_locks;
 
 use crate::{Running, outcome};
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::{built, program};
+use caulk_lab::cluster::{PROMISED_RECOVERY, built, poll, program};
 use serde_json::Value;
 use std::process::Stdio;
 use std::time::Duration;
@@ -206,6 +206,20 @@ fn a_founding_waits_for_a_member_that_starts_late() -> Result<()> {
         trial.order("power-on m1")?;
         apply.join().expect("it does not panic")
     })
+}
+
+#[test]
+fn a_member_that_has_not_started_holds_up_no_other_cluster() -> Result<()> {
+    let trial = &Trial::start(&FILE.replace("cell-[1-2]: {}", "other: {voters: 3}"))?;
+    let members = trial.members()?;
+    let is_apart = |it: &&(String, String)| members["other"].iter().all(|other| other.0 != it.0);
+    trial.order(&format!(
+        "power-off {}",
+        members["small"].iter().find(is_apart).context("all are shared")?.0
+    ))?;
+    let _apply = crate::Running(trial.command("fleet apply --found --wait 1h")?.spawn()?);
+    let is_founded = || trial.lock().ok()?["clusters"]["other"]["state"].get("founded").map(drop);
+    poll(PROMISED_RECOVERY * 2, is_founded).context("the other is not founded")
 }
 
 #[test]
