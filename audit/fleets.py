@@ -103,6 +103,7 @@ def fleet_heal(c: Cluster, fault: str) -> None:
 def fleet_restore(c: Cluster) -> None:
     """A site is lost under load, and its cluster is restored on other machines. Then the old site runs again, out of the clients' reach."""
     backups = f"backups: {{to: {c.root}/backups, full: 1h, changes: 1s, keep: 7d}}"
+    (c.root / "backups").mkdir()
     found(c, "abc", 3, backups)
     c.vanishing, old, file = "P114", c.nodes, ("--file", str(c.root / "fleet.yaml"))
     follower = service(c, "backup")

@@ -172,7 +172,7 @@ groups:
         for: 15m
         labels: { severity: critical }
         annotations:
-          summary: "Cluster {{ $labels.cluster }} has missed a backup."
+          summary: "Cluster {{ $labels.cluster }} has missed a backup, or its last one is damaged."
           action: "See that `caulk fleet backup` runs, and read its log."
       - alert: CaulkChangesLate
         # The two minutes are for the age of the file of `--metrics`, and of its scrape.

@@ -128,6 +128,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Restoring a fleet, and shipping its backups](restoring-a-fleet.md)
 - [Saying what the next rack outage would stop](the-next-rack-outage.md)
 - [Separate authorities, and a log of who did what](separate-authorities.md)
+- [Keeping what was shipped](keeping-what-was-shipped.md)
 - [One index of a folder of backups](one-index-of-a-folder.md)
 - [Who a member is, when its flags do not say](identity-and-flags.md)
 

@@ -9,6 +9,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from http.client import HTTPConnection, HTTPException
+from pathlib import Path
 from typing import Any
 
 from .cluster import b64
@@ -38,18 +39,22 @@ class Fleet:
     def machines(self, kind: str = "members", cluster: str = "billing") -> dict[str, Any]:
         return {it["machine"]: it for it in self.clusters()[cluster].get(kind, [])}
 
-    def start_units(self) -> None:
+    def start_units(self, program: Path = CAULK) -> None:
         """Those of the lock that have not been started yet."""
         for cluster in self.clusters():
             for kind, flags in ("members", []), ("keepers", ["--keeper"]):
                 for machine in self.machines(kind, cluster):
                     if (machine, cluster, kind) not in self.units:
-                        self.units[machine, cluster, kind] = _serve(machine, cluster, flags)
+                        self.units[machine, cluster, kind] = _serve(program, machine, cluster, flags)
 
     def found(self) -> "Fleet":
+        """A founding must see the folder of backups. That goes again, or `status` would miss a backup in it."""
+        folder = Path(self.file.get("backups", {}).get("to", SCRATCH / "no-backups"))
+        folder.mkdir()
         self.plan()
         self.start_units()
         need(until(lambda: caulk("fleet", "apply", "--found")[0]), "a founded fleet")
+        folder.rmdir()
         need(caulk("fleet", "status", "--wait=30s")[0], "a healthy fleet")
         return self
 
@@ -128,12 +133,12 @@ class Fleet:
         return caulk("fleet", "hold", machine, "--for=30m", "--wait=10s")[0]
 
 
-def _serve(machine: str, cluster: str, flags: list[str]) -> "subprocess.Popen[str]":
+def _serve(program: Path, machine: str, cluster: str, flags: list[str]) -> "subprocess.Popen[str]":
     (SCRATCH / machine).mkdir(exist_ok=True)
     (SCRATCH / f"run-{machine}").mkdir(0o700, exist_ok=True)
     return launch(
         *["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /var/lib && exec "$@"', SCRATCH / machine],
-        *[CAULK, "serve", *flags, "--fleet=fleet.lock", f"--cluster={cluster}", f"--machine={machine}"],
+        *[program, "serve", *flags, "--fleet=fleet.lock", f"--cluster={cluster}", f"--machine={machine}"],
         f"--run-dir={SCRATCH}/run-{machine}",
         stderr=(DISK / f"{cluster}-{machine}.log").open("a"),
         group=_group(machine) if _has_groups() else None,

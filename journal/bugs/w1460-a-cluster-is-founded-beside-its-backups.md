@@ -14,8 +14,7 @@ cluster's backups whenever they were older.
 To refuse beside any other cluster's backups would be simpler, but those are kept after every restore, so the next one would be refused too.
 To compare the latest revisions would miss an empty cluster that has since been written more than the old one.
 
-**What is left.** On a machine without `backups.to`, the commands cannot see the backups, and `status` says so. To refuse there would
-refuse most first foundings. `latest` then still refuses, unless the new cluster was recovered before its first backup.
+**What it left.** On a machine without `backups.to`, the commands still founded. That is [W2487](w2487-a-missing-folder-passes-for-no-backups.md).
 
 **Tests.** `a_fleet_that_is_planned_anew_founds_no_cluster_beside_its_backups`, and
 `the_latest_is_that_of_a_restored_cluster_and_never_that_of_one_founded_in_its_place`.

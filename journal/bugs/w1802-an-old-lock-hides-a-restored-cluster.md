@@ -9,6 +9,6 @@
 **Fix.** Each folder `NAME@SERIAL` that is newer than the lock stands for a restore, which is planned again to learn its ports. Members are looked for there, and those ports are not used again.
 A restore that has no backup yet has left no folder. So it also refuses if anything answers with data where the new members are to be.
 
-**What is left.** These are guesses, and miss members that have moved since, or a fleet file that has changed. To refuse an old lock would not help, since a lost site may leave no other.
+**What it left.** These are guesses, and missed members that had moved since. That is [W2488](w2488-without-its-lock-a-restore-misses-a-running-cluster.md).
 
 **Test.** `a_lock_from_before_a_restore_neither_hides_the_restored_cluster_nor_gives_its_ports_away`.

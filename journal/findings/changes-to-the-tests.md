@@ -1152,6 +1152,14 @@ been rewritten by then, and the old log deleted. The script now puts the old cop
 Since 47b0e6e3 the orders had one more field than the audit sent, so a node ended as soon as a scenario steered its disk. None of those scenarios is in CI.
 The audit now sends that field. It also counts a call that was refused with `too many requests` under P111 as well as P11. No check is looser.
 
+## Restores and foundings that are now refused
+
+- Two tests of `fleet restore` expected it to choose between two clusters of one name by itself, which is [W2482](../bugs/w2482-a-restore-prefers-an-abandoned-restore.md).
+  They are `a_lost_site_comes_back_from_what_was_shipped_and_its_return_harms_nothing` and `a_lock_from_before_a_restore_neither_hides_the_restored_cluster_nor_gives_its_ports_away`.
+  Each now demands the refusal, and then the same result as before with `--serial`.
+- The tests that found a fleet with `backups` make that folder first, as an operator now must. No assertion changed.
+- The random test of damaged folders also restarts its follower at random, so that it meets both kinds of numbers. Its stories and checks are the same.
+
 ## A restore without a lock guessed by other names
 
 `a_cluster_is_restored_to_a_moment_beside_its_old_directories_and_only_with_consent` failed in 2 of 32 runs. Without a lock file, `fleet restore` looks for the old members where the fleet file would put them.

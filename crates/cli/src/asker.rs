@@ -4,6 +4,7 @@ use anyhow::{Result, anyhow};
 use caulk_node::Status;
 use caulk_server::Url;
 use caulk_server::dial::Dialer;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
@@ -49,6 +50,23 @@ impl Asker {
             Err(error) => Err(error.into()),
         };
         Answer { endpoint, status: status.map_err(|error| format!("{error:#}")) }
+    }
+
+    /// `None` if a connection can be made, or if the failure is this machine's own.
+    pub async fn why_unreachable(&self, url: Url) -> Option<String> {
+        use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
+        if let Err(error) = Dialer::look_up(&url).await {
+            return Some(error.to_string());
+        }
+        let connect = async move { Ok(Dialer::plain().connect(&Url { tls: false, ..url }).await.err()) };
+        match self.ask(connect).await {
+            Ok(failure) => failure
+                .filter(|it| {
+                    matches!(it.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable | TimedOut)
+                })
+                .map(|it| it.to_string()),
+            Err(late) => Some(late.to_string()),
+        }
     }
 
     /// The members whose client URL the node at `url` knows, by peer address.

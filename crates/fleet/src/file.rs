@@ -105,6 +105,11 @@ impl FleetFile {
         self.clusters.get(cluster).map(|wanted| flags::with_token(cluster, &wanted.settings))
     }
 
+    /// Whether it retires the machine with this host name as dead.
+    pub fn has_given_up(&self, host: &str) -> bool {
+        self.hosts.get(host).is_some_and(|it| it.retired == Some(Retirement::Dead))
+    }
+
     fn add_rack(&mut self, rack: &Word, hosts: &Value) -> Result<(), Refusal> {
         let line = line(rack);
         if read(rack, expand)? != [&*rack.value] || rack.value.len() > MAX_NAME_BYTES {

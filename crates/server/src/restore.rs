@@ -186,6 +186,7 @@ impl Origin {
 pub fn check_restored(disk: &dyn Disk, data_dir: &Path) -> Result<()> {
     let packed = data_dir.join(PACKED_BACKUP);
     if packed.exists() {
+        Note::check_access(data_dir)?;
         let note = Note::read(disk).context("the restore did not finish, or its note is damaged")?;
         ensure!(backup::load(&packed)?.digest == note.digest, "the backup is not the one that was restored");
     }

@@ -113,6 +113,21 @@ impl Note {
         disk.sync()
     }
 
+    /// Otherwise the files of a restore that another user has run would pass for damaged ones.
+    pub fn check_access(data_dir: &Path) -> Result<()> {
+        let packed = data_dir.join(PACKED_BACKUP);
+        for path in [data_dir.join(NOTE), packed.clone()].iter().filter(|_| packed.exists()) {
+            ensure!(
+                !std::fs::File::open(path)
+                    .is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied),
+                "permission to read {} is denied, as if another user had run `caulk restore`. Nothing was changed. Give the \
+                 files in that directory to this user with `chown`",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
     /// `None` if there is none, or it is damaged.
     pub fn read(disk: &dyn Disk) -> Option<Note> {
         let mut bytes = vec![0; LONGEST_NOTE];

@@ -79,6 +79,7 @@ fn start_and_run(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> A
     let hints = Hints::read(&data_dir);
     let on_disk = existing.as_deref().map(|directory| Membership::read(directory));
     args.recall(on_disk, hints.token.clone(), Learnt::inherited());
+    Note::check_access(&data_dir)?;
     let note = existing.as_deref().and_then(|directory| Note::read(directory));
     if let Some(note) = note.as_ref().filter(|_| data_dir.join(PACKED_BACKUP).exists()) {
         note.impose(&mut args)?;

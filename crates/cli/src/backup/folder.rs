@@ -57,6 +57,7 @@ impl Folder {
         fs::rename(part, &file)?;
         // The new name must survive a power loss before an old one goes.
         folder.sync_all()?;
+        super::lookout::withdraw_note(&dir);
         writeln!(out, "Saved and verified {}: {}.", file.display(), crate::contents(&store))?;
         self.rotate(&file, name, out)
     }
@@ -148,10 +149,4 @@ async fn within_patience<T>(call: impl Future<Output = Result<T, tonic::Status>>
     let answer =
         tokio::time::timeout(PATIENCE, call).await.map_err(|_| anyhow!("no answer within {PATIENCE:?}"))?;
     answer.map_err(|error| anyhow!("{}", error.message()))
-}
-
-/// When the newest backup in `dir` was taken. One from the future is by a wrong clock, and must not put off the next.
-pub fn newest(dir: &Path) -> Option<SystemTime> {
-    let times = fs::read_dir(dir).ok()?.flatten().filter_map(|entry| Some(Name::of(&entry.path())?.at));
-    times.filter(|&time| time <= SystemTime::now()).max()
 }

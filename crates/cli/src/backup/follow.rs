@@ -7,7 +7,7 @@ use super::full::FullBackups;
 use super::manner::Manner;
 use super::source::{Fetched, Source};
 use anyhow::{Context, Result, anyhow, ensure};
-use caulk_node::{Redo, RedoPage};
+use caulk_node::{Redo, RedoPage, Version};
 use caulk_server::archive::{Archive, Gap, Page, Place, Writer, leads_to};
 use caulk_server::dial::DialArgs;
 use std::fs::{DirBuilder, File};
@@ -29,6 +29,8 @@ struct Follower {
     full: FullBackups,
     /// The file that is being written, and where it ends.
     writer: Option<(Writer, Place)>,
+    /// That file is to get no more.
+    is_finished: bool,
 }
 
 /// It returns only with an error.
@@ -59,6 +61,7 @@ async fn follow_until_displaced(folder: Folder, manner: Manner, dial: DialArgs) 
         source,
         full: FullBackups::new(folder, manner.clone()),
         writer: None,
+        is_finished: false,
     };
     let (mut cluster, mut place) = follower.resume().await?;
     loop {
@@ -72,7 +75,7 @@ async fn follow_until_displaced(folder: Folder, manner: Manner, dial: DialArgs) 
                 place = follower.save(cluster, place, page, asked_at)?;
                 if follower.full.attend(&follower.source.dial).await? {
                     // Changes are deleted by whole files.
-                    follower.writer = None;
+                    follower.is_finished = true;
                 }
                 manner.complete_at.send_replace(follower.full.has_one.then_some(place.complete_at));
                 tokio::time::sleep(pause).await;
@@ -125,9 +128,16 @@ impl Follower {
             ),
             None => _ = writeln!(self.manner.out(), "{label}Following cluster {cluster:x} from {after}."),
         }
-        self.writer = Some((Archive::open(&self.dir)?.begin_file(version, cluster, after, gap)?, after));
+        self.begin_file(version, cluster, after, gap)?;
         self.full.look_again();
         Ok((cluster, after))
+    }
+
+    fn begin_file(&mut self, version: Version, cluster: u64, after: Place, gap: Option<Gap>) -> Result<()> {
+        let own = self.writer.take().map(|(writer, _)| writer.number);
+        self.writer = Some((Archive::open(&self.dir)?.begin_file(own, version, cluster, after, gap)?, after));
+        self.is_finished = false;
+        Ok(())
     }
 
     fn save(
@@ -141,7 +151,7 @@ impl Follower {
         let read_at = SystemTime::now();
         if read_at < after.read_at {
             after = after.set_back_to(read_at);
-            self.writer = Some((Archive::open(&self.dir)?.begin_file(version, cluster, after, None)?, after));
+            self.begin_file(version, cluster, after, None)?;
         }
         // A time by the clock as it was says nothing now.
         let complete_at = Some(if more { after.complete_at } else { asked_at }).filter(|&it| it <= read_at);
@@ -153,16 +163,22 @@ impl Follower {
                 "{label}Warning: the cluster may have lost writes in a blackout after {after}. It skips their revisions."
             );
         }
-        let open = self.writer.take().filter(|(writer, _)| {
-            writer.version == version
+        let goes_on = self.writer.as_ref().is_some_and(|(writer, _)| {
+            !self.is_finished
+                && writer.version == version
                 && writer.bytes < FILE_BYTES
                 && writer.began.elapsed() < self.manner.finish_every
         });
-        let (mut writer, mut written) = match open {
-            Some(open) => open,
-            None => (Archive::open(&self.dir)?.begin_file(version, cluster, after, None)?, after),
-        };
-        let is_noted = end.read_at.duration_since(written.read_at).is_ok_and(|age| age < NOTE_EVERY);
+        if !goes_on {
+            // Exactly where the last one ends, which proves that nothing has been cut off that.
+            let ends = self.writer.as_ref().map_or(after, |&(_, written)| written);
+            self.begin_file(version, cluster, ends, None)?;
+        }
+        let (mut writer, mut written) = self.writer.take().expect("it has been begun");
+        // A file must not end where the clock went back, or the next would say that it did so again.
+        let is_noted = goes_on
+            && written.set_back_from().is_none()
+            && end.read_at.duration_since(written.read_at).is_ok_and(|age| age < NOTE_EVERY);
         if !entries.is_empty() || !is_noted {
             let cannot = || format!("cannot write to {}", self.dir.display());
             // The last moment before these changes is the one that somebody will ask for.

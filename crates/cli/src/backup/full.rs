@@ -1,6 +1,7 @@
 //! The full backups of `caulk backup follow`. They are taken in the background, so that the changes do not wait.
 
 use super::folder::Folder;
+use super::lookout::newest;
 use super::manner::Manner;
 use anyhow::{Context, Result};
 use caulk_server::archive::Archive;
@@ -10,12 +11,15 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// So often it sees whether the last backup still counts.
+const GLANCE_EVERY: Duration = Duration::from_secs(2);
 
 pub struct FullBackups {
     folder: Arc<Folder>,
     manner: Manner,
     /// `None` until the folder has been looked at.
     due: Option<Instant>,
+    glanced: Instant,
     running: Option<JoinHandle<Result<()>>>,
     /// One leads to the newest changes, which otherwise restore nothing.
     pub has_one: bool,
@@ -23,7 +27,14 @@ pub struct FullBackups {
 
 impl FullBackups {
     pub fn new(folder: Folder, manner: Manner) -> FullBackups {
-        FullBackups { folder: folder.into(), manner, due: None, running: None, has_one: false }
+        FullBackups {
+            folder: folder.into(),
+            manner,
+            due: None,
+            glanced: Instant::now(),
+            running: None,
+            has_one: false,
+        }
     }
 
     /// After a gap, no earlier backup leads to the changes that follow.
@@ -43,6 +54,10 @@ impl FullBackups {
             };
             self.due = Some(Instant::now() + pause.max(self.time_left()?));
         }
+        if self.has_one && self.glanced.elapsed() >= GLANCE_EVERY {
+            self.glanced = Instant::now();
+            self.due.take_if(|_| newest(&self.folder.dir).is_none());
+        }
         if self.due.is_none() {
             self.due = Some(Instant::now() + self.time_left()?);
         }
@@ -60,9 +75,9 @@ impl FullBackups {
 
     /// By the times in the files' names, which are by this machine's clock.
     fn time_left(&mut self) -> Result<Duration> {
-        self.has_one = Archive::open(&self.folder.dir)?.has_backup_of_last_run();
-        let age =
-            super::folder::newest(&self.folder.dir).filter(|_| self.has_one).and_then(|at| at.elapsed().ok());
+        let newest = newest(&self.folder.dir);
+        self.has_one = newest.is_some() && Archive::open(&self.folder.dir)?.has_backup_of_last_run();
+        let age = newest.filter(|_| self.has_one).and_then(|at| at.elapsed().ok());
         Ok(age.map_or(Duration::ZERO, |age| self.manner.every.saturating_sub(age)))
     }
 

@@ -6,6 +6,7 @@ pub mod folder;
 pub mod follow;
 mod full;
 mod list;
+pub mod lookout;
 pub mod manner;
 mod source;
 
@@ -76,6 +77,7 @@ impl Backup {
             Backup::Follow { take: Take { dir, keep, dial }, every } => {
                 ensure!(every >= Duration::from_secs(1), "--every must be at least 1s");
                 let folder = Folder { dir, keep: keep as usize, keep_for: None };
+                tokio::spawn(lookout::watch(folder.dir.clone(), String::new()));
                 follow::follow(folder, manner::Manner::alone(every), dial).await.map(|()| ExitCode::SUCCESS)
             }
             Backup::List(list) => list.run().map(crate::exit_code),

@@ -76,6 +76,10 @@ fn plan(file: &Path, dir: &Path) -> Result<(Lock, Trial)> {
         &ThisProgram::default(),
     );
     let plan = plan.with_context(|| unusable(file))?;
+    // A trial's folder for backups stands for a disk, and comes with the setting as the machines' disks do.
+    if let Some(backups) = plan.lock.backups.as_ref().filter(|_| old.backups.is_none()) {
+        std::fs::create_dir_all(&backups.to).with_context(|| format!("cannot make {}", backups.to))?;
+    }
     writer.write(&plan.lock)?;
     plan.notes.iter().for_each(|note| _ = writeln!(stdout(), "Note: {note}"));
     let link = dir.join("fleet.yaml");

@@ -38,7 +38,7 @@ async fn blank_keepers(name: &str, lock: &Lock, asker: &Asker) -> Vec<String> {
 /// A member tells only a hash of its token. The serial in that is in the lock, or in the name of a directory or of a folder of backups.
 fn restore_of(name: &str, token: &str, report: &Report, file: &FleetFile, lock: &Lock) -> Option<Restored> {
     let of_dirs = report.heard().filter_map(|(_, it)| it.data_dir.rsplit_once('.')?.1.parse().ok());
-    let of_folders = file.backups.iter().flat_map(|it| folders_of(it, name).into_keys());
+    let of_folders = file.backups.iter().flat_map(|it| folders_of(it, name).unwrap_or_default().into_keys());
     let guesses = of_dirs.chain(of_folders).map(|serial| Restored { serial, backup: String::new() });
     let (_, leader) = report.leader()?;
     let known = lock.clusters.get(name).and_then(|it| it.restored.clone());

@@ -130,14 +130,19 @@ pub fn is_beside(member: &Member, dir: impl AsRef<Path>) -> bool {
 
 /// The status of one process of the cluster `name`.
 pub async fn ask(asker: &Asker, lock: &Lock, name: &str, member: &Member) -> Result<Status, String> {
-    // A process that was started from an older lock may still hold the port.
-    let is_it = |status: &Status| {
-        Founding::with_id(status.cluster_id) == lock.clusters[name].state
-            || status.address == lock.peer_url(member)
-                && status.token_digest == token_digest(&lock.token_of(name))
-    };
     let status = asker.status(client_url(lock, member)).await.status?;
-    if is_it(&status) { Ok(status) } else { Err("a member of another cluster has its port".into()) }
+    if is_own(lock, name, member, &status) {
+        Ok(status)
+    } else {
+        Err("a member of another cluster has its port".into())
+    }
+}
+
+/// A process that was started from an older lock may still hold the port.
+pub fn is_own(lock: &Lock, name: &str, member: &Member, status: &Status) -> bool {
+    Founding::with_id(status.cluster_id) == lock.clusters[name].state
+        || status.address == lock.peer_url(member)
+            && status.token_digest == token_digest(&lock.token_of(name))
 }
 
 /// Members that gave no answer in `silent_in` are taken to give none now.

@@ -1,11 +1,11 @@
 //! `caulk serve --fleet`: turns a member's entry in the lock into ordinary flags, before anything else reads them.
 
 use super::files::read_lock_for;
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, ensure};
 use caulk_fleet::{Cluster, Member};
 use caulk_node::storage::is_a_voters;
-use std::fmt;
 use std::path::{Path, PathBuf};
+use std::{fmt, io};
 
 /// The exit code for [`NoMember`], after which systemd does not try again. It is `EX_CONFIG`.
 pub const NO_MEMBER: u8 = 78;
@@ -65,31 +65,46 @@ pub fn with_flags_of_lock(words: Vec<String>) -> Result<Vec<String>> {
     Ok(flags.iter().map(|(name, value)| format!("--{name}={value}")).chain(words).collect())
 }
 
-/// A number that is further ahead is no serial, but such as the date on which an operator set a directory aside.
-const MOST_MISSED_MOVES: u64 = 1000;
+/// An operator may set a directory aside under such a number as 20270109 or 202701091230. A serial is a count, or from a restore
+/// on a time in seconds. So ten digits may be either, and are taken for a serial.
+fn is_a_date(number: u64) -> bool {
+    let digits = number.to_string();
+    let day = |digits: &str| {
+        Some(format!("{}-{}-{}T00:00:00Z", digits.get(..4)?, digits.get(4..6)?, digits.get(6..8)?))
+    };
+    let day = day(&if digits.len() == 6 { format!("20{digits}") } else { digits.clone() });
+    digits.starts_with('2')
+        && digits.len() != 10
+        && day.is_some_and(|it| humantime::parse_rfc3339(&it).is_ok())
+}
 
 /// Refuses to start blank beside data of the same cluster that the lock cannot account for. It accounts only for what a founded
 /// cluster's earlier member has left.
 fn check_directory(name: &str, cluster: &Cluster, member: &Member) -> Result<()> {
     let serial =
         |dir: &Path| dir.file_name()?.to_str()?.strip_prefix(name)?.strip_prefix('.')?.parse::<u64>().ok();
-    let list = |dir: &Path| dir.read_dir().into_iter().flatten().flatten();
+    // What cannot be read may be data.
+    let list = |dir: &Path| match dir.read_dir().and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Ok(Vec::new())
+        }
+        listed => listed.with_context(|| format!("cannot see whether {} has data of {name}", dir.display())),
+    };
     let has_data = |dir: &Path| {
-        is_a_voters(&Vec::from_iter(
-            list(dir).map(|file| (file.file_name().to_string_lossy().into_owned(), 0)),
-        ))
+        let names = list(dir)?.into_iter().map(|file| (file.file_name().to_string_lossy().into_owned(), 0));
+        anyhow::Ok(is_a_voters(&Vec::from_iter(names)))
     };
     let own = Path::new(&member.dir);
-    let Some(folder) = own.parent().filter(|_| serial(own).is_some() && !has_data(own)) else {
+    // The node itself reports an error in its own directory.
+    let Some(folder) = own.parent().filter(|_| serial(own).is_some() && has_data(own).is_ok_and(|it| !it))
+    else {
         return Ok(());
     };
-    let is_near = |dir: &Path| serial(dir) <= serial(own).map(|own| own.saturating_add(MOST_MISSED_MOVES));
-    let is_unknown = |dir: &Path| {
-        is_near(dir)
-            && serial(dir) > serial(own).filter(|_| cluster.is_founded() || cluster.restored.is_some())
-    };
-    if let Some(other) = list(folder).map(|entry| entry.path()).find(|dir| is_unknown(dir) && has_data(dir)) {
-        bail!(
+    let known = serial(own).filter(|_| cluster.is_founded() || cluster.restored.is_some());
+    let is_unknown = |dir: &PathBuf| serial(dir).filter(|&it| !is_a_date(it)) > known;
+    for other in list(folder)?.iter().map(|entry| entry.path()).filter(is_unknown) {
+        ensure!(
+            !has_data(&other)?,
             "{} has data of {name} that the lock knows nothing of, so this member does not start blank on {}. No data was \
              touched. Give this machine the lock on which {name} last ran. If that is lost, start each member with --data-dir, \
              and run `caulk fleet plan --adopt`. If the data is no longer wanted, move it away",
@@ -102,4 +117,10 @@ fn check_directory(name: &str, cluster: &Cluster, member: &Member) -> Result<()>
 
 fn flag_name(word: &str) -> Option<&str> {
     word.strip_prefix('-')?.trim_start_matches('-').split('=').next()
+}
+
+#[test]
+fn the_serial_of_a_restore_or_of_a_long_lived_fleet_is_no_date() {
+    assert!([270109, 20270109, 202701091230, 20270109123059].into_iter().all(is_a_date));
+    assert!(![1, 2027, 4321, 279999, 1799580896, 2027010912].into_iter().any(is_a_date));
 }

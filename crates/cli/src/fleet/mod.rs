@@ -19,6 +19,7 @@ mod restore;
 mod rolls;
 mod scope;
 pub mod settings;
+mod silence;
 mod status;
 mod vacant;
 mod work;

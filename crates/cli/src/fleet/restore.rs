@@ -2,22 +2,24 @@
 //!
 //! It touches no member. `apply` sends them the backups, once they run on that lock.
 
-use super::backup::{folders_of, staged};
-use super::census::{Reach, client_url, see};
+use super::backup::lineage::{self, Chosen, Wish};
+use super::backup::whereabouts::{self, Whereabouts};
+use super::backup::{folders_of, is_out_of_sight, staged};
+use super::census::{Reach, client_url, is_own};
 use super::files::{Misuse, read_file, read_lock_if_any, unusable};
 use super::foundings::Foundings;
 use super::scope::{Exit, Scope, count};
 use super::settings::ThisProgram;
+use super::silence::Knocks;
 use super::work::{Hindrance, Work};
 use super::writer::Writer;
 use anyhow::{Context, Result, anyhow, bail};
-use caulk_fleet::{Backups, Consent, FORGOTTEN, FleetFile, Lock, Selection};
+use caulk_fleet::{Backups, Consent, FORGOTTEN, FleetFile, Founding, Lock, Member, Selection};
 use caulk_node::kv::Store;
-use caulk_node::{Version, Versions};
-use caulk_server::archive::{Archive, Moment};
+use caulk_node::{Version, Versions, hold_leases};
+use caulk_server::archive::Moment;
 use caulk_server::backup::{self, Stamp};
 use caulk_server::{Url, load_etcds_snapshot};
-use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use serde::Serialize;
 use serde_json::json;
@@ -25,6 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 const KEEP_IT_OFF: &str = "A site that is out of reach cannot be told from a dead one. Somebody must see that the old members \
@@ -38,6 +41,9 @@ pub struct RestoreArgs {
     /// `latest`, a time in UTC such as 2027-01-05T06:15:00Z, or for one cluster a revision
     #[arg(long, value_name = "MOMENT", default_value = "latest")]
     at: Moment,
+    /// Take the backups in the folders NAME@SERIAL, or with 0 those in NAME. It asks for this if two clusters of one name have run
+    #[arg(long, value_name = "SERIAL", conflicts_with = "from_etcd")]
+    serial: Option<u64>,
     /// Begin with etcd's snapshots instead. This folder has NAME.db for each cluster
     #[arg(long, value_name = "DIR", conflicts_with = "at")]
     from_etcd: Option<PathBuf>,
@@ -70,11 +76,29 @@ struct Choice {
 
 /// Where members of the clusters may still run.
 struct Places<'a> {
+    file: &'a FleetFile,
     old: &'a Lock,
     /// From [`missed_restores`].
     missed: &'a [Lock],
     /// Where this restore would put them, and so would one that has left no backup yet.
     next: &'a Lock,
+    /// Where the backups say that each cluster ran.
+    recorded: &'a BTreeMap<&'a String, Vec<Whereabouts>>,
+}
+
+impl Places<'_> {
+    /// The leases that may hold an old member. The new ones would not know them for what they are.
+    fn holds(&self) -> BTreeSet<i64> {
+        let sockets = self.old.served_sockets().chain(self.next.served_sockets());
+        let url = |(_, (host, port)): (_, (&str, u16))| Url {
+            tls: self.old.tls.is_some(),
+            host: host.into(),
+            port,
+        };
+        let recorded =
+            self.recorded.values().flatten().flat_map(|it| &it.members).map(|it| it.peer_url.clone());
+        sockets.map(|it| url(it).to_string()).chain(recorded).flat_map(|it| hold_leases(&it)).collect()
+    }
 }
 
 impl RestoreArgs {
@@ -94,23 +118,35 @@ impl RestoreArgs {
         let missed = missed_restores(&file, &known, backups);
         let old = with_traces_of(&missed, &foundings, known);
         let next = self.plan(&file, &old, &names_of_all)?;
-        let places = Places { old: &old, missed: &missed, next: &next };
-
         let work = Work::new(&self.reach, &outline)?;
+        let recorded = |&name: &&'_ String| {
+            let last = || folders_of(backups, name).ok().and_then(|it| it.into_keys().last()).unwrap_or(0);
+            let all = whereabouts::all_of(backups, name, self.serial.unwrap_or_else(last));
+            work.note(name, all.map_err(|error| Hindrance::for_a_person(format!("{error:#}"))))
+        };
+        let recorded = BTreeMap::from_iter(names.iter().filter_map(|name| Some((*name, recorded(name)?))));
+        let places = Places { file: &file, old: &old, missed: &missed, next: &next, recorded: &recorded };
+        let holds = Arc::new(places.holds());
+
         let choose = async |name: &String| {
             let (backups, cluster, at, stages) = (backups.clone(), name.clone(), self.at, self.accept_loss);
-            let from_etcd = self.from_etcd.clone();
+            let recorded = old.clusters.get(name).and_then(|it| match &it.state {
+                Founding::Founded(id) => u64::from_str_radix(id, 16).ok(),
+                _ => None,
+            });
+            let (from_etcd, wish) = (self.from_etcd.clone(), Wish { at, recorded, serial: self.serial });
+            let holds = holds.clone();
             let choice = tokio::task::spawn_blocking(move || match from_etcd {
-                Some(dir) => convert(&backups, &cluster, &dir, stages),
-                None => choose(&backups, &cluster, at, stages),
+                Some(dir) => convert(&backups, &cluster, &dir, recorded.is_some(), stages),
+                None => choose(&backups, &cluster, wish, &holds, stages),
             })
             .await;
             let choice = choice.unwrap_or_else(|error| Err(error.into()));
             let choice = choice.map_err(|error| Hindrance::for_a_person(format!("{error:#}")));
             Some((name.clone(), work.note(name, choice)?))
         };
-        let silent = silent_among(&work, &places, names.clone(), &BTreeMap::new()).await;
-        let choices = stream::iter(silent).map(choose).buffer_unordered(self.at_once.into());
+        let silent = silent_among(&work, &places, recorded.keys().copied().collect(), &BTreeMap::new()).await;
+        let choices = stream::iter(silent.into_keys()).map(choose).buffer_unordered(self.at_once.into());
         let mut choices: BTreeMap<String, Choice> = choices.filter_map(async |it| it).collect().await;
         // They may have returned meanwhile, and only now are their ids known without a lock.
         let silent = silent_among(
@@ -123,7 +159,7 @@ impl RestoreArgs {
         // All or none, so that the same command can be given again.
         let writes = self.accept_loss && silent.len() == names.len();
         choices.iter().filter(|_| !writes).for_each(|(name, it)| unstage(backups, &old, name, it));
-        choices.retain(|name, _| silent.contains(&name));
+        choices.retain(|name, _| silent.contains_key(name));
 
         let line = |(name, it): (&String, &Choice)| {
             let warning = String::from_iter(it.warning.iter().map(|words| format!("  {words}\n")));
@@ -136,6 +172,11 @@ impl RestoreArgs {
             )
         };
         let mut text = String::from_iter(choices.iter().map(line));
+        let mut reasons = BTreeMap::<&String, usize>::new();
+        silent.values().flat_map(BTreeMap::values).for_each(|why| *reasons.entry(why).or_default() += 1);
+        for (why, &members) in &reasons {
+            text += &format!("Taken for gone: {}, for this reason: {why}.\n", count(members, "old member"));
+        }
         if writes {
             let lock = self.write(&file, &places, &choices, scope)?;
             text += &format!(
@@ -151,7 +192,8 @@ impl RestoreArgs {
         } else {
             text += "Nothing was changed. Mend these, or leave them out with --only:";
         }
-        let exit = work.conclude(scope, text, json!({"clusters": choices, "written": writes}))?;
+        let exit =
+            work.conclude(scope, text, json!({"clusters": choices, "written": writes, "silent": silent}))?;
         Ok(if writes { exit } else { Exit::NeedsPerson })
     }
 
@@ -197,7 +239,8 @@ impl RestoreArgs {
 fn missed_restores(file: &FleetFile, lock: &Lock, backups: &Backups) -> Vec<Lock> {
     let mut restores = BTreeMap::<u64, BTreeMap<String, String>>::new();
     for name in file.cluster_names() {
-        for serial in folders_of(backups, name).into_keys().filter(|&it| it > lock.serial) {
+        for serial in folders_of(backups, name).unwrap_or_default().into_keys().filter(|&it| it > lock.serial)
+        {
             restores.entry(serial).or_default().insert(name.clone(), serial.to_string());
         }
     }
@@ -218,56 +261,65 @@ fn with_traces_of(missed: &[Lock], foundings: &Foundings, mut lock: Lock) -> Loc
 }
 
 /// Those of which no member answers with any data, neither where it was or is to be, nor with the id of their backup elsewhere.
+/// Each comes with the reason why each of its old members counts as gone.
 async fn silent_among<'a>(
     work: &Work<'_>,
-    &Places { old: lock, missed, next }: &Places<'_>,
+    &Places { file, old, missed, next, recorded }: &Places<'_>,
     names: Vec<&'a String>,
     choices: &BTreeMap<String, Choice>,
-) -> Vec<&'a String> {
-    let ids_at = async |urls: Vec<Url>| {
-        let answers = join_all(urls.into_iter().map(|url| work.asker.status(url))).await;
-        BTreeSet::from_iter(answers.into_iter().flat_map(|it| it.status).map(|it| it.cluster_id))
+) -> BTreeMap<&'a String, BTreeMap<String, String>> {
+    fn members<'a>(lock: &'a Lock, name: &str) -> impl Iterator<Item = (&'a Lock, &'a Member)> + use<'a> {
+        lock.clusters.get(name).into_iter().flat_map(|it| &it.members).map(move |it| (lock, it))
+    }
+    let url = |(lock, member): (&Lock, &Member)| client_url(lock, member);
+    let locks = || missed.iter().chain([old]);
+    let everywhere = || {
+        locks().filter(|_| !choices.is_empty()).flat_map(|lock| lock.members().map(move |(_, it)| (lock, it)))
     };
-    let locks = missed.iter().chain([lock]).filter(|_| !choices.is_empty());
-    let everywhere = locks.flat_map(|lock| lock.members().map(|(_, it)| client_url(lock, it)));
-    let ids = ids_at(everywhere.collect()).await;
-    let is_taken = async |name: &String| {
-        let members = next.clusters.get(name).into_iter().flat_map(|it| &it.members);
-        ids_at(members.map(|it| client_url(next, it)).collect()).await.iter().any(|&id| id != 0)
+    let own = |name: &'a String| locks().chain([next]).flat_map(move |lock| members(lock, name));
+    let noted = |name: &'a String| {
+        let all = recorded[name].iter().flat_map(|it| it.members.iter().map(|member| (it.cluster, member)));
+        all.filter_map(|(id, it)| Some((id, &it.host, it.client_url.parse::<Url>().ok()?)))
     };
-    let check = async |name: &'a String| {
-        let answers = choices.get(name).is_some_and(|it| it.cluster_id.is_some_and(|id| ids.contains(&id)))
-            || lock.clusters.contains_key(name)
-                && see(&work.asker, lock, name).await.heard().any(|(_, it)| it.cluster_id != 0)
-            || is_taken(name).await;
-        let refusal = "members answer, and have data. If this is an earlier restore, run `caulk fleet apply` with its lock. Otherwise \
-                       try `caulk fleet recover`, or stop them all for good";
-        work.note(name, if answers { Err(Hindrance::for_a_person(refusal)) } else { Ok(name) })
+    let planned = names.iter().copied().flat_map(own).chain(everywhere()).map(url);
+    let knocks =
+        Knocks::at(&work.asker, planned.chain(names.iter().copied().flat_map(noted).map(|it| it.2))).await;
+    let check = |name: &'a String| {
+        let with_data = |place| knocks.status(&url(place)).filter(|it| it.cluster_id != 0);
+        if choices.get(name).and_then(|it| it.cluster_id).is_some_and(|id| knocks.have_cluster(id))
+            || noted(name).any(|(id, ..)| knocks.have_cluster(id))
+            || own(name).any(|it| with_data(it).is_some_and(|status| is_own(it.0, name, it.1, status)))
+            || members(next, name).any(|it| with_data(it).is_some())
+        {
+            return Err(Hindrance::for_a_person(
+                "members answer, and have data. If this is an earlier restore, run `caulk fleet apply` with its lock. Otherwise \
+                 try `caulk fleet recover`, or stop them all for good",
+            ));
+        }
+        // Where the lock only guesses, they may have another cluster's ports.
+        let is_guessed = old.clusters.get(name).is_none_or(|it| !it.is_founded() && it.restored.is_none());
+        let places = own(name).chain(is_guessed.then(everywhere).into_iter().flatten());
+        let places = places.map(|it| (&it.0.machine_of(it.1).host, url(it)));
+        let mut possible = places.chain(noted(name).map(|(_, host, url)| (host, url)));
+        possible.try_for_each(
+            |(host, url)| if file.has_given_up(host) { Ok(()) } else { knocks.check_no_doubt(&url) },
+        )?;
+        Ok(members(old, name)
+            .map(url)
+            .chain(noted(name).map(|it| it.2))
+            .map(|url| (url.to_string(), knocks.reason(&url).into()))
+            .collect())
     };
-    join_all(names.into_iter().map(check)).await.into_iter().flatten().collect()
+    names.iter().filter_map(|&name| Some((name, work.note(name, check(name))?))).collect()
 }
 
-/// From the folder of the cluster that bore the name at that moment. An older one may have gone on beside it.
-fn choose(backups: &Backups, name: &str, at: Moment, stages: bool) -> Result<Choice> {
-    let mut folders = folders_of(backups, name);
-    if let Moment::Time(time) = at {
-        folders.retain(|&began, _| began <= time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs());
-    }
-    let load = |dir: PathBuf| {
-        let state = Archive::open(&dir).and_then(|it| it.state_up_to(at));
-        state.with_context(|| format!("cannot use {}", dir.display())).map(|state| (dir, state))
-    };
-    let mut newest_first = folders.into_values().rev().map(load);
-    let newest =
-        newest_first.next().with_context(|| format!("{} has no backup for that moment", backups.to))?;
-    // A restore goes on from above every revision before it, so a revision says by itself whose it is.
-    let is_revision = matches!(at, Moment::Revision(_));
-    let (from, (store, stamp, version)) = newest
-        .or_else(|error| is_revision.then(|| newest_first.find_map(Result::ok)).flatten().ok_or(error))?;
+fn choose(backups: &Backups, name: &str, wish: Wish, holds: &BTreeSet<i64>, stages: bool) -> Result<Choice> {
+    let Chosen { from, state: (mut store, stamp, version), warning } = lineage::choose(backups, name, wish)?;
+    store.leave_out_bare_leases(|lease| holds.contains(&lease.0));
     Ok(Choice {
         from,
         moment: Some(humantime::format_rfc3339_millis(stamp.at).to_string()),
-        warning: None,
+        warning,
         revision: store.revision().0,
         keys: store.key_count(),
         cluster_id: Some(stamp.cluster),
@@ -275,8 +327,10 @@ fn choose(backups: &Backups, name: &str, at: Moment, stages: bool) -> Result<Cho
     })
 }
 
-fn convert(backups: &Backups, name: &str, dir: &Path, stages: bool) -> Result<Choice> {
-    if let Some((_, folder)) = folders_of(backups, name).pop_last() {
+fn convert(backups: &Backups, name: &str, dir: &Path, is_founded: bool, stages: bool) -> Result<Choice> {
+    // The move from etcd is a fleet's first step, and makes the folder.
+    let is_unseen = !is_founded && is_out_of_sight(backups);
+    if !is_unseen && let Some((_, folder)) = folders_of(backups, name)?.pop_last() {
         bail!(
             "{} has backups from its time on caulk. Only to go back to etcd's snapshot, move that folder away",
             folder.display()
@@ -285,6 +339,10 @@ fn convert(backups: &Backups, name: &str, dir: &Path, stages: bool) -> Result<Ch
     let from = dir.join(format!("{name}.db"));
     let (store, warning) =
         load_etcds_snapshot(&from).with_context(|| format!("cannot use {}", from.display()))?;
+    let unseen = is_unseen.then(|| {
+        format!("There is no {} here. If it has run on caulk, restore its backups instead.", backups.to)
+    });
+    let warning = warning.into_iter().chain(unseen).reduce(|one, other| format!("{one} {other}"));
     let hash = stages.then(|| stage(backups, name, Versions::SUPPORTED.newest, &store, None)).transpose()?;
     Ok(Choice {
         from,

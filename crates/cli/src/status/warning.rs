@@ -282,8 +282,8 @@ impl fmt::Display for Warning {
             ),
             Warning::UpgradeNotFinalized { from, to, held_up_by } => write!(
                 f,
-                "The cluster is at version {from}, and an upgrade to {to} is under way. It waits for {}. Going back is \
-                 still safe.",
+                "The cluster is at version {from}, and an upgrade to {to} is under way. It waits for {}. Going back to \
+                 a release that runs version {from} is still safe.",
                 list(held_up_by)
             ),
             Warning::CrowdedRack { rack, members } => write!(

@@ -238,6 +238,11 @@ impl Plan {
                     moves.iter().for_each(|it| cluster.finish_move(&it.to));
                     self.placed.push(name.clone());
                 }
+                Founding::Begun if cluster.restored.is_some() => {
+                    let cause = "cannot move while it is being restored. If its machines all run, finish that with \
+                                 `caulk fleet apply`. Otherwise run `caulk fleet restore` again, which places it anew";
+                    return Err(Refusal::at(wanted.line, format!("{name} {cause}")));
+                }
                 Founding::Begun => {
                     let cause =
                         "cannot move while its founding is unfinished. Run `caulk fleet apply --found` first";

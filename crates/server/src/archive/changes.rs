@@ -1,6 +1,6 @@
 //! What the files of changes really hold, and so what joins them to each other and to backups.
 
-use super::{FullBackup, Gap, Head, Page, Place, cannot_read, file};
+use super::{FullBackup, Gap, Head, Page, Place, cannot_read, file, numbers};
 use anyhow::{Context, Result, anyhow};
 use caulk_node::{Index, Receipt};
 use std::collections::BTreeSet;
@@ -12,14 +12,15 @@ use std::time::{Duration, SystemTime};
 /// A state stands for a time only if it has every write from longer before that than this.
 pub(super) const MOST_LAG: Duration = Duration::from_secs(10);
 
-/// Changes that were saved with no gap between them. Some may have been lost since.
+/// Changes that were saved with no gap between them. Some may have been lost since. And in a copy some may be there twice, if a
+/// folder went on from an earlier point than it had shipped.
 pub struct Run {
     /// The number that its first file had.
     pub(super) id: u64,
     pub cluster: u64,
     /// Why it does not go on from the one before.
     pub gap: Option<Gap>,
-    /// At least one.
+    /// At least one, by number.
     pub files: Vec<ChangesFile>,
 }
 
@@ -54,12 +55,50 @@ impl Run {
         self.files.get(at + 1).is_some_and(|next| self.files[at].reaches(next.head.after.entry).is_some())
     }
 
-    /// The files that `backup` joins, oldest first. There are several if nothing was written after it. No other is read.
+    /// Whether the next file says nothing of where the file `at` ends.
+    pub(super) fn breaks_off_at(&self, at: usize) -> bool {
+        let file = &self.files[at];
+        self.files.get(at + 1).is_none_or(|next| {
+            let (begins, then) = (file.head.after, next.head.after);
+            // Up to 0.4, a new folder's files replaced the first of the old ones in a copy.
+            next.number - file.number != 1 || then.order() < begins.order() || then.read_at < begins.read_at
+        })
+    }
+
+    /// Whether the file `at` has provably all that it ever had, and will get no more.
+    pub(super) fn is_sealed(&self, at: usize) -> bool {
+        let file = &self.files[at];
+        numbers::is_unique(file.number)
+            && !self.breaks_off_at(at)
+            && file.end().0 == self.files[at + 1].head.after
+    }
+
+    /// It reads no file.
+    fn may_have(&self, at: usize, index: Index) -> bool {
+        let begins = |at: usize| self.files[at].head.after.entry.index;
+        begins(at) <= index && (self.breaks_off_at(at) || begins(at + 1) >= index)
+    }
+
+    /// The nearest earlier file whose changes lead into the file `at`.
+    pub(super) fn file_before(&self, at: usize) -> Option<usize> {
+        let joint = self.files[at].head.after.entry;
+        (0..at).rfind(|&it| self.may_have(it, joint.index) && self.files[it].reaches(joint).is_some())
+    }
+
+    /// The file `at`, and those that lead to it, newest first.
+    pub(super) fn chain_to(&self, at: usize) -> impl Iterator<Item = usize> {
+        // Each is read only once it is asked for.
+        let mut last = None;
+        std::iter::from_fn(move || {
+            last = Some(last.map_or(Some(at), |last| self.file_before(last))?);
+            last
+        })
+    }
+
+    /// The files that `backup` joins, oldest first. There are several if nothing was written after it.
     pub(super) fn files_joining(&self, backup: &FullBackup) -> impl Iterator<Item = usize> {
         let index = backup.stamp.as_ref().map(|stamp| stamp.entry.index);
-        let begins = |at: usize| self.files.get(at).map(|file| Some(file.head.after.entry.index));
-        let may_join =
-            move |&at: &usize| begins(at) <= Some(index) && begins(at + 1).is_none_or(|it| it >= index);
+        let may_join = move |&at: &usize| index.is_some_and(|index| self.may_have(at, index));
         (0..self.files.len()).filter(may_join).filter(|&at| self.files[at].joins(backup).is_some())
     }
 }

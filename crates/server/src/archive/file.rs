@@ -9,6 +9,7 @@
 //!
 //! A file that has lost its last pages looks whole. So one more frame, an [`Extent`], lies in a file of its own. And a folder
 //! that has lost whole files looks pruned. So a list of [`Saved`] may follow a head in its body, where caulk 0.2 passes over it.
+//! From version 5 on, the list is always there, and the version follows it once more, where a checksum covers it.
 
 use anyhow::{Context, Result, ensure};
 use caulk_node::kv::Revision;
@@ -112,7 +113,7 @@ impl Extent {
 
 pub struct Writer {
     file: File,
-    number: u64,
+    pub number: u64,
     path: PathBuf,
     pub version: Version,
     pub bytes: u64,
@@ -139,7 +140,11 @@ impl Writer {
             bytes: MAGIC.len() as u64 + 1,
             began: Instant::now(),
         };
-        if saved.is_empty() { writer.write(head) } else { writer.write(&(head, saved)) }?;
+        match saved {
+            _ if version >= Version::FIFTH => writer.write(&(head, saved, version)),
+            [] => writer.write(head),
+            _ => writer.write(&(head, saved)),
+        }?;
         fs::rename(part, path)?;
         File::open(path.with_file_name("."))?.sync_all()?;
         writer.note_extent()?.sync_all()?;
@@ -148,6 +153,10 @@ impl Writer {
 
     /// It is synced. After an error, nothing more may be appended.
     pub fn append(&mut self, page: &Page) -> io::Result<()> {
+        // A write would fill the place of what is lost with zeros.
+        if self.file.metadata()?.len() != self.bytes {
+            return Err(io::Error::other(format!("{} has changed its length", self.path.display())));
+        }
         self.write(page)?;
         self.note_extent().map(drop)
     }
@@ -221,6 +230,9 @@ impl Reader {
             Ok((head, [])) => (head, Vec::new()),
             _ => decode(&body)?,
         };
+        let repeated = decode::<(Head, Vec<Saved>, Version)>(&body).ok().map(|it| it.2);
+        let expected = Some(Version(version)).filter(|&it| it >= Version::FIFTH);
+        ensure!(Version(version) >= Version::SECOND && repeated == expected, "its version is damaged");
         Ok((
             head,
             saved,

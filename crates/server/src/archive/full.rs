@@ -88,6 +88,11 @@ impl FullBackup {
         Ok((loaded.store, loaded.stamp.with_context(unknown)?, loaded.version))
     }
 
+    /// At the latest, by the clocks of the member and of whoever saved it.
+    pub(super) fn taken_at(&self) -> Option<SystemTime> {
+        self.name.map(|name| name.at).max(self.stamp.as_ref().map(|stamp| stamp.at))
+    }
+
     pub(super) fn order(&self) -> Order {
         (self.revision, self.stamp.as_ref().map(|stamp| stamp.entry.index))
     }

@@ -2,7 +2,7 @@
 
 use super::changes::unwatched;
 use super::file::Saved;
-use super::{Archive, FullBackup, Gap, Place, Run, is_gone};
+use super::{Archive, FullBackup, Gap, Place, Run, is_gone, numbers};
 use anyhow::{Error, Result, anyhow, bail, ensure};
 use caulk_node::kv::Revision;
 use std::ops::Range;
@@ -53,7 +53,7 @@ impl Inventory {
 impl Archive {
     fn inventory(self) -> Inventory {
         let mut flaws = Vec::from_iter(self.backups.iter().filter_map(|backup| backup.check().err()));
-        flaws.extend(self.holes.values().map(|error| anyhow!("{error:#}")));
+        flaws.extend(self.unreadable().map(|error| anyhow!("{error:#}")));
         flaws.extend(self.saved.values().filter_map(|saved| self.check_beginning(saved).err()));
         let spans = Vec::from_iter(self.runs.iter().map(|run| self.spans_of(run)));
         for (at, run) in self.runs.iter().enumerate() {
@@ -72,34 +72,39 @@ impl Archive {
     }
 
     fn spans_of(&self, run: &Run) -> Vec<Span> {
-        let (mut spans, mut open) = (Vec::new(), None::<Span>);
+        // For each file so far, the span that has its end.
+        let (mut spans, mut ending) = (Vec::<Span>::new(), Vec::<Option<usize>>::new());
         for (at, file) in run.files.iter().enumerate() {
-            let mut times =
-                Vec::from_iter(open.as_ref().and_then(|span| unwatched(span.to, file.head.after)));
+            let mut open = run.file_before(at).and_then(|before| ending[before]);
+            let mut times = Vec::from_iter(open.and_then(|it| unwatched(spans[it].to, file.head.after)));
             for backup in &self.backups {
                 if let (Some(since), Some(from), Ok(())) =
                     (file.joins(backup), backup.revision, backup.check())
                 {
                     let (unwatched, backups) = Default::default();
-                    let span =
-                        open.get_or_insert(Span { from, since, to: file.head.after, unwatched, backups });
+                    let span = *open.get_or_insert_with(|| {
+                        spans.push(Span { from, since, to: file.head.after, unwatched, backups });
+                        spans.len() - 1
+                    });
+                    let span = &mut spans[span];
                     span.backups.extend((!span.backups.contains(&backup.path)).then(|| backup.path.clone()));
                 }
             }
-            if let Some(span) = &mut open {
-                span.to = file.scan().end;
+            if let Some(span) = open.map(|it| &mut spans[it]) {
+                span.to = std::cmp::max_by_key(span.to, file.scan().end, Place::order);
                 times.extend(file.scan().unwatched.iter().cloned());
                 times.into_iter().for_each(|times| span.leave_out(times));
             }
-            spans.extend(open.take_if(|_| !run.goes_on_from(at)));
+            ending.push(open);
         }
         spans
     }
 
     /// The first files of a run are deleted only once no backup leads to them.
-    fn check_beginning(&self, saved: &Saved) -> Result<()> {
+    pub(super) fn check_beginning(&self, saved: &Saved) -> Result<()> {
         // If none of its files is left, and none says where it ended, that was before the next began.
-        let next = self.runs.iter().find(|run| run.id >= saved.run).map(|run| run.files[0].head.after);
+        let next = self.runs.iter().filter(|run| run.id >= saved.run).min_by_key(|run| run.id);
+        let next = next.map(|run| run.files[0].head.after);
         let gone = Saved { to: next.into_iter().chain(saved.to).min_by_key(Place::order), ..*saved };
         match (self.backups.iter().find(|backup| backup.is_amid(&gone)), gone.to) {
             (Some(backup), Some(to)) => {
@@ -112,17 +117,23 @@ impl Archive {
     fn check_link(&self, run: &Run, at: usize) -> Result<()> {
         let (file, next) = (&run.files[at], &run.files[at + 1]);
         self.check_numbers(file.number + 1..next.number)?;
-        if !run.goes_on_from(at) {
+        if run.file_before(at + 1).is_none() {
             let (end, read) = file.end();
             read?;
-            ensure!(file.number + 1 < next.number, "{} is cut short after {end}", file.path.display());
+            let or = if next.number - file.number == 1 { "" } else { ", or the file after it is missing" };
+            ensure!(
+                self.holes.keys().any(|it| (file.number..next.number).contains(it)),
+                "{} is cut short after {end}{or}",
+                file.path.display()
+            );
         }
         Ok(())
     }
 
-    /// Holes are told by themselves.
-    fn check_numbers(&self, mut numbers: Range<u64>) -> Result<()> {
-        let missing = numbers.find(|number| !self.holes.contains_key(number));
+    /// Holes are told by themselves. Nothing says how many numbers an earlier series had.
+    fn check_numbers(&self, between: Range<u64>) -> Result<()> {
+        let mut in_series = between.start.max(numbers::series_of(between.end))..between.end;
+        let missing = in_series.find(|number| !self.holes.contains_key(number));
         missing.map_or(Ok(()), |number| Err(anyhow!("{} is missing", self.changes_path(number).display())))
     }
 
@@ -137,7 +148,7 @@ impl Archive {
         }
         read?;
         self.check_numbers(file.number + 1..next.id)?;
-        ensure!(saved_to.is_none(), "{path} is cut short after {end}");
+        ensure!(saved_to.is_none(), "{path} is cut short after {end}, or the file after it is missing");
         // If no head says where it ended, a page that was never finished cannot be told from one that was cut.
         ensure!(
             file.path.metadata()?.len() == file.scan().bytes,

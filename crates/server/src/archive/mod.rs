@@ -5,10 +5,12 @@
 //! Restoring, listing, verifying and pruning all go by those two joins, in [`Run`].
 
 mod changes;
+mod choice;
 mod file;
 mod full;
 mod inventory;
 mod moment;
+mod numbers;
 mod pruning;
 #[cfg(test)]
 mod random_tests;
@@ -22,7 +24,7 @@ pub use file::{Gap, Head, Page, Place, Writer, decode_page, leads_to};
 pub use full::{FullBackup, Name};
 pub use inventory::{Inventory, Span};
 pub use moment::Moment;
-pub use shipping::Consignment;
+pub use shipping::{Consignment, Parcel, Shipped};
 
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::Version;
@@ -35,12 +37,12 @@ use std::sync::Arc;
 /// Opening one reads only the beginnings of its files. The rest of a file is read once, when it is needed.
 pub struct Archive {
     dir: PathBuf,
-    /// Oldest first.
+    /// By the numbers of their last files.
     pub runs: Vec<Run>,
     /// Whole or not, oldest first.
     pub backups: Vec<FullBackup>,
     /// The files of changes whose heads cannot be read, by number.
-    holes: BTreeMap<u64, anyhow::Error>,
+    holes: BTreeMap<u64, (PathBuf, anyhow::Error)>,
     /// What the heads say of each run, even of one that has no file left.
     saved: BTreeMap<u64, Saved>,
     extent: Option<Extent>,
@@ -54,11 +56,13 @@ impl Archive {
         let extent = Extent::read(dir);
         let listed = fs::read_dir(dir).and_then(|files| files.map(|file| Ok(file?.path())).collect());
         let mut paths: Vec<PathBuf> = listed.with_context(|| cannot_read(dir))?;
-        paths.sort();
+        // Of two copies of one file, the longer comes last.
+        let place = |(number, bytes): (u64, Option<u64>)| (number, bytes.unwrap_or(u64::MAX));
+        paths.sort_by_cached_key(|path| (numbers::parse(path).map(place), path.clone()));
         let (runs, backups, holes, saved, last_number) = Default::default();
         let mut archive = Archive { dir: dir.into(), runs, backups, holes, saved, extent, last_number };
         for path in paths {
-            if let Some(number) = name_within(&path, "changes-", ".log").and_then(|it| it.parse().ok()) {
+            if let Some((number, _)) = numbers::parse(&path) {
                 archive.add_changes(&path, number);
             } else if name_within(&path, "backup-", ".caulk").is_some() {
                 archive.backups.extend(Some(FullBackup::peek(path)).filter(|it| !is_gone(&it.path)));
@@ -79,15 +83,32 @@ impl Archive {
         let (head, saved) = match file::Reader::open(path) {
             Ok((head, saved, _)) => (head, saved),
             Err(_) if is_gone(path) => return,
-            Err(error) => return drop(self.holes.insert(number, error.context(cannot_read(path)))),
+            Err(error) => {
+                return drop(self.holes.insert(number, (path.into(), error.context(cannot_read(path)))));
+            }
         };
         self.saved.extend(saved.into_iter().map(|saved| (saved.run, saved)));
         let Head { run: id, cluster, gap, .. } = head;
         let file = ChangesFile::new(path.into(), head, number);
-        match self.runs.last_mut().filter(|run| (run.id, run.cluster) == (id, cluster)) {
-            Some(run) => run.files.push(file),
-            None => self.runs.push(Run { id, cluster, gap, files: vec![file] }),
-        }
+        let known = self.runs.iter().rposition(|run| (run.id, run.cluster) == (id, cluster));
+        let mut run = known.map_or(Run { id, cluster, gap, files: Vec::new() }, |at| self.runs.remove(at));
+        run.files.push(file);
+        self.runs.push(run);
+    }
+
+    /// Each file of changes, as a place in its run.
+    fn files(&self) -> impl DoubleEndedIterator<Item = (&Run, usize)> {
+        self.runs.iter().flat_map(|run| (0..run.files.len()).map(move |at| (run, at)))
+    }
+
+    /// Whether it has any trace of changes, readable or not.
+    pub fn was_followed(&self) -> bool {
+        self.last_number > 0 || !is_gone(&self.dir.join(EXTENT))
+    }
+
+    /// It has nothing, and no sign of having lost anything.
+    pub fn is_empty(&self) -> bool {
+        self.backups.is_empty() && !self.was_followed()
     }
 
     /// The one whose changes it has last, or else all that it has backups of. A restore gives a cluster a new id.
@@ -97,7 +118,7 @@ impl Archive {
     }
 
     fn changes_path(&self, number: u64) -> PathBuf {
-        self.dir.join(format!("changes-{number:010}.log"))
+        self.dir.join(numbers::name(number, None))
     }
 
     /// The last file of changes, unless there is none, or it cannot be read.
@@ -108,9 +129,13 @@ impl Archive {
 
     /// The extent, if it says that more changes were saved than can be read.
     fn lost_end(&self) -> Option<Extent> {
-        let last = self.runs.last().map(Run::last_file);
-        let read = last.map(|file| Extent { number: file.number, bytes: file.scan().bytes });
-        self.extent.filter(|_| read < self.extent)
+        let extent = self.extent?;
+        let reaches = |file: &ChangesFile| {
+            numbers::series_of(file.number) == numbers::series_of(extent.number)
+                && (file.number > extent.number
+                    || file.number == extent.number && file.scan().bytes >= extent.bytes)
+        };
+        (!self.runs.iter().flat_map(|run| &run.files).any(reaches)).then_some(extent)
     }
 
     /// Fails unless the changes are known to end where they seem to.
@@ -122,21 +147,23 @@ impl Archive {
             bail!("the last changes are lost: by {EXTENT}, {} is missing or cut short", path.display());
         }
         ensure!(
-            self.extent.is_some() || last.is_none(),
+            self.extent.is_some() || !self.was_followed(),
             "{EXTENT} is missing or damaged, so it is not known whether the last changes are there"
         );
         Ok(())
     }
 
-    /// Unless there is a `gap`, the last file must end at `after`.
+    /// Unless there is a `gap`, the last file must end at `after`. `own` is the last file that this process began.
     pub fn begin_file(
         self,
+        own: Option<u64>,
         version: Version,
         cluster: u64,
         after: Place,
         gap: Option<Gap>,
     ) -> Result<Writer> {
-        let number = self.last_number + 1;
+        let number = numbers::after(self.last_number, own == Some(self.last_number));
+        let number = number.with_context(|| format!("no number is left in {}", self.dir.display()))?;
         let head = match self.last_file() {
             Ok(Some(last)) if gap.is_none() => Head { cluster, after, ..last.head },
             last => {

@@ -31,6 +31,20 @@ impl Way<'_> {
             Way::Changes(.., place) => place.order(),
         }
     }
+
+    pub fn cluster(&self) -> Option<u64> {
+        match self {
+            Way::Backup(backup) => backup.cluster,
+            Way::Changes(run, ..) => Some(run.cluster),
+        }
+    }
+
+    pub fn saved_at(&self) -> Option<SystemTime> {
+        match self {
+            Way::Backup(backup) => backup.taken_at(),
+            Way::Changes(.., place) => Some(place.complete_at),
+        }
+    }
 }
 
 impl FromStr for Moment {
@@ -61,17 +75,14 @@ impl Moment {
     /// Where the changes have it, newest first. A revision may last from one file into the next, and a time comes
     /// twice if the clock was set back.
     pub(super) fn find(self, archive: &Archive) -> Vec<Result<Way<'_>>> {
-        let files = archive.runs.iter().flat_map(|run| (0..run.files.len()).map(move |at| (run, at)));
-        let (mut ways, mut next) = (Vec::new(), None);
-        for (run, at) in files.rev() {
+        let may_have = |&(run, at): &(&Run, usize)| {
             let begins = run.files[at].head.after;
-            if next.replace(begins).is_none_or(|next| self.may_precede(begins, next))
-                && !self.is_before(&begins)
-            {
-                ways.push(self.find_in(run, at));
-            }
-        }
-        ways
+            !self.is_before(&begins)
+                && (run.breaks_off_at(at) || self.may_precede(begins, run.files[at + 1].head.after))
+        };
+        let mut files = Vec::from_iter(archive.files().rev().filter(may_have));
+        files.sort_by_key(|&(run, at)| std::cmp::Reverse(run.files[at].head.after.order()));
+        files.into_iter().map(|(run, at)| self.find_in(run, at)).collect()
     }
 
     /// Whether a file that `begins` there may reach it before the `next` begins.

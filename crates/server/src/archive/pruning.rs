@@ -47,7 +47,12 @@ impl Archive {
             needless.extend(holes(run.id, needed));
         }
         needless.sort();
-        Ok(needless.into_iter().filter(|&it| it < before).map(|it| self.changes_path(it)).collect())
+        let files = self.files().map(|(run, at)| (run.files[at].number, &run.files[at].path));
+        let mut all =
+            Vec::from_iter(files.chain(self.holes.iter().map(|(&number, (path, _))| (number, path))));
+        all.retain(|&(number, _)| number < before && needless.binary_search(&number).is_ok());
+        all.sort();
+        Ok(all.into_iter().map(|(_, path)| path.clone()).collect())
     }
 
     /// The number from which `backup` needs the files of `run`, or may once all can be read again.
@@ -72,6 +77,6 @@ impl Archive {
 
     /// Each names a file of changes whose head cannot be read.
     pub fn unreadable(&self) -> impl Iterator<Item = &anyhow::Error> {
-        self.holes.values()
+        self.holes.values().map(|(_, error)| error)
     }
 }

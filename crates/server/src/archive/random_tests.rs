@@ -39,13 +39,14 @@ impl Past {
         self.times.insert(followed.place.read_at, followed.place.revision);
     }
 
-    fn make(rng: &mut Rng) -> (Followed, Past) {
+    fn make(rng: &mut Rng, restarts: &mut Rng) -> (Followed, Past) {
         let (mut followed, mut past) = (Followed::new(), Past::default());
         fs::remove_file(followed.back_up()).unwrap();
         followed.take();
         for _ in 0..rng.usize(2..9) {
             let (store, place) = (followed.store.clone(), followed.place);
             (0..rng.usize(1..3)).for_each(|_| past.pass_a_second(&mut followed, rng.usize(..3)));
+            followed.has_restarted |= restarts.bool();
             match rng.u8(..10) {
                 0..3 => followed.begin_file(None),
                 3..5 => drop(followed.take()),
@@ -143,7 +144,7 @@ fn harm(path: &Path, rng: &mut Rng) {
 }
 
 fn try_seed(rng: &mut Rng) -> Result<()> {
-    let (followed, past) = Past::make(rng);
+    let (followed, past) = Past::make(rng, &mut rng.clone());
     let dir = followed.dir.path();
     let prune = || anyhow::Ok(Archive::open(dir)?.needless_files()?.iter().try_for_each(fs::remove_file)?);
     if rng.bool() {

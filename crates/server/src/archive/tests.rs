@@ -15,6 +15,8 @@ pub(super) struct Followed {
     pub cluster: u64,
     /// How often its history has been cut back.
     era: u8,
+    /// Its next file begins a series. Until one does, they are numbered from 1, as by 0.4.
+    pub has_restarted: bool,
 }
 
 fn second(number: u64) -> SystemTime {
@@ -26,7 +28,15 @@ impl Followed {
         let entry = Receipt { index: Index(1), hash: Hash([1; 16]) };
         let place = Place { entry, revision: Revision(1), complete_at: second(0), read_at: second(0) };
         let dir = tempfile::tempdir().unwrap();
-        let mut followed = Followed { dir, store: Store::default(), place, writer: None, cluster: 7, era: 0 };
+        let mut followed = Followed {
+            dir,
+            store: Store::default(),
+            place,
+            writer: None,
+            cluster: 7,
+            era: 0,
+            has_restarted: false,
+        };
         followed.begin_file(None);
         followed.back_up();
         followed
@@ -37,8 +47,9 @@ impl Followed {
     }
 
     pub fn begin_file(&mut self, gap: Option<Gap>) {
-        self.writer =
-            Some(self.archive().begin_file(Version::SECOND, self.cluster, self.place, gap).unwrap());
+        let archive = self.archive();
+        let own = (!std::mem::take(&mut self.has_restarted)).then_some(archive.last_number);
+        self.writer = Some(archive.begin_file(own, Version::SECOND, self.cluster, self.place, gap).unwrap());
     }
 
     pub fn back_up(&self) -> PathBuf {
@@ -485,5 +496,114 @@ fn the_latest_is_that_of_a_restored_cluster_and_never_that_of_one_founded_in_its
             fs::remove_file(old).unwrap();
         }
         assert_eq!(latest().unwrap(), followed.place.revision);
+    }
+}
+
+fn up_to(followed: &Followed, moment: Moment) -> Result<i64, String> {
+    followed.archive().state_up_to(moment).map(|it| it.0.revision().0).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn without_changes_an_empty_successor_is_not_the_latest_either_and_a_revision_chooses() {
+    for is_restored in [false, true] {
+        let mut followed = Followed::new();
+        [followed.back_up(), followed.changes(1), followed.extent()]
+            .iter()
+            .for_each(|it| fs::remove_file(it).unwrap());
+        followed.writer = None;
+        followed.run_for(1);
+        followed.take();
+        followed.cluster += 1;
+        match is_restored {
+            true => followed.go_back_to(followed.store.clone(), followed.place),
+            false => followed.store = Store::default(),
+        }
+        followed.run_for(3);
+        followed.take();
+        let last = followed.place.revision;
+        for moment in [Moment::Latest, Moment::Time(second(100))] {
+            match up_to(&followed, moment) {
+                Ok(revision) => assert!(is_restored && revision == last.0),
+                Err(error) => {
+                    assert!(!is_restored && error.contains("did not begin as a restore"), "{error}")
+                }
+            }
+        }
+        assert_eq!([Revision(3), last].map(|it| up_to(&followed, Moment::Revision(it))), [Ok(3), Ok(last.0)]);
+    }
+}
+
+#[test]
+fn a_time_after_the_changes_were_given_up_gets_the_last_full_backup_unless_some_are_lost() {
+    let mut followed = Followed::new();
+    followed.run_for(2);
+    followed.writer = None;
+    followed.run_for(30);
+    let later = followed.take();
+    followed.run_for(30);
+    followed.take();
+    assert_eq!([2, 40].map(|it| up_to(&followed, Moment::Time(second(it)))), [Ok(5), Ok(65)]);
+    assert!(up_to(&followed, Moment::Time(second(20))).is_err());
+    assert!(followed.at(Moment::Time(second(40))).unwrap_err().contains(later.to_str().unwrap()));
+    fs::remove_file(followed.changes(1)).unwrap();
+    assert!(up_to(&followed, Moment::Time(second(40))).is_err());
+}
+
+#[test]
+fn a_copy_in_which_0_4_let_a_new_folder_replace_the_first_files_is_restored_to_its_newest_changes() {
+    let mut followed = Followed::new();
+    for _ in 0..4 {
+        followed.run_for(1);
+        followed.begin_file(None);
+    }
+    let copy = std::mem::replace(&mut followed.dir, tempfile::tempdir().unwrap());
+    followed.wait(1);
+    followed.begin_file(None);
+    followed.take();
+    for has_restarted in [false, true] {
+        followed.has_restarted = has_restarted;
+        followed.begin_file(None);
+        followed.run_for(1);
+        for file in fs::read_dir(followed.dir.path()).unwrap().flatten() {
+            fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+        }
+        let (store, ..) = Archive::open(copy.path()).unwrap().state_at(Moment::Latest).unwrap();
+        assert_eq!(store.revision(), followed.place.revision);
+    }
+}
+
+#[test]
+fn a_cluster_that_went_on_after_it_was_replaced_is_not_passed_over() {
+    let mut followed = Followed::new();
+    followed.run_for(1);
+    let (store, place) = (followed.store.clone(), followed.place);
+    followed.cluster += 1;
+    followed.go_back_to(store.clone(), place);
+    followed.begin_file(Some(Gap::AnotherCluster));
+    followed.take();
+    followed.run_for(1);
+    assert!(followed.archive().check_latest().is_ok());
+    (followed.store, followed.writer, followed.cluster) = (store, None, 7);
+    followed.run_for(2);
+    followed.take();
+    assert!(followed.at(Moment::Latest).unwrap_err().contains("is later, and of cluster 7"));
+}
+
+#[test]
+fn no_flipped_bit_makes_another_version_of_a_file() {
+    for version in [Version::FOURTH, Version::FIFTH] {
+        let followed = Followed::new();
+        let head = Head { cluster: 7, after: followed.place, run: 1, gap: None };
+        Writer::create(&followed.changes(1), 1, version, &head, &[]).unwrap();
+        let whole = fs::read(followed.changes(1)).unwrap();
+        assert_eq!(followed.archive().state_at(Moment::Latest).unwrap().2, version);
+        if version == Version::FIFTH {
+            caulk_fixtures::pin("version-5/changes", &whole);
+        }
+        for bit in 0..8 {
+            fs::write(followed.changes(1), [&whole[..14], &[whole[14] ^ 1 << bit], &whole[15..]].concat())
+                .unwrap();
+            assert!(followed.at(Moment::Latest).is_err(), "bit {bit}");
+        }
     }
 }

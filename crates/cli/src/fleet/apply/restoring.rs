@@ -50,7 +50,10 @@ async fn send(work: &Work<'_>, first: &Seen<'_>, begin: impl Fn() -> Result<Lock
         return Ok(());
     }
     if let Some((member, error)) = seen.silent().next() {
-        return Err(Hindrance::for_now(format!("waiting for {} to run this lock: {error}", member.machine)));
+        return Err(Hindrance::for_now(format!(
+            "waiting for {} to run this lock: {error}. If it is dead, retire it, and run `caulk fleet restore` again",
+            member.machine
+        )));
     }
     let (Some(backups), Some(restored)) = (&lock.backups, &cluster.restored) else {
         return Err(Hindrance::for_a_person("awaiting a backup, but the lock has no `backups`"));

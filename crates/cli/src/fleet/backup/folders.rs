@@ -3,10 +3,13 @@
 //! A cluster that has been restored gets a new folder, `NAME@SERIAL`. Its predecessor's site may return, and go on writing and
 //! shipping files under the old names.
 
-use crate::backup::folder::{Folder, newest};
+use crate::backup::folder::Folder;
+use crate::backup::lookout::newest;
+use anyhow::{Context, Result};
 use caulk_fleet::{Backups, Lock};
 use caulk_server::archive::Archive;
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -25,32 +28,48 @@ pub fn age(lock: &Lock, backups: &Backups, cluster: &str) -> Duration {
     newest(&folder(lock, backups, cluster).dir).and_then(|at| at.elapsed().ok()).unwrap_or(Duration::MAX)
 }
 
-/// What to tell a person who is about to found this cluster, if one of its name has left backups. Those outlast a site, unlike the
-/// lock's record of the founding.
+/// What to tell a person who is about to found this cluster, unless it can be seen that none of its name has left backups. Those
+/// outlast a site, unlike the lock's record of the founding.
 pub fn objection_to_founding(lock: &Lock, cluster: &str) -> Option<String> {
-    let (_, dir) = folders_of(lock.backups.as_ref()?, cluster).pop_last()?;
-    let evidence = if Archive::open(&dir).is_ok() {
-        "has backups of it"
-    } else {
-        "cannot be read, and may have backups of it"
-    };
-    Some(format!(
-        "{} {evidence}, and a founding would make an empty cluster. Run `caulk fleet restore`, or in pods \
-         `caulk restore`. Only if it is to begin empty, move that folder away",
-        dir.display()
-    ))
+    Some(match folders_of(lock.backups.as_ref()?, cluster) {
+        Ok(mut folders) => format!(
+            "{} has backups of it, and a founding would make an empty cluster. Run `caulk fleet restore`, or in pods \
+             `caulk restore`. Only if it is to begin empty, move that folder away",
+            folders.pop_last()?.1.display()
+        ),
+        Err(error) => format!(
+            "it may have backups, and a founding would make an empty cluster: {error:#}. Run this on a machine that has the \
+             backups. Only if the fleet has never had any, make the folder here"
+        ),
+    })
 }
 
-/// Those that may have anything, by the serial of the restore with which each began. That of the founding has zero.
-pub fn folders_of(backups: &Backups, cluster: &str) -> BTreeMap<u64, PathBuf> {
-    let restored = Path::new(&backups.to).read_dir().into_iter().flatten().flatten().filter_map(|entry| {
-        let serial = entry.file_name().to_str()?.strip_prefix(cluster)?.strip_prefix('@')?.parse().ok()?;
-        Some((serial, entry.path()))
-    });
-    let is_empty =
-        |dir: &Path| Archive::open(dir).is_ok_and(|it| it.backups.is_empty() && it.runs.is_empty());
-    let all = restored.chain([(0, Path::new(&backups.to).join(cluster))]);
-    all.filter(|(_, dir)| dir.is_dir() && !is_empty(dir)).collect()
+/// Whether `backups.to` does not exist on this machine.
+pub fn is_out_of_sight(backups: &Backups) -> bool {
+    Path::new(&backups.to).symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
+/// Those that have anything, by the serial of the restore with which each began. That of the founding has zero.
+pub fn folders_of(backups: &Backups, cluster: &str) -> Result<BTreeMap<u64, PathBuf>> {
+    let listed = Path::new(&backups.to).read_dir().and_then(Iterator::collect);
+    let entries: Vec<_> = listed.with_context(|| format!("cannot read {}", backups.to))?;
+    let mut folders = BTreeMap::new();
+    for entry in entries {
+        if let Some(serial) = entry.file_name().to_str().and_then(|name| serial_of(name, cluster))
+            && !Archive::open(&entry.path())?.is_empty()
+        {
+            folders.insert(serial, entry.path());
+        }
+    }
+    Ok(folders)
+}
+
+/// If a folder with this `name` is one of the cluster's.
+pub fn serial_of(name: &str, cluster: &str) -> Option<u64> {
+    match name.strip_prefix(cluster)? {
+        "" => Some(0),
+        rest => rest.strip_prefix('@')?.parse().ok(),
+    }
 }
 
 /// Where the backup with this `hash` waits between `restore` and `apply`. No cluster can have that folder's name.

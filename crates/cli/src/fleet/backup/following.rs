@@ -1,6 +1,7 @@
 //! Keeps a `caulk backup follow` going for each cluster, in this process, and starts it afresh when the lock moves a member.
 
 use super::folders::folder;
+use super::whereabouts;
 use crate::backup::follow::follow;
 use crate::backup::manner::Manner;
 use crate::fleet::census::{Reach, client_url, see};
@@ -81,6 +82,7 @@ impl Followers {
         };
         let seen = join_all(new.iter().map(|name| see(&work.asker, lock, name))).await;
         for seen in seen.iter().filter(|seen| seen.leader().is_some() && seen.is_the_one_meant()) {
+            whereabouts::record(seen, backups);
             let manner = Manner {
                 every: Duration::from_secs(backups.every_s),
                 ask_every: pause_for(Duration::from_secs(lag)),

@@ -4,15 +4,19 @@
 
 mod folders;
 mod following;
+pub mod lineage;
+#[cfg(test)]
+mod random_tests;
 mod shipping;
+pub mod whereabouts;
 
-pub use folders::{age, folders_of, objection_to_founding, staged};
+pub use folders::{age, folders_of, is_out_of_sight, objection_to_founding, staged};
 
 use super::census::{Identity, Reach, client_url, see};
 use super::files::{Misuse, write_whole};
 use super::scope::{Exit, Scope, count};
 use super::work::{Hindrance, Work};
-use crate::backup::folder::newest;
+use crate::backup::lookout::{newest, watch};
 use anyhow::{Context, Result};
 use caulk_fleet::{Backups, Founding, Lock};
 use folders::folder;
@@ -21,11 +25,13 @@ use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use serde_json::json;
 use shipping::Shippers;
+use std::collections::BTreeMap;
 use std::io::Write as _;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A backup that has failed is tried again after this, or after a tenth of the time between two, if that is less.
@@ -71,7 +77,7 @@ impl FromStr for Shard {
 impl BackupArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let mut followers = Followers::new(self.at_once.into(), scope.json);
-        let mut shippers = Shippers::default();
+        let (mut shippers, mut lookouts) = Default::default();
         loop {
             // The lock and the certificates may both have been replaced.
             let lock = scope.read_lock()?;
@@ -82,7 +88,8 @@ impl BackupArgs {
                 )
             };
             let backups = lock.backups.as_ref().with_context(missing)?;
-            let exit = self.round(&lock, backups, scope, &mut followers, &mut shippers).await?;
+            let exit =
+                self.round(&lock, backups, scope, &mut followers, &mut shippers, &mut lookouts).await?;
             if self.once {
                 return Ok(exit);
             }
@@ -97,6 +104,7 @@ impl BackupArgs {
         scope: &Scope,
         followers: &mut Followers,
         shippers: &mut Shippers,
+        lookouts: &mut Lookouts,
     ) -> Result<Exit> {
         let is_own = |name: &&String| {
             xxh3_64(name.as_bytes()) % self.shard.of + 1 == self.shard.number
@@ -110,6 +118,9 @@ impl BackupArgs {
                 .then_some(name)
         });
         let own = Vec::from_iter(join_all(founded).await.into_iter().flatten());
+        if !self.once {
+            lookouts.attend(own.iter().map(|&name| (folder(lock, backups, name).dir, name)).collect());
+        }
         let has_failed = !self.once && followers.attend(&work, &self.reach, lock, &own).await;
         let mut due = Vec::from_iter(
             own.iter().filter(|name| !followers.covers(name)).map(|&name| (age(lock, backups, name), name)),
@@ -152,6 +163,19 @@ impl BackupArgs {
     }
 }
 
+/// By folder.
+#[derive(Default)]
+struct Lookouts(BTreeMap<PathBuf, JoinHandle<()>>);
+
+impl Lookouts {
+    fn attend(&mut self, clusters: BTreeMap<PathBuf, &String>) {
+        self.0.extract_if(.., |dir, _| !clusters.contains_key(dir)).for_each(|(_, task)| task.abort());
+        for (dir, name) in clusters {
+            self.0.entry(dir.clone()).or_insert_with(|| tokio::spawn(watch(dir, format!("{name}: "))));
+        }
+    }
+}
+
 /// Between two rounds. A follower must hear of new members before it falls behind.
 fn pause(backups: &Backups) -> Duration {
     let lag = backups.changes_s.map_or(Duration::MAX, Duration::from_secs);
@@ -162,6 +186,7 @@ fn pause(backups: &Backups) -> Duration {
 async fn take(work: &Work<'_>, lock: &Lock, backups: &Backups, name: &String) -> Result<String, Hindrance> {
     let seen = see(&work.asker, lock, name).await;
     seen.leader().filter(|_| seen.is_the_one_meant()).ok_or_else(Hindrance::no_writes)?;
+    whereabouts::record(&seen, backups);
     // The leader has the least time to spare.
     let mut sources = Vec::from_iter(seen.heard().filter(|(_, status)| status.counts || status.takes_writes));
     sources.sort_by_key(|(_, status)| status.takes_writes);
@@ -184,9 +209,11 @@ fn metrics(
         page += &format!("# HELP {name} {help}\n# TYPE {name} gauge\n");
         page.extend(clusters.iter().map(|it| format!("{name}{{cluster=\"{it}\"}} {}\n", value(it))));
     };
-    family("caulk_backup_timestamp_seconds", "When the newest backup was taken, or 0.", &|it| {
-        timestamp(newest(&folder(lock, backups, it).dir))
-    });
+    family(
+        "caulk_backup_timestamp_seconds",
+        "When the newest backup was taken. It is 0 if there is none, or damage calls for another.",
+        &|it| timestamp(newest(&folder(lock, backups, it).dir)),
+    );
     family("caulk_backup_interval_seconds", "How often one is to be taken.", &|_| backups.every_s);
     if let Some(lag) = backups.changes_s {
         let help = "Every write that was acknowledged before this is saved. It is 0 while nothing follows, or no backup leads to the changes.";

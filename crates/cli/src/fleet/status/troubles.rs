@@ -2,7 +2,7 @@
 
 use super::cause::{Cause, Section};
 use super::outages::waits_for_the_silent;
-use crate::fleet::backup::objection_to_founding;
+use crate::fleet::backup::{is_out_of_sight, objection_to_founding};
 use crate::fleet::census::{Identity, Seen};
 use crate::fleet::scope::some_of;
 use crate::fleet::work::{OTHER_DIRECTORIES, STRANDED};
@@ -56,6 +56,10 @@ fn health(seen: &Seen) -> Option<Trouble> {
         (Identity::Other, _) => Trouble::OtherCluster,
         (Identity::Unfounded, _) if seen.is_of_another_lock() => return None,
         (Identity::Unfounded, _) if seen.cluster.restored.is_some() => Trouble::AwaitingBackup,
+        // Most machines lack the folder. A note says so, and `apply` founds nothing there.
+        (Identity::Unfounded, _) if seen.lock.backups.as_ref().is_some_and(is_out_of_sight) => {
+            Trouble::Unfounded
+        }
         (Identity::Unfounded, _) if objection_to_founding(seen.lock, seen.name).is_some() => {
             Trouble::Unrestored
         }
@@ -121,7 +125,7 @@ fn cause(trouble: &Trouble, clusters: &[&Seen]) -> Cause {
             new(Section::NeedsYou, "unrestored", "blank, and yet with backups").advise(format!("You: restore. {objection}."))
         }
         Trouble::AwaitingBackup => new(Section::NeedsYou, "awaiting_backup", "being restored, and not yet begun")
-            .advise("You: start their members on this lock, and run `caulk fleet apply`."),
+            .advise("You: start their members on this lock, and run `caulk fleet apply`. If a machine is dead, retire it, and run `caulk fleet restore` again."),
         Trouble::OtherCluster => new(Section::NeedsYou, "other_cluster", "with members of another cluster than the lock's")
             .advise("You: check each member's disk. After a restore, `caulk fleet plan --adopt` takes in the new cluster."),
         Trouble::OtherDirectories => new(Section::NeedsYou, "other_directories", "with members on other directories than the lock's")

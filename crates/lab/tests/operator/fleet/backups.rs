@@ -14,7 +14,6 @@ fn every_cluster_is_backed_up_by_one_shard_and_old_backups_expire() -> Result<()
         + "backups: {to: /mnt/backups, keep: 7d}\n";
     let trial = &Trial::found(&file)?;
     let files = |cluster: &str| anyhow::Ok(fs::read_dir(trial.path("backups").join(cluster))?.count());
-    fs::create_dir(trial.path("backups"))?;
     trial.comes_to_say(1, "fleet status", "2 with no backup in the last 2h")?;
     for shard in ["1/2", "2/2"] {
         trial.comes_to_say(
@@ -143,5 +142,13 @@ fn a_fleet_that_is_planned_anew_founds_no_cluster_beside_its_backups() -> Result
     new.says(3, &found, "small has backups of it")?;
     new.says(1, "fleet render kubernetes --found", "small has backups of it")?;
     fs::rename(new.path("backups/small"), new.path("backups/former"))?;
+    // A folder that cannot be seen is not an empty one.
+    fs::rename(new.path("backups"), new.path("unmounted"))?;
+    new.says(3, &found, "it may have backups")?;
+    new.says(1, "fleet render kubernetes --found", "it may have backups")?;
+    fs::rename(new.path("unmounted"), new.path("backups"))?;
+    std::os::unix::fs::symlink("unmounted/small", new.path("backups/small"))?;
+    new.says(3, &found, "it may have backups")?;
+    fs::remove_file(new.path("backups/small"))?;
     new.says(0, &found, "Founded 1 cluster")
 }

@@ -75,7 +75,7 @@ fn rendered_pods_have_as_long_to_stop_as_the_shipped_ones() -> Result<()> {
 #[test]
 fn the_manifests_found_a_cluster_with_keepers_only_when_asked_to() -> Result<()> {
     let (trial, mut subnet) = (Trial::without_members()?, Subnet::claim()?);
-    trial.plan(FILE, "place    1")?;
+    trial.plan(&FILE.replace("/backups", &trial.path("").to_string_lossy()), "place    1")?;
     ensure!(lines(&trial.json("fleet render kubernetes")?, "caulk-found-c").is_empty());
     let manifests = trial.json("fleet render kubernetes --found")?;
 

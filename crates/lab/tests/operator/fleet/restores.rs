@@ -147,7 +147,11 @@ fn a_lost_site_comes_back_from_what_was_shipped_and_its_return_harms_nothing() -
     new.order("power-off m[1-6]")?;
     old.says(1, "fleet backup --once", "`ship` failed for a/backup-")?;
     let third = new_site(file, off_site.path())?;
-    third.says(0, "fleet restore --accept-loss --only cluster=a", "backups/a@")?;
+    // Each has a write that the other lacks, and nothing but a lock could say which is meant.
+    let line = "fleet restore --accept-loss --only cluster=a";
+    let serial = new.lock()?["clusters"]["a"]["restored"]["serial"].clone();
+    third.says(3, line, &format!("Add --serial {serial} for"))?;
+    third.says(0, &format!("{line} --serial {serial}"), "backups/a@")?;
     third.caulk(0, &format!("fleet apply --only cluster=a {WAIT}"))?;
     ensure!(keys(&third, "a")? == expected["a"]);
     Ok(())
@@ -233,11 +237,109 @@ fn a_lock_from_before_a_restore_neither_hides_the_restored_cluster_nor_gives_its
     trial.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
     trial.says(3, again, "b: members answer")?;
     trial.order("power-off m[1-6]")?;
-    trial.says(0, again, "backups/b@")?;
+    trial.says(3, again, "the lock is old, or that restore was given up")?;
+    let serial = &trial.lock()?["clusters"]["b"]["restored"]["serial"];
+    trial.says(0, &format!("{again} --serial {serial}"), "backups/b@")?;
     let endpoints = trial.caulk(0, "fleet render prometheus --lock old.lock")?;
     for (_, url) in &trial.members()?["b"] {
         ensure!(!endpoints.contains(url.trim_start_matches("https://")), "{url} is in {endpoints}");
     }
+    Ok(())
+}
+
+#[test]
+fn neither_a_new_backup_machine_nor_a_damaged_file_costs_the_copy_a_write() -> Result<()> {
+    let off_site = tempfile::tempdir()?;
+    let file = &shipping_to(off_site.path()).replace("  a:", "#");
+    let (old, mut written) = (&Trial::found(file)?, 0..);
+    let mut write_and_ship = |times: usize| {
+        let _service = service(old)?;
+        for key in written.by_ref().take(times) {
+            put(&url(old, "b")?, key)?;
+            wait_until_shipped(old, "b")?;
+        }
+        anyhow::Ok(())
+    };
+    let backups = || {
+        let paths = fs::read_dir(old.path("backups/b")).into_iter().flatten().flatten().map(|it| it.path());
+        Vec::from_iter(paths.filter(|it| it.extension().is_some_and(|it| it == "caulk")))
+    };
+    write_and_ship(4)?;
+    fs::rename(old.path("backups"), old.path("former"))?;
+    write_and_ship(2)?;
+    let cut = backups().pop().context("no backup")?;
+    let whole = fs::read(&cut)?;
+    fs::write(&cut, &whole[..whole.len() / 2])?;
+    let mending = service(old)?;
+    poll(PROMISED_RECOVERY, || (backups().len() > 1).then_some(())).context("no new backup is taken")?;
+    drop(mending);
+    write_and_ship(1)?;
+    old.order("power-off m[1-6]")?;
+
+    ensure!(fs::read(off_site.path().join(cut.strip_prefix(old.path("backups"))?))? == whole);
+    let new = new_site(file, off_site.path())?;
+    new.says(0, "fleet restore --accept-loss", "b: 7 keys")?;
+    new.says(3, "fleet restore --at 3", "b: 2 keys")
+}
+
+#[test]
+fn members_that_cannot_be_asked_are_not_taken_for_gone() -> Result<()> {
+    let file = format!("{}backups: {{to: /mnt/backups}}\n", super::trial::FILE.replace("  cell", "#"));
+    let (trial, stranger) = (&Trial::found(&file)?, Trial::start(&file)?);
+    trial.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
+    let [cert, key] = ["cert", "key"].map(|it| stranger.path(format!("tls/{it}.pem")));
+    let (before, line) = (trial.lock()?, "fleet restore --accept-loss --timeout 30s");
+    trial.says(3, &format!("{line} --cert {} --key {}", cert.display(), key.display()), "may still run")?;
+
+    // As the kernel does for a member that is paused.
+    trial.order("power-off m[1-6]")?;
+    let (machine, url) = &trial.members()?["small"][0];
+    let _paused = std::net::TcpListener::bind(url.trim_start_matches("https://"))?;
+    trial.says(3, "fleet restore --accept-loss", "may still run")?;
+    ensure!(trial.lock()? == before);
+    fs::write(trial.path("fleet.yaml"), format!("{file}retire:\n  {machine}: dead\n"))?;
+    trial.says(0, "fleet restore --accept-loss", "2 old members, for this reason: Connection refused")
+}
+
+#[test]
+fn without_a_lock_the_members_are_looked_for_where_their_backups_say_and_no_hold_comes_back() -> Result<()> {
+    let off_site = tempfile::tempdir()?;
+    let file = &shipping_to(off_site.path()).replace("  a:", "#").replace("changes: 1s, ", "");
+    let old = &Trial::found(file)?;
+    old.caulk(0, &format!("fleet hold {} --allow-slow --for 30m {WAIT}", old.members()?["b"][0].0))?;
+    old.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
+    let new = &new_site(file, off_site.path())?;
+    new.says(3, "fleet restore --accept-loss --timeout 30s", "b: members answer")?;
+    old.order("power-off m[1-6]")?;
+    new.caulk(0, "fleet restore --accept-loss")?;
+    new.caulk(0, &format!("fleet apply {WAIT}"))?;
+    let url = url(new, "b")?;
+    let leases =
+        poll(PROMISED_RECOVERY, || post(&url, "/v3/lease/leases", "{}").ok()).context("no answer")?;
+    ensure!(leases.contains("header") && !leases.contains("ID"), "{leases}");
+    Ok(())
+}
+
+#[test]
+fn a_restore_that_has_lost_a_machine_says_how_to_go_on() -> Result<()> {
+    let file = format!("{}backups: {{to: /mnt/backups}}\n", FILE.replace("  a:", "#"));
+    let trial = &Trial::found(&file)?;
+    put(&url(trial, "b")?, 1)?;
+    trial.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
+    trial.order("power-off m[1-6]")?;
+    trial.caulk(0, "fleet restore --accept-loss")?;
+    // As `apply` leaves it before it sends the first piece.
+    let mut lock = trial.lock()?;
+    lock["clusters"]["b"]["state"] = "begun".into();
+    fs::write(trial.path("fleet.lock"), lock.to_string())?;
+    let dead = trial.members()?["b"][0].0.clone();
+    fs::write(trial.path("fleet.yaml"), format!("{file}retire:\n  {dead}: dead\n"))?;
+    trial.says(2, "fleet plan --write", "run `caulk fleet restore` again")?;
+    trial.says(1, "fleet apply --wait 0s", "run `caulk fleet restore` again")?;
+    trial.caulk(0, "fleet restore --accept-loss")?;
+    trial.order("power-on m[1-6]")?;
+    trial.caulk(0, &format!("fleet apply {WAIT}"))?;
+    ensure!(keys(trial, "b")? == [1]);
     Ok(())
 }
 
@@ -263,7 +365,9 @@ fn a_fleet_begins_with_etcds_snapshots() -> Result<()> {
 
     trial.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
     trial.order("power-off m[1-6]")?;
-    trial.says(3, line, "has backups from its time on caulk")
+    trial.says(3, line, "has backups from its time on caulk")?;
+    fs::rename(trial.path("backups"), trial.path("unmounted"))?;
+    trial.says(3, line, "cannot read")
 }
 
 /// W1740.
