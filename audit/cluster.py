@@ -210,6 +210,7 @@ class Cluster:
         self.samples, self.facts, self.notes, self.windows, self.recoveries = [], [], [], [], []
         self.vanishing = "P1"  # the promise that is broken if an acknowledged write vanishes
         self.may_be_lost, self.slowest, self.costs, self.measured, self.certificates = False, 0, [], [], None
+        self.after_blackout = "resume"  # so that a blackout is reported only for something that a disk shows
         self.fleet = None  # a lock, from which the nodes take their flags
         self.clears_records = True
         self.has_forgotten = False  # some disk may be on record for dropping syncs
@@ -353,7 +354,7 @@ class Cluster:
                     [*node.inside.split(), *program, "--data-dir", node.data, "--run-dir", node.memory, *flags.split(), *self.flags,
                      *node.flags.split()],
                     stdin=subprocess.DEVNULL, stdout=output, stderr=output,
-                    env=ENVIRONMENT | {"CACHE_DIRECTORY": str(node.cache)} | node.environment)
+                    env=ENVIRONMENT | {"CACHE_DIRECTORY": str(node.cache), "CAULK_AFTER_BLACKOUT": self.after_blackout} | node.environment)
 
     def kill(self, nodes, how=signal.SIGKILL):
         """Returns a time by which they were all dead."""

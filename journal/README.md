@@ -37,6 +37,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Every majority is cleared, awaited or reported](cleared-awaited-or-reported.md)
 - [Stamps, by which one disk proves that another dropped syncs](stamps.md)
 - [One record of dropped syncs for a disk, and what each sign of a loss costs](one-record-for-a-disk.md)
+- [After a blackout, the cluster goes on only with proof](proof-after-a-blackout.md)
 - [What a refusal keeps, and when it comes](what-a-refusal-keeps.md)
 - [One owner for recovery's evidence](one-owner-for-evidence.md)
 - [A keeper's gate](the-keepers-gate.md)

@@ -10,7 +10,7 @@ import time
 from plumbing import overwrite
 from plumbing.racks import Racks
 
-c = Racks("aabbc", keepers="de").found()
+c = Racks("aabbc", keepers="de").resuming().found()
 c.write(1, "key")
 time.sleep(6)
 c.kill(11, how=signal.SIGTERM)

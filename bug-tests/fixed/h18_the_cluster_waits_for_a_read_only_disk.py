@@ -9,7 +9,7 @@ import time
 
 from plumbing import Cluster, caulk, endpoints, judge, until
 
-c = Cluster().found()
+c = Cluster().resuming().found()
 assert until(lambda: c.put(1, "key"))
 time.sleep(1)
 c.cut_power(*c.all)

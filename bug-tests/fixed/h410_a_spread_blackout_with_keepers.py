@@ -9,7 +9,7 @@ import time
 from plumbing.power import need
 from plumbing.racks import Racks
 
-c = Racks("aabbc", keepers="cd").found()
+c = Racks("aabbc", keepers="cd").resuming().found()
 leader = c.leader()
 began = time.monotonic()
 c.cut_power(*((3, 4) if leader in (1, 2) else (1, 2)))

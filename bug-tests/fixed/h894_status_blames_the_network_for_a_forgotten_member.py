@@ -9,7 +9,7 @@ from plumbing.power import need, needing
 from plumbing.racks import Racks
 
 with needing("a backup"):
-    c = Racks("---").found()
+    c = Racks("---").resuming().found()
     backup = c.back_up()
 c.cut_power(*c.all)
 c.wipe(1, 2)

@@ -9,7 +9,7 @@ from plumbing import judge, until
 from plumbing.power import Moment
 from plumbing.racks import Racks
 
-c = Racks("abc", keepers="de").found()
+c = Racks("abc", keepers="de").resuming().found()
 c.shut_down(c.leader())
 leader, rest = c.leader(), list(c.running)
 moment = Moment(c, *rest)

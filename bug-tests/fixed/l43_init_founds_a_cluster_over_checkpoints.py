@@ -6,7 +6,7 @@ What should: it refuses.
 
 from plumbing import Cluster, caulk, endpoints, judge, until
 
-c = Cluster(3, "--retain-bytes=2MB --segment-bytes=1MiB").found()
+c = Cluster(3, "--retain-bytes=2MB --segment-bytes=1MiB").resuming().found()
 assert until(lambda: c.put(1, "key"))
 c.write_megabytes(1, 4)
 checkpoints = lambda n: [file for file in c.dir(n).glob("checkpoint-*") if file.name[-1].isdigit()]

@@ -9,7 +9,7 @@ import signal
 
 from plumbing import Cluster, caulk, endpoints, initial_cluster, judge, peer_url, until
 
-c = Cluster(3, "--fsync-window=200ms").found()
+c = Cluster(3, "--fsync-window=200ms").resuming().found()
 c.kill(1)
 c.start(1, flags=[initial_cluster(1, 2, 3, 4, 5)])
 assert until(lambda: c.put(1, "key")) and until(lambda: c.status(1).get("counts"))

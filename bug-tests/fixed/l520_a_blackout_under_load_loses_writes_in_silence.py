@@ -13,7 +13,7 @@ from plumbing.machine import PROGRAMS
 from plumbing.power import Moment
 from plumbing.racks import Racks
 
-c = Racks("-----").found()
+c = Racks("-----").resuming().found()
 c.write_for(1, 3)
 moments = []
 for n in c.all:

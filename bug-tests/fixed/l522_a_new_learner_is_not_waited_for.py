@@ -11,7 +11,7 @@ from plumbing import judge, until
 from plumbing.power import Moment, need
 from plumbing.racks import Racks
 
-c = Racks("---").found()
+c = Racks("---").resuming().found()
 c.add_member(4, is_learner=True)
 time.sleep(12)
 moment = Moment(c, 1, 2, 3)

@@ -21,7 +21,7 @@ def ask(command):
     return json.loads(subprocess.run(words, capture_output=True, check=False).stdout)
 
 
-c = Racks("aabbc").found()
+c = Racks("aabbc").resuming().found()
 for rack in (1, 2), (3, 4):
     move_leader(c, 5)
     c.write_for(5, 5)

@@ -20,7 +20,7 @@ def allow_files(count):
     subprocess.run(["mount", "--options-mode=ignore", "-o", f"remount,nr_inodes={count}", c.dir(3)], check=True)
 
 
-c = Cluster(3, "--fsync-window=200ms --segment-bytes=1MiB --bcrypt-cost=4")
+c = Cluster(3, "--fsync-window=200ms --segment-bytes=1MiB --bcrypt-cost=4").resuming()
 mount(c.dir(3), megabytes=100)
 allow_files(100)
 c.found()

@@ -10,7 +10,7 @@ from plumbing import caulk, endpoints, judge, peer_url, until
 from plumbing.power import Moment, need
 from plumbing.racks import Racks
 
-c = Racks("aabbc", "cd").found()
+c = Racks("aabbc", "cd").resuming().found()
 c.kill(1, 2)
 c.write_for(3, 12)
 moment = Moment(c, 3, 4, 5)

@@ -6,7 +6,7 @@ What should: it stops, and keeps the write once n4 is back.
 
 from plumbing import Cluster, caulk, endpoints, judge, until
 
-c = Cluster(5, "--fsync-window=200ms").found()
+c = Cluster(5, "--fsync-window=200ms").resuming().found()
 c.kill(5)
 assert until(lambda: c.put(4, "key"))
 assert until(lambda: c.get(4, "key") == ["v"])

@@ -16,7 +16,7 @@ from plumbing.racks import Racks
 
 library = need(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "libfaketime")[0]
 unset = {"LD_PRELOAD": library, "FAKETIME": "-10y", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
-c = Racks("---", flags="--segment-bytes=256KiB").found()
+c = Racks("---", flags="--segment-bytes=256KiB").resuming().found()
 backup = c.back_up()
 c.cut_power(*c.all)
 c.wipe(*c.all)

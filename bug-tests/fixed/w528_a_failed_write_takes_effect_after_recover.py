@@ -20,7 +20,7 @@ def claim(n, owner):
     return answer.get("succeeded", False) if "header" in answer else None
 
 
-c = Racks("-----").found()
+c = Racks("-----").resuming().found()
 time.sleep(2)
 leader = c.leader()
 follower, *three = (n for n in c.all if n != leader)

@@ -21,7 +21,7 @@ def is_recycled(name):
     return name.count("-") == 5
 
 
-c = Racks("---", flags="--retain-bytes=4MiB").found()
+c = Racks("---", flags="--retain-bytes=4MiB").resuming().found()
 for turn in range(150):
     for _ in range(8):
         c.write(1, "filler", f"<{turn}>" + "v" * 50_000)

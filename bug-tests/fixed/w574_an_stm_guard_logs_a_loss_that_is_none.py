@@ -14,7 +14,7 @@ def reports():
     return [line for n in c.all for line in c.log(n).read_text().splitlines() if "a client has seen" in line]
 
 
-c = Cluster(3).found()
+c = Cluster(3).resuming().found()
 revision = need(c.put(1, "key"), "a write")
 time.sleep(3)
 c.cut_power(*c.all)

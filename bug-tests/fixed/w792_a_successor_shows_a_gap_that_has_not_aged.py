@@ -17,7 +17,7 @@ def last_index(n):
     return c.status(n).get("last_index", 0)
 
 
-c = Racks("-----", flags="--segment-bytes=256KiB")
+c = Racks("-----", flags="--segment-bytes=256KiB").resuming()
 c.start(*c.all)
 with needing("a backup"):
     backup = c.init().back_up()

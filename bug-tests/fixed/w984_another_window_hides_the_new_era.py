@@ -10,7 +10,7 @@ from plumbing.power import need, needing
 from plumbing.racks import Racks
 
 with needing("a cluster"):
-    c = Racks("---", flags="--fsync-window=200ms").found()
+    c = Racks("---", flags="--fsync-window=200ms").resuming().found()
 c.write(1, "before")
 need(until(lambda: c.holds(3, b"before")), "a copy on n3")
 c.kill(1, 2)

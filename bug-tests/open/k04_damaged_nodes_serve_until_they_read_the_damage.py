@@ -9,7 +9,7 @@ import time
 
 from plumbing import Cluster, judge, until
 
-c = Cluster(flags="--recovery-budget=4MB").found()
+c = Cluster(flags="--recovery-budget=4MB").resuming().found()
 c.write_megabytes(1, 20)
 assert c.put(1, "victim", "an acknowledged value")
 victim = c.status(1)["last_index"]

@@ -8,8 +8,11 @@ import shutil
 import signal
 import time
 from pathlib import Path
+from typing import TypeVar
 
 from .machine import CAULK, DISK, SCRATCH, caulk, launch, overwrite, until
+
+C = TypeVar("C", bound="Cluster")
 
 
 def b64(data):
@@ -42,6 +45,11 @@ class Cluster:
         self.flags = flags.split()
         self.home = home
         self.running = {}
+
+    def resuming(self: C) -> C:
+        """A blackout is then reported only for something that a disk shows."""
+        self.flags.append("--after-blackout=resume")
+        return self
 
     # The files
 

@@ -1,6 +1,9 @@
 # K1: a write vanishes if every disk that has it drops it
 
-**Status: open.** Found by the review of bbff0a6.
+**Status: fixed.** Found by the review of bbff0a6.
+
+**Fix.** From version 5, [a cluster goes on after a blackout only with proof](../proof-after-a-blackout.md). The write is still lost, but that is reported. The cost is that
+every blackout without a backstop needs a person. `--after-blackout resume` keeps the old behaviour, which the rest of this page describes.
 
 **How it shows.** Four or five nodes acknowledge a write, lose power together, and each disk drops its last syncs. The cluster
 goes on without the write. That needs every disk to drop all later writes too, since one that is left [shows the gap](l60-intact-writes-past-a-dropped-block.md).
@@ -14,7 +17,7 @@ What helps: [A backstop](../../docs/operating/keepers.md#backstops), `--survive-
 **What has narrowed it.** From version 3 the blackout is reported if [stamps](../stamps.md) catch all disks but one, or if four were
 [caught in earlier outages](l850-disks-that-were-caught-were-believed-again.md). What is left is a cluster with fewer on record that is quiet, or whose two best disks drop about the same.
 
-**Why no fix can close it.** Disks that all go back to one instant are those of an honest blackout at that instant. So either every blackout is reported, which
+**Why no sign can close it.** Disks that all go back to one instant are those of an honest blackout at that instant. So either every blackout is reported, which
 an operator can have by making `drops-syncs` on every disk, or some loss is not. A record of "idle" that must age before the first write only moves the instant into a busy spell. The other way out is to acknowledge nothing until no disk
 can forget it, which adds `--fsync-window` to every write. `--survive-power-loss-of all` does that, and is too slow to be the
 default. A client's receipt from `caulk log append` does reveal the loss. The write's revision [is not used again](w81-revisions-are-used-again.md), but for [K13](k13-a-deposed-leader-has-the-same-revisions.md).
@@ -22,14 +25,13 @@ default. A client's receipt from `caulk log append` does reveal the loss. The wr
 **With keepers,** a commit that rested on them is always reported. So is any other that is over 100 ms old, if [one keeper's disk is honest](l1000-an-honest-keeper-showed-no-loss.md).
 So is one of any age, if a keeper keeps its power and [the leader's note](../commit-notes.md) has reached it.
 
-**With a power-safe keeper** it is closed, for as long as that is [a backstop](../backstops.md). It stays open for every other cluster.
+**With a power-safe keeper** it is closed, for as long as that is [a backstop](../backstops.md). 
 
-**Test,** expected to fail:
-[`k01_four_disks_drop_a_write`](../../crates/sim/open-bugs/k01_four_disks_drop_a_write).
+**Tests.** [The scripts in `proof`](../../crates/sim/scripts/proof), `faults/proof.rs` on real processes, and `bug-tests/fixed/k01_every_disk_drops_the_same_write.py`.
 
 ## When the loss is reported
 
-By default the loss takes four disks, or all of a smaller cluster, each dropping all later writes too. The same can happen if:
+Under `--after-blackout resume`, the loss takes four disks, or all of a smaller cluster, each dropping all later writes too. The same can happen if:
 
 - Some of those disks drop the write, and damage erases every trace of it on the rest before a loss is reported.
 - They drop the later entry by which Raft committed it.

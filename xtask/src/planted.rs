@@ -277,7 +277,8 @@ impl Workshop<'_> {
     fn simulate(&self, climate: Option<&str>, bug: &str, seeds: u64) -> Result<Report> {
         self.build(&["caulk-sim"])?;
         let mut sim = Command::new(self.target.join("release/caulk-sim"));
-        sim.args(["--json", "--fail-fast"]).env(switches::VARIABLE, bug);
+        // The default would report most blackouts, and so hide a bug that overlooks a sign of loss.
+        sim.args(["--json", "--fail-fast", "--after-blackout=resume"]).env(switches::VARIABLE, bug);
         sim.args([format!("--first-seed={}", self.args.first_seed), format!("--seeds={seeds}")]);
         // The control runs every seed that caught a bug, however many crashes they hold without it.
         sim.args((seeds == u64::MAX).then(|| format!("--crashes={}", self.args.crashes)));

@@ -3,7 +3,7 @@
 use crate::grpc::{Roaming, found_no_leader};
 use crate::session::Session;
 use anyhow::{Result, anyhow};
-use caulk_node::Versions;
+use caulk_node::{Version, Versions};
 use caulk_server::dial::DialArgs;
 use caulk_server::proto::caulk::{FinalizeRequest, upgrade_client::UpgradeClient};
 use std::io::{Write, stdout};
@@ -12,6 +12,9 @@ use tonic::{Code, Status};
 
 /// Longer than a node's own timeout for a request, so that this ends only a call whose node has gone silent.
 const TIMEOUT: Duration = Duration::from_secs(30);
+
+const AFTER_A_BLACKOUT: &str = "\nFrom now on, a blackout that may have cost a write stops the cluster until you run `caulk recover`, \
+                                unless every voter has --after-blackout resume.";
 
 #[derive(clap::Args)]
 pub struct Finalize {
@@ -28,10 +31,13 @@ impl Finalize {
         let mut cluster = Roaming::connect(self.dial).await?;
         let version =
             cluster.call(found_no_leader, async |it| ask(it, self.to).await).await.map_err(explain)?;
-        Ok(writeln!(
-            stdout(),
+        let mut text = format!(
             "The cluster is at version {version}. A caulk that does not support it cannot take part."
-        )?)
+        );
+        if version >= Version::FIFTH.0.into() {
+            text += AFTER_A_BLACKOUT;
+        }
+        Ok(writeln!(stdout(), "{text}")?)
     }
 }
 

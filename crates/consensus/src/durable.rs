@@ -176,6 +176,8 @@ pub struct Found {
     pub term_may_be_old: bool,
     /// A copy of the metadata that was not read may be newer than those that were. A power loss could bring it back readable.
     pub may_hide_a_copy: bool,
+    /// The read of such a copy failed. Any other was read, and was damaged.
+    pub has_unreadable_copy: bool,
     /// Metadata that could not be read is kept, to be taken back. The save of a target removes it.
     pub has_unread_metadata: bool,
     /// The entries that are intact, as far as the boot has checked.

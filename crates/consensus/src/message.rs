@@ -9,7 +9,7 @@ use crate::hard_state::Halt;
 use crate::keeping::{Keep, Kept, Tail};
 use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
 use crate::records::{Attendance, Conditions};
-use crate::testimony::Testimony;
+use crate::testimony::{Stance, Testimony};
 use crate::{
     AgedLogs, Batch, Chain, Configurations, DirectoryId, EntryId, ForcedRecovery, Index, Introduction,
     LeaderId, Log, Members, Offset, Spans, Term, TermIndex,
@@ -188,18 +188,25 @@ pub enum Reply {
     TailOnSafeDisk(Box<Tail>, crate::PastRuns, bool, crate::MovingGates),
     /// Since version 5: as `TailOnSafeDisk`, and its [`Tail::directory`].
     TailOfDirectory(Box<Tail>, crate::PastRuns, bool, crate::MovingGates, DirectoryId),
+    /// Since version 5: as `AnswerWithStamps`, and its [`Answer::stance`].
+    AnswerWithStance(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>, Testimony, Stance),
 }
 
 impl Body {
     /// Whether a [`crate::Lineage`] follows it.
     pub(crate) fn takes_a_lineage(&self) -> bool {
-        use Reply::{Answer, AnswerWithAgedLogs, AnswerWithStamps};
-        matches!(
-            self,
-            Body::Stale(_)
-                | Body::Request { request: Request::Survey { .. }, .. }
-                | Body::Reply { reply: Answer(_) | AnswerWithAgedLogs(..) | AnswerWithStamps(..), .. }
-        )
+        match self {
+            Body::Reply { reply, .. } => reply.is_an_answer(),
+            _ => matches!(self, Body::Stale(_) | Body::Request { request: Request::Survey { .. }, .. }),
+        }
+    }
+}
+
+impl Reply {
+    /// Whether it is a member's answer to a survey, in any of its forms.
+    pub(crate) fn is_an_answer(&self) -> bool {
+        use Reply::{Answer, AnswerWithAgedLogs, AnswerWithStamps, AnswerWithStance};
+        matches!(self, Answer(_) | AnswerWithAgedLogs(..) | AnswerWithStamps(..) | AnswerWithStance(..))
     }
 }
 
@@ -225,6 +232,10 @@ impl From<Answer> for Reply {
         let last_saved = answer.last_saved.take();
         let (stamps, testimony) = (Box::new(std::mem::take(&mut answer.stamps)), answer.testimony);
         match std::mem::take(&mut answer.aged_logs) {
+            logs if answer.stance != Stance::default() => {
+                let stance = answer.stance;
+                Reply::AnswerWithStance(Box::new(answer), logs, last_saved, stamps, testimony, stance)
+            }
             logs if !stamps.is_empty() || testimony != Testimony::default() => {
                 Reply::AnswerWithStamps(Box::new(answer), logs, last_saved, stamps, testimony)
             }
@@ -504,6 +515,7 @@ impl Message {
                 reply: Reply::Answer(_)
                     | Reply::AnswerWithAgedLogs(..)
                     | Reply::AnswerWithStamps(..)
+                    | Reply::AnswerWithStance(..)
                     | Reply::Tail(_)
                     | Reply::TailWithRuns(..)
                     | Reply::TailOnSafeDisk(..)

@@ -16,6 +16,15 @@ pub struct Testimony {
     pub left_first: bool,
 }
 
+/// Since version 5: what it adds to that, for row 4c.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stance {
+    /// See [`crate::rules::Rules::waives_proof`].
+    pub waives_proof: bool,
+    /// Its process has made this directory, and has never been proven on it. So the directory has promised nothing.
+    pub is_unused: bool,
+}
+
 /// What a machine has on record of a node's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DiskRecord {

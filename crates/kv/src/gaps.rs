@@ -2,6 +2,9 @@
 //!
 //! A client that names one has seen a history that is no more, and is told that it is compacted. The history on both sides of a
 //! gap stays whole, so every other client goes on across it.
+//!
+//! The last revisions before a gap may be *in doubt.* Few disks had their entries, so those may be a deposed leader's, and the vanished
+//! writes may have had the same revisions. A client that names one is told the same. One that comes from further back is shown them.
 
 use crate::api::Revision;
 use crate::codec::{Malformed, Sink, Source};
@@ -42,6 +45,8 @@ pub(crate) struct Gaps {
     pub list: Arc<Vec<RevisionGap>>,
     /// How many leaps the next gap must allow for. Zero if none is due.
     pub leaps_in_doubt: u32,
+    /// The revisions after the first of each pair, up to the second, are in doubt. Oldest first.
+    in_doubt: Arc<Vec<(Revision, Revision)>>,
 }
 
 impl Gaps {
@@ -49,13 +54,32 @@ impl Gaps {
     pub fn push(&mut self, gap: RevisionGap) -> Option<RevisionGap> {
         let list = Arc::make_mut(&mut self.list);
         list.push(gap);
-        (list.len() > MAX_GAPS).then(|| list.remove(0))
+        let forgotten = (list.len() > MAX_GAPS).then(|| list.remove(0))?;
+        Arc::make_mut(&mut self.in_doubt).retain(|&(_, last)| last > forgotten.after);
+        Some(forgotten)
+    }
+
+    /// The next gap will follow `last`. A new leader may say so again, if its predecessor's gap was cut.
+    pub fn doubt(&mut self, after: Revision, last: Revision) {
+        let in_doubt = Arc::make_mut(&mut self.in_doubt);
+        let earlier = in_doubt.pop_if(|it| it.1 == last).map_or(after, |it| it.0);
+        in_doubt.push((after.min(earlier), last));
+    }
+
+    /// If `revision` is in doubt, where the gap after it ends.
+    pub fn end_after_doubt_of(&self, revision: Revision) -> Option<Revision> {
+        let &(_, last) = self.in_doubt.iter().find(|&&(after, last)| after < revision && revision <= last)?;
+        self.list.iter().find(|gap| gap.after == last).map(|gap| gap.end)
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.number(self.leaps_in_doubt.into());
         out.number(self.list.len() as u64);
         self.list.iter().flat_map(|gap| [gap.after, gap.end]).for_each(|revision| out.signed(revision.0));
+        self.in_doubt
+            .iter()
+            .flat_map(|&(after, last)| [after, last])
+            .for_each(|revision| out.signed(revision.0));
     }
 
     pub fn decode(from: &mut Source) -> Result<Gaps, Malformed> {
@@ -63,7 +87,13 @@ impl Gaps {
         for _ in 0..from.number()? {
             list.push(RevisionGap { after: Revision(from.natural()?), end: Revision(from.natural()?) });
         }
+        let mut in_doubt = Vec::new();
+        while !from.is_empty() && in_doubt.len() <= MAX_GAPS {
+            in_doubt.push((Revision(from.natural()?), Revision(from.natural()?)));
+        }
         let is_sound = list.len() <= MAX_GAPS && list.iter().flat_map(|gap| [gap.after, gap.end]).is_sorted();
-        is_sound.then(|| Gaps { list: list.into(), leaps_in_doubt }).ok_or(Malformed)
+        is_sound
+            .then(|| Gaps { list: list.into(), leaps_in_doubt, in_doubt: in_doubt.into() })
+            .ok_or(Malformed)
     }
 }

@@ -243,6 +243,7 @@ impl Store {
             Err(Error::FutureRevision)
         } else if revision.0 > 0 && revision < self.compacted.max(self.trim_units.floor)
             || self.gap_at(revision).is_some()
+            || self.gaps.end_after_doubt_of(revision).is_some()
         {
             Err(Error::Compacted)
         } else {
@@ -361,6 +362,7 @@ impl Store {
                     self.trim_units.floor = self.trim_units.floor.max(forgotten.end);
                 }
             }
+            &Action::InDoubtAfter(after) => self.gaps.doubt(after, self.revision),
             Action::TrimUnit { checkpoint, anchor } => {
                 let unit =
                     TrimUnit { start: effects.offset, anchor: anchor.clone(), revision: self.revision };

@@ -106,7 +106,7 @@ impl Demo {
     fn loss(&mut self, value: &[u8]) -> Result<()> {
         println!("\n4. Now the worst: all five stop, and one write is ruined on every disk.");
         let all = self.cluster.all();
-        self.cluster.power_loss(&all)?;
+        self.cluster.power_loss_then_resume(&all)?;
         for &node in &all {
             self.cluster[node].harm(&Harm::Flip(3), &self.spot(node, value)?)?;
         }

@@ -488,6 +488,8 @@ pub enum LossCause {
     /// A majority of the voters lost power, and no keeper that they relied on is known to have run ever since. So nobody can say whether they
     /// had acknowledged more.
     KeepersRestarted,
+    /// After a blackout, nothing proves that the disks kept their last writes. Nothing shows that they did not, either.
+    Unproven,
 }
 
 /// How long a certificate lasts.

@@ -125,12 +125,12 @@ impl<'a> Console<'a> {
 
     /// Whether `step` is sent to `node` before the command is killed.
     fn is_sent(&self, step: &RecoverStep, node: NodeId) -> bool {
-        use RecoverStep::{Apply, Fence, Lift, Search, Store};
+        use RecoverStep::{Apply, Fence, Lift, Resume, Search, Store};
         let (fate, left): (fn(NodeSet) -> Fate, _) = match (self.fate.get(), step) {
             #[cfg(test)]
             (Fate::Fences(left), Fence { .. }) => (Fate::Fences, left),
-            (Fate::Applies(left), Apply(_)) => (Fate::Applies, left),
-            (_, Fence { .. } | Search(_) | Store(_) | Apply(_) | Lift(_)) => {
+            (Fate::Applies(left), Apply(_) | Resume(_)) => (Fate::Applies, left),
+            (_, Fence { .. } | Search(_) | Store(_) | Apply(_) | Resume(_) | Lift(_)) => {
                 self.count_change();
                 return true;
             }

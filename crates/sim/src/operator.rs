@@ -310,6 +310,9 @@ impl World {
         note!(self, Story, "== FORCED RECOVERY {:?}", plan.recovery);
         self.tally.add("forced recoveries", 1);
         self.eras().kept.push(plan.recovery.forced_recovery.chain.end());
+        if plan.resume().is_some() {
+            return self.judge_resumption(plan);
+        }
         let (forced, mut gaps) = (&plan.recovery.forced_recovery, plan.recovery.unreadable());
         gaps.retain(|&(_, last)| last > forced.trim.index);
         self.tally.add("forced recoveries that left a gap", (!gaps.is_empty()).into());
@@ -318,6 +321,22 @@ impl World {
         self.eras().gaps.insert(forced.era, gaps);
         if self.eras().kept.len() == 1 {
             self.oracle.judge_plan(plan, self.accepts_few_copies)?;
+        }
+        Ok(())
+    }
+
+    /// No era begins, so what was committed beyond the plan's end is taken out of the present one.
+    fn judge_resumption(&mut self, plan: &Plan) -> Check {
+        self.tally.add("forced recoveries that kept the history", 1);
+        if self.eras().kept.len() == 1 {
+            self.oracle.judge_plan(plan, false)?;
+        }
+        let (end, (era, top)) = (plan.recovery.forced_recovery.chain.end(), self.eras().judged);
+        if !self.oracle.leads_to(top, end) {
+            self.tally.add("forced recoveries that kept the history, and gave up a commit", 1);
+            let eras = self.eras();
+            eras.commits.remove(&era);
+            eras.has_given_up_a_commit = true;
         }
         Ok(())
     }

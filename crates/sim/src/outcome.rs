@@ -54,6 +54,8 @@ pub enum Excuse {
     OneHonestDisk,
     /// Refused: a whole quorum lost power, and each of its disks had gone back in an earlier outage.
     KnownToDrop,
+    /// Refused: a whole quorum lost its memory, and the cluster demands proof that it dropped nothing.
+    NoProof,
 }
 
 impl Excuse {
@@ -90,6 +92,7 @@ impl Excuse {
                 "refused because all disks but one dropped writes in a blackout, or were behind"
             }
             Excuse::KnownToDrop => "refused after a blackout of disks that had all dropped writes before",
+            Excuse::NoProof => "refused after a blackout that nothing proves to have cost no write",
             Excuse::DiskMayComeBack => "waited after a blackout for a disk that is wiped or not mounted",
             Excuse::MoveUnheard => {
                 "waited for a disk that is wiped or not mounted to hear that another has moved"

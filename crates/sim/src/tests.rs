@@ -1,17 +1,30 @@
 //! The share of the simulator that every test run makes. `docs/internals/testing.md` has the long runs.
 
 use super::{Args, Climate, Detail, WithKeepers, ceilings, run, run_seed};
-use caulk_node::AfterBlackout::Resume;
+use caulk_node::AfterBlackout::{self, Report, Resume};
 use std::io::Write;
 
 fn simulate(climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
     simulate_with(WithKeepers::Never, climate, first_seed, seeds)
 }
 
+/// Where blackouts are dealt, the cluster is told to resume. It must then tell each sign of a loss from its absence, and a run goes on
+/// after its first blackout. The default has tests of its own, below.
 fn simulate_with(keepers: WithKeepers, climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
+    let has_blackouts = !matches!(climate, Climate::Drill | Climate::Unruly | Climate::Rack);
+    simulate_under(if has_blackouts { Resume } else { Report }, keepers, climate, first_seed, seeds)
+}
+
+fn simulate_under(
+    after_blackout: AfterBlackout,
+    keepers: WithKeepers,
+    climate: Climate,
+    first_seed: u64,
+    seeds: u64,
+) -> super::Report {
     let report = run(&Args {
         keepers,
-        after_blackout: Resume,
+        after_blackout,
         climate,
         seeds,
         first_seed,
@@ -32,7 +45,8 @@ fn reach(report: &super::Report, kinds: &[&str]) {
     let step = report.seeds.div_ceil(5);
     for first_seed in (report.seeds..report.seeds * 5).step_by(step as usize) {
         if !missing.is_empty() {
-            let more = simulate_with(report.keepers, report.climate, report.first_seed + first_seed, step);
+            let super::Report { after_blackout, keepers, climate, .. } = *report;
+            let more = simulate_under(after_blackout, keepers, climate, report.first_seed + first_seed, step);
             missing.retain(|&kind| !more.tally.contains_key(kind));
         }
     }
@@ -240,6 +254,20 @@ fn a_blackout_that_leaves_a_sign_of_its_loss_is_reported() {
     ];
     reach(&report, &kinds);
     simulate_with_keepers(Climate::Aftermath, 100, &["lost writes that a keeper had to show afterwards"]);
+}
+
+/// The oracle fails a seed that loses a write in silence, but for an old image, a false declaration or a lone voter.
+#[test]
+fn by_default_no_blackout_loses_a_write_in_silence() {
+    let ragged = simulate_under(Report, WithKeepers::Sometimes, Climate::Ragged, 0, 150);
+    reach(&ragged, &["ragged shutdowns", "forced recoveries that kept the history, and gave up a commit"]);
+    simulate_under(Report, WithKeepers::Sometimes, Climate::Aftermath, 0, 100);
+}
+
+#[test]
+fn by_default_mixed_faults_keep_the_promises() {
+    let report = simulate_under(Report, WithKeepers::Sometimes, Climate::Usual, 0, 200);
+    reach(&report, &["forced recoveries that kept the history", "clean stops"]);
 }
 
 /// They are new with each change of the code that they run, and the same wherever it runs. One that fails becomes a script.

@@ -281,7 +281,7 @@ impl<'a, D: Driver> Inquiry<'a, D> {
         wait_for_writes(self.driver, &self.present, timeout).await
     }
 
-    async fn tell_all(&self, step: &RecoverStep, timeout: Duration) -> Result<Vec<RecoverReply>> {
+    pub async fn tell_all(&self, step: &RecoverStep, timeout: Duration) -> Result<Vec<RecoverReply>> {
         let told = self.present.iter().map(|endpoint| take_step(self.driver, endpoint, step, timeout));
         join_all(told)
             .await

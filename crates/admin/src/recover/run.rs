@@ -267,6 +267,11 @@ async fn carry_out(
     mut tell: impl FnMut(News),
 ) -> Result<String> {
     let timeout = options.timeout;
+    if let Some(step) = inquiry.plan.resume() {
+        tell(News::Applying(&inquiry.plan));
+        inquiry.tell_all(&step, timeout).await.context("recover did not finish; run it again")?;
+        return await_leader(&inquiry, timeout).await;
+    }
     let is_on_a_majority = inquiry.fence(timeout).await.context(UNFINISHED)?;
     ensure!(
         is_on_a_majority || options.accept_few_copies,
@@ -299,6 +304,10 @@ async fn carry_out(
     }
     tell(News::Applying(&inquiry.plan));
     inquiry.apply(options.secret, timeout).await.context(UNFINISHED)?;
+    await_leader(&inquiry, timeout).await
+}
+
+async fn await_leader(inquiry: &Inquiry<'_, impl Driver>, timeout: Duration) -> Result<String> {
     let leader = inquiry.wait_for_writes(timeout).await.context(
         "the members know what to keep, but take no writes yet; `caulk status` says whether they are still \
          fetching, or have found more damage and need another recover",

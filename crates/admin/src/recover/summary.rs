@@ -39,6 +39,9 @@ pub struct Summary {
     pub may_keep_more: bool,
     /// The nodes that may have acknowledged more than anyone can show.
     pub open_ended: Vec<String>,
+    /// The voters that lost power together, and may all have dropped later writes without a trace.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unproven: Vec<String>,
     /// The voters that did not answer.
     pub absent: Vec<String>,
     /// The learners that did not.
@@ -66,6 +69,9 @@ pub struct Summary {
     pub first_revision: i64,
     /// That is not taken from the clock, so only the disks remember it.
     pub revision_is_not_the_time: bool,
+    /// Nothing is compacted, and the revisions only have a gap. The last two fields then do not apply.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_history: bool,
 }
 
 impl Summary {
@@ -80,6 +86,7 @@ impl Summary {
         };
         let members = recovery.forced_recovery.configuration.members().iter().map(|info| info.name.clone());
         let last = recovery.discarded_to.filter(|&last| last > end.index);
+        let keeps_history = plan.resume().is_some();
         Summary {
             cluster_id: format!("{:x}", plan.cluster().public()),
             kept: end.index.0,
@@ -91,6 +98,7 @@ impl Summary {
             unreadable: recovery.unreadable().into_iter().map(entries).collect(),
             may_keep_more: !recovery.partial_checkpoints.is_empty(),
             open_ended: sorted(&recovery.open_ended),
+            unproven: sorted(&recovery.unproven),
             absent: sorted(&recovery.absent),
             absent_learners: sorted(&recovery.absent_learners),
             keepers_relied_on: sorted(&recovery.keepers_relied_on),
@@ -101,8 +109,9 @@ impl Summary {
             members: sorted(&Vec::from_iter(members)),
             members_may_be_outdated: recovery.voters_may_be_outdated,
             may_turn_auth_off: plan.may_turn_authentication_off(),
-            first_revision: plan.first_revision().0,
-            revision_is_not_the_time: plan.revision_is_not_the_time(),
+            first_revision: if keeps_history { 0 } else { plan.first_revision().0 },
+            revision_is_not_the_time: !keeps_history && plan.revision_is_not_the_time(),
+            keeps_history,
         }
     }
 
@@ -114,11 +123,18 @@ impl Summary {
     /// False only if the members can show that no acknowledged write or record is given up.
     pub fn may_give_up_writes(&self) -> bool {
         self.gives_up_writes()
+            || self.keeps_history
             || self.members_may_be_outdated
             || !self.unreadable.is_empty()
-            || [&self.open_ended, &self.absent, &self.absent_learners, &self.keepers_relied_on]
-                .iter()
-                .any(|names| !names.is_empty())
+            || [
+                &self.open_ended,
+                &self.unproven,
+                &self.absent,
+                &self.absent_learners,
+                &self.keepers_relied_on,
+            ]
+            .iter()
+            .any(|names| !names.is_empty())
     }
 
     /// Whether a majority may have overruled the last entries that are kept, and can no longer show it.

@@ -101,6 +101,10 @@ fn check_settings(member: &Status, settings: &Settings, program: &ThisProgram) -
     );
     let planned = if member.role == Role::Keeper { args.agreed_settings() } else { args.shared_settings() };
     let differences = Vec::from_iter(planned.into_iter().filter_map(|(setting, planned)| {
+        // `caulk dev` has another default for it. Elsewhere `fleet status` tells of the difference, which is towards safety.
+        if setting == "after-blackout" && !settings.contains_key(&setting) {
+            return None;
+        }
         // An older release lacks the newer settings.
         let running = if member.settings.is_empty() { "unknown" } else { member.settings.get(&setting)? };
         (running != planned)

@@ -1,6 +1,7 @@
 //! Which of a fleet's clusters would need a person after a blackout, for `plan` and `status`.
 
 use super::scope::{count, some_of};
+use super::settings::has_window;
 use crate::status::Blackout;
 use caulk_fleet::Lock;
 use serde::Serialize;
@@ -21,8 +22,18 @@ impl Blackouts {
     pub fn planned(lock: &Lock) -> Blackouts {
         Blackouts::of(lock.clusters.iter().map(|(name, cluster)| {
             let keepers = Vec::from_iter(cluster.planned_keepers().map(|it| lock.machine_of(it).power_safe));
-            let is_strict = cluster.settings.get("strict-recovery").is_some_and(|it| it == "true");
-            (name, Blackout::with_keepers(&keepers, is_strict))
+            let is = |setting: &str, value: &str| cluster.settings.get(setting).is_some_and(|it| it == value);
+            // `caulk dev` has another default.
+            let reports = if lock.trial.is_some() {
+                is("after-blackout", "report")
+            } else {
+                !is("after-blackout", "resume")
+            };
+            let demands_proof = reports
+                && has_window(&cluster.settings)
+                && !is("survive-power-loss-of", "all")
+                && cluster.planned().count() > 1;
+            (name, Blackout::with_keepers(&keepers, is("strict-recovery", "true"), demands_proof))
         }))
     }
 

@@ -158,6 +158,10 @@ fn describe(plan: &Summary) -> String {
         let who = list(&plan.open_ended);
         say("Maybe lost", format!("Later writes that {who} may have acknowledged, and can no longer show."));
     }
+    if !plan.unproven.is_empty() {
+        let (who, text) = (list(&plan.unproven), "if all their disks dropped them. No loss is known.");
+        say("Maybe lost", format!("The last writes before {who} lost power, {text}"));
+    }
     if !plan.absent.is_empty() {
         let text = "Whoever of them returns sets those aside, and follows the rest.";
         say("Maybe lost", format!("Later writes that only {} may hold. {text}", list(&plan.absent)));
@@ -206,8 +210,13 @@ fn describe(plan: &Summary) -> String {
         let text = "If those and the absent make a majority, they could go on with the old history.";
         say("Keep off", format!("Any machine that a member has left. {text}"));
     }
-    let text = "and all before it is compacted, so watchers and caches start afresh.";
-    say("Revision", format!("Jumps to {} or more, {text}", plan.first_revision));
+    if plan.keeps_history {
+        let text = "The history is kept, and only a watcher that may have seen a lost write starts afresh.";
+        say("Revision", format!("Skips all that a lost write may have had. {text}"));
+    } else {
+        let text = "and all before it is compacted, so watchers and caches start afresh.";
+        say("Revision", format!("Jumps to {} or more, {text}", plan.first_revision));
+    }
     if plan.revision_is_not_the_time {
         let text = "That revision is not taken from the clock, so only the disks remember it. Write it down, and give \
                     any later recover a --min-revision well above it.";

@@ -94,6 +94,8 @@ pub enum Advice {
     FindOldDisks,
     /// Every machine that had the last writes has lost power, so no disk can settle whether some are gone.
     AcceptDoubt,
+    /// The same doubt, after a blackout of the voters.
+    AcceptBlackout,
     ChooseHistory,
     EndSplit,
     FinishRecover,
@@ -233,6 +235,11 @@ impl fmt::Display for Advice {
                 f,
                 "Delete nothing, and start every voter and keeper. Waiting will not end this: `caulk recover` keeps all that \
                  their disks have. Writes of the last --fsync-window are gone only if all of those disks dropped them."
+            ),
+            Advice::AcceptBlackout => write!(
+                f,
+                "Delete nothing, and run `caulk recover --accept-loss`, which keeps all that the disks have. Writes of the last \
+                 --fsync-window are gone only if all of those disks dropped them."
             ),
             Advice::ChooseHistory => {
                 write!(f, "Copy every data directory. `caulk recover` then says which history it would keep.")

@@ -1,7 +1,7 @@
 //! Says beforehand which power cuts would end in a refusal, and so need a person.
 
 use super::keepers::could_help;
-use caulk_node::{MemberKind, Status};
+use caulk_node::{MemberKind, Status, Version};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -13,6 +13,7 @@ const VOTERS_OF_A_COMMIT: usize = 4;
 #[serde(rename_all = "snake_case")]
 pub enum Blackout {
     DisksOnRecord,
+    WithoutABackstop,
     GatesAlwaysOpen,
     WhileKeepersStandIn,
     OnlyAfterHarm,
@@ -20,8 +21,9 @@ pub enum Blackout {
 
 impl Blackout {
     /// `keepers` says of each whether it is power-safe. One such is enough.
-    pub fn with_keepers(keepers: &[bool], is_strict: bool) -> Blackout {
+    pub fn with_keepers(keepers: &[bool], is_strict: bool, demands_proof: bool) -> Blackout {
         match () {
+            () if demands_proof && !keepers.contains(&true) => Blackout::WithoutABackstop,
             () if is_strict && !keepers.is_empty() => Blackout::GatesAlwaysOpen,
             () if keepers.is_empty() || keepers.contains(&true) => Blackout::OnlyAfterHarm,
             () => Blackout::WhileKeepersStandIn,
@@ -41,9 +43,18 @@ impl Blackout {
         }
         let are_used = super::keepers::needless_under(leader).is_none();
         let keepers = leader.keepers.iter().filter(|it| are_used && could_help(it, leader));
+        let reports = |node: &&Status| {
+            voters().any(|it| it.address == node.address)
+                && node.settings.get("after-blackout").is_some_and(|it| it == "report")
+        };
+        let demands_proof = are_used
+            && voters().count() > 1
+            && leader.cluster_version >= Some(Version::FIFTH)
+            && nodes.iter().any(reports);
         Blackout::with_keepers(
             &Vec::from_iter(keepers.map(|it| it.power_safe)),
             is("strict-recovery", "true"),
+            demands_proof,
         )
     }
 
@@ -51,6 +62,9 @@ impl Blackout {
     pub fn when(self) -> &'static str {
         match self {
             Blackout::DisksOnRecord => "every time, since the voters' disks are on record for dropping syncs",
+            Blackout::WithoutABackstop => {
+                "every time, to run `caulk recover`, unless you add a power-safe keeper or set --after-blackout resume"
+            }
             Blackout::GatesAlwaysOpen => "whenever it takes the keepers too, because of --strict-recovery",
             Blackout::WhileKeepersStandIn => {
                 "if a machine stays away, if disks lose writes, or if keepers that are not power-safe were standing in, as when one \
@@ -104,4 +118,22 @@ fn it_tells_of_racks_keepers_and_disks() {
     assert!(
         [said("aabbc", &[], 4, false), said("abc", &[], 3, false)].iter().all(|it| it.contains("every time"))
     );
+}
+
+#[test]
+fn one_voter_that_demands_proof_makes_every_blackout_need_a_person() {
+    use caulk_node::MemberStatus;
+    let of = |settings: [&str; 3], cluster_version| {
+        let node = |(at, setting): (usize, &str)| Status {
+            address: at.to_string(),
+            settings: [("after-blackout".into(), setting.into())].into(),
+            ..Status::default()
+        };
+        let members = (0..3).map(|at| MemberStatus { address: at.to_string(), ..MemberStatus::default() });
+        let leader = Status { members: members.collect(), cluster_version, ..Status::default() };
+        Blackout::of(&leader, &Vec::from_iter(&Vec::from_iter(settings.into_iter().enumerate().map(node))))
+    };
+    assert_eq!(of(["resume", "resume", "report"], Some(Version::FIFTH)), Blackout::WithoutABackstop);
+    assert_eq!(of(["resume"; 3], Some(Version::FIFTH)), Blackout::OnlyAfterHarm);
+    assert_eq!(of(["report"; 3], Some(Version::FOURTH)), Blackout::OnlyAfterHarm);
 }

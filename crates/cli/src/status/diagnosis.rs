@@ -405,6 +405,7 @@ impl Heard<'_> {
         Finding::new(Condition::Lost, format!("It has stopped: {}.", loss.reason)).advise(match loss.cause {
             LossCause::NoIntactCopy => Advice::FindOldDisks,
             LossCause::KeepersRestarted => Advice::AcceptDoubt,
+            LossCause::Unproven => Advice::AcceptBlackout,
             LossCause::OtherDirectories => Advice::MountDisks { members: self.unmounted() },
             LossCause::TwoHistories => Advice::ChooseHistory,
             LossCause::ForcedRecovery => Advice::FinishRecover,

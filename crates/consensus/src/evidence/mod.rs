@@ -37,6 +37,8 @@ pub(crate) struct Evidence {
     left_first: bool,
     /// See [`Found::is_torn`].
     is_torn: bool,
+    /// See [`crate::testimony::Stance::is_unused`].
+    is_unused: bool,
     /// Of the entries that the boot read, and of all that have been written since.
     pub stamps: SeenStamps,
     /// R12: another machine has run on this directory, or on an image of it, and this node has not been proven since.
@@ -63,6 +65,7 @@ impl Evidence {
             owes_check: resumes && found.memo.as_ref().is_some_and(|memo| memo.file.owes_check),
             left_first: is_led,
             is_torn: found.is_torn,
+            is_unused: false,
             stamps: found.stamps.clone(),
             is_moving: false,
         }
@@ -79,6 +82,15 @@ impl Evidence {
 
     pub fn set_bounds(&mut self, bounds: Option<Bounds>) {
         self.bounds = bounds;
+        self.is_unused &= !self.is_proven();
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.is_unused
+    }
+
+    pub fn on_unused(&mut self) {
+        self.is_unused = !self.is_proven();
     }
 }
 

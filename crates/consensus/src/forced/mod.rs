@@ -7,6 +7,7 @@ mod branches;
 mod fence;
 mod plan;
 mod report;
+mod resumption;
 mod roll_call;
 mod tails;
 
@@ -14,6 +15,7 @@ pub(crate) use branches::TERM_JUMP;
 pub(crate) use fence::Fence;
 pub use plan::{RecoveryPlan, next_era, plan_recovery};
 pub use report::MemberReport;
-pub(crate) use report::{Added, Latest};
+pub(crate) use report::{Added, Doubts, Latest};
+pub use resumption::Resumption;
 pub use tails::KeeperHeard;
 pub(crate) use tails::Tails;

@@ -8,7 +8,7 @@
 
 use super::branches::{Branch, TERM_JUMP, Tree};
 use super::roll_call::call_roll;
-use super::{KeeperHeard, MemberReport};
+use super::{KeeperHeard, MemberReport, Resumption};
 use crate::answer::{Answer, lacking_everywhere};
 use crate::health::answers::{Answers, distrust_images, who};
 use crate::health::drops::{caught_dropping, has_dropped_its_end};
@@ -24,6 +24,8 @@ use std::collections::BTreeMap;
 pub struct RecoveryPlan {
     /// What the members will be given.
     pub forced_recovery: ForcedRecovery,
+    /// If there is one, it is given to them instead, and keeps the same.
+    pub resumption: Option<Resumption>,
     /// The highest entry that some member finished writing or still holds, if that is not kept.
     pub discarded_to: Option<Index>,
     /// The first and last of the entries that a member knows were committed, and in whose place others are kept. There
@@ -40,6 +42,8 @@ pub struct RecoveryPlan {
     recorded_eras: Vec<EraRecord>,
     /// The nodes that may have acknowledged more than anyone can name.
     pub open_ended: Vec<String>,
+    /// The voters that have lost their memory, if they are a majority and some voter demands proof that they dropped nothing (R5).
+    pub unproven: Vec<String>,
     /// Those whose disks lack commits that they had acknowledged. They are put on record for dropping syncs (R5).
     pub caught: Members,
     /// The voters that did not answer, by name. Whatever only they hold is given up.
@@ -228,7 +232,8 @@ pub fn plan_recovery(
     let may_have_had_more =
         call.on_other_directories.union(caught_in_a_blackout(present, &chain, call.needed));
     let commits = all().map(|report| report.answer.commit).filter(|&commit| chain.contains(commit));
-    RecoveryPlan {
+    let plan = RecoveryPlan {
+        resumption: None,
         known_commit: commits.fold(base, |a, b| std::cmp::max_by_key(a, b, |it| it.end)),
         earlier_eras: earlier.iter().map(|forced| forced.era).collect(),
         recorded_eras: everything.before.map_or(Vec::new(), |it| it.configuration.eras().to_vec()),
@@ -246,6 +251,7 @@ pub fn plan_recovery(
             .filter(|(own, report)| is_unbounded(report) || may_have_had_more.contains(own.member()))
             .map(|(own, _)| own.name.clone())
             .collect(),
+        unproven: lacking_proof(present, call.configuration.voters(), call.needed),
         caught: to_put_on_record(present, &chain),
         must_age: call.absent.len() + call.moved.len() > 0 && may_forget_fence,
         absent: call.absent,
@@ -267,7 +273,20 @@ pub fn plan_recovery(
             gaps,
             is_by_administrator: true,
         },
-    }
+    };
+    RecoveryPlan { resumption: resumption(&plan, present), ..plan }
+}
+
+/// Only an era can give up an entry, move a node, or keep one that returns with a commit from halting the cluster.
+fn resumption(plan: &RecoveryPlan, present: &[(Introduction, Option<MemberReport>)]) -> Option<Resumption> {
+    let reports = present.iter().flat_map(|(_, report)| report);
+    let is_heard = |keeper| heard_of(keeper, reports.clone()) == Some(KeeperHeard::Whole);
+    let lists = [&plan.absent, &plan.absent_learners, &plan.moved, &plan.moved_keepers];
+    let needs_no_era = plan.discarded_to.is_none()
+        && plan.branches.len() <= 1
+        && lists.iter().all(|names| names.is_empty())
+        && plan.forced_recovery.configuration.keeper_set().iter().all(is_heard);
+    Resumption::instead_of(&plan.forced_recovery, plan.known_commit, present).filter(|_| needs_no_era)
 }
 
 /// The most that any member has heard of `keeper`. `None` if one of release 0.2 may have heard it, since that does not say.
@@ -321,6 +340,19 @@ fn caught_in_a_blackout(
     caught
         .filter(|_| caught.len() >= 2 && unproven.len() >= majority)
         .union(known.filter(|_| known.len() >= majority))
+}
+
+/// See [`RecoveryPlan::unproven`]. A fence voids the marks and rosters that could have been such a proof, so none is looked for.
+fn lacking_proof(
+    present: &[(Introduction, Option<MemberReport>)],
+    voters: Members,
+    majority: usize,
+) -> Vec<String> {
+    let reports = present.iter().filter_map(|(own, report)| Some((own, report.as_ref()?)));
+    let reports = reports.filter(|(own, _)| voters.contains(own.member()));
+    let unproven = reports.clone().filter(|(_, it)| !it.answer.is_proven()).map(|(own, _)| own.name.clone());
+    let is_demanded = reports.clone().any(|(_, it)| it.doubts.demands_proof);
+    Some(Vec::from_iter(unproven)).filter(|names| is_demanded && names.len() >= majority).unwrap_or_default()
 }
 
 /// See [`RecoveryPlan::keepers_relied_on`]. Fenced records may be from an old image, so a keeper must vouch for every unproven node.

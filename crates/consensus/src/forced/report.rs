@@ -30,6 +30,18 @@ pub struct MemberReport {
     pub(crate) added: Added,
     #[serde(flatten)]
     pub(crate) latest: Latest,
+    #[serde(flatten)]
+    pub(crate) doubts: Doubts,
+}
+
+/// What release 0.4 neither says nor reads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Doubts {
+    /// See [`crate::rules::Rules::demands_proof`].
+    pub demands_proof: bool,
+    /// Why it has halted, or else what its own survey reports.
+    pub loss: Option<crate::Loss>,
 }
 
 /// What release 0.3 neither says nor reads.

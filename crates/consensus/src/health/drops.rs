@@ -85,20 +85,40 @@ impl Drops<'_> {
         self.may_have_committed_at_once(known).then_some(known)
     }
 
-    /// Whether some of these voters may have been a quorum, beyond the best chain, whose commits did not have to age.
     fn may_have_committed_at_once(&self, among: Members) -> bool {
-        let (voters, end) = (Voters::of(self.configuration), self.best.end().term_index());
-        let is_denied = |quorum: Members| {
-            let denying = self.those(|it| it.records.deny(quorum, end));
-            self.rules.heeds_denials(&voters) && quorum.except(denying) != quorum
-        };
-        self.rules.exposure(&voters, among).is_none() && voters.may_have_formed_a_quorum(among, is_denied)
+        let Drops { rules, configuration, best, answers } = *self;
+        may_have_committed_at_once(
+            rules,
+            configuration,
+            &Voters::of(configuration),
+            among,
+            best.end(),
+            answers,
+        )
     }
 
     fn those(&self, test: impl Fn(&Answer) -> bool) -> Members {
         let named = on_named_directories(self.configuration, self.answers);
         who(self.answers, test).filter(|member| named.contains(member))
     }
+}
+
+/// Whether some `among` these `voters` may have been a quorum, beyond `end`, whose commits did not have to age.
+pub fn may_have_committed_at_once(
+    rules: Rules,
+    configuration: &Configuration,
+    voters: &Voters,
+    among: Members,
+    end: EntryId,
+    answers: &Answers,
+) -> bool {
+    let named = on_named_directories(configuration, answers);
+    let is_denied = |quorum: Members| {
+        let denying =
+            who(answers, |it| it.records.deny(quorum, end.term_index())).filter(|it| named.contains(it));
+        rules.heeds_denials(voters) && quorum.except(denying) != quorum
+    };
+    rules.exposure(voters, among).is_none() && voters.may_have_formed_a_quorum(among, is_denied)
 }
 
 /// Whether `member` is caught, and holds nothing as late as what it lacks. One misplaced block would leave more behind it.

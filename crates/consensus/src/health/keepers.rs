@@ -47,7 +47,6 @@ pub fn missed(configuration: &Configuration, answers: &Answers) -> Members {
 ///
 /// The last is given up only once that has aged, so one that `configuration` has settled would have any later commit. Or else the other
 /// keeper on duty has it, and so each must deny it, from the directory on record. One that has lost its end is not that directory.
-#[cfg(test)]
 pub fn backstop_proves(configuration: &Configuration, end: EntryId, answers: &Answers) -> bool {
     let denies = |info: &KeeperInfo| {
         answers[info.member()].as_ref().is_some_and(|it| {

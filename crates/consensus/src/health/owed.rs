@@ -14,7 +14,9 @@ use crate::{EntryId, Loss, LossCause, TermIndex};
 pub fn entry(loss: Option<Loss>, rules: Rules, answers: &Answers) -> TermIndex {
     let best = best_chain(highest_trim(answers), answers);
     let (end, configurations) = (best.end(), configurations(answers));
-    let is_dropped = |it: Loss| matches!(it.cause, LossCause::Dropped(_) | LossCause::KnownToDrop(_));
+    let is_dropped = |it: Loss| {
+        matches!(it.cause, LossCause::Dropped(_) | LossCause::KnownToDrop(_) | LossCause::Unproven(_))
+    };
     let has_dropped_commits = || {
         let logged = configurations.at_end_of(&best);
         !caught_dropping(&best, answers).is_empty()

@@ -22,28 +22,43 @@ impl Mark {
 }
 
 #[derive(Debug)]
-pub(crate) struct MarkWriter(Mark, Ageing);
+pub(crate) struct MarkWriter {
+    mark: Mark,
+    ageing: Ageing,
+    /// See [`MarkWriter::is_presumed`].
+    is_presumed: bool,
+}
 
 impl MarkWriter {
     pub fn new(saved: Mark) -> MarkWriter {
-        MarkWriter(saved, Ageing::default())
+        MarkWriter { mark: saved, ageing: Ageing::default(), is_presumed: false }
     }
 
     pub fn get(&self) -> Mark {
-        self.0
+        self.mark
     }
 
     pub fn timer(&mut self) -> &mut Ageing {
-        &mut self.1
+        &mut self.ageing
     }
 
     /// Whether a power loss could leave this disk with the mark.
     pub fn may_show(&self) -> bool {
-        self.0 != Mark::None
+        self.mark != Mark::None
+    }
+
+    /// Whether that is so only if a copy of the metadata that was twice read as damaged is intact after all. A rack's outage often
+    /// leaves such copies, and its return must not wait for them.
+    pub fn is_presumed(&self) -> bool {
+        self.is_presumed
+    }
+
+    pub fn presume(&mut self) {
+        self.is_presumed = true;
     }
 
     pub fn has_stopped(&self) -> bool {
-        self.0 == Mark::Stopped
+        self.mark == Mark::Stopped
     }
 
     pub fn leave(&mut self) {
@@ -53,9 +68,9 @@ impl MarkWriter {
     /// A promise is about to be made.
     #[must_use]
     pub fn withdraw(&mut self, now: Time) -> bool {
-        let next = match *self {
-            MarkWriter(Mark::Stopped, _) => Mark::Withdrawn,
-            MarkWriter(Mark::Withdrawn, ageing) if ageing.is_done(now) => Mark::None,
+        let next = match self.mark {
+            Mark::Stopped => Mark::Withdrawn,
+            Mark::Withdrawn if self.ageing.is_done(now) => Mark::None,
             _ => return false,
         };
         *self = MarkWriter::new(next);

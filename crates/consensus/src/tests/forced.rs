@@ -22,6 +22,7 @@ pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
         inventory,
         added: Default::default(),
         latest: Default::default(),
+        doubts: Default::default(),
     })
 }
 

@@ -20,6 +20,7 @@ fn holding(intact: &[u64]) -> Answer {
         aged_logs: Default::default(),
         stamps: Default::default(),
         testimony: Default::default(),
+        stance: Default::default(),
         last_saved: None,
         term: Default::default(),
         run: None,
@@ -92,7 +93,13 @@ pub fn answers(answered: impl IntoIterator<Item = Answer>) -> Answers {
 
 /// One that has never needed a person.
 pub fn asker(config: &Config, known: &[usize]) -> Asker {
-    Asker { rules: config.rules(), known: members(known), owed: Default::default(), has_moved: false }
+    Asker {
+        rules: config.rules(),
+        known: members(known),
+        owed: Default::default(),
+        accepted: None,
+        has_moved: false,
+    }
 }
 
 fn verdict_by<const N: usize>(config: Config, answered: [Answer; N]) -> Verdict {

@@ -70,7 +70,11 @@ impl Watcher {
     /// The first revision that it can go on from. History may end at the very last change, which is still shown if it can be.
     fn oldest_start(&self, store: &Store, recent: &Recent) -> Revision {
         let is_at_hand = || self.is_served_by(recent) || !self.watch.prev_kv && store.logs_last_change();
-        if self.next == store.revision && is_at_hand() {
+        // Only a place that the client has given can be of another history.
+        let seen = (self.next == self.watch.start).then(|| Revision(self.next.0 - 1));
+        if let Some(end) = seen.and_then(|seen| store.gaps.end_after_doubt_of(seen)) {
+            store.first_event_from(end)
+        } else if self.next == store.revision && is_at_hand() {
             self.next
         } else {
             store.first_event_from(self.next)

@@ -47,6 +47,8 @@ pub fn run(seed: u64, args: &Args, dir: &Path, end: Instant, report: &Mutex<Repo
 fn options(rng: &mut Rng, window: Duration, dir: &Path) -> Options {
     let flags = [
         ("--fsync-window", format!("{}ms", window.as_millis())),
+        // So that each refusal after a blackout has to be explained by the harm that was done.
+        ("--after-blackout", "resume".into()),
         ("--segment-bytes", pick(rng, &["64KiB", "256KiB", "256KiB"]).into()),
         ("--retain-bytes", pick(rng, &["512KiB", "2MiB", "8MiB"]).into()),
         ("--pin-bytes", pick(rng, &["2MiB", "1GiB"]).into()),

@@ -253,7 +253,18 @@ impl Cluster {
         nodes.iter().try_for_each(|&i| self[i].power_loss())
     }
 
-    /// The same, with disks that `forget` the syncs that they dropped in that much time before it.
+    /// The same, after which each is started with `--after-blackout resume`. Any report is then for something that a disk shows.
+    pub fn power_loss_then_resume(&mut self, nodes: &[usize]) -> Result<()> {
+        self.resume_after_blackouts();
+        self.power_loss(nodes)
+    }
+
+    /// Each member takes that setting at its next start.
+    pub fn resume_after_blackouts(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.resumes = true);
+    }
+
+    /// [`Cluster::power_loss`], with disks that `forget` the syncs that they dropped in that much time before it.
     pub fn forgetful_power_loss(
         &mut self,
         nodes: &[usize],
@@ -273,6 +284,7 @@ impl Cluster {
     pub fn replace(&mut self, i: usize) -> Result<Node> {
         let name = self[i].name.clone();
         let mut new = self.new_machine(&name, |host| format!("{name}-{}", host.ip()))?;
+        new.resumes = self[i].resumes;
         let old = &self[i];
         new.program = old.program.clone();
         new.args = old.args.clone();

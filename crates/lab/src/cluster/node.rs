@@ -49,6 +49,8 @@ pub struct Node {
     pub program: Program,
     /// Flags beyond those that every `caulk serve` needs.
     pub args: Vec<String>,
+    /// `--after-blackout resume`. It is given as a variable, of which an older program only warns.
+    pub resumes: bool,
     /// Of the flags for its peer addresses, those that the harness is not to give it.
     pub left_out: Vec<&'static str>,
     /// Words to put before the command, such as `env A=b`. They must leave the program with their own process id.
@@ -83,6 +85,7 @@ impl Node {
             name: name.to_owned(),
             program: Program::Caulk,
             args: Vec::new(),
+            resumes: false,
             left_out: Vec::new(),
             launcher: Vec::new(),
             process_group: None,
@@ -142,7 +145,7 @@ impl Node {
                 .iter()
                 .map(|(peer, proxy)| format!("--peer-route={scheme}://{peer}={scheme}://{proxy}")),
         );
-        command.args(&self.args);
+        command.args(&self.args).envs(self.resumes.then_some(("CAULK_AFTER_BLACKOUT", "resume")));
         Ok(command)
     }
 

@@ -34,10 +34,10 @@ pub(super) async fn measure(subject: &mut Subject) -> Result<Vec<Figure>> {
         ),
     ];
 
-    cluster.power_loss(&all)?;
+    cluster.power_loss_then_resume(&all)?;
     figures.extend(read_before_voting(&mut cluster[0])?);
 
-    cluster.power_loss(&all)?;
+    cluster.power_loss_then_resume(&all)?;
     all.iter().try_for_each(|&i| evict(&cluster[i].data_dir))?;
     let began = Instant::now();
     cluster.start(&all)?;

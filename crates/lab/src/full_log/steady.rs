@@ -128,7 +128,7 @@ impl Cycle {
 async fn cold_start(subject: &mut Subject, limits: &Limits) -> Result<Vec<Figure>> {
     let (all, cluster) = (subject.cluster.all(), &mut subject.cluster);
     let status = cluster[0].status()?;
-    cluster.power_loss(&all)?;
+    cluster.power_loss_then_resume(&all)?;
     all.iter().try_for_each(|&i| evict(&cluster[i].data_dir))?;
     let began = Instant::now();
     cluster.start(&all)?;

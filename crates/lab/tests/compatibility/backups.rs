@@ -85,7 +85,7 @@ fn a_restored_cluster_has_the_keys_and_leases_and_lives_on() {
 
     // From the log on disk, since nothing is left in memory.
     let all = copy.all();
-    copy.power_loss(&all).unwrap();
+    copy.power_loss_then_resume(&all).unwrap();
     copy.start(&all).unwrap();
     copy.wait_for_leader().unwrap();
     assert_eq!(etcdctl(&copy, &format!("get a --rev {start}")), "a\n2\n");

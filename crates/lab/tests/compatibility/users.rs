@@ -74,7 +74,7 @@ fn users_and_tokens_outlast_their_leader_their_entries_and_a_power_loss() {
             .all(|i| cluster[i].status().is_ok_and(|status| status.first_index > written))
     };
     poll(2 * PATIENCE, || is_trimmed().then_some(())).expect("the log was never trimmed");
-    cluster.power_loss(&cluster.all()).unwrap();
+    cluster.power_loss_then_resume(&cluster.all()).unwrap();
     cluster.start(&cluster.all()).unwrap();
     cluster.wait_for_leader().unwrap();
     cluster.all().into_iter().for_each(|node| assert_eq!(read_with(&token, &cluster, node), 200));

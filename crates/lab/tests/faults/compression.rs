@@ -87,7 +87,7 @@ fn compressed_checkpoints_and_logs_are_repaired_from_damaged_peers() -> Result<(
     writer.write(&story, KEYS)?;
     let all = story.cast::<5>()?;
     let landmarks = all.iter().map(|_| story.landmark(&all)).collect::<Result<Vec<_>>>()?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     let state_bytes = (0..KEYS).map(|number| value(number).len() as u64).sum::<u64>();
     for node in all {
         ensure!(story[node].locate(Files::Any, &value(writer.revisions.len() - 1))?.is_empty());
@@ -109,7 +109,7 @@ fn a_last_large_value_that_is_ruined_over_old_milestones_is_not_taken_for_a_torn
     let mut story = Story::begin_idle(5, &["--retain-bytes", "4MiB"])?;
     let mut writer = Writer::until_recycling(&story)?;
     let all = story.cast::<5>()?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.start(&all)?;
     story.wait_until_whole()?;
     all.iter().try_for_each(|&node| writer.check(&story, node))?;
@@ -117,7 +117,7 @@ fn a_last_large_value_that_is_ruined_over_old_milestones_is_not_taken_for_a_torn
     writer.write(&story, 3)?;
     let end = story[story.wait_for_leader()?].status()?.last_index;
     story.wait_for(&all, "the write", EVENTUALLY, |status| status.commit_index >= end)?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     for node in all {
         let spots = story[node].locate(Files::Segments, &value(writer.revisions.len() - 1))?;
         ensure!(!spots.is_empty(), "{}'s log lacks the value", story[node].name);

@@ -235,7 +235,7 @@ fn all_five_down_with(harm: impl Fn(&Story, &[Landmark]) -> Result<()>) -> Resul
         let landmarks: Vec<_> = all.iter().map(|_| story.landmark(&all)).collect::<Result<_>>()?;
         story.crash(&all);
         if lose_power {
-            story.power_loss(&all)?;
+            story.power_loss_then_resume(&all)?;
         }
         harm(&story, &landmarks)?;
         story.start(&all)?;

@@ -68,7 +68,7 @@ fn live_on(mut story: Story) -> Result<()> {
     story.clients = Clients::idle(&story, Duration::ZERO)?;
     let all = story.cast::<5>()?;
     let landmark = story.landmark(&all)?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.start(&all)?;
     expect_history(&story, &all, &[&landmark], &[])?;
     story.wait_until_whole()?;
@@ -81,7 +81,7 @@ pub fn lost() -> Result<(Story, [Landmark; 3])> {
     let mut story = Story::begin()?;
     let all = story.cast::<5>()?;
     let landmarks = [story.landmark(&all)?, story.landmark(&all)?, story.landmark(&all)?];
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.flip(&all, &landmarks[1])?;
     story.start(&all)?;
     wait_for_state(&story, &all, State::Lost)?;
@@ -155,7 +155,7 @@ fn the_keys_that_are_given_up_are_listed_and_all_their_values_are_set_aside() ->
     let ruined = story.landmark(&all)?;
     (0..40).try_for_each(|number| put(format!("given-up-{number:02}"), value(number)))?;
     story.landmark(&all)?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.flip(&all, &ruined)?;
     story.start(&all)?;
     wait_for_state(&story, &all, State::Lost)?;
@@ -217,7 +217,7 @@ fn an_old_copy_of_one_disk_ends_a_loss_with_no_recovery() -> Result<()> {
 /// L61. The disk that the copy has replaced could have had the only copy of a later write.
 #[test]
 fn after_a_blackout_an_old_copy_ends_a_loss_and_recover_keeps_everything() -> Result<()> {
-    let mut story = lose_an_entry_and_find_a_copy(|story, all| story.power_loss(all))?;
+    let mut story = lose_an_entry_and_find_a_copy(|story, all| story.power_loss_then_resume(all))?;
     story.start(&[0])?;
     story.expect_waiting(&story.all(), &[0])?;
     accept_loss(&story)?;
@@ -321,7 +321,7 @@ fn two_survivors_and_three_blank_machines_keep_every_write_of_the_load() -> Resu
 fn a_cluster_whose_addresses_have_all_changed_comes_back_with_every_write() -> Result<()> {
     let mut story = Story::begin()?;
     let all = story.cast::<5>()?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     for node in all {
         let old = story.replace_and_call(node)?;
         story[node].data_dir = old.data_dir.clone();
@@ -439,7 +439,7 @@ fn the_last_copy_of_a_chunk_is_found_in_a_file_that_nothing_names() -> Result<()
     poll(EVENTUALLY, || [a, b, c].into_iter().all(is_gone).then_some(()))
         .context("a log still holds the value")?;
     let landmark = story.landmark(&all)?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     [a, b].iter().try_for_each(|&node| trimming::flip_in_checkpoints(&story, node, &values[0]))?;
     for (file, length) in Files::Checkpoints.on(&story[c].disk()?)? {
         story[c].harm(&Harm::Truncate, &Spot { file, offset: length - 1 })?;
@@ -506,7 +506,7 @@ fn interrupted(fenced: usize, told: usize) -> Result<()> {
         all[told..].iter().for_each(|&node| story[node].pause());
         take_step(&story, &all[..told], &plan.apply(None))?;
     }
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.start(&all)?;
     // A plan that reached anyone is carried out with no more help.
     if told == 0 {

@@ -27,7 +27,7 @@ fn starts_from_index(story: &Story, node: usize) -> Result<u64> {
 fn all_five_lose_power_and_two_have_bad_indexes_and_one_a_bad_value() -> Result<()> {
     let (mut story, value) = begin()?;
     let all @ [a, b, c, d, _] = story.cast::<5>()?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     for (node, harm) in [(a, Harm::Flip(1)), (b, Harm::Remove)] {
         let files = Files::Indexes.on(&story[node].disk()?)?;
         files.first().context("it has no index")?;

@@ -41,7 +41,7 @@ fn an_entry_ruined_on_all_five_is_named_even_after_another_outage() -> Result<()
     for _ in 0..2 {
         story.start(&all)?;
         expect_lost(&story, |loss| loss.certain && names(&landmark)(loss))?;
-        story.power_loss(&all)?;
+        story.power_loss_then_resume(&all)?;
     }
     story.end()
 }
@@ -51,7 +51,7 @@ fn the_very_last_entry_ruined_on_all_five_is_not_taken_for_a_torn_write() -> Res
     let mut story = Story::begin_idle(5, &[])?;
     let all = story.cast::<5>()?;
     let landmark = story.landmark(&all)?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.flip(&all, &landmark)?;
     story.start(&all)?;
     expect_lost(&story, names(&landmark))?;
@@ -92,7 +92,7 @@ fn five_wiped_disks_do_not_become_a_new_cluster() -> Result<()> {
     story.wipe(&all)?;
     story.start(&all)?;
     story.expect_refusal(&all, "not serving", |status| status.state != State::Serving)?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.wipe(&all)?;
     story.start(&all)?;
     story.expect_refusal(&all, "blank", |status| status.state == State::Blank)?;
@@ -111,6 +111,7 @@ fn only_a_receipt_reveals_a_write_that_all_five_forgot() -> Result<()> {
     let old = append(&story, None)??;
     std::thread::sleep(LONG_ENOUGH);
     let forgotten = append(&story, old.clone())??;
+    story.resume_after_blackouts();
     story.forgetful_power_loss(&all, WINDOW, Remains::Nothing)?;
     story.start(&all)?;
     story.wait_for(&all, "a leader", PROMISED_RECOVERY, |status| status.leader.is_some())?;

@@ -19,6 +19,7 @@ mod loss;
 mod moved_disks;
 mod outages;
 mod point_in_time;
+mod proof;
 mod recorded;
 mod recycling;
 mod replacement;

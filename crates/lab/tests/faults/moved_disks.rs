@@ -186,7 +186,7 @@ fn a_disk_that_is_mounted_again_does_not_roll_history_back() -> Result<()> {
 fn after_a_blackout_each_disk_is_awaited_until_it_is_mounted_or_given_up() -> Result<()> {
     let mut story = Story::begin()?;
     let all @ [_, _, _, late, gone] = story.cast()?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story[gone].wipe()?;
     let empty = story[late].data_dir.with_added_extension("unmounted");
     let real = std::mem::replace(&mut story[late].data_dir, empty);

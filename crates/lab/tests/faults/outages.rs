@@ -57,7 +57,7 @@ fn all_five_crash_and_three_return() -> Result<()> {
 fn all_five_lose_power_and_wait_for_the_fifth() -> Result<()> {
     let mut story = Story::begin()?;
     let all @ [a, b, c, d, e] = story.cast()?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.start(&[a, b, c, d])?;
     story.expect_waiting(&[a, b, c, d], &[e])?;
     story.start(&[e])?;
@@ -69,7 +69,7 @@ fn all_five_lose_power_and_wait_for_the_fifth() -> Result<()> {
 fn with_disks_declared_honest_any_three_resume() -> Result<()> {
     let mut story = Story::begin_with(5, &["--fsync-window", "0"])?;
     let all @ [_, _, c, d, e] = story.cast()?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.start(&[c, d, e])?;
     story.expect_writes("their return")?;
     story.finish()

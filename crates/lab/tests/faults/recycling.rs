@@ -17,7 +17,7 @@ fn all_five_lose_power_in_recycled_segments() -> Result<()> {
     let all = story.cast::<5>()?;
     for _ in 0..3 {
         poll(EVENTUALLY, || all_are_recycling(&story).then_some(())).context("nothing is recycled")?;
-        story.power_loss(&all)?;
+        story.power_loss_then_resume(&all)?;
         story.start(&all)?;
         story.expect_writes("their return")?;
     }
@@ -31,7 +31,7 @@ fn the_very_last_entry_ruined_in_five_recycled_segments_is_not_taken_for_a_torn_
     let write_until_recycling = || story.clients.write_many(200).ok().filter(|_| all_are_recycling(&story));
     poll(EVENTUALLY, write_until_recycling).context("nothing is recycled")?;
     let landmark = story.landmark(&all)?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.flip(&all, &landmark)?;
     story.start(&all)?;
     expect_lost(&story, |loss| landmark.indexes.contains(&loss.first))?;

@@ -37,7 +37,7 @@ fn two_miss_the_first_recovery_and_the_other_three_lose_their_disks() -> Result<
     let all @ [a, b, c, _, _] = story.cast()?;
     let ruined = story.landmark(&all)?;
     story.landmark(&all)?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.flip(&all, &ruined)?;
     story.start(&[a, b, c])?;
     wait_for_state(&story, &[a, b, c], State::Waiting)?;
@@ -57,7 +57,7 @@ fn all_five_lose_their_metadata_and_an_early_entry_between_two_recoveries() -> R
     accept_loss(&story)?;
     let seen = use_some_revisions(&story, &all)?;
 
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.flip(&all, &early)?;
     all.iter().try_for_each(|&node| story[node].ruin_metadata(&mut fastrand::Rng::with_seed(0)))?;
     story.start(&all)?;
@@ -65,7 +65,7 @@ fn all_five_lose_their_metadata_and_an_early_entry_between_two_recoveries() -> R
 }
 
 /// The revisions of the first `count` events for the key "k".
-fn events_from(story: &Story, start_revision: i64, count: usize) -> Result<Vec<i64>> {
+pub fn events_from(story: &Story, start_revision: i64, count: usize) -> Result<Vec<i64>> {
     let create = WatchCreateRequest { key: "k".into(), start_revision, ..Default::default() };
     BACKGROUND.block_on(async {
         let pool = Pool::connect(&story[0].endpoint(), EVENTUALLY).await?;
@@ -90,6 +90,7 @@ fn revisions_that_all_five_disks_dropped_are_not_used_again() -> Result<()> {
     let kept = put(&story)?;
     std::thread::sleep(LONG_ENOUGH);
     let lost = put(&story)?;
+    story.resume_after_blackouts();
     story.forgetful_power_loss(&all, WINDOW, Remains::Nothing)?;
     story.start(&all)?;
     story.wait_for(&all, "a higher revision", EVENTUALLY, |status| status.revision > lost)?;
@@ -122,7 +123,7 @@ fn an_operators_minimum_is_obeyed_and_remembered() -> Result<()> {
     let seen = use_some_revisions(&story, &all)?;
     ensure!(seen > minimum);
 
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.flip(&all, &early)?;
     story.start(&all)?;
     expect_a_recovery_above(story, seen)
@@ -158,7 +159,7 @@ fn a_backup_outlasts_those_after_a_recovery_and_its_restore_goes_on_above_them()
     story.landmark(&all)?;
     caulk(take.clone())?;
     let good = std::fs::read_dir(&dir)?.next().context("no backup")??.path();
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.flip(&all, &ruined)?;
     story.start(&all)?;
     wait_for_state(&story, &all, State::Lost)?;
@@ -167,7 +168,7 @@ fn a_backup_outlasts_those_after_a_recovery_and_its_restore_goes_on_above_them()
     caulk(take)?;
     ensure!(good.exists(), "the only backup of the writes that were given up has been deleted");
 
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.wipe(&all)?;
     for node in all.iter().map(|&node| &story[node]) {
         caulk(format!("restore {} --data-dir {}", good.display(), node.data_dir.display()))?;
@@ -195,7 +196,7 @@ fn a_reader_that_resumes_by_index_alone_is_refused_after_a_recovery() -> Result<
     let next = index(&log("append given-up")?)? + 1;
     story.landmark(&all)?;
     log(&format!("read --from {next}"))?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     story.flip(&all, &ruined)?;
     story.start(&all)?;
     wait_for_state(&story, &all, State::Lost)?;

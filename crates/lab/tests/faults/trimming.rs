@@ -48,7 +48,7 @@ pub fn flip_in_checkpoints(story: &Story, node: usize, value: &[u8]) -> Result<(
 fn a_different_chunk_of_the_checkpoint_damaged_on_each_of_five() -> Result<()> {
     let (mut story, values) = begin(&[])?;
     let all = story.cast::<5>()?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     all.iter().try_for_each(|&node| flip_in_checkpoints(&story, node, &values[node]))?;
     story.start(&all)?;
     story.expect_writes("their return")?;
@@ -74,7 +74,7 @@ fn three_return_without_their_checkpoints() -> Result<()> {
 fn the_same_chunk_ruined_on_all_five_is_a_loss() -> Result<()> {
     let (mut story, values) = begin(&[])?;
     let all = story.cast::<5>()?;
-    story.power_loss(&all)?;
+    story.power_loss_then_resume(&all)?;
     all.iter().try_for_each(|&node| flip_in_checkpoints(&story, node, &values[0]))?;
     story.start(&all)?;
     expect_lost(&story, |_| true)?;

@@ -193,7 +193,7 @@ fn recover_does_not_believe_a_leader_that_has_lost_its_majority() -> Result<()> 
 fn recover_waits_for_ten_election_timeouts_if_a_member_may_be_frozen() -> Result<()> {
     let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
     let [kept, wiped, frozen] = [0, 1, 2];
-    cluster.power_loss(&cluster.all())?;
+    cluster.power_loss_then_resume(&cluster.all())?;
     cluster[wiped].wipe()?;
     // As for a frozen process, the kernel takes connections and nobody reads them.
     let _port = TcpListener::bind(cluster[frozen].peer_address)?;

@@ -38,7 +38,7 @@ fn share_secret(cluster: &Cluster, nodes: &[usize]) -> Result<String> {
 /// Ruins every copy of that put, and returns the command with which an administrator accepts its loss.
 fn lose_what_is_doomed(cluster: &mut Cluster) -> Result<String> {
     let all = cluster.all();
-    cluster.power_loss(&all)?;
+    cluster.power_loss_then_resume(&all)?;
     for &node in &all {
         let spots = cluster[node].locate(Files::Segments, b"DOOMED")?;
         spots.iter().try_for_each(|spot| cluster[node].harm(&Harm::Flip(0), spot))?;
@@ -53,7 +53,7 @@ fn a_node_without_its_state_does_not_take_authentication_for_off() -> Result<()>
     let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
     let (all, [kept, wiped]) = (cluster.all(), [0, 1]);
     turn_authentication_on(&cluster, &all)?;
-    cluster.power_loss(&all)?;
+    cluster.power_loss_then_resume(&all)?;
     cluster[wiped].wipe()?;
     cluster.start(&[kept])?;
     cluster.wait_for(&[kept], "waiting", PROMISED_RECOVERY, |status| status.state == State::Waiting)?;
@@ -90,7 +90,7 @@ fn authentication_is_not_turned_on_behind_a_members_back() -> Result<()> {
 
     cluster.start(&[away])?;
     ensure!(poll(PROMISED_RECOVERY, || enable().filter(|answer| !answer.contains("error"))).is_some());
-    cluster.power_loss(&all)?;
+    cluster.power_loss_then_resume(&all)?;
     cluster.start(&[away])?;
     cluster.wait_for(&[away], "waiting", PROMISED_RECOVERY, |status| status.state == State::Waiting)?;
     fails(&format!("recover --endpoints {}", cluster[away].endpoint()), REFUSAL).map(drop)
@@ -102,7 +102,7 @@ fn a_wiped_node_that_has_joined_a_waiting_cluster_is_not_founded_again() -> Resu
     let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
     let all = cluster.all();
     turn_authentication_on(&cluster, &all)?;
-    cluster.power_loss(&all)?;
+    cluster.power_loss_then_resume(&all)?;
     cluster[1].wipe()?;
     cluster.start(&[0, 1])?;
     cluster.wait_for(&[1], "joining", PROMISED_RECOVERY, |status| status.cluster_id != 0)?;

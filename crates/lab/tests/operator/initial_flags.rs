@@ -36,7 +36,7 @@ fn members_that_listen_everywhere_return_with_no_initial_flag() -> Result<()> {
         let has_hints = |&i: &usize| cluster[i].data_dir.join("peer-hints").exists();
         poll(PROMISED_RECOVERY, || all.iter().all(has_hints).then_some(())).context("no token is kept")?;
         let before = cluster[0].status()?;
-        cluster.power_loss(&all)?;
+        cluster.power_loss_then_resume(&all)?;
         for &i in &all {
             let node = &mut cluster[i];
             node.left_out = [&ADDRESSES[..], &["--listen-peer-urls"]].concat();

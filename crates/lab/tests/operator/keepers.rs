@@ -217,7 +217,7 @@ fn keepers_follow_the_voters_through_their_replacement() -> Result<()> {
 #[test]
 fn recover_admits_that_writes_may_be_gone_when_the_keepers_lost_power_too() -> Result<()> {
     let mut cluster = Cluster::found(&options(&["a", "b", "c"], &["d", "e"]))?;
-    cluster.power_loss(&cluster.everyone())?;
+    cluster.power_loss_then_resume(&cluster.everyone())?;
     cluster.start(&cluster.all())?;
     let waits = |status: &caulk_node::Status| status.waiting_for == ["k1", "k2"];
     cluster.wait_for(&cluster.all(), "a wait for the keepers", PROMISED_RECOVERY, waits)?;

@@ -122,7 +122,7 @@ fn all_return_without_any_name_server() -> Result<()> {
         let all = named.cluster.all();
         let has_hints = |&i: &usize| named.cluster[i].data_dir.join("peer-hints").exists();
         poll(PROMISED_RECOVERY, || all.iter().all(has_hints).then_some(())).context("no hints are kept")?;
-        named.cluster.power_loss(&all)?;
+        named.cluster.power_loss_then_resume(&all)?;
         named.silent.store(NAME_SERVERS.len(), Ordering::Relaxed);
         named.cluster.start(&all)?;
         named.wait_for_a_write()

@@ -19,7 +19,7 @@ pub fn keep_all_that_was_stored(step: Step) -> Result<()> {
             finalize(step, &cluster)?;
         }
         let all = cluster.all();
-        cluster.power_loss(&all)?;
+        cluster.power_loss_then_resume(&all)?;
         for &member in &all {
             cluster[member].program = serve_with(step.new)?;
             run(step.new, &format!("inspect --data-dir {}", cluster[member].data_dir.display()), true, "")?;

@@ -41,15 +41,25 @@ impl Node {
     pub(super) fn doubts_caught_disks(&self, best: EntryId, env: &Environment) -> bool {
         let (config, end) = (env.tree.config(best), env.tree.term_index(best));
         let suspects = self.who(best, env, |a| !(a.proven || a.has_stopped && a.acked_at_most <= end));
+        // A trio commits at once whatever a fourth voter holds, even one that it calls away.
+        let is_denied = |q: NodeSet| match q.count_ones() {
+            0..=2 => true,
+            3 if env.on(Switch::ProofIgnoresTrios) => true,
+            size => self.on_record(q, best, env, |r| r.away & q != 0 || size == 3 && r.trio != q),
+        };
         let commits_at_once = |voters: NodeSet| {
-            (voters & suspects).count_ones() >= majority(voters) && !env.is_exposed(voters & suspects, voters)
+            let among = voters & suspects;
+            among.count_ones() >= majority(voters)
+                && !env.is_exposed(among, voters)
+                && !(env.switch.demands_proof() && voters.count_ones() == 5 && subsets(among).all(is_denied))
         };
         self.is_blackout(best, env) && (commits_at_once(config.voters) || commits_at_once(config.other))
     }
 
     /// One mark clears such a voter, so it promises nothing while that could come back.
     pub(super) fn sits_out(&self, env: &Environment) -> bool {
-        env.on(Switch::CaughtDisks) && self.disk.mark != Mark::None && env.now < self.withdrawn_at
+        let is_binding = env.switch.has_caught_disks() && !env.on(Switch::CaughtDiskActs);
+        is_binding && self.disk.mark != Mark::None && env.now < self.withdrawn_at
     }
 
     /// How many epochs a survey of everyone passes.

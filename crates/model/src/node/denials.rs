@@ -28,7 +28,7 @@ impl Node {
     }
 
     /// Whether a member of `q` has rosters that speak for all beyond `target`, and that all pass `test`.
-    fn on_record(
+    pub(super) fn on_record(
         &self,
         q: NodeSet,
         target: EntryId,

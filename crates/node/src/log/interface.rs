@@ -235,6 +235,11 @@ impl Replica {
         self.with_open(|open, context| open.propose(context, draft))?
     }
 
+    /// See [`Consensus::entries_in_doubt`].
+    pub fn entries_in_doubt(&self, leaps: u32) -> u64 {
+        self.consensus().map_or(0, |consensus| consensus.entries_in_doubt(leaps))
+    }
+
     /// See [`Consensus::age_next_entry`].
     pub fn age_next_entry(&mut self) {
         self.consensus_mut().into_iter().for_each(Consensus::age_next_entry);

@@ -18,6 +18,7 @@ impl Open {
             .filter(|&last| boot.found.tail.max(boot.found.corrupt) > AckBound::of(last))
             .map(|last| last.index.0);
         let mut consensus = Consensus::boot(config, now, context.rng.draw(), boot.found);
+        consensus.handle_version(boot.storage.version());
         consensus.set_wall_clock(context.now(), context.machine.clock.wall_clock());
         context.follow_members(&consensus);
         for (peer, link) in context.contacts.peers().iter().filter_map(|peer| Some((peer, peers.link(peer)?)))

@@ -91,7 +91,11 @@ impl Replica {
             self.foreign_peers = is_the_memos.then(ForeignPeers::default);
         }
         self.context.recall_voters(&boot);
+        let is_unused = boot.was_empty && matches!(occasion, Occasion::Wiped(..));
         let mut open = Box::new(Open::new(&mut self.context, boot, &self.peers));
+        if is_unused {
+            open.consensus.handle_unused();
+        }
         self.remembered.hand_to(&mut open);
         if let Occasion::SecondLook(loss) = occasion {
             open.consensus.handle_second_look(loss);

@@ -20,6 +20,8 @@ pub struct Remembered {
     bound: Option<(DirectoryId, AckBound)>,
     /// See [`caulk_consensus::Consensus::is_blameless`]. It goes with `bound`.
     is_blameless: bool,
+    /// See [`caulk_consensus::Consensus::is_unused`]. So does this.
+    is_unused: bool,
 }
 
 impl Remembered {
@@ -27,7 +29,7 @@ impl Remembered {
     pub(super) fn keep_bound_of(&mut self, open: &Open) {
         let bound = open.consensus.unproven_ack_bound().or(open.storage.remembered_bound());
         self.bound = bound.map(|bound| (open.storage.directory(), bound));
-        self.is_blameless = open.consensus.is_blameless();
+        (self.is_blameless, self.is_unused) = (open.consensus.is_blameless(), open.consensus.is_unused());
     }
 
     /// `open` has failed, and may not have saved its commit.
@@ -42,6 +44,9 @@ impl Remembered {
             open.consensus.handle_known_ack_bound(bound);
             if self.is_blameless {
                 open.consensus.handle_blameless();
+            }
+            if self.is_unused {
+                open.consensus.handle_unused();
             }
         }
         open.consensus.remember(self.passed_on);

@@ -246,6 +246,14 @@ pub fn report_loss(contacts: &Contacts, loss: &consensus::Loss) -> Loss {
                 contacts.list(who)
             ),
         ),
+        LossCause::Unproven(who) => (
+            status::LossCause::Unproven,
+            format!(
+                "no loss is known, but {} lost power together, and nothing proves that they had acknowledged no write after entry {}",
+                contacts.list(who),
+                first - 1
+            ),
+        ),
         LossCause::Fenced => (status::LossCause::ForcedRecovery, "halted by `caulk recover`".into()),
     };
     Loss { certain: loss.certain, first, last, cause, reason }
@@ -263,6 +271,12 @@ pub fn with_next_step(loss: &Loss) -> String {
             "{}; nothing is lost unless all their disks dropped synced writes; reconnect a keeper that is still running, or else see `caulk recover`",
             loss.reason
         ),
+        status::LossCause::Unproven => {
+            format!(
+                "{}; to go on with all that the disks have, run `caulk recover --accept-loss`",
+                loss.reason
+            )
+        }
         _ => format!("{}; see `caulk recover`", loss.reason),
     }
 }

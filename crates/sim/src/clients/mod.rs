@@ -67,6 +67,8 @@ pub struct Clients {
     trim_units: Vec<(Index, Revision)>,
     /// By a client's request, or by trimming.
     compacted: Revision,
+    /// The revisions that the log has put in doubt, and the next, from which a watch would resume.
+    in_doubt: Vec<std::ops::RangeInclusive<Revision>>,
     pub trimmed: Index,
     /// The first and last of each run of entries that the operator was told would be lost from the middle of this history.
     pub gaps: Vec<(Index, Index)>,
@@ -126,6 +128,7 @@ impl Clients {
             committed_to: 0,
             trim_units: Vec::new(),
             compacted: Revision(0),
+            in_doubt: Vec::new(),
             trimmed: Index(0),
             gaps: Vec::new(),
             era_began: Revision(0),
@@ -242,7 +245,7 @@ impl Clients {
 
     /// Whether the history from `revision` on may be incomplete, by compaction or by trimming.
     fn may_be_compacted(&self, revision: Revision) -> bool {
-        revision <= self.compacted
+        revision <= self.compacted || self.in_doubt.iter().any(|it| it.contains(&revision))
     }
 
     /// A forced recovery has given up some commits. The history that it kept is to be handed in again, from its start.
@@ -299,6 +302,10 @@ impl Clients {
                 require!(first > last, "a forced recovery begins at {first:?}, after {last:?}");
                 self.model.jump_to(first);
                 (self.compacted, self.seen_compacted, self.era_began) = (first, first, first);
+            }
+            &Action::InDoubtAfter(after) => {
+                self.tally.add("gaps with revisions in doubt", 1);
+                self.in_doubt.push(Revision(after.0 + 1)..=Revision(effects.revision().0 + 1));
             }
             &Action::GapAfter(after) => {
                 let (end, last) = (effects.revision(), self.model.latest().revision);

@@ -53,6 +53,11 @@ impl Clients {
         format!("watchers stand at {places:?}; {LEFT_IN_LOG}: {}", self.tally.get(LEFT_IN_LOG))
     }
 
+    #[cfg(test)]
+    pub fn watcher_count(&self) -> usize {
+        self.watchers.len()
+    }
+
     /// Starts, ends, reconnects or prods a watcher.
     pub(super) fn tend_watchers(&mut self, awake: NodeSet, inputs: &mut Vec<(NodeId, Input)>) {
         if !self.winding_down && self.rng.percent(10) {

@@ -53,6 +53,7 @@ impl Oracle {
         let window = self.setup.config.fsync_window;
         if forget > window && !window.is_zero() {
             self.nodes[member].end_blurred = Some(Excuse::OldImages);
+            self.proof.has_seen_an_image = true;
         }
     }
 

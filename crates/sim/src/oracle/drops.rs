@@ -29,8 +29,11 @@ impl Oracle {
         let known = self.in_doubt().filter(|voter| self.nodes[voter].is_known_to_drop);
         let known = known.filter(|voter| !self.setup.mends_caches || self.nodes[voter].was_mended);
         let is_known = self.is_blackout(voters, voters.except(known));
-        let excuses =
-            [(Excuse::OneHonestDisk, self.leaves_one_honest_disk(voters)), (Excuse::KnownToDrop, is_known)];
+        let excuses = [
+            (Excuse::OneHonestDisk, self.leaves_one_honest_disk(voters)),
+            (Excuse::KnownToDrop, is_known),
+            (Excuse::NoProof, self.may_lack_proof(voters)),
+        ];
         excuses.into_iter().filter_map(|(excuse, applies)| applies.then_some(excuse)).collect()
     }
 

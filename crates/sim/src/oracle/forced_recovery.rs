@@ -48,9 +48,12 @@ impl Oracle {
         }
         let warned = recovery.discarded_to.is_some()
             || !recovery.open_ended.is_empty()
+            || !recovery.unproven.is_empty()
+            || !recovery.keepers_relied_on.is_empty() && self.excusable.is_some()
             || !absent.is_empty()
             || !learners.is_empty();
-        require!(warned || self.excusable.is_some(), "recover gives up {first_lost:?} and does not say so");
+        let may_be_silent = self.excusable.is_some() && self.gone_on_without_proof(first_lost).is_none();
+        require!(warned || may_be_silent, "recover gives up {first_lost:?} and does not say so");
         if self.excusable.is_some_and(|(from, _)| from <= first_lost) {
             return Ok(());
         }

@@ -113,6 +113,7 @@ impl Oracle {
         let is_silent = matches!(cause, Cause::PowerLoss { lied: true, .. });
         let is_copy = matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
         if is_copy {
+            self.proof.has_seen_an_image = true;
             let files = raw_disk::metadata_fingerprints(self.host(member));
             self.nodes[member].copied_metadata.extend(files);
         }

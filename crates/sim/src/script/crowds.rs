@@ -63,6 +63,14 @@ impl Story {
         Ok(self.world.clients.describe_watchers())
     }
 
+    /// The same for one watch, of which it tells only whether it survives.
+    pub fn resume_watch(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let before = self.world.clients.watcher_count();
+        self.resume_watches(args, nodes)?;
+        let fate = if self.world.clients.watcher_count() > before { "goes on" } else { "is compacted" };
+        Ok(format!("the watch from {} {fate}", args.get("from").unwrap_or_default()))
+    }
+
     /// Deletes the keys `from` one `to` another, in one revision.
     pub fn delete_range(&mut self, args: &Args, nodes: NodeSet) -> Result<()> {
         let (key, end) = args.get("from").zip(args.get("to")).ok_or("which keys?")?;

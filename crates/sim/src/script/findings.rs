@@ -5,7 +5,7 @@ use super::story::{Story, notices};
 use crate::disk::damage::Files;
 use crate::nodes::{NodeId, NodeSet};
 use crate::outcome::Stop;
-use caulk_node::{Role, RosterStatus, Status};
+use caulk_node::{LossCause, Role, RosterStatus, Status};
 use caulk_storage::Disk;
 
 impl Story {
@@ -32,7 +32,9 @@ impl Story {
             waiting_for.sort();
             text += &format!(" for {}", waiting_for.join(" "));
         }
-        if let Some(loss) = &status.loss {
+        if status.loss.as_ref().is_some_and(|loss| loss.cause == LossCause::Unproven) {
+            text = "no proof that nothing is lost".into();
+        } else if let Some(loss) = &status.loss {
             let is_first = |value| {
                 self.world.oracle.find(value).is_some_and(|(entry, _)| entry.id.index.0 == loss.first)
             };

@@ -85,6 +85,7 @@ impl Story {
             "records" => return self.records(nodes),
             "check" => return self.check(args, nodes),
             "resume-watches" => return self.resume_watches(args, nodes),
+            "resume-watch" => return self.resume_watch(args, nodes),
             "delete-range" => self.delete_range(args, nodes)?,
             "tails" => return self.tails(args, nodes),
             "old-reads" => return self.old_reads(args, nodes),

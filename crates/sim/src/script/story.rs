@@ -121,6 +121,7 @@ impl Story {
         if let Some(bytes) = args.number("index")? {
             config.index_bytes = Some(bytes).filter(|&bytes| bytes > 0);
         }
+        self.world.oracle.handle_setting(config.after_blackout);
         Ok(())
     }
 

@@ -30,6 +30,8 @@ pub struct Eras {
     pub kept: Vec<EntryId>,
     /// What the plan for each era called unreadable, after its trim point.
     pub gaps: BTreeMap<LeaderId, Vec<(Index, Index)>>,
+    /// A forced recovery has done so without beginning an era. The history goes on from an earlier entry, in a later term.
+    pub has_given_up_a_commit: bool,
     /// Histories have parted with no forced recovery, so that no client can be judged.
     pub revisions_alone: Option<Revisions>,
 }
@@ -57,6 +59,7 @@ impl World {
         // The first era can go on too, if a copy turns up before anyone is fenced.
         let known = self.eras().judged.1;
         let has_own_commit = match seen.era == LeaderId::default() {
+            true if self.eras().has_given_up_a_commit && high.leader_id.term > known.leader_id.term => true,
             true => high.index > known.index && self.oracle.leads_to(known, high),
             false => high.leader_id.term >= seen.era.term,
         };

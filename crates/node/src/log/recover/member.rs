@@ -74,6 +74,13 @@ impl Replica {
                 }
                 open.flush(context).map(|()| is_fenced)
             }),
+            RecoverStep::Resume(resumption) => {
+                self.forget_shown();
+                self.with_open(|open, context| {
+                    open.consensus.accept_doubt(context.now(), resumption);
+                    open.flush(context).map(|()| true)
+                })
+            }
             RecoverStep::Blame(caught) => self.with_open(|open, context| {
                 open.consensus.handle_caught(caught);
                 open.flush(context).map(|()| true)

@@ -85,6 +85,8 @@ pub enum RecoverStep {
     Lift(Option<LeaderId>),
     /// Has a fenced member go on record for dropping syncs, if it is one of these.
     Blame(Members),
+    /// Since version 5: has a member go on in its present era, though it cannot prove that nothing is lost.
+    Resume(consensus::Resumption),
 }
 
 /// What a member holds, after it has taken a [`RecoverStep`].
@@ -403,7 +405,14 @@ impl Plan {
         self.replies.iter().filter_map(|reply| reply.shown).max_by_key(|shown| shown.at)
     }
 
-    /// The first step that changes anything.
+    /// The only step that it takes, if the history can be kept. Whoever has a wish for a new era gets one.
+    pub fn resume(&self) -> Option<RecoverStep> {
+        let Wishes { without_memory, without_gaps, min_revision, .. } = self.wishes;
+        let wishes_an_era = without_memory || without_gaps || min_revision > 0;
+        self.recovery.resumption.filter(|_| !wishes_an_era).map(RecoverStep::Resume)
+    }
+
+    /// Otherwise, the first step that changes anything.
     pub fn fence(&self) -> RecoverStep {
         assert!(!self.is_undecided());
         let era = self.recovery.forced_recovery.era;

@@ -107,7 +107,7 @@ impl Proposer {
             renewed,
             promises,
             weight,
-            gap_after,
+            must_age,
             ..
         } = builder;
         ready.append(&mut self.queue.ready);
@@ -118,7 +118,7 @@ impl Proposer {
 
         let (mut batch, mut confirmation) = (None, None);
         let mut barrier = Index(cx.replica.end().index.0 + 1);
-        if gap_after.is_some_and(|kept| caulk_consensus::gap_depends_on_the_clock(kept.0.cast_unsigned())) {
+        if must_age {
             cx.replica.age_next_entry();
         }
         if draft.is_empty() {

@@ -15,7 +15,8 @@ use super::{IO_UNITS_PER_BATCH, QueuedWrite};
 use crate::api::{Error, Receipt, Request};
 use crate::veil::veil;
 use caulk_consensus::{
-    Configuration, EntryId, Hash, Index, LeaderId, Time, Version, gap_end, leaps_in_doubt,
+    Configuration, EntryId, Hash, Index, LeaderId, Time, Version, gap_depends_on_the_clock, gap_end,
+    leaps_in_doubt,
 };
 use caulk_kv::{
     self as kv, Absent, Action, Command, Cost, Effects, ExecContext, Keys, LeaseId, Margin, Meter, NotRun,
@@ -61,8 +62,8 @@ pub(in crate::service) struct BatchBuilder {
     pub(super) weight: usize,
     /// The followers have been warned of it, if it is huge.
     pub(super) has_warned: bool,
-    /// The revision after which its first entry leaves a gap, if that does.
-    pub(super) gap_after: Option<Revision>,
+    /// Its first entry leaves a gap that no client may see while it could be dropped.
+    pub(super) must_age: bool,
     /// As it read when the writes were taken from the queue. A later reading could expire a lease whose renewal
     /// has arrived since.
     clock: LeaseClock,
@@ -104,7 +105,7 @@ impl BatchBuilder {
             promises: Vec::new(),
             weight: 0,
             has_warned: false,
-            gap_after: None,
+            must_age: false,
             clock,
             full_bytes: (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize,
             quota_bytes: cx.config.quota_bytes,
@@ -254,15 +255,22 @@ impl BatchBuilder {
             // Every disk may have dropped an earlier entry that began this era, and the writes after it.
             let leaps = leaps_in_doubt(era.leader_id.term, self.leader_id().term, self.draft.version());
             let planned = era.revision_after(&self.speculative);
-            self.gap_after = (leaps > 0).then_some(planned);
+            self.must_age = leaps > 0 && gap_depends_on_the_clock(planned.0.cast_unsigned());
             let first = after_gap(planned, leaps, cx);
             let effects = self.speculative.begin_era(era.leader_id.term.0, first, self.exec_context());
             self.push(effects);
             return;
         }
         if let leaps @ 1.. = self.speculative.leaps_in_doubt() {
-            self.gap_after = Some(self.speculative.revision());
-            let end = after_gap(self.speculative.revision(), leaps, cx);
+            let kept = self.speculative.revision();
+            // R5: so a restored log that nobody has added to proves that no write was acknowledged, whatever the clock said.
+            let is_first = kept == self.speculative.history_began();
+            self.must_age = is_first || gap_depends_on_the_clock(kept.0.cast_unsigned());
+            if let count @ 1.. = cx.replica.entries_in_doubt(leaps) {
+                let effects = self.speculative.doubt_last_entries(count, self.exec_context());
+                self.push(effects);
+            }
+            let end = after_gap(kept, leaps, cx);
             let effects = self.speculative.leave_gap(end, self.exec_context());
             self.push(effects);
             return;

@@ -6,6 +6,8 @@
 //! - The keepsake's folder outlasts that, and a wipe. But a container has its own, and may lose it.
 //! - `drops-syncs` in the data directory moves with the disk, and is what a node starts from. An empty one is a new catch.
 //!
+//! Clocks can go back, so a clearing undoes only the catches that it names. Any other is made afresh, after it.
+//!
 //! A missing copy clears nothing. A person clears the record by deleting that file and restarting its node.
 
 use super::cache_file::cache_folder;
@@ -42,6 +44,33 @@ struct Verdict {
     /// In microseconds since 1970, but always after the verdict that it replaces.
     at: u64,
     drops_syncs: bool,
+    /// The times of the last catches that were known when it was reached, its own among them. Release 0.4 names none.
+    #[serde(default)]
+    catches: [u64; CATCHES_NAMED],
+}
+
+/// A directory that comes back with an older catch than so many puts its disk on record again.
+const CATCHES_NAMED: usize = 8;
+
+impl Verdict {
+    /// One that replaces all those that are `known`.
+    fn after(known: &[Verdict], drops_syncs: bool) -> Verdict {
+        let at = known.iter().map(|it| it.at.saturating_add(1)).fold(wall_clock(), u64::max);
+        let standing = known.iter().filter(|it| it.drops_syncs).map(|it| it.at);
+        let earlier = (0..CATCHES_NAMED).flat_map(|age| known.iter().map(move |it| it.catches[age]));
+        let mut catches = [0; CATCHES_NAMED];
+        for time in drops_syncs.then_some(at).into_iter().chain(standing).chain(earlier) {
+            if let Some(place) = catches.iter_mut().find(|it| **it == 0 || **it == time) {
+                *place = time;
+            }
+        }
+        Verdict { at, drops_syncs, catches }
+    }
+
+    /// Whether it is a catch of which whoever reached `later` had not heard. Of release 0.4's, only the time is known.
+    fn is_overlooked_by(self, later: Verdict) -> bool {
+        self.drops_syncs && self.catches.contains(&self.at) && !later.catches.contains(&self.at)
+    }
 }
 
 /// What each of the files holds.
@@ -144,19 +173,21 @@ impl DiskRecorder {
         let (own, in_memory, cached) =
             (self.own()?, read(&self.run_dir.path, &self.name), read(&self.cache, &self.name));
         let known = [own, in_memory, cached].into_iter().flatten().map(|note| note.verdict);
-        self.verdict = known.fold(self.verdict, Verdict::max);
+        let known = Vec::from_iter(known.chain([self.verdict]));
+        self.verdict = known.iter().copied().fold(self.verdict, Verdict::max);
         let is_caught = own.is_some_and(Note::is_new_catch);
-        let is_new = clears || is_caught && !self.verdict.drops_syncs;
+        let is_overlooked = known.iter().any(|it| it.is_overlooked_by(self.verdict));
+        let is_new = clears || (is_caught || is_overlooked) && !self.verdict.drops_syncs;
         if is_new {
-            let at = wall_clock().max(self.verdict.at.saturating_add(1));
-            self.verdict = Verdict { at, drops_syncs: !clears };
+            self.verdict = Verdict::after(&known, !clears);
         }
         let note = Note { verdict: self.verdict, ..Note::default() };
         let give = |folder: &Path, held: Option<Note>, note: Note| {
             let is_behind = held.unwrap_or_default().verdict < note.verdict;
             if is_behind { replace(folder, &self.name, &serde_json::to_vec(&note)?) } else { Ok(()) }
         };
-        let boot = is_new.then_some(self.run_dir.boot);
+        // A catch that was overlooked may be of an earlier outage.
+        let boot = (is_new && !is_overlooked).then_some(self.run_dir.boot);
         // Each place is tried, whatever becomes of the others.
         let results = [
             give(&self.run_dir.path, in_memory, Note { boot, ..note }),

@@ -74,6 +74,27 @@ fn a_cleared_disk_can_be_caught_again() {
     assert_eq!(settle(&mut machine.start("b")), Some(DiskRecord::Warned));
 }
 
+/// L2400.
+#[test]
+fn an_old_clearing_undoes_no_catch_that_was_dated_by_a_slow_clock() {
+    let (machine, [mut a, _]) = Machine::on_record();
+    fs::remove_file(machine.file("b")).unwrap();
+    let b = machine.start("b");
+    assert_eq!(settle(&mut a), Some(DiskRecord::Clear));
+    // The clearing was made an hour ahead of the present clock, and only b's cache outlasts the power loss.
+    let note = Note { verdict: Verdict { at: b.verdict.at + 3_600_000_000, ..b.verdict }, ..Note::default() };
+    replace(&b.cache, &b.name, &serde_json::to_vec(&note).unwrap()).unwrap();
+    ["run", "cache-a"].into_iter().for_each(|folder| machine.remove(folder));
+    let mut a = machine.start("a");
+    File::create(machine.file("a")).unwrap();
+    assert_eq!(settle(&mut a), Some(DiskRecord::Caught));
+    assert_eq!(settle(&mut machine.start("b")), Some(DiskRecord::Warned));
+    assert_eq!(settle(&mut a), Some(DiskRecord::Caught));
+
+    fs::remove_file(machine.file("b")).unwrap();
+    assert_eq!([settle(&mut machine.start("b")), settle(&mut a)], [Some(DiskRecord::Clear); 2]);
+}
+
 #[test]
 fn a_file_that_a_power_loss_takes_is_back_before_the_node_starts() {
     let (machine, _) = Machine::on_record();

@@ -1,6 +1,6 @@
 """All five acknowledge a write, lose power, and drop it.
 
-What happens: the cluster goes on without it, and reports nothing.
+What happened: the cluster went on without it, and reported nothing.
 What should: promise 2. The loss is reported, or else no disk can forget an acknowledged write.
 """
 
@@ -18,4 +18,4 @@ c.cut_power(*c.all)
 moment.drop_later_writes()
 c.start(*c.all)
 read = c.resumes(1) and c.get(1, "precious")
-judge(read == [], f"an acknowledged key reads as {read}: {c.states()}")
+judge(read != ["v"] and c.state(1) != "lost", f"an acknowledged key reads as {read}: {c.states()}")
