@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from .cluster import b64
 from .machine import CAULK, DISK, SCRATCH, caulk, launch, until
@@ -24,7 +24,7 @@ class Fleet:
     def __init__(self, racks: dict[str, str], clusters: dict[str, Any]) -> None:
         os.chdir(SCRATCH)
         self.settings = {"segment-bytes": "1MB", "retain-bytes": "16MB"}
-        self.file = {"racks": racks, "settings": self.settings, "clusters": clusters}
+        self.file: dict[str, Any] = {"racks": racks, "settings": self.settings, "clusters": clusters}
         self.units: dict[tuple[str, str, str], subprocess.Popen[str]] = {}
 
     def plan(self, flag: str = "--write", retire: dict[str, str] | None = None) -> str:
@@ -47,7 +47,7 @@ class Fleet:
                     if (machine, cluster, kind) not in self.units:
                         self.units[machine, cluster, kind] = _serve(program, machine, cluster, flags)
 
-    def found(self) -> "Fleet":
+    def found(self) -> Self:
         """A founding must see the folder of backups. That goes again, or `status` would miss a backup in it."""
         folder = Path(self.file.get("backups", {}).get("to", SCRATCH / "no-backups"))
         folder.mkdir()
