@@ -64,8 +64,8 @@ up. The healer then asks that the spare's scrubber is not overdue.
 ### Old locks
 
 A heal writes no file. So `status`, `hold`, `release` and `recover` first ask the leaders and correct their copy of the lock, and `plan` and `apply` write that down.
-A plan refuses to drop a spare unless the cluster says that it is unused. A heal that begins between that plan and the arrival of its lock is not caught:
-the new voter's process is then stopped, and `status` reports other members.
+A plan refuses to drop a spare unless the cluster says that it is unused. A heal that begins between that plan and the arrival of its lock is caught
+[when the lock is handed out](bugs/h2495-a-new-lock-stops-a-spare-that-has-become-a-voter.md).
 
 ## What it costs
 

@@ -67,7 +67,7 @@ impl Fleet {
     pub async fn run(self) -> Result<ExitCode> {
         let result = match self.action {
             Action::Plan(plan) => plan.run(&self.scope).await,
-            Action::Render(render) => render.run(&self.scope).map(|()| Exit::Done),
+            Action::Render(render) => render.run(&self.scope).await,
             Action::Apply(apply) => apply.run(&self.scope).await,
             Action::Backup(backup) => backup.run(&self.scope).await,
             Action::Heal(heal) => heal.run(&self.scope).await,

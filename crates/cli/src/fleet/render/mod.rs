@@ -3,7 +3,7 @@
 mod kubernetes;
 mod systemd;
 
-use super::scope::Scope;
+use super::scope::{Exit, Scope};
 use anyhow::Result;
 use caulk_fleet::{Cluster, Lock, Retirement, Selection};
 use serde_json::{Value, json};
@@ -24,11 +24,11 @@ pub enum Render {
 }
 
 impl Render {
-    pub fn run(self, scope: &Scope) -> Result<()> {
+    pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let (lock, selection) = (&scope.read_lock()?, scope.selection());
         let print = |json: Value| scope.print(&format!("{json:#}"), &json);
-        match self {
-            Render::Systemd(systemd) => systemd.run(lock, scope),
+        let printed = match self {
+            Render::Systemd(systemd) => return systemd.run(lock, scope).await,
             Render::Kubernetes(kubernetes) => print(kubernetes.manifests(lock, selection)?),
             Render::Prometheus => print(targets(lock, selection)),
             Render::Endpoints => {
@@ -47,7 +47,8 @@ impl Render {
                 let names = Vec::from_iter(by_rack.into_iter().map(|(_, name)| name));
                 scope.print(&names.join("\n"), &json!(names))
             }
-        }
+        };
+        printed.map(|()| Exit::Done)
     }
 }
 

@@ -1,11 +1,13 @@
 //! `caulk fleet render systemd`. It writes among other people's units, so it signs each file with a hash of its text, and
 //! touches none whose first line is not that.
 
+use crate::fleet::census::{Reach, see};
 use crate::fleet::files::{Misuse, write_whole};
 use crate::fleet::member::NO_MEMBER;
-use crate::fleet::scope::{Scope, count};
+use crate::fleet::scope::{Exit, Scope, count};
 use anyhow::{Context, Result, ensure};
 use caulk_fleet::{Cluster, Lock, Member};
+use futures_util::future::join_all;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::fs;
@@ -33,10 +35,12 @@ pub struct Systemd {
     /// Where it has its copy of the lock
     #[arg(long, value_name = "PATH", default_value = "/etc/caulk/fleet.lock")]
     installed_lock: String,
+    #[command(flatten)]
+    reach: Reach,
 }
 
 impl Systemd {
-    pub fn run(self, lock: &Lock, scope: &Scope) -> Result<()> {
+    pub async fn run(self, lock: &Lock, scope: &Scope) -> Result<Exit> {
         let machine = lock.find_machine(&self.machine);
         let machine =
             machine.with_context(|| Misuse(format!("the fleet has no machine {}", self.machine)))?;
@@ -51,6 +55,8 @@ impl Systemd {
             let unit = [PREFIXES[usize::from(member.keeper.is_some())], name, SUFFIX].concat();
             wanted.insert(unit, self.unit(&lock.clusters[name], member)?);
         }
+        let in_use = self.in_use(lock, machine, present.keys().filter(|it| !wanted.contains_key(*it))).await;
+        wanted.extend(in_use.iter().map(|&unit| (unit.clone(), present[unit].clone())));
         wanted.remove(HEALER);
         if runs_a_healer(lock, machine) {
             wanted.insert(HEALER.into(), self.healer()?);
@@ -66,7 +72,7 @@ impl Systemd {
             fs::remove_file(self.out.join(unit)).with_context(|| format!("cannot delete {unit}"))?;
         }
         let stop = (!removed.is_empty()).then(|| format!("\n    systemctl stop {}", removed.join(" ")));
-        let text = format!(
+        let mut text = format!(
             "{} wanted by {TARGET}: {} to start, {} removed and ready to stop.{}\n    systemctl daemon-reload\n    \
              systemctl enable --now {TARGET}",
             count(wanted.len(), "unit"),
@@ -74,7 +80,38 @@ impl Systemd {
             removed.len(),
             stop.unwrap_or_default()
         );
-        scope.print(&text, &json!({"units": wanted.len(), "added": added, "removed": removed}))
+        for unit in &in_use {
+            text += &format!(
+                "\nLeave {unit} running. Its cluster has a member or a keeper here that this lock lacks, as after a heal that \
+                 began since the plan. Take the newest lock, or run `caulk fleet plan --adopt`."
+            );
+        }
+        scope.print(
+            &text,
+            &json!({"units": wanted.len(), "added": added, "removed": removed, "in_use": in_use}),
+        )?;
+        Ok(if in_use.is_empty() { Exit::Done } else { Exit::NeedsPerson })
+    }
+
+    /// Those of `units` that a cluster still counts on, if half of its members answer. A lock must be handed out in an outage too, so
+    /// nothing less holds one back.
+    async fn in_use<'a>(
+        &self,
+        lock: &Lock,
+        machine: &str,
+        units: impl Iterator<Item = &'a String>,
+    ) -> Vec<&'a String> {
+        let Ok(asker) = self.reach.asker(lock.tls.as_ref()) else { return Vec::new() };
+        let check = async |unit: &'a String| {
+            let (name, _) =
+                lock.clusters.get_key_value(cluster_of(unit)?).filter(|(_, it)| it.is_founded())?;
+            let seen = see(&asker, lock, name).await;
+            (seen.is_the_one_meant()
+                && 2 * seen.heard().count() >= seen.answers.len()
+                && seen.has_a_stranger_on(machine))
+            .then_some(unit)
+        };
+        join_all(units.map(check)).await.into_iter().flatten().collect()
     }
 
     /// By name.

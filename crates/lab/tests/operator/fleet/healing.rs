@@ -178,6 +178,26 @@ impl Fleet {
 }
 
 #[test]
+fn a_lock_that_has_dropped_a_spare_does_not_stop_it_once_a_heal_has_taken_it() -> Result<()> {
+    let fleet = &Fleet::found("c: {}")?;
+    let (trial, before) = (&fleet.trial, fleet.roll("c")?);
+    let (voter, spares) = (fleet.victim("c", "")?, fleet.machines("c", "spares"));
+    let render = |machine: &str| format!("fleet render systemd --machine {machine} --out {machine}");
+    spares.iter().try_for_each(|it| trial.caulk(0, &render(it)).map(drop))?;
+    fs::write(trial.path("next.yaml"), file("c: {}").replace("heal:", "#"))?;
+    fs::copy(trial.path("fleet.lock"), trial.path("next.lock"))?;
+    trial.comes_to_say(0, "fleet plan --file next.yaml --lock next.lock --write", "other spares")?;
+
+    let _healer = fleet.start("fleet heal --watch 500ms")?;
+    trial.order(&format!("power-off {voter}"))?;
+    fleet.comes_to("c", &before.with(0, voter, spares[0]))?;
+    let hand_out = |machine| format!("{} --lock next.lock --timeout 30s", render(machine));
+    trial.says(3, &hand_out(spares[0]), "Leave caulk-member@c.service running")?;
+    ensure!(trial.path(spares[0]).join("caulk-member@c.service").exists());
+    trial.says(0, &hand_out(spares[1]), "systemctl stop")
+}
+
+#[test]
 fn a_dead_voter_and_keeper_are_replaced_and_the_next_rack_outage_stops_nothing() -> Result<()> {
     let fleet = &Fleet::found("c: {}")?;
     let (trial, load, before) = (&fleet.trial, Load::start(&fleet.trial)?, fleet.roll("c")?);
