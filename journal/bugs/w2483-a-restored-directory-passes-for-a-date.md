@@ -10,4 +10,4 @@
 
 **Cost.** A directory that is set aside under any other number must be moved away, or given a name that is no number.
 
-**Test.** `the_serial_of_a_restore_or_of_a_long_lived_fleet_is_no_date`.
+**Test.** [`w2483_a_restored_directory_passes_for_a_date`](../../bug-tests/fixed/w2483_a_restored_directory_passes_for_a_date.py) and `the_serial_of_a_restore_or_of_a_long_lived_fleet_is_no_date`.

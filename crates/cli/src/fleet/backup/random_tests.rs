@@ -189,6 +189,13 @@ impl World {
                 *claim = shipper.complete_at.borrow().max(*claim);
             }
         }
+        for dir in files_in(&self.path("vault"))? {
+            Archive::open(&dir)?
+                .backups
+                .iter()
+                .try_for_each(|it| it.check())
+                .context("it has shipped damage")?;
+        }
         ensure!(
             !self.path("replaced").exists(),
             "it has replaced {}",
