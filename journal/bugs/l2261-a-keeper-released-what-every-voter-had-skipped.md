@@ -20,6 +20,6 @@ and took those acknowledgements for copies. The model has no voter that skips be
 If no voter has, a keeper can fill up, since it holds at most 32,768 batches. With three voters that had each missed 200 MB, a `--recovery-budget` of 1 MB/s and 800 writes a second, that took 70 to 80 s.
 It then neither stands in nor is a backstop, until the leader has its log. Only holes in what the keeper still has need to count, but the leader is not told where that begins.
 
-**What is left.** At the release, the leader may be the only voter with a copy, until the others have fetched theirs. If its disk is destroyed just then, the loss is reported.
+**What is left.** At the release, the leader may be the only voter with a copy, until the others have fetched theirs. If its disk is destroyed just then, the loss is reported. The fix of [L2451](l2451-keepers-released-what-only-the-leader-had.md) has since ended that, and most of the cost.
 
 **Test.** The script `l2261_a_keeper_releases_nothing_that_every_voter_has_skipped`, and the planted bug `skipped-entries-are-released`. A unit test and `a-fill-ages-before-its-sync` guard the wait after a repair, and only the model that after a restart. The audit's `backstops-fetched-slowly` loses the writes on real processes without the fix.

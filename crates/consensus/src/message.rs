@@ -190,6 +190,8 @@ pub enum Reply {
     TailOfDirectory(Box<Tail>, crate::PastRuns, bool, crate::MovingGates, DirectoryId),
     /// Since version 5: as `AnswerWithStamps`, and its [`Answer::stance`].
     AnswerWithStance(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>, Testimony, Stance),
+    /// Since version 5: an acknowledgement, and its [`Ack::may_lack_up_to`].
+    AckWithHoles(Box<Ack>, Offset),
 }
 
 impl Body {
@@ -207,6 +209,15 @@ impl Reply {
     pub(crate) fn is_an_answer(&self) -> bool {
         use Reply::{Answer, AnswerWithAgedLogs, AnswerWithStamps, AnswerWithStance};
         matches!(self, Answer(_) | AnswerWithAgedLogs(..) | AnswerWithStamps(..) | AnswerWithStance(..))
+    }
+}
+
+impl From<Ack> for Reply {
+    fn from(ack: Ack) -> Reply {
+        match ack.may_lack_up_to {
+            0 => Reply::Ack(Box::new(ack)),
+            end => Reply::AckWithHoles(Box::new(ack), end),
+        }
     }
 }
 
@@ -266,6 +277,9 @@ pub struct Ack {
     pub can_grow: bool,
     /// How long the follower has lately kept messages waiting, at worst (R14).
     pub usual_delay: Duration,
+    /// R16: up to here, it may have skipped what it acknowledges. It is sent beside the rest, from version 5.
+    #[serde(skip)]
+    pub may_lack_up_to: Offset,
 }
 
 /// How good a leader a node would make. Higher is better.
@@ -346,6 +360,10 @@ pub enum Note {
     MayStop,
     /// R16, since version 4: to a keeper's new run. That earlier run had said that its gate was saved at this end.
     GateWasAt(crate::RunId, TermIndex),
+    /// R16, since version 5: to a keeper, from a leader that cannot tell whether its entries lie in a voter's holes.
+    KeepsAfterWhat,
+    /// In reply: the log is committed up to this offset, and the keeper has none of that.
+    KeepsAfter(Offset),
 }
 
 /// Which entries a node wants read.
@@ -434,7 +452,9 @@ impl Message {
             Body::Request { request: Request::Append(_) | Request::KeepWithGate { .. }, .. } => {
                 (self.batch().map(|batch| batch.range.last), false)
             }
-            Body::Reply { reply: Reply::Ack(ack), .. } => (Some(ack.upto), false),
+            Body::Reply { reply: Reply::Ack(ack) | Reply::AckWithHoles(ack, _), .. } => {
+                (Some(ack.upto), false)
+            }
             _ => return None,
         };
         Some(Reliance { term: self.term, entry, is_vote })

@@ -1,4 +1,4 @@
-//! A keeper may give up an entry only once a voter's copy cannot be dropped, although voters acknowledge what they have skipped (L2261).
+//! A keeper may give up an entry only once the copies of a majority cannot be dropped, although voters acknowledge what they have skipped (L2261).
 //!
 //! This search is exhaustive. One committed entry is on a power-safe keeper alone, since all three voters have dropped it. Each of them
 //! may skip it or fetch it, and acknowledges either way. Any may lead, restart or lose power, in any order with what ages.
@@ -16,6 +16,8 @@ enum Rule {
     ForgetsAtAStart,
     /// The wait begins when the copy is handed to the disk, however long its sync takes.
     CountsFromTheWrite,
+    /// L2451: only the leader must have a copy.
+    CountsFollowersAcks,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,8 +53,10 @@ impl Voter {
 
     fn lets_release(&self, rule: Rule) -> bool {
         match rule {
-            Rule::Whole | Rule::CountsFromTheWrite => self.holds && !self.has_lacked && self.is_ack_aged,
-            Rule::CountsAcks => true,
+            Rule::Whole | Rule::CountsFromTheWrite | Rule::CountsFollowersAcks => {
+                self.holds && !self.has_lacked && self.is_ack_aged
+            }
+            Rule::CountsAcks => self.is_ack_aged,
             Rule::TrustsAFreshCopy => self.holds && self.is_ack_aged,
             Rule::ForgetsAtAStart => self.holds && !self.has_lacked,
         }
@@ -65,7 +69,10 @@ impl State {
     }
 
     fn successors(&self, rule: Rule) -> Vec<State> {
-        let has_aged = self.voters.iter().filter(|voter| voter.is_ack_aged).count() >= 2;
+        let counts = |voter: &&Voter| {
+            voter.lets_release(rule) || voter.is_ack_aged && rule == Rule::CountsFollowersAcks
+        };
+        let has_aged = self.voters.iter().filter(counts).count() >= 2;
         let mut next = Vec::new();
         for (place, voter) in self.voters.iter().enumerate() {
             let mut step = |change: &dyn Fn(&mut Voter)| {
@@ -102,10 +109,13 @@ fn search(rule: Rule) -> BTreeSet<State> {
 }
 
 #[test]
-fn a_keeper_never_releases_the_last_copy() {
+fn a_keeper_releases_nothing_that_one_failed_disk_could_then_take() {
+    let is_safe = |it: &State| it.is_kept || it.voters.iter().filter(|voter| voter.is_durable).count() >= 2;
     let states = search(Rule::Whole);
-    assert!(states.iter().all(State::has_a_copy) && states.iter().any(|it| !it.is_kept));
-    for rule in [Rule::CountsAcks, Rule::TrustsAFreshCopy, Rule::ForgetsAtAStart, Rule::CountsFromTheWrite] {
-        assert!(!search(rule).iter().all(State::has_a_copy), "{rule:?}");
+    assert!(states.iter().all(is_safe) && states.iter().any(|it| !it.is_kept));
+    let weakened =
+        [Rule::CountsAcks, Rule::TrustsAFreshCopy, Rule::ForgetsAtAStart, Rule::CountsFromTheWrite];
+    for rule in weakened.into_iter().chain([Rule::CountsFollowersAcks]) {
+        assert!(!search(rule).iter().all(is_safe), "{rule:?}");
     }
 }

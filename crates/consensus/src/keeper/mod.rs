@@ -218,6 +218,11 @@ impl Keeper {
                 self.state.raise_end(commit.leader_id.term, commit);
                 self.noted = std::cmp::max_by_key(commit, self.noted, EntryId::term_index);
             }
+            Body::Note(Note::KeepsAfterWhat) if !self.is_partly_unread => {
+                let needed = held.filter_map(|batch| self.state.needed_part(&batch.range));
+                let start = needed.map(|range| range.after.end).fold(self.state.commit.end, u64::min);
+                self.send(from, Body::Note(Note::KeepsAfter(start)));
+            }
             Body::Note(Note::Members(theirs)) => self.hear_of_members(theirs),
             Body::Note(Note::Resigned) => _ = self.leader.take_if(|following| following.leader == from),
             _ => {}

@@ -56,6 +56,7 @@ fn acknowledge(n1: &mut Consensus, append: &Message, upto: EntryId) {
     for peer in 2..=4 {
         let (aged, conditions, checkpoint, fitness, usual_delay) = Default::default();
         let reply = Reply::Ack(Box::new(Ack {
+            may_lack_up_to: 0,
             directory: node(peer).directory,
             upto,
             aged,

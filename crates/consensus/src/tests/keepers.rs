@@ -394,12 +394,12 @@ fn a_voter_acts_with_no_keeper_while_its_disk_may_show_a_stop_on_keepers() {
 /// L2261.
 #[test]
 fn keepers_release_nothing_until_the_leaders_last_hole_has_been_filled_for_good() {
-    assert!(context(Records::default(), &[1, 2, 3]).is_mended_for_good());
+    assert_eq!(context(Records::default(), &[1, 2, 3]).may_lack_up_to(), 0);
     let mut cx = context(Records::default(), &[1, 3]);
     let is_mended_at = |cx: &mut Context, second| {
         cx.now = Time::from_secs(second);
         cx.watch_holes();
-        cx.is_mended_for_good()
+        cx.may_lack_up_to() == 0
     };
     assert!(!is_mended_at(&mut cx, 10));
     let range = EntryRange { after: e(1), last: e(2) };

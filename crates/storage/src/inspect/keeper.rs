@@ -8,7 +8,7 @@ use crate::{Disk, Unsupported, version};
 use caulk_consensus::{Version, Versions};
 use std::io;
 
-/// The last record of a shelf may have been torn by a power loss, so only a gap before an intact one counts as damage.
+/// The last record of a shelf may have been torn by a power loss, so that one may be missing. Any other that is known of counts as damage.
 pub fn inspect(disk: &dyn Disk, files: &[(String, u64)], supported: Versions) -> io::Result<Inspection> {
     let cluster = names::cluster(files).ok_or(io::ErrorKind::NotFound)?;
     let open = |name: &str| {
@@ -29,8 +29,9 @@ pub fn inspect(disk: &dyn Disk, files: &[(String, u64)], supported: Versions) ->
         }
     }
     Unsupported::check("this data directory", report.version, supported).map_err(io::Error::other)?;
-    let (name, state) =
-        copies.into_iter().max_by_key(|file| file.sequence).map(|it| (it.name, it.state)).unzip();
+    let newest = copies.into_iter().max_by_key(|file| file.sequence);
+    let mut headless = newest.as_ref().and_then(|file| file.headed);
+    let (name, state) = newest.map(|it| (it.name, it.state)).unzip();
     let mut state = commit::add_to(state.unwrap_or_default(), disk, cluster);
 
     let mut first = None;
@@ -42,12 +43,15 @@ pub fn inspect(disk: &dyn Disk, files: &[(String, u64)], supported: Versions) ->
             head.newest.iter().for_each(|(term, range)| state.on_found(*term, range));
         }
         places.extend(heads.first().map(|head| (head.round, 0..Head::bytes(block))));
+        headless.take_if(|it| it.shelf == shelf && heads.iter().any(|head| head.round == it.round));
+        let (named, mut reached) = (heads.iter().find_map(|head| head.newest), None);
         let is_whole = shelf::scan(&*file, length, block, cluster, |place, record| {
             report.bytes_verified += place.end - place.start;
             state.on_found(record.term, &record.batch.range);
             let needed = state.needed_part(&record.batch.range).map(|range| range.after.index.0 + 1);
             first = first.into_iter().chain(needed).min();
             places.push((record.round, place));
+            reached = reached.max(Some(record.batch.range.last.term_index()));
         });
         let newest = places.iter().map(|(round, _)| *round).max();
         places.retain(|(round, _)| Some(*round) == newest);
@@ -55,11 +59,22 @@ pub fn inspect(disk: &dyn Disk, files: &[(String, u64)], supported: Versions) ->
         let damaged = places.last().map_or(0, |(_, place)| place.end - intact);
         if damaged > 0 {
             report.damage.push(format!("{damaged} bytes of the keeper's shelf {shelf} are damaged"));
+        } else if let Some((_, last)) = named.filter(|(_, last)| state.needed_part(last).is_some())
+            && reached < Some(last.after.term_index())
+        {
+            report.damage.push(format!(
+                "the keeper's shelf {shelf} has lost its last entries, up to {}",
+                last.last.index.0
+            ));
         } else if !is_whole {
             report.damage.push(format!("a part of the keeper's shelf {shelf} cannot be read"));
         }
         report.segments += 1;
     }
+    report.damage.extend(
+        headless
+            .map(|it| format!("the keeper's newest shelf, {}, is missing or has lost its head", it.shelf)),
+    );
     (report.name, report.term, report.commit) = (name, Some(state.term.0), Some(state.commit));
     report.last_index = state.end.index.0;
     report.first_index = first.unwrap_or(report.last_index + 1);

@@ -227,3 +227,16 @@ fn a_power_safe_disk_that_gives_its_shelves_back_has_not_lost_its_end() {
     }
     assert_eq!(disk.list().unwrap().len(), 3);
 }
+
+#[test]
+fn inspect_misses_the_entries_that_a_power_safe_disk_has_lost_but_not_a_torn_one() {
+    let (batches, whole) = (batches(6), TestDisk::default());
+    backing(&whole, &batches);
+    let (shelf, length) = whole.list().unwrap().into_iter().find(|(name, _)| name.contains("shelf")).unwrap();
+    let is_damaged_at = |length: u64| {
+        let disk = whole.copy();
+        disk.change(&shelf, |file| file.truncate(length as usize));
+        !inspect(Arc::new(disk), Versions::SUPPORTED).unwrap().damage.is_empty()
+    };
+    assert_eq!([length, length - 1, length / 2, 0].map(is_damaged_at), [false, false, true, true]);
+}

@@ -1,7 +1,7 @@
 //! A leader's part in labelling and removing keepers.
 //!
 //! A survey asks the keepers that the configuration lists. So one may count only once no power loss can take it off that list, and
-//! stays on it until no disk can show a roster that names it.
+//! stays on it until no disk can show a roster that names it, and all that it holds is released.
 
 use super::Leader;
 use crate::context::Context;
@@ -54,7 +54,7 @@ impl Leader {
             })
         });
         let Unnamed { since, end, .. } = self.unnamed?;
-        let has_aged = since + cx.config.longest_window() <= cx.now && self.aged_on_majority(cx).end >= end;
+        let has_aged = since + cx.config.longest_window() <= cx.now && self.feed.release(keeper).end >= end;
         has_aged.then(|| current.without_member(keeper))
     }
 
