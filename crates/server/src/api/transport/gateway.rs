@@ -8,6 +8,7 @@ use super::call::{Call, Dialect, Function, Messages, PREFIX_BYTES, offload};
 use super::outgoing::Framing;
 use super::reader::Reader;
 use super::to_json::{self, DESCRIPTORS};
+use super::unambiguous::Unambiguous;
 use super::{Body, Transports, timeout};
 use crate::admission::Claim;
 use crate::api::services::{Answer, Piece, errors};
@@ -220,8 +221,8 @@ impl Input {
         }
         // Unknown fields are ignored, as in etcd. The decoder's own option for that also ignores an enum's unknown name, which
         // would turn a misspelt guard into another.
-        let mut value =
-            Value::deserialize(&mut serde_json::Deserializer::from_slice(json)).map_err(malformed)?;
+        let Unambiguous(mut value) =
+            Unambiguous::deserialize(&mut serde_json::Deserializer::from_slice(json)).map_err(malformed)?;
         prepare(&mut value, &self.kind)?;
         Ok(DynamicMessage::deserialize(self.kind.clone(), value).map_err(malformed)?.encode_to_vec().into())
     }
@@ -395,6 +396,9 @@ mod tests {
         assert_eq!(txn(r#""rangeEnd":"Yg==","range_end":"Yg==""#), plain);
         assert_eq!(txn(r#""rangeEnd":"Yg==","range_end":null"#), plain);
         assert_eq!(txn(r#""rangeEnd":"Yg==","range_end":"AA==""#), None);
+        // W2616: nor may one spelling have two.
+        assert_eq!(txn(r#""range_end":"Yg==","range_end":"Yg==""#), plain);
+        assert_eq!(txn(r#""range_end":"AA==","range_end":"Yg==""#), None);
     }
 
     #[test]

@@ -16,6 +16,7 @@ mod record;
 mod ticket;
 mod timeout;
 mod to_json;
+mod unambiguous;
 mod uploads;
 
 pub use body::{Body, json, text};
