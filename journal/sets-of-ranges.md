@@ -31,6 +31,10 @@ With the sets alone, no step took a second, but a backfill with 18,000 holes sti
 - A long backfill goes newest first, and took the 16 newest *holes* for each round, where 16 *stretches* were meant. Each round looks at every hole.
 - Each hole that was filled saved the metadata, which lists every range.
 
+A test of the fix then damaged the peers too. One reply that fell between two holes made every later hole take a round trip of its own, from any peer, and each round trip
+looked at every hole: 70 holes a second. Such a reply now has that effect for only 16 holes, and planning looks only at the first holes.
+
 ## What is left
 
-Planning the next requests and saving the metadata still take one pass over the ranges, once for each step or reply. The metadata of a log with 10,000 leaderships is about a megabyte.
+Saving the metadata takes a pass over the ranges, and so does planning a backfill, once for each reply. The metadata of a log with 10,000 leaderships is about a megabyte.
+If every peer is damaged at other places, each hole still takes a round trip.

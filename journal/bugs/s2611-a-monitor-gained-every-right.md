@@ -6,8 +6,11 @@
 
 **Cause.** A certificate counted as a monitor's only while it verified under monitoring's file. Any failure there left it a client's.
 
-**Fix.** It is a monitor's if a listed key has signed any certificate of its chain, whatever the dates are, or if one of them cannot be read. A machine remembers each key that has been
-listed, in its cache folder, until that authority is listed for clients.
+**Fix.** It is a monitor's if it descends from a listed key, whatever the dates are, or if its chain cannot be read. A machine remembers each key that has been
+listed, as an empty file in its cache folder. Such an authority gives a client's rights only where it is listed for clients.
+
+The first memory was one file with the keys in it, named after `--trusted-ca-file`. A test of the fix showed that a damaged one kept every member of the machine from starting, and that
+renaming the clients' file lost it. The first rule also looked at every certificate that was shown, and so demoted a client that sent the site's whole bundle.
 
 We also weighed giving a client's rights only below authorities that are listed themselves. That needs no memory, but an upgrade would lock out all who use an intermediate authority.
 

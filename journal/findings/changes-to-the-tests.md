@@ -1180,4 +1180,6 @@ Each of these failed only on a starved machine, by its staging. None demands les
 | `a_large_put_over_slow_links_deposes_nobody` | That the proxy wakes on time. It never made up lost time, so the link was slower than stated | The proxy goes by deadlines |
 | Every story that begins with a landmark | That a node which serves has a leader | It waits for one |
 | `binary_values_on_new_connections_are_kept_under_tls` | That a handshake takes under a second | The lab's client allows it the call's own limit |
+| `reads_wait_for_as_long_as_the_line_moves…` | That two timers which are due at different times fire apart. A reader whose own timer fires just as room is freed can pass one other | It runs on a paused clock, like its neighbour |
+| Three tests of the lab's proxy | That no read is interrupted | They read again |
 | `a_script_reads_the_plan_and_accepts_it_by_name` | That the survey is over once two members are waiting | It waits until all five report the loss |

@@ -14,17 +14,20 @@ use std::sync::Arc;
 /// A set of entries, as ranges by where they end. The ranges never overlap. They need not join up, nor be of one history. Every
 /// reader of the log takes a clone, so that shares them.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct Holdings(Arc<BTreeMap<Offset, EntryRange>>);
+pub struct Holdings {
+    by_end: Arc<BTreeMap<Offset, EntryRange>>,
+    bytes: u64,
+}
 
 impl Holdings {
     /// In the order of their offsets.
     pub fn ranges(&self) -> impl DoubleEndedIterator<Item = &EntryRange> + ExactSizeIterator + Clone {
-        self.0.values().inspect(|_| super::visits::count())
+        self.by_end.values().inspect(|_| super::visits::count())
     }
 
     /// Whether it has no entry.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_end.is_empty()
     }
 
     /// The range with the lowest offsets.
@@ -39,7 +42,7 @@ impl Holdings {
 
     /// The whole ranges that have any byte in `span`, in order.
     pub fn touching(&self, span: Range<Offset>) -> impl Iterator<Item = &EntryRange> + Clone {
-        let later = self.0.range((Excluded(span.start), Unbounded)).map(|(_, range)| range);
+        let later = self.by_end.range((Excluded(span.start), Unbounded)).map(|(_, range)| range);
         later.inspect(|_| super::visits::count()).take_while(move |range| range.after.end < span.end)
     }
 
@@ -63,7 +66,7 @@ impl Holdings {
 
     /// How many bytes of the log they take.
     pub fn bytes(&self) -> u64 {
-        self.ranges().map(EntryRange::bytes).sum()
+        self.bytes
     }
 
     /// The range that has an entry at `offset`.
@@ -83,23 +86,32 @@ impl Holdings {
         let near = self.touching(span.start.saturating_sub(1)..span.end.saturating_add(1));
         let replaced = near.filter(|old| old.leader_id() == leader_id || old.touches(&span));
         for old in Vec::from_iter(replaced.copied()) {
-            Arc::make_mut(&mut self.0).remove(&old.last.end);
+            self.take_out(old);
             if old.leader_id() == leader_id {
                 new.after = if old.after.end < new.after.end { old.after } else { new.after };
                 new.last = if old.last.end > new.last.end { old.last } else { new.last };
             }
         }
-        Arc::make_mut(&mut self.0).insert(new.last.end, new);
+        self.put_in(new);
     }
 
     /// Takes out the entries that are `gone`.
     pub fn remove(&mut self, gone: &EntryRange) {
         let cut = self.touching(gone.span()).filter(|old| old.leader_id() == gone.leader_id());
         for old in Vec::from_iter(cut.copied()) {
-            let ranges = Arc::make_mut(&mut self.0);
-            ranges.remove(&old.last.end);
-            ranges.extend(old.without(gone).map(|rest| (rest.last.end, rest)));
+            self.take_out(old);
+            old.without(gone).for_each(|rest| self.put_in(rest));
         }
+    }
+
+    /// It must be apart from the others.
+    fn put_in(&mut self, range: EntryRange) {
+        let replaced = Arc::make_mut(&mut self.by_end).insert(range.last.end, range);
+        self.bytes = self.bytes - replaced.map_or(0, |it| it.bytes()) + range.bytes();
+    }
+
+    fn take_out(&mut self, range: EntryRange) {
+        self.bytes -= Arc::make_mut(&mut self.by_end).remove(&range.last.end).map_or(0, |it| it.bytes());
     }
 
     /// Keeps only a `part` of each range. Returns the rest.
@@ -118,7 +130,8 @@ impl Holdings {
 
     /// These ranges, which must be apart.
     fn of(ranges: impl IntoIterator<Item = EntryRange>) -> Holdings {
-        Holdings(Arc::new(ranges.into_iter().map(|range| (range.last.end, range)).collect()))
+        let by_end = BTreeMap::from_iter(ranges.into_iter().map(|range| (range.last.end, range)));
+        Holdings { bytes: by_end.values().map(EntryRange::bytes).sum(), by_end: Arc::new(by_end) }
     }
 }
 

@@ -14,6 +14,9 @@ const MAX_PATIENCE: u32 = 16;
 /// The longest wait for the budget that is allowed for, as a multiple of the first time limit. A full disk can make one of any length.
 const MAX_BUDGET_WAIT: u32 = 128;
 
+/// For each request that spanned gaps in vain, so many are for one hole. That bounds what such tries can waste.
+const SINGLE_HOLES: u32 = 16;
+
 #[derive(Debug)]
 pub struct Fetcher {
     sources: PerMember<Source>,
@@ -21,7 +24,8 @@ pub struct Fetcher {
     patience: Duration,
     window: FetchWindow,
     is_hurried: bool,
-    may_span_gaps: bool,
+    /// So many replies must still fill a hole before a request may span gaps again.
+    single_holes_left: u32,
 }
 
 #[derive(Debug, Default)]
@@ -57,7 +61,7 @@ struct Request {
 impl Fetcher {
     pub fn new(patience: Duration) -> Fetcher {
         let (sources, window) = Default::default();
-        Fetcher { sources, patience, window, is_hurried: false, may_span_gaps: true }
+        Fetcher { sources, patience, window, is_hurried: false, single_holes_left: 0 }
     }
 
     /// How many I/O units to ask for at once.
@@ -89,16 +93,20 @@ impl Fetcher {
 
     /// Whether one request may cover several holes, and the entries between them.
     pub fn may_span_gaps(&self) -> bool {
-        self.may_span_gaps
+        self.single_holes_left == 0
     }
 
     /// A peer replies with the first stretch that it holds of a request. If that lies between two holes, asking again
-    /// would bring the same. So from then on, each hole is asked for by itself.
+    /// would bring the same. So each hole is asked for by itself, for a while. Another peer may have them all.
     pub fn on_needless_reply(&mut self, peer: Member, reply: &EntryRange) {
         if matches!(self.was_sent(peer), Some(FetchRequest::Entries { span, .. }) if span.start < reply.after.end)
         {
-            self.may_span_gaps = false;
+            self.single_holes_left = SINGLE_HOLES;
         }
+    }
+
+    pub fn on_useful_reply(&mut self) {
+        self.single_holes_left = self.single_holes_left.saturating_sub(1);
     }
 
     pub fn is_busy(&self, peer: Member) -> bool {

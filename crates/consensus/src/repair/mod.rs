@@ -300,6 +300,8 @@ impl Repair {
             FetchResponse::Entries(batch) => {
                 if cx.log.holes_in(&batch.range).is_empty() {
                     self.fetcher.on_needless_reply(from, &batch.range);
+                } else {
+                    self.fetcher.on_useful_reply();
                 }
                 self.fill_holes(&[batch], cx);
                 if was_asked {

@@ -55,16 +55,18 @@ impl Repair {
         for (at, lacking) in unfinished.into_iter().take(MAX_UNFINISHED) {
             requests.extend(chunk_requests(at, lacking, units * u64::from(config.io_unit_chunks)));
         }
-        let holes = log.yet_to_come(log.lacking_after(self.wants_after(log)));
-        let (mut below_trim, mut owed, mut skipped) = (Vec::new(), Vec::new(), Vec::new());
-        for hole in holes {
-            // A learner's history goes on from what it has skipped, so one hole may be of both kinds.
-            let (leader_id, Range { start, end }) = wanted(hole);
-            let split = log.skipped().reach_from(start).min(base.end).clamp(start, end);
-            skipped.extend((start < split && !is_intent).then_some((leader_id, start..split)));
-            let rest = if end <= log.trim().end { &mut below_trim } else { &mut owed };
-            rest.extend((split < end).then_some((leader_id, split..end)));
-        }
+        // A learner's history goes on from what it has skipped, so one hole may have a part of each kind.
+        let parts = || {
+            log.yet_to_come(log.lacking_after(self.wants_after(log))).map(|hole| {
+                let (leader_id, Range { start, end }) = wanted(hole);
+                let split = log.skipped().reach_from(start).min(base.end).clamp(start, end);
+                [start..split, split..end]
+                    .map(|span| Some((leader_id, span)).filter(|(_, span)| !span.is_empty()))
+            })
+        };
+        let has_skipped = !is_intent && log.skipped().bytes_in(0..base.end) > 0;
+        let mut skipped =
+            Vec::from_iter(parts().take_while(|_| has_skipped).filter_map(|[skipped, _]| skipped));
         let doubted = Vec::from_iter(
             self.doubts
                 .sought()
@@ -79,8 +81,19 @@ impl Repair {
         if skipped.iter().map(|(_, span)| span.end - span.start).sum::<u64>() > size * LOOKAHEAD as u64 {
             skipped = newest_first(&skipped, size);
         }
-        for holes in [below_trim, owed, doubted, skipped] {
-            let are_many = holes.len() >= MANY_HOLES;
+        // Only the first few of these are looked at, however many there are.
+        let (rest, is_below_trim) =
+            (|| parts().filter_map(|[_, rest]| rest), |(_, span): &Wanted| span.end <= log.trim().end);
+        let kinds: [&mut dyn Iterator<Item = Wanted>; 4] = [
+            &mut rest().take_while(is_below_trim),
+            &mut rest().skip_while(is_below_trim),
+            &mut doubted.into_iter(),
+            &mut skipped.into_iter(),
+        ];
+        for holes in kinds {
+            let first = Vec::from_iter(holes.take(MANY_HOLES));
+            let are_many = first.len() == MANY_HOLES;
+            let holes = first.into_iter().chain(holes);
             let max_gap = match (self.fetcher.may_span_gaps(), are_many) {
                 (false, _) => 0,
                 (true, false) => MAX_GAP_BYTES.min(config.io_unit_bytes),

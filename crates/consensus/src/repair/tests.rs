@@ -268,3 +268,22 @@ fn the_skipped_holes_that_one_reply_fills_share_one_save() {
     let saves = writes.filter(|write| matches!(write, crate::Write::SaveOneCopy { .. })).count();
     assert_eq!((cx.log.holes().is_empty(), saves), (true, 1));
 }
+
+/// H2600. Otherwise one damaged peer would make each of the other holes take a round trip.
+#[test]
+fn a_reply_from_between_two_holes_ends_the_sharing_of_requests_only_for_a_while() {
+    let (mut fetcher, between) =
+        (super::fetcher::Fetcher::new(Time::from_secs(1)), EntryRange { after: e(1), last: e(2) });
+    fetcher.reserve(n(2), FetchRequest::Entries { leader_id: e(1).leader_id, span: 0..300 });
+    fetcher.send(n(2), Time::ZERO);
+    fetcher.on_needless_reply(n(2), &between);
+    let single = (0..100)
+        .take_while(|_| {
+            !fetcher.may_span_gaps() && {
+                fetcher.on_useful_reply();
+                true
+            }
+        })
+        .count();
+    assert_eq!(single, 16);
+}

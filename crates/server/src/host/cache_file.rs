@@ -1,4 +1,4 @@
-//! A small file in which a machine remembers something of one data directory or file, outside it and across reboots.
+//! A small file in which a machine remembers something of one data directory, outside it and across reboots.
 
 use super::private_dir::PrivateDir;
 use std::io::{self, Read, Write};
@@ -17,7 +17,7 @@ pub(super) fn cache_folder() -> PathBuf {
 }
 
 /// Its methods block on a disk.
-pub(crate) struct CacheFile {
+pub(super) struct CacheFile {
     pub folder: PathBuf,
     pub name: String,
 }
@@ -28,11 +28,6 @@ impl CacheFile {
     pub fn of(kind: &str, data_dir: &Path, run_dir: &Path) -> CacheFile {
         let paths = [data_dir, run_dir].map(|path| path.as_os_str().as_bytes());
         CacheFile { folder: cache_folder(), name: format!("{kind}-{:032x}", xxh3_128(&paths.join(&0))) }
-    }
-
-    /// For all the nodes that use this `file`.
-    pub fn about(kind: &str, file: &Path) -> CacheFile {
-        CacheFile::of(kind, &std::path::absolute(file).unwrap_or(file.into()), Path::new(""))
     }
 
     pub fn path(&self) -> PathBuf {

@@ -19,7 +19,7 @@ use crate::reissue;
 use crate::settings::{SecurityArgs, Url};
 use anyhow::{Context, Result, bail, ensure};
 use chain::Bounded;
-use monitors::{Memory, Monitors};
+use monitors::{MEMORY, Monitors};
 use parking_lot::Mutex;
 use revocation::Revocations;
 use rustls::client::WebPkiServerVerifier;
@@ -67,8 +67,8 @@ pub(crate) struct Tls {
     /// The peer port knows the monitors' authorities only to refuse them, since they may lie below its own.
     refuses_monitors: bool,
     loaded: Mutex<Arc<Loaded>>,
-    /// Only a port has one.
-    memory: Option<Memory>,
+    /// Only a port heeds the machine's [`MEMORY`].
+    is_port: bool,
     revocations: Option<Revocations>,
     complaints: Throttle,
     /// Only the peer port's files are tried on others.
@@ -142,7 +142,7 @@ impl Tls {
         let wanted = files.certificate.is_some();
         wanted
             .then(|| {
-                Tls::for_port(files, provider(args)?, &["h2", "http/1.1"])?
+                Tls::new(files, provider(args)?, &["h2", "http/1.1"], true)?
                     .allowing(&args.client_cert_allowed_hostname)
             })
             .transpose()
@@ -162,41 +162,31 @@ impl Tls {
             revoked: args.peer_crl_file.clone(),
         };
         let new = || {
-            let tls = Tls { refuses_monitors: true, ..Tls::for_port(files, provider(args)?, &[])? };
+            let tls = Tls { refuses_monitors: true, ..Tls::new(files, provider(args)?, &[], true)? };
             tls.allowing(&args.peer_cert_allowed_hostname)
         };
         wanted.then(new).transpose()
     }
 
     pub fn for_dialling(files: Files, protocols: &[&str]) -> Result<Tls> {
-        Tls::new(files, ring(), protocols, None)
+        Tls::new(files, ring(), protocols, false)
     }
 
     /// It does not offer P-384 for the key exchange. A node would choose that, and it takes most of a handshake's time.
     pub fn for_dialling_many(files: Files) -> Result<Tls> {
         let mut provider = ring();
         provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
-        Tls::new(files, provider, &[], None)
+        Tls::new(files, provider, &[], false)
     }
 
-    fn for_port(files: Files, provider: CryptoProvider, protocols: &[&str]) -> Result<Tls> {
-        let memory = files.authorities.as_deref().map(Memory::beside);
-        Tls::new(files, provider, protocols, memory)
-    }
-
-    fn new(
-        files: Files,
-        provider: CryptoProvider,
-        protocols: &[&str],
-        memory: Option<Memory>,
-    ) -> Result<Tls> {
-        let monitors = memory.as_ref().map(Memory::read).transpose()?.unwrap_or_default();
+    fn new(files: Files, provider: CryptoProvider, protocols: &[&str], is_port: bool) -> Result<Tls> {
+        let monitors = Monitors::default();
         let nothing =
             Loaded { contents: Contents::default(), trust: None, server: None, client: None, monitors };
         let tls = Tls {
             revocations: files.revoked.clone().map(Revocations::new),
             files,
-            memory,
+            is_port,
             provider: Arc::new(provider),
             protocols: protocols.iter().map(|name| name.as_bytes().into()).collect(),
             allowed_hosts: Vec::new(),
@@ -370,7 +360,7 @@ impl Tls {
             let names = [certificate, key, authorities, monitors].into_iter().flatten();
             let names: Vec<_> = names.map(|path| path.display().to_string()).collect();
             let loaded = self.load(contents).with_context(|| format!("cannot use {}", names.join(", ")))?;
-            let has_other_monitors = loaded.monitors.all() != last.monitors.all();
+            let has_other_monitors = loaded.monitors.known != last.monitors.known;
             *self.loaded.lock() = Arc::new(loaded);
             if has_other_monitors {
                 self.remember_monitors();
@@ -381,10 +371,14 @@ impl Tls {
 
     fn remember_monitors(&self) {
         let loaded = self.loaded.lock().clone();
-        if let Some(Err(error)) = self.memory.as_ref().map(|memory| memory.write(&loaded.monitors)) {
-            let line = "this machine cannot remember monitoring's authorities in /var/tmp or CACHE_DIRECTORY";
-            self.complaints.warn("monitors", format_args!("{line}: {error:#}"));
+        if let Err(error) = loaded.monitors.known.iter().try_for_each(|key| MEMORY.add(key)) {
+            self.complain_of_memory(&error);
         }
+    }
+
+    fn complain_of_memory(&self, error: &io::Error) {
+        let line = "this machine cannot remember monitoring's authorities in /var/tmp or CACHE_DIRECTORY";
+        self.complaints.warn("monitors", format_args!("{line}: {error}"));
     }
 
     fn load(&self, contents: Contents) -> Result<Loaded> {
@@ -405,7 +399,14 @@ impl Tls {
         let client = trust.as_ref().map(|trust| self.client_config(identity, trust)).transpose()?;
         let listed = |pem: Option<&[u8]>| pem.map(certificates).transpose().map(Option::unwrap_or_default);
         let clients = listed(authorities.as_deref().map(|all| clients_part(all, monitors)))?;
-        let monitors = self.loaded.lock().monitors.after(&listed(monitors.as_deref())?, &clients)?;
+        let mut former = self.loaded.lock().monitors.known.clone();
+        if self.is_port {
+            // A folder that cannot be used has never been written either, and must not keep a member from starting.
+            former.extend(
+                MEMORY.read().inspect_err(|error| self.complain_of_memory(error)).unwrap_or_default(),
+            );
+        }
+        let monitors = Monitors::new(&listed(monitors.as_deref())?, &clients, former)?;
         Ok(Loaded { contents, trust, server, client, monitors })
     }
 

@@ -2,95 +2,79 @@
 //!
 //! Monitoring's authority may lie below the clients', and then its certificates are valid as clients' too. So whether one still
 //! verifies under monitoring's file cannot decide its rights: it would gain them all when that file expires or changes. What decides is
-//! whose key signed it, and the machine remembers each key that has been listed for monitoring.
+//! the keys from which it descends, and the machine remembers each key that has been listed for monitoring.
 
 use super::trust::is_signed_by;
-use crate::host::CacheFile;
+use crate::host::Marks;
 use anyhow::{Context, Result, ensure};
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use rustls::pki_types::CertificateDer;
+use sha2::{Digest, Sha256};
 use std::collections::BTreeSet;
-use std::path::Path;
+use x509_parser::certificate::X509Certificate;
 use x509_parser::parse_x509_certificate;
 
-type Keys = BTreeSet<Vec<u8>>;
+/// Of every key that has been listed for monitoring on this machine.
+pub(super) const MEMORY: Marks = Marks("monitors");
 
 /// The public keys of monitoring's authorities.
 #[derive(Default)]
 pub(super) struct Monitors {
-    listed: Keys,
-    /// They were once listed, and have not been listed for clients since.
-    former: Keys,
-    of_clients: Keys,
+    listed: BTreeSet<Vec<u8>>,
+    /// The digests of those, and of the former ones.
+    pub known: BTreeSet<String>,
+    /// The digests of the keys that are listed for clients, which a former listing no longer binds.
+    of_clients: BTreeSet<String>,
 }
 
 impl Monitors {
-    /// What follows from these files, after those that were in use until now.
-    pub fn after(&self, monitors: &[CertificateDer], clients: &[CertificateDer]) -> Result<Monitors> {
+    pub fn new(
+        monitors: &[CertificateDer],
+        clients: &[CertificateDer],
+        former: BTreeSet<String>,
+    ) -> Result<Monitors> {
         ensure!(
             clients.iter().all(|it| !monitors.contains(it)),
             "an authority is listed both for monitoring and for clients or peers"
         );
-        let listed = monitors.iter().map(key_of).collect::<Option<Keys>>();
+        let listed =
+            monitors.iter().map(|it| Some(key_of(&parse(it)?).to_vec())).collect::<Option<BTreeSet<_>>>();
         let listed = listed.context("an authority for monitoring is unreadable")?;
-        let of_clients = Keys::from_iter(clients.iter().filter_map(key_of));
-        Ok(Monitors { former: &(&self.all() - &listed) - &of_clients, listed, of_clients })
+        let known = listed.iter().map(|key| digest(key)).chain(former).collect();
+        let of_clients = clients.iter().filter_map(|it| Some(digest(key_of(&parse(it)?)))).collect();
+        Ok(Monitors { listed, known, of_clients })
     }
 
-    /// Whether monitoring's authorities have had a hand in a verified `chain`. In doubt, they have.
+    /// Whether the first certificate of a verified `chain` descends from one of monitoring's authorities. In doubt, it does. A former
+    /// authority is in no file, so it must be in the chain.
     pub fn vouch_for(&self, chain: &[CertificateDer]) -> bool {
-        let is_theirs = |der: &CertificateDer| {
-            let Ok((_, certificate)) = parse_x509_certificate(der) else { return true };
-            let own = &certificate.public_key().subject_public_key.data[..];
-            let former = self.former.iter().filter(|_| !self.of_clients.contains(own));
-            let (signed, signature) =
-                (certificate.tbs_certificate.as_ref(), &certificate.signature_value.data);
-            self.listed.iter().chain(former).any(|key| key == own || is_signed_by(key, signed, signature))
-        };
-        !(self.listed.is_empty() && self.former.is_empty()) && chain.iter().any(is_theirs)
-    }
-
-    pub fn all(&self) -> Keys {
-        &self.listed | &self.former
-    }
-}
-
-fn key_of(certificate: &CertificateDer) -> Option<Vec<u8>> {
-    Some(parse_x509_certificate(certificate).ok()?.1.public_key().subject_public_key.data.to_vec())
-}
-
-/// Where the machine remembers the keys, a line for each, for all the members that trust one file of authorities.
-pub(super) struct Memory(CacheFile);
-
-impl Memory {
-    pub fn beside(authorities: &Path) -> Memory {
-        Memory(CacheFile::about("monitors", authorities))
-    }
-
-    pub fn read(&self) -> Result<Monitors> {
-        let read = || -> Result<Keys> {
-            Ok(String::from_utf8(self.0.read()?)?
-                .lines()
-                .map(|key| BASE64_STANDARD.decode(key))
-                .collect::<Result<_, _>>()?)
-        };
-        let former = read().with_context(|| {
-            let file = self.0.path();
-            format!(
-                "cannot read {}, which lists the former authorities of monitoring. Delete it if they are all revoked",
-                file.display()
-            )
-        })?;
-        Ok(Monitors { former, ..Monitors::default() })
-    }
-
-    /// Writing the same again keeps the system from deleting the file as unused. What other members have added stays.
-    pub fn write(&self, monitors: &Monitors) -> Result<()> {
-        let keys = &(&self.read()?.former - &monitors.of_clients) | &monitors.all();
-        match String::from_iter(keys.iter().map(|key| BASE64_STANDARD.encode(key) + "\n")) {
-            lines if lines.is_empty() => Ok(self.0.remove()?),
-            lines => Ok(self.0.replace(lines.as_bytes())?),
+        if self.known.is_empty() {
+            return false;
         }
+        let Some(mut others) = chain.iter().map(parse).collect::<Option<Vec<_>>>() else { return true };
+        let mut ancestors = Vec::from_iter(others.drain(..chain.len().min(1)));
+        while let Some(next) = ancestors.pop() {
+            let (key, name) = (key_of(&next), digest(key_of(&next)));
+            let has_signed =
+                |key: &[u8]| is_signed_by(key, next.tbs_certificate.as_ref(), &next.signature_value.data);
+            if self.listed.iter().any(|listed| listed == key || has_signed(listed))
+                || self.known.contains(&name) && !self.of_clients.contains(&name)
+            {
+                return true;
+            }
+            ancestors.extend(others.extract_if(.., |it| has_signed(key_of(it))));
+        }
+        false
     }
+}
+
+fn parse<'a>(certificate: &'a CertificateDer) -> Option<X509Certificate<'a>> {
+    parse_x509_certificate(certificate).ok().map(|(_, parsed)| parsed)
+}
+
+fn key_of<'a>(certificate: &'a X509Certificate) -> &'a [u8] {
+    &certificate.public_key().subject_public_key.data
+}
+
+fn digest(key: &[u8]) -> String {
+    crate::backup::hex(&Sha256::digest(key))
 }

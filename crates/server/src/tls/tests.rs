@@ -358,7 +358,9 @@ async fn a_monitor_gains_no_right_when_its_authority_expires_or_is_replaced() {
     let expired = expired.signed_by(old.issuer.key(), &root.issuer).unwrap().pem();
 
     let member = Party::new(&root, &[&root], 1);
-    let [monitor, client] = [&old, &of_clients].map(|issuer| Party::new(&root, &[issuer], 2));
+    // The client sends authorities that have nothing to do with it.
+    let [monitor, client] =
+        [&[&old][..], &[&of_clients, &old, &new]].map(|chain| Party::new(&root, chain, 2));
     let start = || Tls::for_client_port(&member.flags()).unwrap().unwrap();
     let who_only_monitors = |port: &Tls| {
         let chain = |party: &Party| certificates(party.tls.current().contents[0].as_ref().unwrap()).unwrap();
@@ -369,6 +371,12 @@ async fn a_monitor_gains_no_right_when_its_authority_expires_or_is_replaced() {
     assert_eq!(who_only_monitors(&port), [true, false]);
     member.write("monitors", new.pem.as_bytes());
     assert_eq!([&port, &start()].map(who_only_monitors), [[true, false]; 2]);
+
+    let renamed = member.dir.path().join("renamed");
+    std::fs::copy(member.dir.path().join("root"), &renamed).unwrap();
+    let args =
+        SecurityArgs { trusted_ca_file: Some(renamed), monitoring_trusted_ca_file: None, ..member.flags() };
+    assert_eq!(who_only_monitors(&Tls::for_client_port(&args).unwrap().unwrap()), [true, false]);
 
     // Only an operator who lists that authority for clients gives it their rights.
     member.write("root", (root.pem.clone() + &old.pem).as_bytes());

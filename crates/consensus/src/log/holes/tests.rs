@@ -58,6 +58,7 @@ proptest! {
             }
             let lacking = |after| Vec::from_iter((after + 1..=20).filter(|index| !held.contains(index)));
             prop_assert_eq!(indexes(log.holes().ranges().copied()), lacking(trim));
+            prop_assert_eq!(log.holes().bytes(), 100 * lacking(trim).len() as u64);
             prop_assert_eq!(indexes(log.lacking_after(history.id(index))), lacking(index));
             let (base, holes) = (log.rebuild_from().unwrap_or_default(), Vec::from_iter(log.holes().ranges().copied()));
             let is_harmless = |hole: &EntryRange| hole.last.end <= base.end && log.skipped().covers(&hole.span());
@@ -129,4 +130,15 @@ fn h2600_work_grows_in_proportion_to_the_leaderships_that_were_missed() {
             (1..=leaders).map(|it| history.entry(it)),
         );
     });
+}
+
+#[test]
+fn h2600_planning_the_next_requests_does_not_look_at_every_hole() {
+    let [few, many] = [2000, 20_000].map(|holes| {
+        let log = History { per_leader: u64::MAX }.log(2 * holes, (1..=holes).map(|it| 2 * it));
+        let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+        let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
+        visits::of(|| _ = repair.advance(None, &mut cx))
+    });
+    assert!(few > 0 && many == few, "{few} visits for 2,000 holes, and {many} for 20,000");
 }

@@ -396,7 +396,7 @@ mod tests {
         Client::new(client.address, None, client.account.clone())
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn reads_wait_for_as_long_as_the_line_moves_and_connections_take_turns() {
         let (busy, order) = (client(), parking_lot::Mutex::new(String::new()));
         let other = neighbour(&busy);
