@@ -1170,16 +1170,20 @@ The limit is real for users too: with no lock file and renamed machines, the com
 
 ## Tests that assumed a timing
 
-Each of these failed only on a starved machine, by its staging. None demands less than before.
+Each of these failed only on a starved machine, by its staging. A second reader compared them, and three were then made stricter again. What is still looser is below the table.
 
 | Test | What it assumed | What it does now |
 |---|---|---|
-| `a_flag_that_was_left_founds_nothing_more…` | It waited for the machine's note, which hid [W2610](../bugs/w2610-init-if-blank-founded-twice.md) | It does not wait, which is stricter |
+| `a_flag_that_was_left_founds_nothing_more…` | It waited for the machine's note, which hid [W2610](../bugs/w2610-init-if-blank-founded-twice.md) | It runs once without waiting, and once after the finished note |
 | `a_busy_clusters_catches…`, `the_record_outlasts_a_wipe…` | That ten puts take less than the window, that one of their stamps names the machine, and that no election comes before its return | It stages the drop until all three hold, and waits until every voter counts before the blackout |
-| `a_page_at_an_old_revision_reads_little_of_the_log` | That the first write is answered within 2.5 s, and that the lone node is never stuck for 3 s | It counts the age of a revision in writes, and sends a call again that was refused with `no leader` |
-| `a_large_put_over_slow_links_deposes_nobody` | That the proxy wakes on time. It never made up lost time, so the link was slower than stated | The proxy goes by deadlines |
+| `a_page_at_an_old_revision_reads_little_of_the_log` | That the first write is answered within 2.5 s | It counts the age of a revision in writes |
+| `a_large_put_over_slow_links_deposes_nobody` | That the proxy wakes on time. It never made up lost time, so the link was slower than stated | The proxy goes by deadlines, and the put must take 6 s |
 | Every story that begins with a landmark | That a node which serves has a leader | It waits for one |
 | `binary_values_on_new_connections_are_kept_under_tls` | That a handshake takes under a second | The lab's client allows it the call's own limit |
 | `reads_wait_for_as_long_as_the_line_moves…` | That two timers which are due at different times fire apart. A reader whose own timer fires just as room is freed can pass one other | It runs on a paused clock, like its neighbour |
 | Three tests of the lab's proxy | That no read is interrupted | They read again |
 | `a_script_reads_the_plan_and_accepts_it_by_name` | That the survey is over once two members are waiting | It waits until all five report the loss |
+
+The two tests of the record no longer meet, by chance, a drop that goes uncaught across an election, or a blackout while a voter is away. The first is a known issue. The others no longer
+fail for delays that nothing promises to avoid: a second for a handshake, or the time until the first leader. Old pages still fail if the host stops the lone node for 3 s, since sending
+refused calls again would hide a list that stalls it.
