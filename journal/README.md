@@ -31,6 +31,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Racks, and members that were already down](racks.md)
 - [The pause when a rack is lost, and where the leader is](a-lost-rack.md)
 - [A leader whose own link is slow](a-leaders-slow-link.md)
+- [A backlog in seconds, and one standing for each follower](a-backlog-in-seconds.md)
 - [Permits and away records, on metadata that has four copies](records-in-several-copies.md)
 - [Rosters in place of permits and away records](rosters.md)
 - [Keepers: quick writes on a bare majority](keepers.md)

@@ -20,4 +20,4 @@ six times in six on a busy machine. It had failed only once before, so that show
 | Takes 100 ms for each call to its disk | 128 KiB | 135 KiB | 135 KiB |
 
 So a full voter is now no worse than an absent one. But each reply of a slow follower ends its stall, and the leader then takes all that waits. Under a load that a needed follower cannot write, the backlog
-still reaches its limit, and a put took 13 s. To count a follower that lags by an election timeout as stalled changed nothing. A cure would size the backlog by the rate of commits.
+still reaches its limit, and a put took 13 s. To count a follower that lags by an election timeout as stalled changed nothing. That was [H2520](h2520-a-slow-third-voter-stopped-all-writes.md), and the same story also had [H2521](h2521-a-full-voter-was-preferred-to-a-slow-one.md).

@@ -1097,6 +1097,18 @@ The check with one member away asks that no trio be left within 30 s. Seed 780 f
 That is looser about the trio. Writes and the record are still demanded, and no lost write is excused.
 A second reader found that it could also hide a pause of up to 60 s, so a write must now have come in the first 30 s. Any trio that stays in such a seed is still put down to this bug.
 
+## A backlog that is bounded in seconds
+
+An idle leader whose followers do not answer now appends a quarter of an I/O unit, where it appended half. No check is looser for any of the following.
+
+- Four scripts need such a leader to append 2 KiB, and so now have I/O units of 8 KiB. They are `a_trim_counts_though_a_learner_has_a_copy`, `a_trim_that_a_wiped_node_may_have_committed`,
+  `an_unbounded_term_outlasts_a_power_loss` and `k898_*`. Their outputs are unchanged. `a_leader_without_a_majority_keeps_its_log_short` now expects one put to be written, and not two.
+- `a_leader_that_finds_too_little_room_is_replaced` waits 6 s before its first put, and not 3 s. A silent voter now counts as having room for 5 s, so the earlier put was taken and later acknowledged, and the story no longer had a leader that refuses everything.
+- Two scripts of slow leaders print another delay and another set of voters.
+- A quarter of the `unruly` seeds keep the full load, where all had a twelfth of it.
+- No seed is counted under H1502 or H2063 any more, so `the_simulator_knows_a_far_leader_that_commits_too_late` is gone. H647 counts only if there was an election, and H1940 only if there was none. So `the_simulator_takes_no_hang_for_an_open_bug` fails after 30 s, and not 60 s.
+- The open test of H1940 passed at its one seed by chance, and now tries seeds until one fails. That of H1502 has slower disks, and its former story is now a script that must pass.
+
 ## Two more stories need the faulty disk
 
 The first pass of `dist-test` now leaves out `a_quiet_cluster_whose_disks_all_go_back_to_one_instant_keeps_its_last_write` and

@@ -2,9 +2,7 @@
 
 use super::dice::Dice;
 use super::fault_kinds::{DiskDamage, Kill};
-use super::nodes::NodeSet;
-use super::outcome::{Check, OpenBug, Stop};
-use super::setup::SLOWEST_WRITE_FACTOR;
+use super::outcome::Check;
 use super::trace::note;
 use super::world::World;
 
@@ -50,24 +48,9 @@ impl World {
         let kill = self.draw_kill();
         self.kill(absent, kill)?;
         let (goal, name) = ("record the absent member as away", Some(absent.name()));
-        let began = Some(self.now);
-        let settled = self.await_or_judge(others, goal, |world| {
+        self.await_or_judge(others, goal, |world| {
             world.those(|status| status.away == name && status.permits.is_empty()) == others
-        });
-        match settled {
-            // All that is amiss must be the trio.
-            Err(Stop::NeedlessRefusal(_))
-                if self.do_writes_stall()
-                    && self.clients.newest_acknowledged_write() >= began
-                    && self.has_only_a_trio_left(others, &name) =>
-            {
-                self.await_or_judge(others, goal, |world| {
-                    world.those(|status| status.away == name) == others
-                })?;
-                self.open_bugs.insert(OpenBug::H2063);
-            }
-            settled => settled?,
-        }
+        })?;
         self.run_for(self.setup.config.fsync_window * 3 + self.setup.config.heartbeat_interval)?;
         let rack = self.rng.subset(others, 3);
         let is_normal = self.those(|status| status.permits.is_empty()) == others && self.serving() == others;
@@ -82,17 +65,6 @@ impl World {
         }
         self.tally.add("checks that an outage ends with one member away", 1);
         self.must_resume(self.running(), "one survivor and those that returned, with one member away,")
-    }
-
-    /// Whether the slowest writes of a healthy disk outlast the silence after which a follower is suspected.
-    fn do_writes_stall(&self) -> bool {
-        self.setup.timing.write * SLOWEST_WRITE_FACTOR > self.setup.config.heartbeat_interval * 3 / 2
-    }
-
-    fn has_only_a_trio_left(&mut self, others: NodeSet, away: &Option<String>) -> bool {
-        self.serving() == others
-            && self.those(|status| status.away == *away) == others
-            && !self.those(|status| !status.permits.is_empty()).is_empty()
     }
 
     /// A member starts without its mount, is admitted on the empty directory, and later gets its old one back.

@@ -119,19 +119,15 @@ impl Excuse {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum OpenBug {
     H647,
-    H1502,
     H1940,
-    H2063,
 }
 
 impl OpenBug {
     pub fn text(self) -> &'static str {
         match self {
-            OpenBug::H647 => "H647: a healthy voter had a very slow disk, and a write took 30 to 60 s",
-            OpenBug::H1502 => {
-                "H1502: a leader behind very slow links kept committing, too late for any client"
+            OpenBug::H647 => {
+                "H647: a healthy voter had a very slow disk, and a write that waited for an election took 30 to 60 s"
             }
-            OpenBug::H2063 => "H2063: four members served, but their brief stalls kept a trio in force",
             OpenBug::H1940 => {
                 "H1940: a leader that was mostly deaf kept committing, and missed forwarded writes"
             }

@@ -20,6 +20,7 @@ use std::time::Duration;
 const SPELL: Duration = Duration::from_secs(65);
 /// On average. At even times the probes could keep step with a link that flaps.
 const PROBE_EVERY: Duration = millis(400);
+const FULL_LOAD_PERCENT: u32 = 25;
 
 #[derive(Clone, Copy, Debug)]
 enum Vice {
@@ -79,6 +80,8 @@ struct Probes {
     is_late: bool,
     /// The newest commit, and when it was first seen.
     commit: (Index, Duration),
+    /// The newest term of any healthy member, when a probe was last acknowledged.
+    served_in: u32,
 }
 
 impl Probes {
@@ -93,6 +96,7 @@ impl Probes {
             mostly_deaf: NodeSet::default(),
             is_late: false,
             commit: (Index(0), now),
+            served_in: 0,
         }
     }
 }
@@ -106,8 +110,12 @@ impl World {
             unruly = voters.union(self.victims(70, self.setup.keepers));
         }
         let mut probes = Probes::new(self.setup.everyone().except(unruly), self.now);
-        // A long log would only make the run slow.
-        self.setup.load.pause *= 12;
+        // A long log makes the run slow, so only some seeds keep the load at which a backlog can form.
+        if self.rng.percent(FULL_LOAD_PERCENT) {
+            self.tally.add("unruly runs at the full load", 1);
+        } else {
+            self.setup.load.pause *= 12;
+        }
         self.draw_disk_speeds();
         (probes.slowest, probes.counts_open_bugs) = (self.slowest_disks().except(unruly), true);
         for _ in 0..spells {
@@ -334,7 +342,7 @@ impl World {
         if self.now < probes.next_at {
             return Ok(());
         }
-        let waited = self.now - probes.served_at;
+        let (served_at, waited) = (probes.served_at, self.now - probes.served_at);
         probes.unanswered.retain(|&(id, sent)| {
             let answer = self.clients.answer(id);
             if answer.is_some_and(Result::is_ok) {
@@ -342,6 +350,9 @@ impl World {
             }
             answer.is_none()
         });
+        if probes.served_at > served_at || probes.served_in == 0 {
+            probes.served_in = self.newest_term(probes.healthy);
+        }
         self.slowest_recovery = self.slowest_recovery.max(waited);
         let limit = self.allow_for_open_bugs(probes, waited);
         if waited > limit {
@@ -356,6 +367,10 @@ impl World {
         Ok(())
     }
 
+    fn newest_term(&self, members: NodeSet) -> u32 {
+        members.iter().filter_map(|member| Some(self.status(member)?.term)).max().unwrap_or(0)
+    }
+
     /// Counts the bug by which a write is late, if it is a known one. Returns how long the probes may have `waited`.
     fn allow_for_open_bugs(&mut self, probes: &mut Probes, waited: Duration) -> Duration {
         let commit = self.oracle.newest_commit().index;
@@ -366,16 +381,14 @@ impl World {
         if !probes.is_late || !probes.counts_open_bugs {
             return RESUME_WITHIN;
         }
-        let (far, delay) = self.network.distant;
-        let is_leader_far =
-            delay >= self.setup.config.election_timeout && self.leader().is_some_and(|it| far.contains(it));
+        let has_elected = self.newest_term(probes.healthy) > probes.served_in;
         let is_leader_deaf = self.leader().is_some_and(|it| probes.mostly_deaf.contains(it));
         let commits = self.now < probes.commit.1 + RESUME_WITHIN / 2;
-        let (bug, limit) = if commits && (is_leader_far || is_leader_deaf) {
+        let (bug, limit) = if commits && !has_elected && is_leader_deaf {
             // It lasts for as long as the links are bad, so the time begins again.
             (probes.served_at, probes.is_late) = (self.now, false);
-            (if is_leader_far { OpenBug::H1502 } else { OpenBug::H1940 }, waited)
-        } else if !probes.slowest.is_empty() {
+            (OpenBug::H1940, waited)
+        } else if has_elected && !probes.slowest.is_empty() {
             (OpenBug::H647, RESUME_WITHIN * 2)
         } else {
             return RESUME_WITHIN;

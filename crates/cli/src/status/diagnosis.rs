@@ -109,6 +109,11 @@ impl Finding {
     }
 
     /// A cluster that has anything more to be said of it is not healthy.
+    /// The absent `members`, if there are any, could end the outage too.
+    fn or_bring_back(self, members: Vec<String>) -> Finding {
+        if members.is_empty() { self } else { self.advise(Advice::BringBack { members }) }
+    }
+
     fn note_trouble(&mut self, sentence: String) {
         self.condition = self.condition.min(Condition::Degraded);
         self.sentences.push(sentence);
@@ -444,12 +449,8 @@ impl Heard<'_> {
         } else if failing.iter().any(|name| awaited.contains(name))
             || is_half(absent_voters.len() + failing_voters.len())
         {
-            let finding =
-                no_writes(Condition::Waiting, format!("it waits for the disk of {}", list(&failing)));
-            match absent_voters.is_empty() {
-                true => finding,
-                false => finding.advise(Advice::BringBack { members: absent_voters }),
-            }
+            no_writes(Condition::Waiting, format!("it waits for the disk of {}", list(&failing)))
+                .or_bring_back(absent_voters)
         } else if !unmounted.is_empty() {
             no_writes(
                 Condition::Waiting,
@@ -468,6 +469,7 @@ impl Heard<'_> {
         } else if !full.is_empty() {
             no_writes(Condition::Full, format!("the disk is full on {}", list(&full)))
                 .advise(Advice::MakeRoom { members: full })
+                .or_bring_back(absent_voters)
         } else {
             Finding::new(Condition::Recovering, "It takes no writes yet, and is on its way back by itself.")
         };

@@ -80,7 +80,9 @@ impl Role {
 
     pub fn advance(&mut self, follower: &mut Follower, cx: &mut Context) {
         match self {
-            Role::Follower if !cx.is_voter() => follower.wait_as_bystander(cx),
+            Role::Follower if !cx.is_voter() || cx.has_just_had_a_slow_link() => {
+                follower.wait_as_bystander(cx)
+            }
             Role::Follower => {
                 if let Some(trio_from) = follower.gives_up(cx) {
                     self.campaign(Ballot::PreVote, None, trio_from, follower, cx);

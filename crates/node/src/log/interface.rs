@@ -224,6 +224,16 @@ impl Replica {
         Some(open.storage.draft(end, leader_id, open.consensus.configuration().clone()))
     }
 
+    /// See [`Consensus::batch_room`].
+    pub fn batch_room(&self) -> usize {
+        self.consensus().map_or(0, Consensus::batch_room).try_into().unwrap_or(usize::MAX)
+    }
+
+    /// Whether a draft that was begun `after` that entry may still be proposed.
+    pub fn may_finish_draft(&self, after: EntryId) -> bool {
+        self.end() == after && self.consensus().is_some_and(|it| it.may_finish_batch(after.leader_id))
+    }
+
     /// These writes are yet to be proposed.
     pub fn handle_queue(&mut self, backlog: caulk_consensus::Backlog) {
         self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_queue(backlog));

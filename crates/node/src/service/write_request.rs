@@ -8,7 +8,7 @@ use crate::api::{ClientAddress, Error, Request};
 use crate::holds::{Held, changes_a_hold};
 use bytes::Bytes;
 use caulk_consensus::Configuration;
-use caulk_kv::{Credential, Meter, Store};
+use caulk_kv::{Command, Credential, LeaseId, Margin, Meter, Store};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -57,6 +57,15 @@ impl WriteRequest {
             self.form = postcard::from_bytes(bytes).map_or(Form::Malformed, Form::Decoded);
         }
         if let Form::Decoded(request) = &self.form { Some(request) } else { None }
+    }
+
+    /// The lease that it renews, if it does.
+    pub fn renewal(&mut self) -> Option<(LeaseId, Margin)> {
+        // Most writes may grow the store, and so stay encoded.
+        match (!self.may_grow).then(|| self.request())?? {
+            &Request::Kv { command: Command::Renew(lease, margin), .. } => Some((lease, margin)),
+            _ => None,
+        }
     }
 
     /// The request, if its sender may make it of `store`. For a hold, it lifts the quota of `meter`.

@@ -115,6 +115,7 @@ impl Story {
             "leader" => return Ok(self.leader(args)),
             "stream" => return self.stream(args),
             "backlog" => return self.backlog(args),
+            "overload" => return self.overload(args, nodes),
             "busy-processors" => world.setup.timing.has_busy_processors = true,
             "time-put" => return self.time_put(args, nodes),
             "rosters" => return Ok(self.rosters(nodes)),

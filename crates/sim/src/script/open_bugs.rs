@@ -8,6 +8,9 @@ use std::fs;
 use std::path::Path;
 
 const MARK: &str = "# Fails with: ";
+/// A bug that shows at few seeds has this word in place of one, since any change to the node redraws them all.
+const ANY_SEED: &str = "seed=any";
+const SEEDS: u32 = 300;
 
 /// What stopped the script, or else the lines of its output that it did not expect. `None` if it passes.
 fn failure(script: &str) -> Option<String> {
@@ -31,7 +34,9 @@ fn fails_for_its_own_reason(path: &Path) {
         return;
     }
     let script = fs::read_to_string(path).unwrap();
-    match (failure(&script), script.lines().find_map(|line| line.strip_prefix(MARK))) {
+    let mut seeds = 0..if script.contains(ANY_SEED) { SEEDS } else { 1 };
+    let failure = seeds.find_map(|seed| failure(&script.replace(ANY_SEED, &format!("seed={seed}"))));
+    match (failure, script.lines().find_map(|line| line.strip_prefix(MARK))) {
         (Some(failure), Some(words)) => {
             assert!(failure.contains(words), "it should fail with `{words}`, but fails with:\n{failure}")
         }

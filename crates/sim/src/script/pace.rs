@@ -3,7 +3,7 @@
 use super::args::{Args, Result};
 use super::story::Story;
 use crate::clients::{linearizable, signed};
-use crate::nodes::NodeId;
+use crate::nodes::{NodeId, NodeSet};
 use caulk_node::RequestId;
 use caulk_node::kv::{Op, Put};
 use std::collections::BTreeSet;
@@ -27,7 +27,7 @@ impl Story {
                 && let Some(server) = servers.next()
             {
                 due += every;
-                under_way.push((self.stream_one(server), self.world.now));
+                under_way.push((self.stream_one(server, b"v"), self.world.now));
             }
             self.world.run_for(TICK)?;
             ends.insert(self.leaders_end()?);
@@ -50,7 +50,7 @@ impl Story {
             args.number("count")?.zip(args.time("every")?).ok_or("how many, and how often?")?;
         let (leader, mut most) = (self.world.leader().ok_or("no leader")?, 0);
         for _ in 0..count {
-            self.stream_one(leader);
+            self.stream_one(leader, b"v");
             self.world.run_for(every)?;
             let node = &self.world[leader].process.as_ref().ok_or("the leader does not run")?.node;
             most = most.max(node.end().end - node.commit().end);
@@ -62,13 +62,39 @@ impl Story {
         ))
     }
 
+    /// `overload`: the `nodes` get puts of so many `bytes` in turn, one `every` so often, `for` so long. Says whether some put was
+    /// acknowledged in every 10 s, and which errors the others got in the second half of that time.
+    pub fn overload(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let (every, time) = args.time("every")?.zip(args.time("for")?).ok_or("how often, and how long?")?;
+        let padding = vec![b'.'; args.number("bytes")?.ok_or("of how many bytes?")? as usize];
+        let (began, mut under_way, mut errors) = (self.world.now, Vec::new(), BTreeSet::new());
+        let (mut served_at, mut gap) = (began, Duration::ZERO);
+        let count = time.div_duration_f64(every) as usize;
+        for server in Vec::from_iter(nodes.iter()).into_iter().cycle().take(count) {
+            under_way.push(self.stream_one(server, &padding));
+            self.world.run_for(every)?;
+            let (now, clients) = (self.world.now, &self.world.clients);
+            gap = gap.max(now - served_at);
+            under_way.retain(|&id| {
+                match clients.answer(id) {
+                    Some(Ok(_)) => served_at = now,
+                    Some(Err(error)) if now > began + time / 2 => _ = errors.insert(error.to_string()),
+                    _ => {}
+                }
+                clients.answer(id).is_none()
+            });
+        }
+        let service = if gap.as_secs() < 10 { "puts went on".into() } else { format!("none for {gap:?}") };
+        Ok(format!("{service}, with the errors {errors:?}"))
+    }
+
     pub fn leaders_end(&self) -> Result<u64> {
         let leader = self.world.leader().and_then(|leader| self.world[leader].process.as_ref());
         Ok(leader.ok_or("no leader")?.node.end().index.0)
     }
 
-    fn stream_one(&mut self, server: NodeId) -> RequestId {
-        let value = signed(self.world.clients.next_id(), b"v");
+    fn stream_one(&mut self, server: NodeId, value: &[u8]) -> RequestId {
+        let value = signed(self.world.clients.next_id(), value);
         self.send(server, linearizable(Op::Put(Put { key: "streamed".into(), value, ..Put::default() })))
     }
 }

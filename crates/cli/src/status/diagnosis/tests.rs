@@ -287,6 +287,15 @@ fn nothing_else_passes_for_taking_writes() {
 }
 
 #[test]
+fn full_disks_beside_an_absent_voter_have_two_cures() {
+    let report = report(4, |nodes| {
+        (nodes[0].takes_writes, nodes[1].disk_full, nodes[2].disk_full) = (false, true, true);
+    });
+    let action = report.action.unwrap();
+    assert!(action.contains("Make room on n2 and n3") && action.contains("Bring back n5"), "{action}");
+}
+
+#[test]
 fn a_certificate_that_runs_out_is_trouble_and_a_setting_that_differs_a_warning() {
     let with_days = |left: i64, whole: i64| {
         let life = caulk_node::CertificateLife { left_s: left * 86_400, whole_s: whole * 86_400 };

@@ -5,6 +5,7 @@
 //! is never urgent. So it waits for a calm cluster, is not soon repeated, and yields to any other reason for leading here.
 
 use super::Leader;
+use super::standing::Standing;
 use crate::context::Context;
 use crate::message::{Ack, Fitness};
 use crate::{Member, Time};
@@ -60,7 +61,7 @@ impl Leader {
 
         let is_sound = |peer| {
             let follower = &self.followers[peer];
-            let is_prompt = follower.is_steady(now) && !follower.is_stalled();
+            let is_prompt = follower.is_steady(now) && self.standing(peer, cx) == Standing::Prompt;
             self.counts(peer, cx) && is_prompt && follower.fitness().serving
         };
         let is_calm = is_inside
@@ -74,8 +75,8 @@ impl Leader {
     /// The voter that should lead in this node's place, if it is time. The caller must begin the transfer.
     pub(super) fn better_placed(&self, own: Fitness, cx: &mut Context) -> Option<Member> {
         let calm_at = self.placement.calm_since? + cx.config.election_timeout * CALM_TIMEOUTS;
-        if self.placement.is_chosen || cx.now < calm_at.max(cx.keeps_place_until).max(cx.keeps_leading_until)
-        {
+        let stays_until = cx.keeps_leading_until.max(cx.does_leaders_work_until);
+        if self.placement.is_chosen || cx.now < calm_at.max(cx.keeps_place_until).max(stays_until) {
             return None;
         }
         // One that is slow would only have to make way again (R14).

@@ -8,7 +8,7 @@ use crate::message::{Ack, Fitness};
 use crate::{Config, EntryId, Index, Introduction, Offset, Time};
 use std::time::Duration;
 
-/// R14: a follower that stalls this often within `STEADY_AFTER` counts as silent, until it has gone as long without a stall.
+/// R14: a follower that stalls harmfully this often within `STEADY_AFTER` counts as silent, until it has gone as long without a stall.
 const STALLS: usize = 3;
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 
@@ -70,7 +70,7 @@ pub struct Progress {
     awaited_since: Option<Time>,
     /// That was too long ago.
     is_stalled: bool,
-    /// When its last stalls began, the oldest first.
+    /// When its last harmful stalls were noticed, the oldest first.
     stalls: [Option<Time>; STALLS],
     unsteady_until: Time,
     learner: Option<Learner>,
@@ -95,10 +95,14 @@ impl Progress {
         self.learner.as_ref()
     }
 
-    /// Whether it has said in this round that its disk is full, or has no room for another segment.
-    pub fn is_full(&self) -> bool {
-        self.ack().is_some_and(|ack| !ack.fitness.has_room || !ack.can_grow)
-            || self.learner().is_some_and(|it| !it.has_room)
+    /// Unless it has said in this round that its disk is full.
+    pub fn has_room(&self) -> bool {
+        self.ack().is_none_or(|ack| ack.fitness.has_room) && self.learner().is_none_or(|it| it.has_room)
+    }
+
+    /// Whether it has room even for another segment.
+    pub fn can_grow(&self) -> bool {
+        self.has_room() && self.ack().is_none_or(|ack| ack.can_grow)
     }
 
     pub fn marked_since(&self) -> Option<Time> {
@@ -125,10 +129,11 @@ impl Progress {
         self.unsteady_until <= now
     }
 
-    /// A follower stalls when it leaves an append unanswered for `limit`.
-    pub fn watch_for_stalls(&mut self, limit: Duration, now: Time) {
-        if !self.is_stalled && self.awaited_since.is_some_and(|since| since + limit <= now) {
-            self.is_stalled = true;
+    /// A follower stalls when it leaves an append unanswered for `limit`. That is held against it once it has lasted for `harmful`.
+    pub fn watch_for_stalls(&mut self, limit: Duration, harmful: Duration, now: Time) {
+        let Some(since) = self.awaited_since else { return };
+        self.is_stalled |= since + limit <= now;
+        if since + limit.max(harmful) <= now && self.stalls[STALLS - 1].is_none_or(|last| last <= since) {
             self.stalls.rotate_left(1);
             self.stalls[STALLS - 1] = Some(now);
             if !self.is_steady(now) || self.stalls[0].is_some_and(|first| now < first + STEADY_AFTER) {

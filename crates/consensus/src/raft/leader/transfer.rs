@@ -10,6 +10,31 @@ use crate::{Event, Member, Time};
 const QUICKER: u32 = 8;
 /// R14: for how many election timeouts a slow leader stays, once it has made way in vain.
 const TIMEOUTS_BEFORE_ANOTHER_TRY: u32 = 60;
+/// R14: after how many without being slow, a leader that was to stay may make way all the same.
+const SOUND_TIMEOUTS: u32 = 30;
+
+/// Whether a leader's node, or its link, has carried the load for a while. Leading is then not what makes it slow.
+pub(super) struct Soundness {
+    slow_at: Time,
+    is_shown: bool,
+}
+
+impl Soundness {
+    pub fn new(now: Time) -> Soundness {
+        Soundness { slow_at: now, is_shown: false }
+    }
+
+    pub fn review(&mut self, is_slow: bool, cx: &Context) {
+        if is_slow {
+            self.slow_at = cx.now;
+        }
+        self.is_shown |= self.slow_at + cx.config.election_timeout * SOUND_TIMEOUTS <= cx.now;
+    }
+
+    pub fn must_stay(&self, cx: &Context) -> bool {
+        cx.now < cx.keeps_leading_until && !self.is_shown
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Transfer {
@@ -48,8 +73,7 @@ impl Leader {
     /// `peer` has every entry that it is to get.
     pub(super) fn complete_transfer(&self, peer: Member, cx: &mut Context) {
         if let Some(Transfer { reason, .. }) = self.transfer.filter(|transfer| transfer.to == peer) {
-            // Only the slow link may have called for a trio.
-            let trio = self.trio().filter(|_| reason != Reason::SlowLink);
+            let trio = if reason == Reason::SlowLink { self.trio_without_this_node(cx) } else { self.trio() };
             cx.request(peer, Request::TimeoutNow { trio, is_slow: reason != Reason::Other });
         }
     }
@@ -59,6 +83,7 @@ impl Leader {
         let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.with(&cx.log) };
         self.review_placement(own, cx);
         self.review_link(cx);
+        self.own_speed.review(cx.lag.usual.at_best() >= cx.config.slow_delay(), cx);
         if let Some(Transfer { to, reason: Reason::SlowLink, .. }) = self.transfer {
             self.complete_transfer(to, cx);
         }
@@ -116,8 +141,9 @@ impl Leader {
     /// R14: if this node has been slow for long, the quickest follower that would do far better.
     fn much_quicker(&self, own: Fitness, cx: &Context) -> Option<Member> {
         let delay = cx.lag.usual.at_best();
+        let must_stay = self.own_speed.must_stay(cx) || cx.now < cx.does_leaders_work_until;
         // If the others are slow too, a successor would wait for them, after an election that takes seconds.
-        if delay < cx.config.slow_delay() || cx.now < cx.keeps_leading_until || cx.needs_a_slow_peer() {
+        if delay < cx.config.slow_delay() || must_stay || cx.needs_a_slow_peer() {
             return None;
         }
         // Among three, the writes that have waited for this election must age and commit before they wait for another.

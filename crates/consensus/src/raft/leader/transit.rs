@@ -4,6 +4,8 @@
 //! is that every one of them is late, and none knows why.
 
 use super::Leader;
+use super::throughput::horizon;
+use super::transfer::Soundness;
 use crate::context::Context;
 use crate::message::Ack;
 use crate::{Member, Members, Offset, Time};
@@ -11,10 +13,10 @@ use std::time::Duration;
 
 /// For how many election timeouts the link must have been slow before it is blamed. A follower takes some of them to report a delay of its own.
 const SLOW_TIMEOUTS: u32 = 4;
-/// After how many without that, a leader that was to stay may make way all the same.
-const SOUND_TIMEOUTS: u32 = 30;
 /// A follower's own delay explains a round trip of up to so many times that, since a window of appends may be queued there.
 const UNEXPLAINED: u32 = 20;
+/// But no more than the leader's horizon is queued for a majority, and besides that a reply waits for the write that is under way and for its own.
+const WRITES_OF_A_REPLY: u32 = 2;
 
 /// What an append asks a follower to acknowledge: the end of its entries, and the newest read.
 type Content = (Offset, u64);
@@ -68,24 +70,31 @@ impl Transit {
 
 /// What a leader has seen of its own link.
 pub struct OwnLink {
-    is_slow: bool,
-    /// When that last changed.
-    since: Time,
-    /// It has carried the load for a while, so leading is not what makes it slow.
-    has_been_sound: bool,
+    reviewed_at: Time,
+    /// For how much longer it has lately been slow than not. Flows share a narrow link unevenly, so one answer may come promptly.
+    slow_for: Duration,
+    is_to_blame: bool,
+    soundness: Soundness,
 }
 
 impl OwnLink {
     pub fn new(now: Time) -> OwnLink {
-        OwnLink { is_slow: false, since: now, has_been_sound: false }
+        OwnLink {
+            reviewed_at: now,
+            slow_for: Duration::ZERO,
+            is_to_blame: false,
+            soundness: Soundness::new(now),
+        }
     }
 
-    fn has_lasted(&self, timeouts: u32, cx: &Context) -> bool {
-        self.since + cx.config.election_timeout * timeouts <= cx.now
-    }
-
-    fn is_to_blame(&self, cx: &Context) -> bool {
-        self.is_slow && self.has_lasted(SLOW_TIMEOUTS, cx)
+    fn review(&mut self, is_slow: bool, cx: &Context) {
+        let passed = cx.now.saturating_sub(std::mem::replace(&mut self.reviewed_at, cx.now));
+        // After a standstill of this node everyone seems late.
+        let (passed, enough) = (passed.min(cx.patience() / 2), cx.config.election_timeout * SLOW_TIMEOUTS);
+        self.slow_for =
+            if is_slow { enough.min(self.slow_for + passed) } else { self.slow_for.saturating_sub(passed) };
+        self.is_to_blame = self.slow_for == enough;
+        self.soundness.review(is_slow, cx);
     }
 }
 
@@ -95,19 +104,15 @@ impl Leader {
         let is_prompt = |peer| self.followers[peer].transit.present(cx.now) < cx.patience() / 2;
         let is_slow = !self.alive(cx).iter().any(is_prompt)
             && self.late_for_no_reason(cx).has_majority_of(cx.voters().all());
-        let link = &mut self.link;
-        if std::mem::replace(&mut link.is_slow, is_slow) != is_slow {
-            link.since = cx.now;
-        }
-        link.has_been_sound |= !is_slow && link.has_lasted(SOUND_TIMEOUTS, cx);
-        if link.is_to_blame(cx) {
+        self.link.review(is_slow, cx);
+        if self.link.is_to_blame {
             cx.had_slow_link_at = Some(cx.now);
         }
     }
 
     /// If the link has been slow for long, the follower that is likeliest to win, and how long it takes to answer.
     pub(super) fn better_linked(&self, cx: &Context) -> Option<(Member, Duration)> {
-        if !self.link.is_to_blame(cx) || cx.now < cx.keeps_leading_until && !self.link.has_been_sound {
+        if !self.link.is_to_blame || self.link.soundness.must_stay(cx) {
             return None;
         }
         let ready = self.late_for_no_reason(cx).filter(|it| !self.is_stopping(it, cx));
@@ -117,14 +122,26 @@ impl Leader {
         Some((to, self.followers[to].transit.present(cx.now)))
     }
 
+    /// The trio that a successor needs, if only three others are there. This node's vote would come late, or be denied for its longer log.
+    pub(super) fn trio_without_this_node(&self, cx: &Context) -> Option<Members> {
+        let (voters, others) = (cx.voters(), self.late_for_no_reason(cx));
+        Some(others).filter(|&trio| {
+            voters.has_trios()
+                && trio.is_trio()
+                && trio.contains_all(self.alive(cx))
+                && !voters.share_a_rack(trio)
+        })
+    }
+
     /// Those that can be heard and are slow to acknowledge, though they are sound, and keep messages waiting far less.
     fn late_for_no_reason(&self, cx: &Context) -> Members {
         // One that is in the middle of a long message says only now and then that it is there.
         let is_heard = |peer| cx.peers.heard_at(peer).is_some_and(|at| cx.now < at + cx.patience() * 2);
         cx.fellow_voters().filter(is_heard).filter(|peer| {
             let delay = self.followers[peer].transit.present(cx.now);
+            let explained = |own: Duration| (own * UNEXPLAINED).min(horizon(cx) + own * WRITES_OF_A_REPLY);
             let is_blameless =
-                |it: &Ack| it.fitness.serving && it.fitness.has_room && it.usual_delay * UNEXPLAINED < delay;
+                |it: &Ack| it.fitness.serving && it.fitness.has_room && explained(it.usual_delay) < delay;
             delay >= cx.patience() / 2 && self.followers[peer].ack().is_some_and(is_blameless)
         })
     }

@@ -163,7 +163,6 @@ impl Open {
     pub(in crate::log) fn is_disk_full(&self, context: &Context) -> bool {
         !self.room.is_left()
             || self.is_out_of_room(context)
-            || self.consensus.is_full()
             || self.room.lacks_for_checkpoint && !self.consensus.log().is_whole()
     }
 

@@ -29,7 +29,7 @@ impl Proposer {
             .expect("a batch is due only with a tip and a clock");
         let mut rest = self.queue.log_bytes();
         let mut builder = BatchBuilder::new(draft, speculative, clock, take(&mut self.queue.ready), cx);
-        builder.end_at(self.slow_start.begin_batch());
+        builder.end_at(self.slow_start.begin_batch().min(cx.replica.batch_room()));
         builder.renew(self.promises.due());
         let is_costly = self.has_costly_expiry || builder.ready.iter().any(|work| work.kind == Kind::Costly);
         if is_costly || builder.ready.len() >= cx.config.background_batch_commands {
@@ -61,7 +61,7 @@ impl Proposer {
         let (_, weight) =
             self.queue.in_background.take().expect("a leadership has one batch in the background at a time");
         // Meanwhile the log may have got an entry of its own, or a transfer of leadership may have begun.
-        if cx.replica.end() != builder.after || cx.replica.draft().is_none() {
+        if !cx.replica.may_finish_draft(builder.after) {
             self.queue.bytes -= weight;
             return builder.abandon(cx);
         }
@@ -114,6 +114,7 @@ impl Proposer {
         self.queue.ready = ready;
         self.queue.parked.append(&mut parked);
         self.queue.bytes -= weight;
+        self.shed_excess(results.len(), weight, cx);
         self.pacer.executed(results.len() <= 1 && self.queue.ready.is_empty() && self.pending.is_empty());
 
         let (mut batch, mut confirmation) = (None, None);

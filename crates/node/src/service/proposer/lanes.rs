@@ -73,6 +73,23 @@ impl Lanes {
         (self.large.writes.len() + self.costly.writes.len(), self.large.bytes + self.costly.bytes)
     }
 
+    pub fn large_bytes(&self) -> usize {
+        self.large.bytes
+    }
+
+    /// The weight of the writes that have left both for the ordinary queue, and are still there.
+    pub fn turn_bytes(&self) -> usize {
+        self.large.turn.1 + self.costly.turn.1
+    }
+
+    /// Drops the oldest large write for as long as it passes `test`, which also gets the weight of those behind it.
+    pub fn drop_large_while(&mut self, mut test: impl FnMut(&QueuedWrite, usize) -> bool) {
+        let Lane { writes, bytes, .. } = &mut self.large;
+        while let Some(work) = writes.pop_front_if(|work| test(work, *bytes - work.write.weight())) {
+            *bytes -= work.write.weight();
+        }
+    }
+
     pub fn push(&mut self, work: QueuedWrite) {
         let lane = self.lane(work.kind);
         lane.bytes += work.write.weight();

@@ -9,6 +9,7 @@ mod batch;
 mod builder;
 mod inheritance;
 mod lanes;
+mod overload;
 mod promises;
 mod settlements;
 mod slow_start;
@@ -28,6 +29,7 @@ use crate::status::LeaseKeeping;
 use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time};
 use caulk_kv::{Absent, Effects, HistoricalView, Keys, Outcome, Revision, Store};
 use lanes::{Kind, Lanes};
+use overload::Overload;
 use promises::Promises;
 use settlements::Settlement;
 use slow_start::SlowStart;
@@ -53,6 +55,7 @@ pub(super) struct Proposer {
     proposed: Index,
     queue: Queue,
     lanes: Lanes,
+    overload: Overload,
     /// The next lease to expire has too many keys to be revoked on the node's own thread.
     has_costly_expiry: bool,
     /// In the order of execution.
@@ -148,6 +151,7 @@ impl Proposer {
             proposed: cx.replica.end().index,
             queue: Queue::default(),
             lanes: Lanes::default(),
+            overload: Overload::default(),
             has_costly_expiry: false,
             pending: VecDeque::new(),
             effects: VecDeque::new(),
@@ -175,7 +179,8 @@ impl Proposer {
         let kind = Kind::of_weight(write.weight());
         let calls = self.queue.len() + self.pending.len() + self.unlogged.call_count();
         let is_full = calls >= MAX_CALLS || self.queue.bytes >= MAX_BYTES;
-        if is_full || kind == Kind::Large && self.lanes.is_full(kind) {
+        let is_excess = write.renewal().is_none() && self.is_excess(kind, cx);
+        if is_full || is_excess || kind == Kind::Large && self.lanes.is_full(kind) {
             return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::Overloaded)));
         }
         let work =
@@ -209,7 +214,8 @@ impl Proposer {
         if self.queue.ready.is_empty() && self.queue.in_background.is_none() {
             self.lanes.begin_turn(std::iter::empty());
         }
-        let batch_bytes = (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize;
+        let batch_bytes =
+            ((IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize).min(cx.replica.batch_room().max(1));
         while let Some(work) = self.lanes.poll(cx.now, batch_bytes) {
             self.enqueue(work, cx);
         }

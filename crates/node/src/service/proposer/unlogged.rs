@@ -12,9 +12,8 @@ use super::super::Context;
 use super::super::forwarder::{CallId, ForwardResponse};
 use super::super::state::State;
 use super::{Proposer, QueuedWrite, is_confirmed};
-use crate::api::Request;
 use caulk_consensus::Index;
-use caulk_kv::{Action, Command, Effects, LeaseId, Margin, Meter, Response, Revision, Store};
+use caulk_kv::{Action, Effects, LeaseId, Margin, Meter, Response, Revision, Store};
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::time::Duration;
@@ -100,11 +99,8 @@ impl Proposer {
 impl UnloggedRenewals {
     /// Gives back any write but a renewal.
     pub fn admit(&mut self, mut work: QueuedWrite) -> Option<QueuedWrite> {
-        // Most writes may grow the store, and so stay encoded.
-        if !work.write.may_grow
-            && let Some(&Request::Kv { command: Command::Renew(lease, margin), .. }) = work.write.request()
-        {
-            self.arrived.push(((lease, margin), work));
+        if let Some(renewal) = work.write.renewal() {
+            self.arrived.push((renewal, work));
             return None;
         }
         Some(work)

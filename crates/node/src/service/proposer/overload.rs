@@ -1,0 +1,112 @@
+//! Refuses the writes that exceed what the log can take.
+//!
+//! Otherwise the queue would grow until each write had its turn just as its call timed out, and none would be answered. But a queue
+//! that a burst or a pause has left is worked off, and must cost nobody a write. So only one that is long, and does not shrink
+//! although batches are made, is cut short.
+
+use super::super::Context;
+use super::super::forwarder::ForwardResponse;
+use super::super::pacer::log_bytes;
+use super::lanes::Kind;
+use super::{Proposer, QueuedWrite};
+use crate::api::Error;
+use crate::config::Config;
+use caulk_consensus::Time;
+use std::time::Duration;
+
+/// The queue is judged over periods of at least this part of a request's timeout. Once it is cut short, it holds half a period's work.
+const PERIODS_PER_TIMEOUT: u32 = 7;
+/// It must be too long after so many in a row, since the first may have been a pause.
+const BAD_PERIODS: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Overload {
+    /// When this period began, and what was queued then.
+    began: (Time, usize),
+    /// What batches have taken since.
+    taken: usize,
+    bad_periods: u32,
+    /// What they took in the last period, for each second.
+    rate: f64,
+    until: Time,
+}
+
+impl Overload {
+    /// A batch has `taken` so many bytes, and left others `queued`. Returns whether the queue is to be cut short.
+    fn on_batch(&mut self, taken: usize, queued: usize, now: Time, config: &Config) -> bool {
+        self.taken += taken;
+        let (length, before) = (now.saturating_sub(self.began.0), self.began.1);
+        if length < period(config) {
+            return false;
+        }
+        self.rate = self.taken as f64 / length.as_secs_f64();
+        let is_bad = queued > self.work_of(config.request_timeout / 3) && queued + self.taken / 4 > before;
+        self.bad_periods = if is_bad { self.bad_periods.saturating_add(1) } else { 0 };
+        (self.began, self.taken) = ((now, queued), 0);
+        let is_overloaded = self.bad_periods >= BAD_PERIODS;
+        if is_overloaded {
+            self.prolong(now, config);
+        }
+        is_overloaded
+    }
+
+    /// Whether a write is refused that would wait behind so many `bytes`.
+    fn refuses(&mut self, bytes: usize, now: Time, config: &Config) -> bool {
+        let refuses = now < self.until && bytes > self.work_of(period(config) / 2);
+        if refuses {
+            self.prolong(now, config);
+        }
+        refuses
+    }
+
+    fn prolong(&mut self, now: Time, config: &Config) {
+        self.until = now + config.request_timeout / 2;
+    }
+
+    fn work_of(&self, time: Duration) -> usize {
+        (self.rate * time.as_secs_f64()) as usize
+    }
+}
+
+fn period(config: &Config) -> Duration {
+    config.request_timeout / PERIODS_PER_TIMEOUT
+}
+
+impl Proposer {
+    /// Whether a write of this `kind` is to be refused now. Each kind answers only for its own queue.
+    pub(super) fn is_excess(&mut self, kind: Kind, cx: &Context) -> bool {
+        let ahead = if kind == Kind::Large { self.lanes.large_bytes() } else { self.ordinary_bytes() };
+        self.overload.refuses(ahead, cx.now, cx.config)
+    }
+
+    /// A batch has taken so many `writes`, of this `weight`. The oldest of any excess are refused, since they have the least time left.
+    pub(super) fn shed_excess(&mut self, writes: usize, weight: usize, cx: &mut Context) {
+        let queued = self.queue.log_bytes() + self.lanes.large_bytes();
+        if !self.overload.on_batch(log_bytes(writes, weight), queued, cx.now, cx.config) {
+            return;
+        }
+        let mut refuse_if = |is_excess: bool, work: &QueuedWrite| {
+            if is_excess {
+                cx.forwarder.respond(work.id, ForwardResponse::Done(Err(Error::Overloaded)));
+            }
+            is_excess
+        };
+        let (now, config, mut ahead) = (cx.now, cx.config, self.ordinary_bytes());
+        self.queue.ready.retain_mut(|work| {
+            // A lease must not end for it.
+            let may_refuse = work.kind == Kind::Ordinary && work.write.renewal().is_none();
+            let is_refused = refuse_if(may_refuse && self.overload.refuses(ahead, now, config), work);
+            if is_refused {
+                ahead = ahead.saturating_sub(log_bytes(1, work.write.weight()));
+                self.queue.bytes -= work.write.weight();
+            }
+            !is_refused
+        });
+        self.lanes.drop_large_while(|work, bytes| refuse_if(self.overload.refuses(bytes, now, config), work));
+    }
+
+    fn ordinary_bytes(&self) -> usize {
+        let in_background = self.queue.in_background.map_or(0, |(_, weight)| weight);
+        self.queue.log_bytes().saturating_sub(in_background.max(self.lanes.turn_bytes()))
+    }
+}
