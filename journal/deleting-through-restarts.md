@@ -50,6 +50,8 @@ Members used 18 to 23 s in the test that found [H2562](bugs/h2562-steady-writes-
 - At first a node was short of room only if less was free than twice the log that it had given up. That is nothing until the first trim, and little between two. On a disk of the old size 7 of 6,523
   writes were still refused. Now the log beyond what is retained counts too.
 - At first a node did not count as exhausted while it was writing a checkpoint. One that could never finish then stayed full. Now what counts is whether the rest of it fits.
+- A node with no target was at first allowed to delete what its metadata no longer listed. Every test passed with that rule taken out, since the next target does the same. So it was removed.
+- A node that had to jump took its first measure of the disk before it knew that it was full, and its next only after the jump had failed. It opened its disk for ever. Now less than a free segment is enough.
 - The simulator's check first failed at any moment above the stated size. But a burst beside a fault that holds up the majority's checkpoints took one of some 200 seeds to 124% of it for a moment. A seed now
   fails once a member has taken entries for 30 s while it is too large. The scripts for these bugs allow no such time.
 

@@ -30,6 +30,6 @@ until it has a target, and taking one needs a segment at the target's end. If it
 | That, and new entries leave four segments free meanwhile | Not run | 17 |
 
 **Fix.** A target still gets a segment for its end, since that segment's fill is what proves where the log ends. But an exhausted node first takes what it can do without out of its metadata. If the segment then
-finds no room, the next opening of the disk deletes that log although it has no target, and tries again. A jump does the same. [H2561](h2561-short-runs-fill-an-ample-disk.md)'s fix keeps most nodes from getting here.
+finds no room, the node opens its disk again, and its next try deletes that log first. A jump does the same. [H2561](h2561-short-runs-fill-an-ample-disk.md)'s fix keeps most nodes from getting here.
 
-**Tests.** `trimming/h1161_restarts_use_up_the_room_for_a_target`, and the tests in `crates/sim/src/script/churn.rs`, which try eight ways to fill each of four disks.
+**Tests.** `trimming/h1161_restarts_use_up_the_room_for_a_target`, and the tests in `crates/sim/src/script/churn.rs`, which try twelve ways to fill each of four disks.

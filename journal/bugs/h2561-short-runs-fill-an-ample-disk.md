@@ -9,7 +9,7 @@ recovered, which is [H1161](h1161-an-old-checkpoint-keeps-a-full-disk-full.md). 
 And a node that never finished a recovery kept every segment from its old `synced_to` on.
 
 **Fix.** From version 5 the metadata says what is left of each wait, and the next opening goes on from there. Once a node has had a target, its old `synced_to` keeps no segment below the
-trim point, since the target's save has the bounds that those showed. The member now holds at most 39 MB in the same test. See [the design](../deleting-through-restarts.md).
+trim point, since the target's save has the bounds that those showed. The member now holds at most 39 MB in the same test, and 78 MB with the failing syncs. See [the design](../deleting-through-restarts.md).
 
 **Cost.** The metadata has two more bytes, and about a dozen for each checkpoint that is ageing. Until `caulk finalize`, such a member still fills its disk, and frees it once it is left to run.
 A member whose runs are too short to write or fetch a checkpoint frees nothing until its disk is full.

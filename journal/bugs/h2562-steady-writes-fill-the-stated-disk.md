@@ -8,7 +8,7 @@ disks, 31 to 43% of the writes got "database space exceeded", with 14 to 22 elec
 **Cause.** The manual allowed for 8 s of writes, which is what the metadata's copies take. It left out three things. A checkpoint must first age for 2 s. The log grows up to twice as fast as
 clients write, since a change carries a copy of an old version. And the checkpoints that are ageing can take up as much as the log that came meanwhile.
 
-**Fix.** A node that is short of room makes a full save as soon as it gives up log, and deletes that W later. Even so, 8 s cannot be enough at every rate: [the
+**Fix.** A node that is short of room makes a full save as soon as it gives up log, and deletes that W later. The same test then had no write refused on the old disk, and used at most 255 MB. Even so, 8 s cannot be enough at every rate: [the
 design](../deleting-through-restarts.md#the-stated-size) has the sum. So the manual states 30 s of writes, `Config::disk_bytes_for_writes` has the same term, and a member warns if its disk is too small for the
 rate that it sees. The simulator checks the sum in every seed.
 

@@ -22,6 +22,17 @@ and a file of its own.
 - By reading: a second look can make a short segment's file sparse, after which a full disk cannot [split](h99-a-full-disk-cannot-mend-a-short-segment.md) it. And damage that is found just before padding fails to be restored is not
   [remembered](w75-found-damage-was-forgotten.md) for the next opening.
 
+## Three assumptions about disks
+
+A review of the code questioned these, and they were left as they are.
+
+- **Only logical sectors are checked.** A disk with larger physical ones passes. But the kernel defines that size as one that the disk writes atomically, so a refusal could turn away the safest disks. One that
+  rewrites such a sector in place and tears it could ruin an acknowledged neighbour. Its peers then repair that, unless a blackout tears the same place everywhere. No such disk was at hand.
+- **A failed sync of a spare, a fetched segment or a map leaves the node proven.** If that flush also lost a write of the log whose own sync succeeds, the entry is damaged on that node. Its memo still names the entry, so
+  it cannot vote as if its log were shorter. That is [K4](k04-damage-that-nobody-has-read.md)'s case. To revoke the memo would make a member recover for every such error.
+- **Stock is renamed and emptied with no sync of the directory between.** A power cut can then leave a segment's name on a short file beyond the log's end. `trimming/a_power_cut_brings_back_stock_that_was_given_up`
+  does that to all five voters, and they go on.
+
 ## A needless gap in the revisions
 
 Rack seed 911004804 replays at c49639e3. Three lose power, and both survivors lack a checkpoint, so they survey too. Each takes a target, and is unproven until it has that. One of the three

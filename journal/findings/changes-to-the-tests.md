@@ -1159,6 +1159,11 @@ Two such clusters on one machine went on before this change, and report the loss
 `regressions/old_metadata_hides_no_write_after_a_jump` leaves a node with only the copy that rested through its jump, a little over W later. Since [H2560](../bugs/h2560-no-log-is-deleted-while-terms-change.md)'s fix, that copy has
 been rewritten by then, and the old log deleted. The script now puts the old copy back, and keeps the old segment by a rename that fails. Its expected output is unchanged.
 
+## A status in the middle of a repair
+
+`catching_up/a_member_that_skipped_an_entry_is_no_witness_for_it` prints each member's state while four of them still fetch and survey by turns. Since [H2564](../bugs/h2564-each-fetched-segment-costs-two-syncs.md)'s fix,
+three are fetching at that moment, where they had been surveying. The same four are damaged, no write is taken, and the same loss is then reported.
+
 ## The audit's orders for a faulty disk
 
 Since 47b0e6e3 the orders had one more field than the audit sent, so a node ended as soon as a scenario steered its disk. None of those scenarios is in CI.

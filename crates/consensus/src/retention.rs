@@ -7,7 +7,7 @@
 
 use crate::context::Context;
 use crate::message::{Offer, Pin};
-use crate::{AckBound, EntryId, Log, Offset, Stage, Time, Write};
+use crate::{EntryId, Log, Offset, Stage, Time, Write};
 
 /// On a disk that is short of room, what is left of the waits is saved so many times in W. It may take no entries, and so save nothing else.
 const SAVES_PER_WINDOW: u32 = 8;
@@ -45,7 +45,9 @@ impl Retention {
     pub fn do_chores(&mut self, pins: &[Pin], has_a_whole_peer: bool, cx: &mut Context) -> bool {
         age_checkpoints(cx);
         if !cx.is_halted() {
-            self.give_up(pins, has_a_whole_peer, cx);
+            if cx.log.is_anchored() {
+                self.give_up(pins, has_a_whole_peer, cx);
+            }
             self.see_deletion_through(cx);
         }
         let Some(refresh) = cx.schedule.take_save(cx.now, &cx.config) else { return false };
@@ -54,11 +56,12 @@ impl Retention {
     }
 
     /// A new chain has been saved, and its end is about to need a segment. If that finds no room, the node opens its disk again, and
-    /// has no chain. So what it can do without must be out of the metadata by then.
+    /// has no chain, and so deletes nothing. So it gives up what it can do without now, and a later try deletes that.
     pub fn before_a_cut(&mut self, has_a_whole_peer: bool, cx: &mut Context) {
         if self.is_exhausted() {
             self.give_up(&[], has_a_whole_peer, cx);
             cx.save_now();
+            self.see_deletion_through(cx);
         }
     }
 
@@ -67,14 +70,6 @@ impl Retention {
     }
 
     fn give_up(&mut self, pins: &[Pin], has_a_whole_peer: bool, cx: &mut Context) {
-        if !cx.log.is_anchored() {
-            // All that it lists may be evidence. The rest is what an earlier opening gave up, or what a jump has left behind.
-            let has_had_a_target = cx.evidence.bounds().is_some_and(|it| it.refilling != AckBound::default());
-            if has_had_a_target && self.is_exhausted() {
-                self.hand_over(cx.unlisted_before(), cx);
-            }
-            return;
-        }
         let aged = cx.log.aged_checkpoint();
         let is_log_pinned = self.delete_log(aged, pins, cx);
         let is_checkpoint_pinned = delete_checkpoints(aged, pins, cx);
@@ -188,14 +183,8 @@ impl Retention {
         if start.end > self.deleted {
             cx.log.forget_up_to(start);
             cx.schedule.save_soon(cx.now);
-            self.hand_over(start.end, cx);
-        }
-    }
-
-    fn hand_over(&mut self, end: Offset, cx: &mut Context) {
-        if end > self.deleted {
-            self.deleted = end;
-            cx.out.write(Write::DeleteLog(end));
+            self.deleted = start.end;
+            cx.out.write(Write::DeleteLog(start.end));
         }
     }
 }

@@ -117,7 +117,7 @@ impl Directory {
             rustix::fs::fstatvfs(&self.place.handle).is_ok_and(|it| it.f_bsize > BLOCK_BYTES as u64);
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::DIRECT;
         let Some(Ok(file)) = may_be_larger.then(|| self.place.open(".", flags)) else { return Ok(()) };
-        match (RealFile { file, direct: true, place: None }).write(0, &[0; BLOCK_BYTES]) {
+        match (RealFile { file, place: None }).write(0, &[0; BLOCK_BYTES]) {
             Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => Err(io::Error::new(
                 io::ErrorKind::Unsupported,
                 "its disk has sectors of more than 4 KiB, on which a torn write could ruin an acknowledged one. The disk is \
@@ -147,11 +147,7 @@ impl Directory {
     pub fn read_aside(path: &Path) -> io::Result<impl Iterator<Item = Option<Batch>>> {
         let file = fs::File::open(path)?;
         let length = file.metadata()?.len();
-        Ok(aside::read_aside(
-            Box::new(RealFile { file, direct: false, place: None }),
-            length,
-            BLOCK_BYTES as u64,
-        ))
+        Ok(aside::read_aside(Box::new(RealFile { file, place: None }), length, BLOCK_BYTES as u64))
     }
 
     /// Shrinks an unlinked file step by step. A disk may discard blocks as they are freed, and serve no sync
@@ -174,15 +170,15 @@ impl Directory {
     }
 
     fn open_file(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
-        let (file, direct) = match self.place.open(name, flags | OFlags::DIRECT) {
-            Err(Errno::INVAL) => (self.place.open(name, flags)?, false),
-            opened => (opened?, true),
+        let file = match self.place.open(name, flags | OFlags::DIRECT) {
+            Err(Errno::INVAL) => self.place.open(name, flags)?,
+            opened => opened?,
         };
         if flags.contains(OFlags::CREATE) {
             // The file is as safe without.
             _ = copy_on_write::overwrite_in_place(&file);
         }
-        Ok(Box::new(RealFile { file, direct, place: Some((self.place.clone(), name.into())) }))
+        Ok(Box::new(RealFile { file, place: Some((self.place.clone(), name.into())) }))
     }
 }
 
@@ -256,8 +252,6 @@ impl Disk for Directory {
 
 struct RealFile {
     file: fs::File,
-    /// False on a file system that has no direct I/O.
-    direct: bool,
     /// With the name by which it was opened. `None` for a file that is only read.
     place: Option<(Arc<Place>, String)>,
 }
@@ -284,9 +278,8 @@ impl File for RealFile {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         let skip = offset as usize % BLOCK_BYTES;
         let (start, length) = (offset - skip as u64, (skip + into.len()).next_multiple_of(BLOCK_BYTES));
-        if !self.direct {
-            rustix::fs::fadvise(&self.file, start, std::num::NonZero::new(length as u64), Advice::DontNeed)?;
-        }
+        // A file may have no direct I/O although it was opened for that, as when ext4 journals its data.
+        rustix::fs::fadvise(&self.file, start, std::num::NonZero::new(length as u64), Advice::DontNeed)?;
         let mut buffer = aligned_room(length);
         let (base, mut read) = (buffer.len(), 0);
         buffer.resize(base + length, 0);

@@ -38,12 +38,15 @@ impl Context {
     }
 
     /// R9: the metadata must cease to call holes skipped before they are filled, or damage to them could pass for that after a crash.
-    /// A save takes as long as there are holes, so all that arrive together share one.
+    /// A save takes as long as there are holes, so all that go into one write share one.
     pub fn prepare_to_fill(&mut self, holes: Vec<EntryRange>) {
         let spans = || holes.iter().map(EntryRange::span);
         if spans().any(|span| self.log.skipped().bytes_in(span) > 0) {
             spans().for_each(|span| self.log.demand(span));
-            self.save_one_copy(false);
+            match self.out.last_queued_metadata() {
+                Some(metadata) => spans().for_each(|span| metadata.skipped.remove(span)),
+                None => self.save_one_copy(false),
+            }
             self.schedule.save_soon(self.now);
         }
     }

@@ -124,6 +124,14 @@ impl Outbox {
         !self.writes.is_empty()
     }
 
+    /// What the next write will have saved by the time that it comes to whatever is queued now.
+    pub(super) fn last_queued_metadata(&mut self) -> Option<&mut crate::Metadata> {
+        self.writes.iter_mut().rev().find_map(|write| match write {
+            Write::Save(metadata) | Write::SaveOneCopy { metadata, .. } => Some(&mut **metadata),
+            _ => None,
+        })
+    }
+
     pub(super) fn is_metadata_stale(&self) -> bool {
         self.metadata_is_stale
     }

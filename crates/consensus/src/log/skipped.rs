@@ -19,6 +19,10 @@ pub struct Skipped {
 }
 
 impl Skipped {
+    pub(crate) fn remove(&mut self, span: Range<Offset>) {
+        self.spans.remove(span);
+    }
+
     /// Whether all of `span` is in the set.
     pub fn covers(&self, span: &Range<Offset>) -> bool {
         self.spans.covers(span)

@@ -43,9 +43,11 @@ impl Open {
     /// Lets out what it can, and begins the next write if none is in flight.
     pub(super) fn keep_writing(&mut self, context: &mut Context) -> Result<(), Failure> {
         self.review_late_spare(context);
-        // Until a jump is saved, the old log looks as if it would keep its room.
-        let has_jumped = self.written.end.end < self.consensus.log().chain().start().end;
-        if has_jumped || self.standing_on_disk != Some(Standing::of(&self.consensus)) {
+        // A state must reach the trim point, and may have only what is written (R6). So a jump or a trim must not pass that.
+        let is_passed = self.written.end.end < self.consensus.log().trim().end;
+        if is_passed && self.consensus.log().is_anchored()
+            || self.standing_on_disk != Some(Standing::of(&self.consensus))
+        {
             return self.flush(context);
         }
         if self.in_flight.is_some() && self.write_deadline(context) <= context.now() {

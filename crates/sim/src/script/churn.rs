@@ -80,7 +80,7 @@ fn gets_out_by_itself(way_in: &str) {
             &format!(
                 "cluster 5 retain=16384 pin=8192 segment=4096 {program}\nfill puts=50\ndisk-holds n3 bytes={bytes}\n"
             ),
-            &way_in.replace("; ", "\n"),
+            &way_in.replace("; ", "\n").replace("SIZE", &bytes.to_string()),
             "\nwait 29s\ncaught-up n3\nready\nfull\n---\n",
         ];
         let output = goldenscript::generate(&mut super::Runner(None), &script.concat()).expect("it runs");
@@ -117,6 +117,25 @@ fn a_member_that_is_full_after_short_runs_gets_out_by_itself() {
 #[test]
 fn a_member_that_is_full_after_unfinished_recoveries_gets_out_by_itself() {
     gets_out_by_itself(
-        "hold-jobs n3 named=checkpoint; hold-jobs n3 too named=store; churn n3 by=power-losses every=1s for=30s; release-jobs n3",
+        "power-loss n3; fill puts=100; remove-file n3 checkpoint=0; hold-jobs n3 named=store; restart n3; churn n3 by=power-losses every=1s for=30s; release-jobs n3",
     );
+}
+
+/// Something else takes what is free, and the reserve is gone. So the segment for the log's new end can only come out of the old log.
+#[test]
+fn a_member_with_no_room_for_a_target_or_a_jump_gets_out_by_itself() {
+    for (stop, meanwhile) in [("power-loss", "wait 1s"), ("power-loss", "crash n4 n5"), ("crash", "wait 1s")]
+    {
+        gets_out_by_itself(&format!(
+            "disk-holds n3 bytes=9000000; hold-jobs n3 named=checkpoint; fill puts=330; {stop} n3; release-jobs n3; \
+             remove-file n3 file=segment-reserve; disk-holds n3 bytes=SIZE; fill puts=100; {meanwhile}; restart n3"
+        ));
+    }
+}
+
+/// Each target leaves a segment, and `synced_to` stays where it was.
+#[test]
+fn a_member_that_is_full_of_targets_gets_out_by_itself() {
+    let short_run = "fill puts=10; restart n3; until n3 says=\"recovers to entry\"; power-loss n3; ";
+    gets_out_by_itself(&format!("power-loss n3; {}restart n3", short_run.repeat(40)));
 }

@@ -3,12 +3,12 @@
 use super::{DIRECTORY, FALLBACK, Node, TestMemory, each, settings};
 use crate::copy_on_write::subvolume_by_statfs;
 use crate::reserve::SEGMENT_RESERVE;
-use crate::{Boot, Directory, Fallback, Settings, Storage};
+use crate::{Boot, Directory, Disk, Fallback, Settings, Storage};
 use anyhow::{Context, Result, ensure};
 use caulk_consensus::{DirectoryId, Write};
 use caulk_staging::{Need, in_namespaces};
 use std::fs::File;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
 use std::sync::Arc;
 use tempfile::TempDir;
@@ -166,6 +166,30 @@ fn a_disk_with_large_sectors_is_refused_and_one_with_only_large_blocks_is_not() 
                 sector > 4096
             );
         }
+        Ok(())
+    })
+}
+
+/// Such a file opens for direct I/O, and is read through the cache all the same.
+#[test]
+fn a_read_sees_the_disk_on_ext4_that_journals_its_data() -> Result<()> {
+    Mounted::test("ext4", |ext4| {
+        ext4.run("umount disk; mkfs.ext4 -qF -b 4096 image; mount -o data=journal image disk")?;
+        let disk = Directory::open(&ext4.0.path().join("disk/data"))?;
+        let (file, mut block) = (disk.create("file")?, b"intact..".repeat(512));
+        file.write(0, &block)?;
+        ext4.run("fsfreeze --freeze disk; fsfreeze --unfreeze disk")?;
+        file.read(0, &mut block)?;
+        let image = File::options().read(true).write(true).open(ext4.0.path().join("image"))?;
+        let mut found = vec![0; block.len()];
+        for at in (0..image.metadata()?.len()).step_by(block.len()) {
+            image.read_exact_at(&mut found, at)?;
+            if found == block {
+                image.write_all_at(b"ruined", at)?;
+            }
+        }
+        file.read(0, &mut block)?;
+        assert_eq!(&block[..8], b"ruined..");
         Ok(())
     })
 }

@@ -2,12 +2,13 @@
 
 use super::Writer;
 use crate::disk::rename_to_unused;
-use crate::failure::{Failure, sync_names};
+use crate::failure::Failure;
 use crate::segments::{Name, Segments, temporary_name};
 use caulk_consensus::Batch;
 
 impl Writer {
     /// If a segment has been made in its place meanwhile, the entries are put there, and the name of the needless `file` is returned.
+    /// Either is durable after `sync`.
     pub fn install_fetched(&mut self, file: u64, batches: Vec<Batch>) -> Result<Option<String>, Failure> {
         let (first, last) = batches.first().zip(batches.last()).expect("a segment is not empty");
         let (span, temporary) = (first.range.after.end..last.range.last.end, temporary_name(file));
@@ -27,6 +28,7 @@ impl Writer {
         for batch in &batches {
             self.headers.note_append(&self.segments, batch.range.after.end, &batch.bytes);
         }
-        sync_names(&*self.segments.disk).map(|()| None)
+        self.has_unsynced_names = true;
+        Ok(None)
     }
 }

@@ -66,6 +66,8 @@ pub struct Writer {
     /// The open files, at most `MAX_OPEN_FILES`: each one's segment's start, and whether it awaits a sync. A file is
     /// never closed while it does.
     open: Vec<(Offset, Box<dyn File>, bool)>,
+    /// A fetched segment has been given its name since the last sync.
+    has_unsynced_names: bool,
     /// The spare that was last asked for, which another thread may still be writing.
     ordered: Option<Spare>,
     /// Trimmed segments that wait to be recycled, oldest first: each one's temporary name, where it began, and its headers.
@@ -95,6 +97,7 @@ impl Writer {
             unacknowledged_from: Offset::MAX,
             pending,
             open,
+            has_unsynced_names: false,
             ordered: None,
             recyclable,
             old_spares: Vec::new(),
@@ -379,6 +382,9 @@ impl Writer {
     pub fn sync(&mut self) -> Result<(), Failure> {
         self.flush()?;
         self.ends = Default::default();
+        if std::mem::take(&mut self.has_unsynced_names) {
+            sync_names(&*self.segments.disk)?;
+        }
         self.sync_files()
     }
 

@@ -14,8 +14,7 @@ impl Open {
         // A disk that cannot tell, or has a quota, shows it only by being full.
         let shown = free_bytes.unwrap_or(if self.room.is_left() { u64::MAX } else { 0 });
         let free = if context.ran_out.is_some() { 0 } else { shown };
-        // Only a proven node prepares segments, and so finds out in that way.
-        let is_full = !self.room.is_left() || !self.consensus.is_proven() && free < segment;
+        let is_full = !self.room.is_left() || free < segment;
         let unwritten = checkpoint.saturating_sub(self.checkpointer.progress().map_or(0, |(_, done)| done));
         let lacking_bytes = unwritten.max(segment).saturating_sub(free);
         if lacking_bytes > 0 && (is_full || context.full_since.is_some()) {
