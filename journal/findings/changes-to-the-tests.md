@@ -1204,3 +1204,18 @@ Each of these failed only on a starved machine, by its staging. A second reader 
 The two tests of the record no longer meet, by chance, a drop that goes uncaught across an election, or a blackout while a voter is away. The first is a known issue. The others no longer
 fail for delays that nothing promises to avoid: a second for a handshake, or the time until the first leader. Old pages still fail if the host stops the lone node for 3 s, since sending
 refused calls again would hide a list that stalls it.
+
+## A blackout now needs proof
+
+[The default after a blackout](../proof-after-a-blackout.md) is now a report. Tests that expect a blackout to resume keep their demands under `--after-blackout resume`. So do those that expect a report
+for some sign of loss, since the default's report would satisfy them even if the sign were overlooked.
+
+| Tests | Change |
+|---|---|
+| 87 scripts | `resume` is added to the line that founds the cluster. No expected output has changed |
+| The lab's tests in which every voter loses power, and 20 programs in `bug-tests/fixed` | The voters run with `resume`. No assertion has changed |
+| `caulk-lab chaos`, the audit, the seeds that look for planted bugs, and the fixed seeds of `usual`, `harsh`, `blackout`, `ragged` and `aftermath` | They run with `resume`, and their ceilings are unchanged. `rack`, `drill` and `unruly` run with the default |
+| The scripts of K1, K13 and K853 | They now expect the report, and are in `scripts/proof` |
+| The oracle | Under the default it excuses a refusal after a blackout, and no silent loss but for an old image, a false declaration or a lone voter. An entry that had a copy at such a report is owed from then on, so a later report that names it is no needless refusal |
+
+The default has its own scripts, 450 fixed seeds, and `faults/proof.rs` on real processes.

@@ -1,14 +1,16 @@
 //! By default a cluster goes on after a blackout only with proof that no write is missing, or on a person's word.
 
 use crate::forced_recovery::{accept_loss, compaction_for_a_watch_from, read, recover};
-use crate::revisions::events_from;
-use crate::story::{LONG_ENOUGH, Story, WINDOW};
+use crate::revisions::{events_at, events_from};
+use crate::story::{EVENTUALLY, LONG_ENOUGH, Story, WINDOW};
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::{PROMISED_RECOVERY, caulk};
+use caulk_lab::cluster::{PROMISED_RECOVERY, caulk, poll};
 use caulk_lab::disk::Remains;
+use caulk_lab::grpc::Failure;
 use caulk_node::LossCause;
 use caulk_server::proto::etcdserverpb::PutRequest;
 use serde_json::Value;
+use tonic::Code;
 
 fn put(story: &Story) -> Result<i64> {
     let request = PutRequest { key: "k".into(), ..Default::default() };
@@ -38,12 +40,24 @@ fn an_honest_blackout_needs_one_command_and_keeps_the_history() -> Result<()> {
     ensure!(said.contains("no loss is known") && said.contains("`caulk recover --accept-loss`"), "{said}");
     let plan = serde_json::from_str::<Value>(&recover(&story, &["--json"])?.1)?["plan"].take();
     ensure!(plan["gives_up_writes"] == false && plan["may_give_up_writes"] == true, "{plan}");
+    // A client that has reconnected must not be told to give its watch up.
+    let endpoint = story[0].endpoint();
+    let watch = std::thread::spawn(move || {
+        let is_passing = |error: &anyhow::Error| {
+            error.downcast_ref::<Failure>().is_some_and(|failure| failure.code() == Some(Code::Unavailable))
+        };
+        let attempt =
+            || Some(events_at(&endpoint, kept + 1, 1)).filter(|it| !it.as_ref().is_err_and(is_passing));
+        poll(EVENTUALLY, attempt).context("the watch never went on")?
+    });
     // To look changes nothing.
     expect_a_want_of_proof(&story)?;
 
     go_on(&story, kept)?;
     let new = put(&story)?;
-    ensure!(events_from(&story, kept + 1, 1)? == [new] && events_from(&story, kept, 2)? == [kept, new]);
+    ensure!(
+        watch.join().expect("it does not panic")? == [new] && events_from(&story, kept, 2)? == [kept, new]
+    );
     ensure!(read(&story, 0, kept)?.kvs.iter().any(|kv| kv.mod_revision == kept));
     story.end()
 }

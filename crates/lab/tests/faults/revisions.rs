@@ -66,9 +66,13 @@ fn all_five_lose_their_metadata_and_an_early_entry_between_two_recoveries() -> R
 
 /// The revisions of the first `count` events for the key "k".
 pub fn events_from(story: &Story, start_revision: i64, count: usize) -> Result<Vec<i64>> {
+    events_at(&story[0].endpoint(), start_revision, count)
+}
+
+pub fn events_at(endpoint: &str, start_revision: i64, count: usize) -> Result<Vec<i64>> {
     let create = WatchCreateRequest { key: "k".into(), start_revision, ..Default::default() };
     BACKGROUND.block_on(async {
-        let pool = Pool::connect(&story[0].endpoint(), EVENTUALLY).await?;
+        let pool = Pool::connect(endpoint, EVENTUALLY).await?;
         let (mut stream, mut revisions) = (WatchStream::open(&pool, vec![create]).await?, Vec::new());
         while revisions.len() < count {
             let (_, response) = pool.in_time(stream.next()).await?.context("the stream ended")?;

@@ -6,7 +6,7 @@ use crate::packet::Packet;
 use bytes::Bytes;
 use caulk_consensus::{
     Batch, Chain, Change, ChangeError, Condition, Configuration, Consensus, EntryId, EntryRange, LeaderId,
-    Loaded, Log, Member, Step, Time,
+    Loaded, Log, LossCause, Member, Step, Time,
 };
 use caulk_storage::{Draft, Failure, Indexes, Reader, Suspect};
 use std::sync::Arc;
@@ -35,6 +35,13 @@ impl Replica {
     pub fn is_lost(&self) -> bool {
         self.door.is_outdated
             || self.consensus().is_some_and(|consensus| matches!(consensus.condition(), Condition::Lost(_)))
+    }
+
+    /// It has stopped only for want of proof (R5), so its history will probably go on.
+    pub fn only_lacks_proof(&self) -> bool {
+        let is_unproven =
+            |it| matches!(it, Condition::Lost(loss) if matches!(loss.cause, LossCause::Unproven(_)));
+        !self.door.is_outdated && self.consensus().map(Consensus::condition).is_some_and(is_unproven)
     }
 
     /// It follows the log some seconds behind, since it is no voter or its directory has yet to be admitted.

@@ -187,7 +187,8 @@ impl Watches {
             (self.stuck, self.progress_at) = (None, None);
             return;
         }
-        if cx.replica.is_lost() {
+        // Clients give a watch up on this error. While a person may yet keep the history, it fares as with no leader.
+        if cx.replica.is_lost() && !cx.replica.only_lacks_proof() {
             return self.close_all(Error::Lost, cx);
         }
         let has_caught_up = calls.has_caught_up(cx.applier);

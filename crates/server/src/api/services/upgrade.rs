@@ -4,7 +4,11 @@ use super::{Answer, Backend, errors, mismatch};
 use crate::proto::caulk as pb;
 use caulk_node::{Change, ChangeError, Error, Member, Members, Reply, Request, Version};
 use std::sync::Arc;
+use std::time::Duration;
 use tonic::Status;
+
+/// `caulk finalize` gives up after 30 s.
+const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
 pub async fn finalize(backend: Arc<Backend>, request: pb::FinalizeRequest) -> Answer<pb::FinalizeResponse> {
     backend.require_administrator().await?;
@@ -13,6 +17,10 @@ pub async fn finalize(backend: Arc<Backend>, request: pb::FinalizeRequest) -> An
     let request = Request::ChangeMembers(Change::Finalize(version));
     match backend.ask(request).await {
         Ok(Reply::Members(configuration)) => {
+            // R5: a blackout that dropped the new version from every disk would go unreported, with the writes after it.
+            if version >= Version::FIFTH {
+                tokio::time::sleep((backend.handle.0.fsync_window * 9 / 8).min(LONGEST_WAIT)).await;
+            }
             Ok(pb::FinalizeResponse { version: configuration.version().0.into() })
         }
         Ok(_) => Err(mismatch()),
