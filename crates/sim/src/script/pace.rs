@@ -13,7 +13,7 @@ const TICK: Duration = Duration::from_micros(250);
 
 impl Story {
     /// `stream`: a `count` of puts through all nodes in turn. They come one `every` so often, or from so many `clients` that
-    /// each wait for an answer. Says whether they took at most so many `batches`, and a `mean` time under so much.
+    /// each wait for an answer. Says whether they took at most so many `batches`, and a `mean` time under so much, or `at-least` so much.
     pub fn stream(&mut self, args: &Args) -> Result {
         let count = args.number("count")?.ok_or("how many?")? as usize;
         let (every, clients) = (args.time("every")?.unwrap_or_default(), args.number("clients")?);
@@ -38,7 +38,8 @@ impl Story {
         let mean = times.iter().sum::<Duration>() / count as u32;
         let is_within = times.len() == count
             && args.number("batches")?.is_none_or(|most| ends.len() as u64 <= most)
-            && args.time("mean")?.is_none_or(|most| mean < most);
+            && args.time("mean")?.is_none_or(|most| mean < most)
+            && args.time("at-least")?.is_none_or(|least| mean >= least);
         let found = format!("{} puts in {} batches, with a mean of {mean:?}", times.len(), ends.len());
         Ok(if is_within { "within bounds".into() } else { found })
     }
